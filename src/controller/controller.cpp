@@ -182,8 +182,15 @@ class Controller::State {
   }
 
   void serve_tenure(const std::stop_token& stop, Election& election, EtcdRevision leader_revision) {
-    const auto tenure =
-        std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, leader_revision, rpc_);
+    std::shared_ptr<ActiveTenure> tenure;
+    try {
+      tenure = std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, leader_revision, rpc_);
+    } catch (const std::system_error& error) {
+      spdlog::error("cannot start the tenure's thread: {}", error.what());
+      std::ignore = election.resign_tenure();
+      sleep_unless_stopped(stop, kFailedLoadDelay);
+      return;
+    }
     set_tenure(tenure);
     Status renewal;
     TimePoint renewal_time = Clock::now();

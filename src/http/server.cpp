@@ -1,7 +1,6 @@
 #include "http/server.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <list>
@@ -24,9 +23,7 @@ constexpr Duration kMaxHandshakeInterval = std::chrono::milliseconds(40);
 
 // Leaves a quarter of the process's descriptors to its files and its other connections.
 size_t get_connection_limit() {
-  rlimit open_files{};
-  getrlimit(RLIMIT_NOFILE, &open_files);
-  return std::min<size_t>(open_files.rlim_cur / 4 * 3, kMaxConnectionCount);
+  return std::min(get_descriptor_limit() / 4 * 3, kMaxConnectionCount);
 }
 
 // The sessions of one loop. Used on that loop's thread only.

@@ -1,5 +1,7 @@
 #include "index/scan_engine.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <condition_variable>
 #include <latch>
 #include <thread>
@@ -53,9 +55,11 @@ class ScanEngine::State {
   explicit State(const ScanEngineOptions& options)
       : instruction_set_(options.instruction_set), scheduler_(options) {
     DRIFTLESS_CHECK(options.thread_count > 0);
+    absl::Cleanup stop_on_failure = [this] { stop(); };
     for (size_t index = 0; index < options.thread_count; ++index) {
       threads_.emplace_back([this] { run_worker(); });
     }
+    std::move(stop_on_failure).Cancel();
   }
 
   // Moves from searches unless they are refused.

@@ -40,8 +40,12 @@ Node::~Node() {
 }
 
 Result<std::string> Node::start_instance(bool is_database_corrupt) {
-  instance_ = std::make_unique<NodeInstance>(options_, is_database_corrupt,
-                                             [this](const Error& error) { report_failure(error); });
+  try {
+    instance_ = std::make_unique<NodeInstance>(options_, is_database_corrupt,
+                                               [this](const Error& error) { report_failure(error); });
+  } catch (const std::runtime_error& error) {  // The process has no free descriptor or thread.
+    return make_error(ErrorCode::kIoError, "cannot start the node's threads: {}", error.what());
+  }
   return instance_->start();
 }
 

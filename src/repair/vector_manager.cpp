@@ -1,5 +1,6 @@
 #include "repair/vector_manager.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <condition_variable>
 #include <map>
 #include <thread>
@@ -59,12 +60,14 @@ class VectorManager::State {
               },
               [this] { wake_workers(); },
               [&engine] { return engine.get_queueing_delay(); }} {
+    absl::Cleanup stop_on_failure = [this] { stop(); };
     loop_.post_periodically(kMetricsInterval, [this] { update_layout_gauge(); });
     workers_.emplace_back([this] { run_worker(MaintenanceScope::kAll); });
     for (size_t index = 0; index < options_.thread_count; ++index) {
       workers_.emplace_back([this] { run_worker(MaintenanceScope::kLight); });
       workers_.emplace_back([this] { run_worker(MaintenanceScope::kHeavy); });
     }
+    std::move(stop_on_failure).Cancel();
   }
 
   // Runs handle on a request thread, with the replica that the request names.

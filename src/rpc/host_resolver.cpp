@@ -41,7 +41,12 @@ void HostResolver::resolve_host(const std::string& host, Callback<void(Result<Ad
   Host& state = hosts_[host];
   state.waiters.push_back(std::move(on_resolved));
   if (!std::exchange(state.is_lookup_running, true)) {
-    start_lookup(host);
+    try {
+      start_lookup(host);
+    } catch (const std::system_error& failure) {
+      post_result(host, make_error(ErrorCode::kUnavailable, "cannot start a thread to resolve {}: {}", host,
+                                   failure.what()));
+    }
   }
   if (!state.addresses.empty() && state.waiters.size() == 1) {
     const auto timer = std::make_shared<asio::steady_timer>(get_io_context(), kSlowLookupTime);
@@ -54,16 +59,19 @@ void HostResolver::start_lookup(const std::string& name) {
     set_thread_name("resolver");
     Result<Addresses> result = look_up_host(name);
     const MutexLock lock(lifetime->mutex);
-    if (lifetime->has_ended) {
-      return;
+    if (!lifetime->has_ended) {
+      post_result(name, std::move(result));
     }
-    asio::post(get_io_context(), [this, name, result = std::move(result)] {
-      Host& host = hosts_.at(name);
-      host.is_lookup_running = false;
-      host.addresses = result.value_or(host.addresses);
-      notify_waiters(host, host.addresses.empty() ? result : host.addresses);
-    });
   }).detach();
+}
+
+void HostResolver::post_result(const std::string& name, Result<Addresses> result) {
+  asio::post(get_io_context(), [this, name, result = std::move(result)] {
+    Host& host = hosts_.at(name);
+    host.is_lookup_running = false;
+    host.addresses = result.value_or(host.addresses);
+    notify_waiters(host, host.addresses.empty() ? result : host.addresses);
+  });
 }
 
 void HostResolver::notify_waiters(Host& host, const Result<Addresses>& result) {

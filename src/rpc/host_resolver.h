@@ -41,6 +41,7 @@ class HostResolver : public boost::asio::io_context::service {
 
   void shutdown() override;
   void start_lookup(const std::string& name);
+  void post_result(const std::string& name, Result<Addresses> result);
   static void notify_waiters(Host& host, const Result<Addresses>& result);
 
   std::map<std::string, Host> hosts_;

@@ -2,18 +2,18 @@
 
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <charconv>
+#include <list>
 
 #include "common/concurrency/mutex.h"
-#include "common/concurrency/thread_pool.h"
+#include "rpc/certificate_expiry.h"
 #include "rpc/host_resolver.h"
+#include "rpc/socket_stream.h"
 #include "rpc/tls_context.h"
 
 namespace driftless {
@@ -26,10 +26,8 @@ using SystemError = boost::system::error_code;
 using StreamCallback = Callback<void(Result<std::unique_ptr<Stream>>)>;
 
 constexpr auto kConnectTimeout = std::chrono::seconds(3);
+constexpr auto kNextAddressDelay = std::chrono::milliseconds(250);
 constexpr auto kHandshakeTimeout = std::chrono::seconds(10);
-constexpr int kAcceptBurstCount = 2;
-constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
-constexpr auto kAcceptErrorLogInterval = std::chrono::seconds(10);
 
 // Without these limits, a connection that a partition cut would stay in retransmission backoff for minutes
 // after the network heals, and a connection from a dead machine would stay open.
@@ -56,10 +54,16 @@ class SocketStream final : public Stream {
   explicit SocketStream(Socket socket) : socket_(std::move(socket)) {}
 
   void read_some(std::span<char> buffer, Callback<void(Result<size_t>)> on_read) override {
-    socket_.async_read_some(asio::buffer(buffer.data(), buffer.size()),
-                            [on_read = std::move(on_read)](SystemError error, size_t read_bytes) mutable {
-                              on_read(error ? Result<size_t>(make_stream_error(error)) : read_bytes);
-                            });
+    socket_.async_read_some(
+        asio::buffer(buffer.data(), buffer.size()),
+        [on_read = std::move(on_read), expiry_time = expiry_time_](SystemError error,
+                                                                   size_t read_bytes) mutable {
+          if (std::time(nullptr) > expiry_time) {
+            on_read(make_error(ErrorCode::kUnavailable, "the peer's certificate has expired"));
+            return;
+          }
+          on_read(error ? Result<size_t>(make_stream_error(error)) : read_bytes);
+        });
   }
 
   void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) override {
@@ -106,21 +110,109 @@ class SocketStream final : public Stream {
   }
 
   Socket& get_socket() { return socket_; }
+  void set_expiry_time(std::time_t expiry_time) { expiry_time_ = expiry_time; }
 
  private:
   Socket socket_;
+  std::time_t expiry_time_ = std::numeric_limits<std::time_t>::max();
   mutable Mutex descriptor_mutex_;
   int descriptor_ GUARDED_BY(descriptor_mutex_) = socket_.lowest_layer().native_handle();
 };
 
-// Turns a connected socket into a stream, after the TLS handshake if tls is set. expected_host is the name
-// that the server's certificate must have, and is empty on the server's side.
-void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::string& expected_host,
-                 StreamCallback on_opened) {
+// Tries the addresses of a host in turn. A silent address delays the next only briefly, and the first
+// connection wins.
+class Connector : public std::enable_shared_from_this<Connector> {
+ public:
+  Connector(EventLoop& loop, const HostAndPort& address, TlsContextPointer tls, StreamCallback on_connected)
+      : loop_(loop),
+        timer_(loop.get_context(), kConnectTimeout),
+        host_(address.host),
+        port_(std::stoi(address.port)),
+        tls_(std::move(tls)),
+        on_connected_(std::move(on_connected)) {}
+
+  void start() {
+    const auto self = shared_from_this();
+    timer_.async_wait([self](SystemError) { self->finish(make_stream_error(asio::error::timed_out)); });
+    asio::use_service<HostResolver>(loop_.get_context()).resolve_host(host_, [self](const auto& addresses) {
+      if (!addresses) {
+        self->finish(tl::unexpected(addresses.error()));
+        return;
+      }
+      self->addresses_ = *addresses;
+      self->start_attempt(0);
+    });
+  }
+
+ private:
+  // Does nothing if that attempt has started already.
+  void start_attempt(size_t address_index) {
+    if (!on_connected_ || address_index != sockets_.size() || address_index == addresses_.size()) {
+      return;
+    }
+    tcp::socket& socket = sockets_.emplace_back(loop_.get_context());
+    socket.async_connect(
+        {addresses_[address_index], port_},
+        [self = shared_from_this(), &socket](SystemError error) { self->finish_attempt(socket, error); });
+    if (sockets_.size() < addresses_.size()) {
+      loop_.post_after(kNextAddressDelay, [self = shared_from_this(), address_index] {
+        self->start_attempt(address_index + 1);
+      });
+    }
+  }
+
+  void finish_attempt(tcp::socket& socket, SystemError error) {
+    SystemError ignored;
+    // TCP lets a socket connect to itself when the target is a closed local port in the ephemeral range.
+    if (!error && socket.local_endpoint(ignored) == socket.remote_endpoint(ignored)) {
+      error = asio::error::connection_refused;
+    }
+    if (!error) {
+      finish(std::move(socket));
+    } else if (++failure_count_ == addresses_.size()) {
+      finish(make_stream_error(error));
+    } else {
+      start_attempt(sockets_.size());
+    }
+  }
+
+  // Only the first call has an effect.
+  void finish(Result<tcp::socket> result) {
+    auto on_connected = std::exchange(on_connected_, nullptr);
+    if (!on_connected) {
+      return;
+    }
+    timer_.cancel();
+    for (tcp::socket& socket : sockets_) {
+      SystemError ignored;
+      std::ignore = socket.close(ignored);
+    }
+    if (result) {
+      open_stream(std::move(*result), tls_, host_, std::move(on_connected));
+    } else {
+      on_connected(tl::unexpected(result.error()));
+    }
+  }
+
+  EventLoop& loop_;
+  asio::steady_timer timer_;
+  const std::string host_;
+  const uint16_t port_;
+  const TlsContextPointer tls_;
+  StreamCallback on_connected_;
+  HostResolver::Addresses addresses_;
+  std::list<tcp::socket> sockets_;  // One for each attempt.
+  size_t failure_count_ = 0;
+};
+
+}  // namespace
+
+Stream* open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::string& expected_host,
+                    StreamCallback on_opened) {
   configure_socket(socket);
   if (!tls) {
     on_opened(std::make_unique<SocketStream<tcp::socket>>(std::move(socket)));
-    return;
+    return nullptr;
   }
   struct Handshake {
     asio::steady_timer timer;
@@ -148,6 +240,7 @@ void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::st
         auto stream = std::move(handshake->stream);
         handshake->timer.cancel();
         if (!error) {
+          stream->set_expiry_time(get_peer_expiry_time(*stream->get_socket().native_handle()));
           on_opened(std::move(stream));
           return;
         }
@@ -160,154 +253,8 @@ void open_stream(tcp::socket socket, const TlsContextPointer& tls, const std::st
         }
         on_opened(make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", reason));
       });
+  return handshake->stream.get();
 }
-
-class Connector : public std::enable_shared_from_this<Connector> {
- public:
-  Connector(asio::io_context& context, TlsContextPointer tls, StreamCallback on_connected)
-      : resolver_(asio::use_service<HostResolver>(context)),
-        socket_(context),
-        timer_(context, kConnectTimeout),
-        tls_(std::move(tls)),
-        on_connected_(std::move(on_connected)) {}
-
-  void start(const HostAndPort& address) {
-    host_ = address.host;
-    auto self = shared_from_this();
-    timer_.async_wait([self](SystemError) { self->finish(asio::error::timed_out); });
-    resolver_.resolve_host(host_, [self, port = std::stoi(address.port)](const auto& addresses) {
-      self->connect(addresses, port);
-    });
-  }
-
- private:
-  void connect(const Result<HostResolver::Addresses>& addresses, uint16_t port) {
-    if (!on_connected_) {
-      return;
-    }
-    if (!addresses) {
-      timer_.cancel();
-      std::exchange(on_connected_, nullptr)(tl::unexpected(addresses.error()));
-      return;
-    }
-    std::vector<tcp::endpoint> endpoints;
-    for (const asio::ip::address& address : *addresses) {
-      endpoints.emplace_back(address, port);
-    }
-    asio::async_connect(
-        socket_, endpoints,
-        [self = shared_from_this()](SystemError error, const tcp::endpoint&) { self->finish(error); });
-  }
-
-  // Only the first call has an effect.
-  void finish(SystemError error) {
-    auto on_connected = std::exchange(on_connected_, nullptr);
-    if (!on_connected) {
-      return;
-    }
-    timer_.cancel();
-    SystemError ignored;
-    // TCP lets a socket connect to itself when the target is a closed local port in the ephemeral range.
-    if (!error && socket_.local_endpoint(ignored) == socket_.remote_endpoint(ignored)) {
-      error = asio::error::connection_refused;
-    }
-    if (error) {
-      std::ignore = socket_.close(ignored);
-      on_connected(make_stream_error(error));
-      return;
-    }
-    open_stream(std::move(socket_), tls_, host_, std::move(on_connected));
-  }
-
-  HostResolver& resolver_;
-  tcp::socket socket_;
-  asio::steady_timer timer_;
-  TlsContextPointer tls_;
-  std::string host_;
-  StreamCallback on_connected_;
-};
-
-// Runs on loops[0].
-struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
-  AcceptLoop(std::vector<EventLoop*> event_loops, TlsContextPointer tls_context,
-             Listener::Acceptor on_accepted)
-      : loops(std::move(event_loops)),
-        tls(std::move(tls_context)),
-        acceptor(std::move(on_accepted)),
-        socket(loops[0]->get_context()) {}
-
-  // The loop's processor time since the last accept includes that connection's handshake, whose cost depends
-  // on the key exchange that the system's OpenSSL configuration prefers.
-  void schedule_accept() {
-    const Duration cpu_time = get_thread_cpu_time();
-    const Duration interval =
-        std::min(3 * (cpu_time - std::exchange(last_cpu_time, cpu_time)), max_accept_interval) /
-        std::ssize(loops);
-    const TimePoint now = Clock::now();
-    next_accept_time = std::max(next_accept_time, now - kAcceptBurstCount * max_accept_interval) + interval;
-    loops[0]->post_after(next_accept_time - now, [self = shared_from_this()] { self->accept_next(); });
-  }
-
-  void accept_next() {
-    const size_t loop_index = accepted_count++ % loops.size();
-    socket.async_accept(loops[loop_index]->get_context(), [self = shared_from_this(), loop_index](
-                                                              SystemError error, tcp::socket peer) {
-      if (!self->socket.is_open()) {
-        return;
-      }
-      if (error) {  // Typically the file descriptor limit.
-        if (const TimePoint now = Clock::now(); now >= self->next_log_time) {
-          self->next_log_time = now + kAcceptErrorLogInterval;
-          spdlog::error("cannot accept connections: {}", error.message());
-        }
-        self->loops[0]->post_after(kAcceptRetryDelay, [self] { self->accept_next(); });
-        return;
-      }
-      self->loops[loop_index]->dispatch([tls = self->tls, acceptor = self->acceptor, loop_index,
-                                         peer = std::move(peer)]() mutable {
-        open_stream(std::move(peer), tls, "", [acceptor, loop_index](Result<std::unique_ptr<Stream>> stream) {
-          if (stream) {
-            acceptor(loop_index, std::move(*stream));
-          }
-        });
-      });
-      self->schedule_accept();
-    });
-  }
-
-  std::vector<EventLoop*> loops;
-  TlsContextPointer tls;
-  Listener::Acceptor acceptor;
-  tcp::acceptor socket;
-  size_t accepted_count = 0;
-  Duration max_accept_interval{};
-  Duration last_cpu_time{};
-  TimePoint next_accept_time;
-  TimePoint next_log_time;
-};
-
-class TcpListener final : public Listener {
- public:
-  explicit TcpListener(std::shared_ptr<AcceptLoop> accept_loop)
-      : accept_loop_(std::move(accept_loop)), endpoint_(accept_loop_->socket.local_endpoint()) {
-    accept_loop_->loops[0]->post([accept_loop = accept_loop_] { accept_loop->accept_next(); });
-  }
-
-  ~TcpListener() override {
-    accept_loop_->loops[0]->post([accept_loop = accept_loop_] { accept_loop->socket.close(); });
-  }
-
-  std::string get_address() const override {
-    const std::string host = endpoint_.address().to_string();
-    return fmt::format("{}:{}", endpoint_.address().is_v6() ? "[" + host + "]" : host, endpoint_.port());
-  }
-
- private:
-  std::shared_ptr<AcceptLoop> accept_loop_;
-  tcp::endpoint endpoint_;
-};
-
-}  // namespace
 
 Result<HostAndPort> split_address(std::string_view address) {
   const size_t colon = address.rfind(':');
@@ -340,25 +287,7 @@ void connect_stream(EventLoop& loop, const std::string& address, TlsContextPoint
     });
     return;
   }
-  std::make_shared<Connector>(loop.get_context(), std::move(tls), std::move(on_connected))->start(*parts);
-}
-
-Result<std::unique_ptr<Listener>> Listener::create(const std::string& address, std::vector<EventLoop*> loops,
-                                                   TlsContextPointer tls, Acceptor acceptor,
-                                                   Duration max_accept_interval) {
-  const auto parts = split_address(address);
-  DRIFTLESS_RETURN_IF_ERROR(parts);
-  auto accept_loop = std::make_shared<AcceptLoop>(std::move(loops), std::move(tls), std::move(acceptor));
-  accept_loop->max_accept_interval = max_accept_interval;
-  try {
-    asio::io_context& context = accept_loop->loops[0]->get_context();
-    const auto endpoints =
-        tcp::resolver(context).resolve(parts->host, parts->port, tcp::resolver::numeric_service);
-    accept_loop->socket = tcp::acceptor(context, endpoints.begin()->endpoint(), /*reuse_addr=*/true);
-  } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address, error.code().message());
-  }
-  return std::make_unique<TcpListener>(std::move(accept_loop));
+  std::make_shared<Connector>(loop, *parts, std::move(tls), std::move(on_connected))->start();
 }
 
 }  // namespace driftless

@@ -59,6 +59,9 @@ class Listener {
   virtual std::string get_address() const = 0;
 };
 
+// Returns the process's current limit on open files.
+size_t get_descriptor_limit();
+
 struct HostAndPort {
   std::string host;  // An IPv6 address has no brackets.
   std::string port;

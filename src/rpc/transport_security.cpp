@@ -64,9 +64,10 @@ Result<TlsContextPointer> load_tls_context(const TlsOptions& options) {
   }
   ssl::context& context = tls->context;
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  // A server that verifies clients fails resumed sessions unless they have a context ID.
-  const unsigned char session_context_id = 1;
-  SSL_CTX_set_session_id_context(context.native_handle(), &session_context_id, 1);
+  // A resumed session would skip the verification of the certificates, and so outlast them.
+  SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_options(context.native_handle(), SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context.native_handle(), 0);
   SSL_CTX_set_verify(
       context.native_handle(),
       SSL_VERIFY_PEER | (options.requires_peer_certificate ? SSL_VERIFY_FAIL_IF_NO_PEER_CERT : 0),

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/metrics.h"
+#include "rpc/certificate_expiry.h"
 #include "rpc/transport_security.h"
 #include "security/openssl_handle.h"
 
@@ -55,16 +56,16 @@ void CertificateMonitor::add_tls_directory(const std::filesystem::path& director
 
 void CertificateMonitor::add_certificate(const std::string& label, const std::filesystem::path& path) {
   const Handle<X509> certificate = read_certificate(path);
-  std::tm expiry{};
-  if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1) {
+  const std::optional<std::time_t> expiry_unix_seconds =
+      certificate ? get_expiry_time(*certificate) : std::nullopt;
+  if (!expiry_unix_seconds) {
     spdlog::error("cannot read the expiry time of the certificate {}", path.string());
     return;
   }
-  const std::time_t expiry_unix_seconds = timegm(&expiry);
-  expiry_times_[path.string()] = expiry_unix_seconds;
+  expiry_times_[path.string()] = *expiry_unix_seconds;
   get_gauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate in use expires",
             {{"certificate", label}})
-      .Set(static_cast<double>(expiry_unix_seconds));
+      .Set(static_cast<double>(*expiry_unix_seconds));
 }
 
 void CertificateMonitor::log_expiry() const {

@@ -26,29 +26,24 @@ def node_proxies(cluster):
         yield proxies
 
 
-def can_write_all_shards(cluster):
-    paths = [f"/v1/passages/{index}" for index in range(30)]
-    return all(cluster.client.send_request("PUT", path, {"text": "notice"}).status == 200 for path in paths)
-
-
 def test_connection_to_another_node_is_replaced(cluster, node_proxies):
     targets = [proxy.target for proxy in node_proxies]
     for index, proxy in enumerate(node_proxies):
         proxy.target = targets[index - 1]
     cluster.start_processes(*cluster.list_names("node"))
-    assert not can_write_all_shards(cluster)
+    assert not cluster.can_write_all_shards()
 
     for proxy, target in zip(node_proxies, targets, strict=True):
         proxy.target = target
-    wait_until(lambda: can_write_all_shards(cluster), "all shards take writes", timeout_s=60)
+    wait_until(cluster.can_write_all_shards, "all shards take writes", timeout_s=60)
 
 
 def test_silent_connection_is_replaced(cluster, node_proxies):
     cluster.start_processes(*cluster.list_names("node"))
     cluster.wait_until_verified()
-    assert can_write_all_shards(cluster)
+    assert cluster.can_write_all_shards()
 
     for proxy in node_proxies:
         proxy.silence_connections()
-    wait_until(lambda: can_write_all_shards(cluster), "all shards take writes", timeout_s=60)
+    wait_until(cluster.can_write_all_shards, "all shards take writes", timeout_s=60)
     cluster.wait_until_verified()

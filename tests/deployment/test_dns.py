@@ -1,37 +1,70 @@
-"""Failover while one controller's name does not resolve."""
+"""Connections to DNS names that resolve slowly, or to several addresses."""
 
-import os
+import contextlib
 import signal
-import subprocess
+import socket
 from pathlib import Path
 
+import pytest
+from support.preload import preload_library
 from support.waiting import wait_until
 
 
-def test_lookup_that_hangs_blocks_neither_failover_nor_shutdown(start_cluster, tmp_path, monkeypatch):
+@pytest.fixture
+def cluster(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster()
-    library_path = tmp_path / "slow_resolver.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", Path(__file__).with_name("slow_resolver.c"), "-o", library_path],
-        check=True,
-    )
-    monkeypatch.setenv("LD_PRELOAD", str(library_path))
-    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0")
+    preload_library(monkeypatch, Path(__file__).with_name("slow_resolver.c"), tmp_path)
+    return cluster
+
+
+def restart_members(cluster, edit_controller_addresses):
     names = cluster.list_names("node", "gateway")
     cluster.kill_processes(*names)
     for name in names:
         argv = cluster.get_process(name)["argv"]
         index = argv.index("--controllers") + 1
-        argv[index] = "dead.test:1," + argv[index].replace("127.0.0.1", "live.test")
+        argv[index] = edit_controller_addresses(argv[index])
         cluster.update_process(name, argv=argv)
     cluster.start_processes(*names)
+
+
+def test_lookup_that_hangs_blocks_neither_failover_nor_shutdown(cluster):
+    restart_members(cluster, lambda addresses: "dead.test:1," + addresses.replace("127.0.0.1", "live.test"))
     cluster.kill_processes(cluster.wait_until_verified()["active_controller"], "node-0")
-
-    def can_write_all_shards():
-        paths = [f"/v1/passages/{index}" for index in range(30)]
-        return all(
-            cluster.client.send_request("PUT", path, {"text": "notice"}).status == 200 for path in paths
-        )
-
-    wait_until(can_write_all_shards, "the other controller has replaced the primaries")
+    wait_until(cluster.can_write_all_shards, "the other controller has replaced the primaries")
     cluster.kill_processes("node-1", signal_number=signal.SIGTERM)
+
+
+def test_second_address_is_tried_if_the_first_is_silent(cluster):
+    with contextlib.ExitStack() as stack:
+        for name in cluster.list_names("controller"):
+            # The kernel ignores connection attempts while a listener's backlog is full.
+            address = ("127.0.0.2", cluster.get_process(name)["ports"][0])
+            stack.enter_context(socket.create_server(address, backlog=0))
+            stack.enter_context(socket.create_connection(address))
+        restart_members(cluster, lambda addresses: addresses.replace("127.0.0.1", "multihomed.test"))
+        cluster.wait_until_verified(timeout_s=60)
+
+
+def test_processes_survive_the_limit_on_threads(cluster, tmp_path, monkeypatch):
+    limit_path = tmp_path / "thread-limit"
+    monkeypatch.setenv("THREAD_LIMIT_PATH", str(limit_path))
+    preload_library(monkeypatch, Path(__file__).with_name("thread_limit.c"), tmp_path)
+    controller_names = cluster.list_names("controller")
+    cluster.kill_processes(*controller_names)
+    cluster.start_processes(*controller_names)
+    restart_members(cluster, lambda addresses: addresses.replace("127.0.0.1", "live.test"))
+    active_name = cluster.wait_until_verified()["active_controller"]
+    (standby_name,) = set(controller_names) - {active_name}
+
+    limit_path.touch()
+    cluster.kill_processes(active_name)
+    wait_until(
+        lambda: "cannot start the tenure" in cluster.read_log(standby_name) or cluster.list_defects(),
+        "the standby has tried to take over",
+    )
+    assert not cluster.list_defects()
+    assert cluster.can_write_all_shards()
+
+    limit_path.unlink()
+    cluster.wait_for_state(lambda state: state["active_controller"] == standby_name, "the standby is active")

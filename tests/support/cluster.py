@@ -214,6 +214,10 @@ class Cluster:
         urls = [url for name, url in gateways if name not in self._stopped_names]
         wait_until(lambda: all(map(is_answer_full, urls)), f"{self.directory} gives full answers", **options)
 
+    def can_write_all_shards(self):
+        paths = [f"/v1/passages/{index}" for index in range(30)]
+        return all(self.client.send_request("PUT", path, {"text": "notice"}).status == 200 for path in paths)
+
     def list_defects(self):
         """Describe each process that exited by itself, and each defect report in a log."""
         defects = []

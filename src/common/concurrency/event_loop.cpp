@@ -27,6 +27,9 @@ sigset_t get_termination_signals() {
 struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  // Asio opens its descriptors for the first timer or socket, and throws if it cannot. That must not happen
+  // in a task.
+  asio::steady_timer first_timer{context};
   std::thread thread;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <system_error>
 
 #include "common/concurrency/mutex.h"
 
@@ -44,22 +45,31 @@ class ParallelLoop {
   size_t finished_count_ GUARDED_BY(mutex_) = 0;
 };
 
+// Returns null while the process cannot start the threads. A pool's threads inherit the priority of the
+// caller that creates it.
+ThreadPool* get_shared_pool(size_t thread_count) {
+  try {
+    if (has_background_priority()) {
+      static ThreadPool pool("parallel-bg", thread_count);
+      return &pool;
+    }
+    static ThreadPool pool("parallel", thread_count);
+    return &pool;
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 void run_in_parallel(size_t item_count, size_t items_per_task,
                      absl::FunctionRef<void(size_t, size_t)> function) {
   static const size_t helper_count = get_core_count() - 1;
-  if (helper_count == 0 || item_count <= items_per_task) {
-    ParallelLoop(item_count, items_per_task, function).run_tasks();
-    return;
-  }
-  // A pool's threads inherit the priority of the caller that creates it.
-  if (has_background_priority()) {
-    static ThreadPool helpers("parallel-bg", helper_count);
-    run_in_parallel(helpers, helper_count, item_count, items_per_task, function);
+  if (ThreadPool* helpers =
+          helper_count > 0 && item_count > items_per_task ? get_shared_pool(helper_count) : nullptr) {
+    run_in_parallel(*helpers, helper_count, item_count, items_per_task, function);
   } else {
-    static ThreadPool helpers("parallel", helper_count);
-    run_in_parallel(helpers, helper_count, item_count, items_per_task, function);
+    ParallelLoop(item_count, items_per_task, function).run_tasks();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "common/concurrency/thread_pool.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -22,6 +23,7 @@ void increase_nice_value(int increment) {
 }  // namespace
 
 ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count, void (*initialize_thread)()) {
+  absl::Cleanup stop_on_failure = [this] { stop(); };
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, thread_name, initialize_thread] {
       set_thread_name(thread_name);
@@ -31,6 +33,7 @@ ThreadPool::ThreadPool(const std::string& thread_name, size_t thread_count, void
       run_tasks();
     });
   }
+  std::move(stop_on_failure).Cancel();
 }
 
 ThreadPool::~ThreadPool() {
