@@ -63,7 +63,9 @@ void ActiveTenure::stop() {
 Status ActiveTenure::load_records() {
   auto records = store_.load_records();
   DRIFTLESS_RETURN_IF_ERROR(records);
-  const auto joined_cluster_id = read_cluster_id(options_.data_directory);
+  const auto joined_cluster_id =
+      read_cluster_id(options_.data_directory,
+                      records->empty() ? UnknownClusterPolicy::kRefuse : UnknownClusterPolicy::kRejoin);
   DRIFTLESS_RETURN_IF_ERROR(joined_cluster_id);
   const std::string stored_cluster_id = records->empty() ? "" : records->front().cluster().cluster_id();
   if (!joined_cluster_id->empty() && *joined_cluster_id != stored_cluster_id) {
@@ -71,6 +73,8 @@ Status ActiveTenure::load_records() {
                       options_.data_directory.string(), *joined_cluster_id,
                       records->empty() ? "no cluster" : "cluster " + stored_cluster_id);
   }
+  CoordinatorOptions coordinator_options = options_.coordinator;
+  coordinator_options.is_cluster_inherited = !records->empty();
   if (records->empty()) {
     auto record = create_cluster();
     DRIFTLESS_RETURN_IF_ERROR(record);
@@ -82,7 +86,7 @@ Status ActiveTenure::load_records() {
                cluster.shard_count(), cluster.replica_count(),
                format_space_id(SpaceId{cluster.spaces().active().space()}));
   const MutexLock lock(mutex_);
-  coordinator_.emplace(options_.coordinator, generate_random_id(), *records);
+  coordinator_.emplace(coordinator_options, generate_random_id(), *records);
   has_loaded_records_ = true;
   get_counter("controller_terms_total", "Tenures that this controller has begun").Increment();
   get_gauge("controller_activation_timestamp_seconds", "When this controller last became active")
@@ -134,7 +138,16 @@ Status ActiveTenure::commit_decision(const Decision& decision, std::unique_lock<
 Status ActiveTenure::run_next_command(std::unique_lock<std::mutex>& lock) {
   QueuedCommand command = std::move(commands_.front());
   commands_.pop_front();
-  const Result<Decision> decision = command.plan(coordinator_->get_model());
+  const ClusterModel& model = coordinator_->get_model();
+  proto::CommandResponse response;
+  if (!command.plan) {
+    *response.mutable_ticket() = CommandTickets::issue_ticket(model, command.ticket.node(), Clock::now());
+    command.respond(response);
+    return {};
+  }
+  const Result<Decision> decision = tickets_.redeem_ticket(model, command.ticket, Clock::now()).and_then([&] {
+    return command.plan(model);
+  });
   if (!decision) {
     command.respond(tl::unexpected(decision.error()));
     return {};
@@ -144,8 +157,7 @@ Status ActiveTenure::run_next_command(std::unique_lock<std::mutex>& lock) {
         make_error(ErrorCode::kUnavailable, "the outcome is unknown: {}", status.error().message));
     return status;
   }
-  proto::CommandResponse response;
-  *response.mutable_spaces() = coordinator_->get_model().cluster.spaces();
+  *response.mutable_spaces() = model.cluster.spaces();
   command.respond(response);
   return {};
 }
@@ -162,14 +174,26 @@ void ActiveTenure::compact_history(std::unique_lock<std::mutex>& lock) {
   lock.lock();
 }
 
-void ActiveTenure::submit_command(Command command, Responder<proto::CommandResponse> respond) {
+void ActiveTenure::request_command_ticket(const std::string& node,
+                                          Responder<proto::CommandResponse> respond) {
+  QueuedCommand command{.respond = std::move(respond)};
+  command.ticket.set_node(node);
+  enqueue_command(std::move(command));
+}
+
+void ActiveTenure::submit_command(proto::CommandTicket ticket, Command command,
+                                  Responder<proto::CommandResponse> respond) {
+  enqueue_command({std::move(command), std::move(ticket), std::move(respond)});
+}
+
+void ActiveTenure::enqueue_command(QueuedCommand command) {
   const MutexLock lock(mutex_);
   if (!coordinator_) {
-    respond(make_inactive_error());
+    command.respond(make_inactive_error());
   } else if (commands_.size() >= kMaxWaitingRequestCount) {
-    respond(make_error(ErrorCode::kOverloaded, "{} commands are waiting", kMaxWaitingRequestCount));
+    command.respond(make_error(ErrorCode::kOverloaded, "{} commands are waiting", kMaxWaitingRequestCount));
   } else {
-    commands_.push_back({std::move(command), std::move(respond)});
+    commands_.push_back(std::move(command));
     work_available_.notify_one();
   }
 }

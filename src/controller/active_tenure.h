@@ -12,6 +12,7 @@
 #include "controller/controller_options.h"
 #include "controller/coordinator/coordinator.h"
 #include "controller/etcd/record_store.h"
+#include "controller/planning/command_tickets.h"
 #include "proto/admin.pb.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
@@ -35,9 +36,13 @@ class ActiveTenure {
   // Responds after the members have sent fresh reports, or after 200 ms with the reports at hand.
   void request_cluster_state(Responder<proto::ClusterStateResponse> respond);
 
-  // Plans the command between two other decisions, and responds once it has committed. After kUnavailable
-  // it may have committed or not.
-  void submit_command(Command command, Responder<proto::CommandResponse> respond);
+  // Responds with the ticket for a command on the node, or on the model if node is empty.
+  void request_command_ticket(const std::string& node, Responder<proto::CommandResponse> respond);
+
+  // Plans the command between two other decisions if its ticket is still valid, and responds once it has
+  // committed. After kUnavailable it may have committed or not.
+  void submit_command(proto::CommandTicket ticket, Command command,
+                      Responder<proto::CommandResponse> respond);
 
   [[nodiscard]] Result<proto::IncidentListResponse> list_incidents(const proto::IncidentListRequest& request);
 
@@ -56,10 +61,13 @@ class ActiveTenure {
   using StateResponders = std::vector<Responder<proto::ClusterStateResponse>>;
 
   struct QueuedCommand {
+    // Null in a request for a ticket, of which only the node is then set.
     Command plan;
+    proto::CommandTicket ticket;
     Responder<proto::CommandResponse> respond;
   };
 
+  void enqueue_command(QueuedCommand command);
   Status load_records();
   Result<proto::StoredRecord> create_cluster();
   Status commit_decisions();
@@ -88,6 +96,7 @@ class ActiveTenure {
   StateResponders next_round_responders_ GUARDED_BY(mutex_);  // Arrived after it started.
   TimePoint round_start_time_ GUARDED_BY(mutex_);
   std::deque<QueuedCommand> commands_ GUARDED_BY(mutex_);
+  CommandTickets tickets_ GUARDED_BY(mutex_);
   TimePoint next_metrics_time_ GUARDED_BY(mutex_);
   TimePoint next_compaction_time_ GUARDED_BY(mutex_);
 

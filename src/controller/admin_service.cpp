@@ -29,16 +29,17 @@ void register_command(RpcServer& server, const TenureFinder& find_tenure, Plan p
   register_tenure_method<Request, proto::CommandResponse>(
       server, find_tenure,
       [plan](const auto& tenure, Request request, Responder<proto::CommandResponse> respond) {
-        tenure->submit_command([plan, request](const ClusterModel& model) { return plan(model, request); },
-                               std::move(respond));
+        tenure->submit_command(
+            request.ticket(), [plan, request](const ClusterModel& model) { return plan(model, request); },
+            std::move(respond));
       });
 }
 
 // The bundle is durable here before the cluster record names it, so that the members can fetch it.
-void start_upgrade(ActiveTenure& tenure, DriftService& drift, std::string bundle_bytes,
+void start_upgrade(ActiveTenure& tenure, DriftService& drift, proto::UpgradeRequest request,
                    Responder<proto::CommandResponse> respond) {
   const auto target =
-      ModelBundle::parse(std::move(bundle_bytes))
+      ModelBundle::parse(std::move(*request.mutable_bundle()))
           .map_error([](const Error& error) {
             return Error{ErrorCode::kInvalidArgument, "the body is not a model bundle: " + error.message};
           })
@@ -47,8 +48,9 @@ void start_upgrade(ActiveTenure& tenure, DriftService& drift, std::string bundle
     respond(tl::unexpected(target.error()));
     return;
   }
-  tenure.submit_command([target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
-                        std::move(respond));
+  tenure.submit_command(
+      request.ticket(), [target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
+      std::move(respond));
 }
 
 // etcd holds only the anchors' numbers, so their texts disappear with the model.
@@ -73,6 +75,10 @@ void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, 
       server, find_tenure, [&drift](const auto& tenure, const auto& request, auto respond) {
         respond(tenure->list_incidents(request).map(std::bind_front(add_anchor_texts, std::cref(drift))));
       });
+  register_tenure_method<proto::CommandTicketRequest, proto::CommandResponse>(
+      server, find_tenure, [](const auto& tenure, const auto& request, auto respond) {
+        tenure->request_command_ticket(request.node(), std::move(respond));
+      });
   register_tenure_method<proto::UpgradeRequest, proto::CommandResponse>(
       server, find_tenure, [&](const auto& tenure, proto::UpgradeRequest request, auto respond) {
         if (bundle_worker.get_queue_length() >= kMaxQueuedBundleCount) {
@@ -81,7 +87,7 @@ void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, 
         }
         bundle_worker.submit(
             [&drift, tenure, request = std::move(request), respond = std::move(respond)]() mutable {
-              start_upgrade(*tenure, drift, std::move(*request.mutable_bundle()), std::move(respond));
+              start_upgrade(*tenure, drift, std::move(request), std::move(respond));
             });
       });
   register_command<proto::UpgradeAbortRequest>(

@@ -12,8 +12,8 @@ namespace driftless {
 // Fails with kNotPrimary on a standby.
 using TenureFinder = std::function<Result<std::shared_ptr<ActiveTenure>>()>;
 
-// Serves ClusterStateRequest, IncidentListRequest, UpgradeRequest, UpgradeAbortRequest, DrainRequest and
-// NodeRemovalRequest. bundle_worker validates and stores uploaded bundles.
+// Serves ClusterStateRequest and the requests of admin.proto. bundle_worker validates and stores uploaded
+// bundles.
 void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, DriftService& drift,
                             ThreadPool& bundle_worker);
 

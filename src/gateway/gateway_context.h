@@ -10,6 +10,8 @@
 
 namespace driftless {
 
+class ViewStore;
+
 // Everything referred to outlives the parts, and its threads are stopped before the parts are destroyed.
 struct GatewayContext {
   // Runs the searches' calls to nodes, so that the number of messages does not grow with the number of
@@ -27,6 +29,7 @@ struct GatewayContext {
   RpcClient& write_client;
   DriftService& drift;
   TopologySource& topology_source;
+  ViewStore& view_store;
 };
 
 // Texts up to this total size are embedded on an event loop, and larger ones by a worker.

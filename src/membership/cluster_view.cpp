@@ -4,6 +4,16 @@
 #include "rpc/peer_address.h"
 
 namespace driftless {
+namespace {
+
+void encode_commits(const std::map<ShardId, LogPoint>& commits,
+                    google::protobuf::Map<uint32_t, proto::LogPoint>& output) {
+  for (const auto& [shard, point] : commits) {
+    output[to_underlying(shard)] = encode_log_point(point);
+  }
+}
+
+}  // namespace
 
 std::string get_peer_address(const proto::Member& member) {
   return format_peer_address(member.name(), member.address());
@@ -56,6 +66,14 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
     routes.resize(settings.shard_count());
     routes.at(route.shard()) = route;
   }
+  for (const auto& [shard, point] : update.commits()) {
+    apply_commit(ShardId{shard}, decode_log_point(point));
+  }
+}
+
+bool ClusterView::apply_commit(ShardId shard, LogPoint point) {
+  LogPoint& known = commits[shard];
+  return std::exchange(known, std::max(known, point)) < point;
 }
 
 bool ClusterView::apply_configuration(const proto::ShardConfiguration& configuration) {
@@ -79,6 +97,7 @@ proto::ViewUpdate ClusterView::to_update() const {
     *update.add_assignments() = assignment;
   }
   update.mutable_routes()->Add(routes.begin(), routes.end());
+  encode_commits(commits, *update.mutable_commits());
   return update;
 }
 
@@ -100,6 +119,10 @@ void ClusterView::add_known_decisions(const ClusterView* current_view,
   const bool is_complete = request.base_sequence() == 0;
   if (is_complete) {
     *request.mutable_known_spaces() = settings.spaces();
+  }
+  // A gateway also learns of commits from the primaries.
+  if (is_complete || request.member().role() == proto::ROLE_GATEWAY) {
+    encode_commits(commits, *request.mutable_known_commits());
   }
   for (const auto& [shard, assignment] : assignments) {
     if (is_complete ||

@@ -9,6 +9,7 @@
 
 #include "common/types.h"
 #include "proto/control.pb.h"
+#include "replication/types.h"
 
 namespace driftless {
 
@@ -29,6 +30,8 @@ struct ClusterView {
   std::map<ShardId, proto::ShardAssignment> assignments;
   // On a gateway: one for each shard, by shard number. A route has no replicas until the shard is placed.
   std::vector<proto::ShardRoute> routes;
+  // The last entry of each shard that this process knows to be committed. No shard restarts without it.
+  std::map<ShardId, LogPoint> commits;
 
   // Returns null for an unknown name.
   const proto::Member* find_member(std::string_view name) const;
@@ -40,6 +43,8 @@ struct ClusterView {
   void apply_update(const proto::ViewUpdate& update);
   // Stores the configuration in its shard's assignment, and returns true, if it is newer than the one there.
   bool apply_configuration(const proto::ShardConfiguration& configuration);
+  // Stores the point in commits, and returns true, if it is later than the one there.
+  bool apply_commit(ShardId shard, LogPoint point);
   // Returns an update of no tenure, which turns an empty view into this one.
   proto::ViewUpdate to_update() const;
 

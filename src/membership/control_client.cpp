@@ -43,10 +43,10 @@ class ControlClient::State {
     }
     auto cluster_id = read_cluster_id(options_.data_directory);
     DRIFTLESS_RETURN_IF_ERROR(cluster_id);
-    loop_.post([this, cluster_id = std::move(*cluster_id), advertised_address] {
-      if (!cluster_id.empty()) {
-        load_state(cluster_id);
-      }
+    if (!cluster_id->empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(load_state(*cluster_id));
+    }
+    loop_.post([this, advertised_address] {
       member_.set_name(options_.name);
       member_.set_role(options_.role);
       member_.set_address(advertised_address);
@@ -113,11 +113,12 @@ class ControlClient::State {
   }
 
  private:
-  void load_state(const std::string& cluster_id) {
+  Status load_state(const std::string& cluster_id) {
+    DRIFTLESS_RETURN_IF_ERROR(view_store_.load(cluster_id));
+    DRIFTLESS_RETURN_IF_ERROR(keys_.load(cluster_id));
     cluster_id_ = cluster_id;
-    view_store_.load(cluster_id);
-    keys_.load(cluster_id);
     options_.credentials.membership.set_cluster_id(cluster_id);
+    return {};
   }
 
   void request_keys(const proto::KeyTableRequest& request,
@@ -198,7 +199,7 @@ class ControlClient::State {
     // From then on the controller of any other cluster refuses this member's heartbeats.
     if (cluster_id_.empty()) {
       DRIFTLESS_RETURN_IF_ERROR(write_cluster_id(options_.data_directory, update.settings().cluster_id()));
-      load_state(update.settings().cluster_id());
+      DRIFTLESS_RETURN_IF_ERROR(load_state(update.settings().cluster_id()));
     }
     if (!view_ || view_->tenure != update.tenure()) {
       keys_.mark_stale();

@@ -7,13 +7,15 @@ KeyReplica::KeyReplica(const std::filesystem::path& data_directory, ControllerCa
         return read_table([](const KeyTable& table) { return table.collect_update(0); }).SerializeAsString();
       }) {}
 
-void KeyReplica::load(std::string_view cluster_id) {
-  proto::KeyTableUpdate update;
-  if (const auto content = file_.load(cluster_id); content && update.ParseFromString(*content)) {
-    const WriterLock lock(mutex_);
-    table_.merge_update(update);
-  }
-  is_loaded_ = true;
+Status KeyReplica::load(std::string_view cluster_id) {
+  return file_.load(cluster_id).map([this](const std::optional<std::string>& content) {
+    // A damaged file may have held keys, so the table counts toward no quorum until a controller has sent it.
+    if (proto::KeyTableUpdate update; content && update.ParseFromString(*content)) {
+      const WriterLock lock(mutex_);
+      table_.merge_update(update);
+      is_loaded_ = true;
+    }
+  });
 }
 
 proto::KeyTableSummary KeyReplica::get_summary() const {
@@ -53,7 +55,8 @@ void KeyReplica::synchronize_if_stale() {
 void KeyReplica::handle_poll(const proto::KeyPollRequest& request,
                              Callback<void(Result<proto::KeyTableSummary>)> respond) {
   if (!is_loaded_) {
-    respond(make_error(ErrorCode::kUnavailable, "the node has not joined the cluster yet"));
+    respond(
+        make_error(ErrorCode::kUnavailable, "the node has not received the API keys from a controller yet"));
     return;
   }
   {
@@ -100,6 +103,9 @@ void KeyReplica::send_request(proto::KeyTableRequest request) {
       return;
     }
     if (merge_update(*update)) {
+      if (!is_loaded_.exchange(true)) {
+        file_.schedule_write();
+      }
       if (update->is_verified()) {
         record_verification(start_time);
       }

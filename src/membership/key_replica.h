@@ -23,7 +23,7 @@ class KeyReplica {
   KeyReplica(const std::filesystem::path& data_directory, ControllerCall call_controller);
 
   // Call it before the first synchronization.
-  void load(std::string_view cluster_id);
+  [[nodiscard]] Status load(std::string_view cluster_id);
   void retry_write() { file_.retry_write(); }
 
   // When on_done gets success, this copy has every change that was committed before the call, and etcd has

@@ -2,14 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
 #include "common/files/file.h"
 #include "common/hash.h"
 
 namespace driftless {
 namespace {
 
-// Version 2 only added fields, so a file of version 1 is read as it is.
-constexpr uint32_t kStateFileFormatVersion = 2;
+// Each version only added fields, so a file of an earlier one is read as it is.
+constexpr uint32_t kStateFileFormatVersion = 3;
 constexpr size_t kChecksumLineBytes = 17;
 
 std::string append_checksum(std::string_view content) {
@@ -25,7 +27,7 @@ Status write_checksummed_file(const std::filesystem::path& path, std::string_vie
 Result<std::optional<std::string>> read_checksummed_file(const std::filesystem::path& path) {
   const auto bytes = read_file(path);
   if (!bytes && bytes.error().code == ErrorCode::kNotFound) {
-    return std::nullopt;
+    return std::string();
   }
   DRIFTLESS_RETURN_IF_ERROR(bytes);
   std::string content = bytes->substr(0, bytes->size() - std::min(bytes->size(), kChecksumLineBytes));
@@ -36,6 +38,16 @@ Result<std::optional<std::string>> read_checksummed_file(const std::filesystem::
   return content;
 }
 
+Result<std::string> read_state_file_cluster_id(const std::filesystem::path& path) {
+  return read_checksummed_file(path).map([](const std::optional<std::string>& content) {
+    std::istringstream lines(content.value_or(""));
+    std::string line;
+    std::getline(lines, line);  // The format version.
+    std::getline(lines, line);
+    return line;
+  });
+}
+
 StateFile::StateFile(std::filesystem::path path, Callback<std::string() const> serialize)
     : path_(std::move(path)), serialize_(std::move(serialize)) {}
 
@@ -44,22 +56,24 @@ StateFile::~StateFile() {
   std::ignore = sync();
 }
 
-std::optional<std::string> StateFile::load(std::string_view cluster_id) {
+Result<std::optional<std::string>> StateFile::load(std::string_view cluster_id) {
   const MutexLock lock(write_mutex_);
   const auto format_header = [&](uint32_t version) {
     return fmt::format("driftless {} {}\n{}\n", path_.filename().string(), version, cluster_id);
   };
   header_ = format_header(kStateFileFormatVersion);
   remove_temporary_files(path_);
-  const auto content = read_checksummed_file(path_);
-  if (!content) {
-    spdlog::error("{}", content.error().message);
-  } else if (*content && ((*content)->starts_with(header_) || (*content)->starts_with(format_header(1)))) {
-    return (*content)->substr(header_.size());
-  } else if (*content) {
-    spdlog::error("{} is not of format version {} and cluster {}, and will be written again", path_.string(),
-                  kStateFileFormatVersion, cluster_id);
+  auto content = read_checksummed_file(path_);
+  if (!content || !*content || (*content)->empty()) {
+    return content;
   }
+  for (uint32_t version = 1; version <= kStateFileFormatVersion; ++version) {
+    if (const std::string header = format_header(version); (*content)->starts_with(header)) {
+      return (*content)->substr(header.size());
+    }
+  }
+  spdlog::error("{} is not of format version {} and cluster {}, and will be written again", path_.string(),
+                kStateFileFormatVersion, cluster_id);
   return std::nullopt;
 }
 

@@ -15,8 +15,11 @@ namespace driftless {
 // Appends a line with the XXH3-64 of content, and replaces the file atomically and durably.
 [[nodiscard]] Status write_checksummed_file(const std::filesystem::path& path, std::string_view content);
 
-// Returns nothing if the file is missing, or does not match its checksum.
+// Returns an empty string if the file is missing, and nothing if it does not match its checksum.
 [[nodiscard]] Result<std::optional<std::string>> read_checksummed_file(const std::filesystem::path& path);
+
+// Returns the cluster ID in the header of a StateFile, or an empty string if the file is missing or damaged.
+[[nodiscard]] Result<std::string> read_state_file_cluster_id(const std::filesystem::path& path);
 
 // A checksummed file that follows a value in memory. Thread-safe.
 class StateFile {
@@ -26,8 +29,10 @@ class StateFile {
   // Writes a pending change.
   ~StateFile();
 
-  // Call it first. Returns nothing unless the file is intact and belongs to cluster_id.
-  [[nodiscard]] std::optional<std::string> load(std::string_view cluster_id);
+  // Call it first. Returns an empty string if the file is missing, and nothing if it is damaged, or of
+  // another cluster or an unknown version. Fails if the file cannot be read, and must then not be used
+  // further.
+  [[nodiscard]] Result<std::optional<std::string>> load(std::string_view cluster_id);
 
   // Call it after the value has changed. Changes that arrive during one write share the next.
   void schedule_write();

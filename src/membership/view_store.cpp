@@ -5,17 +5,24 @@ namespace driftless {
 ViewStore::ViewStore(const std::filesystem::path& data_directory)
     : file_(data_directory / "view", [this] { return to_update().SerializeAsString(); }) {}
 
-void ViewStore::load(std::string_view cluster_id) {
-  proto::ViewUpdate update;
-  if (const auto content = file_.load(cluster_id); content && update.ParseFromString(*content)) {
-    const MutexLock lock(mutex_);
-    view_.apply_update(update);
+ViewStore::~ViewStore() {
+  if (has_unwritten_commits_) {
+    file_.schedule_write();
   }
+}
+
+Status ViewStore::load(std::string_view cluster_id) {
+  return file_.load(cluster_id).map([this](const std::optional<std::string>& content) {
+    if (proto::ViewUpdate update; content && update.ParseFromString(*content)) {
+      const MutexLock lock(mutex_);
+      view_.apply_update(update);
+    }
+  });
 }
 
 void ViewStore::record_update(const proto::ViewUpdate& update) {
   if (update.has_settings() || !update.members().empty() || !update.assignments().empty() ||
-      !update.routes().empty()) {
+      !update.routes().empty() || !update.commits().empty()) {
     const MutexLock lock(mutex_);
     view_.apply_update(update);
     file_.schedule_write();
@@ -25,6 +32,21 @@ void ViewStore::record_update(const proto::ViewUpdate& update) {
 void ViewStore::record_configuration(const proto::ShardConfiguration& configuration) {
   const MutexLock lock(mutex_);
   if (view_.apply_configuration(configuration)) {
+    file_.schedule_write();
+  }
+}
+
+void ViewStore::record_commit(ShardId shard, LogPoint point) {
+  const MutexLock lock(mutex_);
+  has_unwritten_commits_ |= view_.apply_commit(shard, point);
+}
+
+void ViewStore::retry_write() {
+  constexpr std::chrono::seconds kCommitWriteInterval{1};
+  file_.retry_write();
+  const MutexLock lock(mutex_);
+  if (Clock::now() >= next_commit_write_time_ && std::exchange(has_unwritten_commits_, false)) {
+    next_commit_write_time_ = Clock::now() + kCommitWriteInterval;
     file_.schedule_write();
   }
 }

@@ -14,14 +14,19 @@ namespace driftless {
 class ViewStore {
  public:
   explicit ViewStore(const std::filesystem::path& data_directory);
+  // Writes what is pending.
+  ~ViewStore();
 
-  // Call it first.
-  void load(std::string_view cluster_id);
+  // Call it first. Fails if the file cannot be read.
+  [[nodiscard]] Status load(std::string_view cluster_id);
 
   void record_update(const proto::ViewUpdate& update);
   // For a configuration that a replica may have learned from a peer.
   void record_configuration(const proto::ShardConfiguration& configuration);
-  void retry_write() { file_.retry_write(); }
+  // For a write that a primary has acknowledged. A later retry_write() stores it.
+  void record_commit(ShardId shard, LogPoint point);
+  // Schedules a write if the last one has failed, and at most once a second for record_commit().
+  void retry_write();
   // Makes everything that has been recorded durable.
   [[nodiscard]] Status sync() { return file_.sync(); }
 
@@ -32,6 +37,8 @@ class ViewStore {
  private:
   mutable Mutex mutex_;
   ClusterView view_ GUARDED_BY(mutex_);
+  bool has_unwritten_commits_ GUARDED_BY(mutex_) = false;
+  TimePoint next_commit_write_time_ GUARDED_BY(mutex_);
   StateFile file_;
 };
 

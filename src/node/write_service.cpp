@@ -141,10 +141,13 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
     pending_bytes_ -= size_bytes;
     shards_.at(shard).pending_bytes -= size_bytes;
     latency.Observe(get_elapsed_seconds(start));
-    respond(outcome.map([](const std::vector<Version>& versions) {
+    respond(outcome.map([&](const std::vector<Version>& versions) {
       mutation_counter.Increment(static_cast<double>(versions.size()));
       proto::WriteResponse response;
       response.mutable_versions()->Add(versions.begin(), versions.end());
+      const proto::ReplicaReport report = host_.find_replica(shard)->get_replica()->get_report();
+      response.set_committed_epoch(report.applied().epoch());
+      response.set_committed_position(report.applied().position());
       return response;
     }));
   };

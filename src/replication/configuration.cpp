@@ -54,8 +54,10 @@ bool is_eviction_pending(const proto::ShardConfiguration& configuration) {
   return has_evicted_member && admits_no_member(activated_members, configuration.members());
 }
 
-bool is_dropped_by(LogPoint applied, const proto::LogPoint& recovery) {
-  return applied.epoch < Epoch{recovery.epoch()} && applied.position >= LogPosition{recovery.position()};
+bool is_dropped_by(LogPoint point, const proto::EpochStart& start) {
+  return point.epoch < Epoch{start.epoch()} &&
+         (point.position >= LogPosition{start.position()} ||
+          (start.has_previous_epoch() && point.epoch > Epoch{start.previous_epoch()}));
 }
 
 bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied) {

@@ -29,11 +29,10 @@ bool is_activated(const proto::ShardConfiguration& configuration);
 // such an activation, and a recovery has more disks to choose from without it, so it waits for a write.
 bool is_eviction_pending(const proto::ShardConfiguration& configuration);
 
-// Whether a replica that has applied the log up to `applied` holds entries that the epoch with the no-op
-// `recovery` dropped. That takes a majority of old disks.
-bool is_dropped_by(LogPoint applied, const proto::LogPoint& recovery);
+// Whether a log with the entry `start` lacks the entry `point` of an earlier epoch.
+bool is_dropped_by(LogPoint point, const proto::EpochStart& start);
 
-// The same for any of the configuration's recoveries.
+// Whether a replica that has applied the log up to `applied` holds entries that a recovery dropped.
 bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied);
 
 // Whether the incarnation serves reads.

@@ -1,6 +1,7 @@
 #include "replication/log_survey.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "replication/configuration.h"
 
@@ -35,6 +36,47 @@ LogPoint LogSurvey::get_committed_point() const {
                   LogPoint{Epoch{activated_.epoch()}, LogPosition{activated_.position()}});
 }
 
+bool LogSurvey::has_obsolete_log(const std::string& node) const {
+  const auto* report = find_report(node);
+  return report != nullptr &&
+         std::ranges::any_of(report->later_epochs(), std::bind_front(is_dropped_by, get_committed_point()));
+}
+
+bool LogSurvey::is_replaced(const std::string& node) const {
+  const auto* member = find_member(activated_.members(), node);
+  if (member == nullptr || !member->is_in_sync() || is_serving(node)) {
+    return false;
+  }
+  const auto* report = find_report(node);
+  return member->is_replaced() || (report != nullptr && report->epoch() >= activated_.epoch() &&
+                                   report->last_epoch() < activated_.epoch());
+}
+
+bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const {
+  const auto may_serve = [&](const std::string& node) {
+    const auto* report = find_report(node);
+    if (is_serving(node)) {
+      return std::ranges::count(in_sync_nodes, node) == 0;
+    }
+    return !is_declared_lost(node) &&
+           (report == nullptr || report->last_epoch() < activated_.epoch() || is_replaced(node));
+  };
+  return static_cast<size_t>(std::ranges::count_if(list_serving_nodes(current_), may_serve)) >=
+         compute_majority(activated_.members());
+}
+
+std::vector<std::string> LogSurvey::list_unassigned_logs() const {
+  const std::vector<std::string> hosting_nodes = list_hosting_nodes(current_);
+  std::vector<std::string> nodes;
+  for (const auto& [node, report] : reports_) {
+    if (report.last_position() != 0 && report.last_epoch() >= activated_.epoch() &&
+        std::ranges::count(hosting_nodes, node) == 0) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 std::optional<std::string> LogSurvey::find_forked_node() const {
   for (const auto& [node, report] : reports_) {
     if (has_forked_log(report) && !is_lost(node)) {
@@ -57,7 +99,8 @@ std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<s
       continue;
     }
     ++report_count;
-    if (!best_node || get_log_end(*report) > get_log_end(*find_report(*best_node))) {
+    if (!has_obsolete_log(node) &&
+        (!best_node || get_log_end(*report) > get_log_end(*find_report(*best_node)))) {
       best_node = node;
     }
   }
@@ -75,7 +118,7 @@ std::optional<std::string> LogSurvey::find_later_log(const std::vector<std::stri
   };
   for (const auto& node : voters) {
     const auto* report = find_report(node);
-    if (report != nullptr && report->last_epoch() > activated_.epoch() &&
+    if (report != nullptr && report->last_epoch() > activated_.epoch() && !has_obsolete_log(node) &&
         (!best_node || rank_node(node) > rank_node(*best_node))) {
       best_node = node;
     }

@@ -20,6 +20,16 @@ class LogSurvey {
   bool is_serving(const std::string& node) const;
   // Returns a lower bound of the committed log.
   LogPoint get_committed_point() const;
+  // Whether an epoch that was never activated continues the node's log before the committed point. Such a log
+  // is outdated, however great its last epoch is.
+  bool has_obsolete_log(const std::string& node) const;
+  // Whether a process without the log of the activated epoch has reported under this in-sync member's name.
+  bool is_replaced(const std::string& node) const;
+  // Whether the in-sync incarnations of the activated epoch can still form a read quorum after in_sync_nodes
+  // have learned of the next one. A restart on the same data directory shows that an incarnation has stopped.
+  bool can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const;
+  // Returns the nodes outside the configuration whose logs only a later activation would supersede.
+  std::vector<std::string> list_unassigned_logs() const;
 
   // Returns a node with applied entries that a recovery dropped, also if it has stopped since.
   std::optional<std::string> find_forked_node() const;

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "replication/configuration.h"
 #include "replication/log_survey.h"
+#include "replication/recovery_history.h"
 
 namespace driftless {
 namespace {
@@ -16,7 +16,6 @@ using NodeList = std::vector<std::string>;
 
 // A recovery admits the replicas within this many entries of the longest log at once.
 constexpr uint64_t kRecoveryAdmissionLag = 64;
-constexpr int kMaxRecordedRecoveryCount = 16;
 
 template <typename Container>
 bool contains(const Container& nodes, const std::string& node) {
@@ -35,13 +34,14 @@ NodeList list_voters(const MemberList& members) {
 
 enum class StallPolicy : uint8_t { kAvoid, kIgnore };
 
-// Safety rests on three rules:
+// Safety rests on four rules:
 // 1. The primary holds every committed entry (list_safe_primaries).
 // 2. The in-sync set is a majority of the voters (build_configuration).
 // 3. The voters differ by at most one from those of the last activated epoch, and only once that
 //    activation is published (list_voter_sets), so that a read quorum of any earlier epoch includes a member
 //    that knows of it.
-// Everything else is preference. Only the operator overrides rules 1 and 3, by declaring disks lost.
+// 4. That member is the incarnation in the read quorum, or has restarted from its disk (build_configuration).
+// Everything else is preference. Only the operator overrides rules 1, 3 and 4, by declaring disks lost.
 class Planner {
  public:
   Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
@@ -80,7 +80,8 @@ class Planner {
     if (needs_activation() && is_in_sync_set_healthy()) {
       return primary_report_.prepared_position() != 0 ? activate_epoch() : ShardPlan{};
     }
-    const NodeList primaries = list_safe_primaries();
+    NodeList primaries = list_safe_primaries();
+    std::erase_if(primaries, [&](const auto& node) { return lacks_committed_entries(node); });
     if (primaries.empty()) {
       return {.reason = describe_missing_primary()};
     }
@@ -92,8 +93,7 @@ class Planner {
         }
       }
     }
-    return {.reason = fmt::format("no majority of the replica set [{}] is alive and making progress",
-                                  fmt::join(list_base_voters(), ", "))};
+    return {.reason = describe_missing_majority()};
   }
 
  private:
@@ -115,13 +115,24 @@ class Planner {
     return plan;
   }
 
+  bool lacks_committed_entries(const std::string& node) const {
+    return node != forked_node_ && survey_.has_obsolete_log(node);
+  }
+
   bool needs_activation() const {
-    if (is_activated(current_) || current_.primary().empty() ||
+    if (is_activated(current_) || current_.primary().empty() || lacks_committed_entries(current_.primary()) ||
         current_.forked_node() != forked_node_.value_or("")) {
       return false;
     }
     return !is_eviction_pending(current_) || primary_report_.has_waiting_write() ||
            evidence_.has_corrupt_member;
+  }
+
+  // An epoch with the same members lets a node accept configurations again, or delete a replica that has
+  // moved.
+  bool needs_later_epoch() const {
+    return evidence_.max_known_epoch > Epoch{current_.epoch()} ||
+           (is_activated(current_) && !survey_.list_unassigned_logs().empty());
   }
 
   bool is_named_incarnation_alive(const std::string& node) const {
@@ -152,22 +163,8 @@ class Planner {
     *next.mutable_activated()->mutable_members() = current_.members();
     next.mutable_activated()->set_position(primary_report_.prepared_position());
     next.clear_forked_node();
-    if (activated_.epoch() != 0 && !survey_.is_serving(current_.primary())) {
-      record_recovery(next);
-    }
+    update_recoveries(current_, survey_, next);
     return {std::move(next), fmt::format("activated epoch {}", current_.epoch())};
-  }
-
-  void record_recovery(proto::ShardConfiguration& next) const {
-    auto& recoveries = *next.mutable_recoveries();
-    // A forked primary's log becomes the shard's history.
-    const LogPoint applied = decode_log_point(primary_report_.applied());
-    recoveries.erase(std::ranges::find_if(recoveries, std::bind_front(is_dropped_by, applied)),
-                     recoveries.end());
-    if (recoveries.size() == kMaxRecordedRecoveryCount) {
-      recoveries.erase(recoveries.begin());
-    }
-    *recoveries.Add() = encode_log_point({Epoch{next.epoch()}, LogPosition{next.activated().position()}});
   }
 
   // Before the first activation nothing is committed, so any replica set will do.
@@ -319,7 +316,7 @@ class Planner {
   std::optional<proto::ShardConfiguration> build_configuration(const std::string& primary,
                                                                const NodeList& voters) const {
     const auto in_sync_nodes = choose_in_sync_nodes(primary, voters);
-    if (!in_sync_nodes) {
+    if (!in_sync_nodes || survey_.can_old_quorum_survive(*in_sync_nodes)) {
       return std::nullopt;
     }
     NodeList nodes = voters;
@@ -327,6 +324,9 @@ class Planner {
     proto::ShardConfiguration next = current_;
     next.set_primary(primary);
     next.set_forked_node(forked_node_.value_or(""));
+    for (proto::ShardMember& member : *next.mutable_activated()->mutable_members()) {
+      member.set_is_replaced(survey_.is_replaced(member.node()));
+    }
     next.clear_members();
     // Members keep their order, which users see.
     NodeList ordered_nodes = list_hosting_nodes(current_);
@@ -349,7 +349,7 @@ class Planner {
   }
 
   ShardPlan compare_with_current(proto::ShardConfiguration next) const {
-    if (next.SerializeAsString() == current_.SerializeAsString()) {
+    if (next.SerializeAsString() == current_.SerializeAsString() && !needs_later_epoch()) {
       return {};
     }
     // A log is ahead of the configuration only if etcd has lost its data.
@@ -368,18 +368,41 @@ class Planner {
                                      next.epoch(), next.primary(), fmt::join(in_sync_nodes, ", "),
                                      fmt::join(list_voters(next.members()), ", "),
                                      fmt::join(primary_report_.stalled_nodes(), ", "));
-    return {std::move(next), std::move(reason)};
+    const bool is_recovery =
+        activated_.epoch() != 0 && !survey_.is_serving(next.primary()) &&
+        !(next.primary() == current_.primary() && is_named_incarnation_alive(next.primary()));
+    return {std::move(next), std::move(reason), is_recovery};
+  }
+
+  std::string describe_missing_majority() const {
+    std::string reason = fmt::format("no majority of the replica set [{}] is alive and making progress",
+                                     fmt::join(list_base_voters(), ", "));
+    NodeList replaced_nodes = list_serving_nodes(current_);
+    std::erase_if(replaced_nodes, [&](const auto& node) { return !survey_.is_replaced(node); });
+    if (!replaced_nodes.empty()) {
+      reason += fmt::format(
+          "; [{}] started without the shard's log, so earlier processes with these names may still be "
+          "serving",
+          fmt::join(replaced_nodes, ", "));
+    }
+    return reason;
   }
 
   std::string describe_missing_primary() const {
     if (activated_.epoch() == 0) {
       return fmt::format("waiting for reports from a majority of [{}]", fmt::join(desired_nodes_, ", "));
     }
-    return fmt::format(
+    std::string reason = fmt::format(
         "no live replica is known to hold every acknowledged write: waiting for {} of [{}] to report, one of "
         "them with a log that reaches position {} of epoch {}",
         compute_majority(activated_.members()), fmt::join(list_serving_nodes(current_), ", "),
         survey_.get_committed_point().position, survey_.get_committed_point().epoch);
+    if (const NodeList nodes = survey_.list_unassigned_logs(); !nodes.empty()) {
+      reason +=
+          fmt::format("; the data directories of [{}] hold the shard: start each under its earlier --name",
+                      fmt::join(nodes, ", "));
+    }
+    return reason;
   }
 
   const proto::ShardConfiguration& current_;

@@ -34,6 +34,8 @@ struct ShardPlan {
   std::optional<proto::ShardConfiguration> configuration;
   // For the log: why the configuration changes, or why the shard cannot commit writes. Otherwise empty.
   std::string reason;
+  // Whether the configuration promotes a restarted replica, and so trusts the disks that have reported.
+  bool is_recovery = false;
 };
 
 // Whether an epoch after the last recorded activation may have been activated too, in a part of etcd's
@@ -43,12 +45,14 @@ enum class ActivationHistory : uint8_t { kComplete, kUncertain };
 // What the controller knows about a shard besides its configuration and its reports.
 struct ShardEvidence {
   ActivationHistory history = ActivationHistory::kComplete;
-  // The greatest ReplicaReport::applied that was ever reported, or any earlier point.
+  // An entry that is known to be committed, such as the greatest ReplicaReport::applied.
   LogPoint committed;
   // The nodes whose disks the operator has declared lost.
   std::vector<std::string> lost_nodes;
   // A member's disk is known to be corrupt, and is rebuilt only after its eviction.
   bool has_corrupt_member = false;
+  // The greatest epoch that any process is known to have seen. A node ignores the earlier ones.
+  Epoch max_known_epoch{};
 };
 
 // Returns epoch 1, which has no primary and makes the nodes create their replicas and report.

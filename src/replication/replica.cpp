@@ -205,6 +205,10 @@ class Replica::State {
     report.set_is_activation_published(is_activation_published());
     *report.mutable_applied() = encode_log_point(log_.get_point(applied_position_));
     report.set_has_waiting_write(has_waiting_write());
+    for (proto::EpochStart& start :
+         log_.list_epoch_starts(Epoch{configuration_.activated().epoch()}, kMaxReportedEpochCount)) {
+      *report.add_later_epochs() = std::move(start);
+    }
     if (!quorum_.is_member()) {
       report.set_last_epoch(to_underlying(log_.get_last_point().epoch));
       report.set_last_position(to_underlying(log_.get_last_position()));
@@ -218,7 +222,7 @@ class Replica::State {
   ReplicaStatus get_status() const {
     return {.is_primary = primary_.has_value(),
             .is_serving = is_serving(),
-            .is_removed = is_unassigned_ && !has_forked_log(),
+            .is_removed = is_unassigned_ && is_log_superseded(),
             .last_position = log_.get_last_position(),
             .applied_position = applied_position_,
             .indexed_position = indexed_position_,
@@ -233,6 +237,8 @@ class Replica::State {
   enum class SnapshotPhase : uint8_t { kNone, kRequested, kInstalling };
   using ReportSignature = std::tuple<Epoch, Epoch, bool, bool, uint64_t>;
 
+  static constexpr size_t kMaxReportedEpochCount = 16;
+
   bool is_serving() const { return quorum_.is_member() && configuration_.forked_node().empty(); }
 
   LogPosition get_visible_position() const {
@@ -241,6 +247,14 @@ class Replica::State {
 
   // Such a log may be the only copy of acknowledged writes, so it is neither replaced nor deleted.
   bool has_forked_log() const { return is_forked(configuration_, log_.get_point(applied_position_)); }
+
+  // Whether a majority held every applied entry of this log at an activation after the log's last entry. That
+  // a configuration does not name this node proves nothing: the node may run under another name.
+  bool is_log_superseded() const {
+    return (log_.get_last_point() == LogPoint{} ||
+            log_.get_last_point().epoch < Epoch{configuration_.activated().epoch()}) &&
+           !has_forked_log();
+  }
 
   // The no-ops of many epochs can fill the proposal window, and then a write waits without being logged.
   bool has_waiting_write() const {

@@ -21,8 +21,8 @@ struct ReplicaStatus {
   bool is_primary = false;
   // start_fence() accepts reads. Otherwise the replica's public state is "recovering".
   bool is_serving = false;
-  // The shard has moved to other nodes: destroy the Replica and delete its data. Delete on no other ground,
-  // since a controller can be stale.
+  // Other nodes have activated an epoch that is later than this log, and that continues its applied entries:
+  // destroy the Replica and delete its data. Delete on no other ground, since a controller can be stale.
   bool is_removed = false;
   LogPosition last_position{};
   LogPosition applied_position{};

@@ -50,6 +50,19 @@ LogPosition ReplicaLog::find_match_candidate(LogPoint bound) const {
          1;
 }
 
+std::vector<proto::EpochStart> ReplicaLog::list_epoch_starts(Epoch epoch, size_t max_count) const {
+  std::vector<proto::EpochStart> starts;
+  while (starts.size() < max_count && !slots_.empty() && slots_.back().epoch > epoch) {
+    const LogPoint previous = get_point(find_match_candidate({epoch, get_last_position()}));
+    epoch = get_point(previous.position + 1).epoch;
+    proto::EpochStart& start = starts.emplace_back();
+    start.set_epoch(to_underlying(epoch));
+    start.set_position(to_underlying(previous.position + 1));
+    start.set_previous_epoch(to_underlying(previous.epoch));
+  }
+  return starts;
+}
+
 uint64_t ReplicaLog::get_end_offset(LogPosition position) const {
   position = std::min(position, get_last_position());
   return position <= trimmed_.position ? trimmed_end_offset_ : slots_[get_index(position)].end_offset;

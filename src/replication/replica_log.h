@@ -26,6 +26,9 @@ class ReplicaLog {
   // position if there is none. A log that holds bound cannot match this one beyond it.
   LogPosition find_match_candidate(LogPoint bound) const;
 
+  // Returns the starts of the first max_count epochs after `epoch` among the retained entries.
+  std::vector<proto::EpochStart> list_epoch_starts(Epoch epoch, size_t max_count) const;
+
   // Returns the size of the retained entries in (start_position, end_position].
   size_t count_bytes(LogPosition start_position, LogPosition end_position) const;
   // Returns the first position, at least the trimmed one, with count_bytes(it, end_position) <= size_bytes.

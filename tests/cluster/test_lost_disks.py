@@ -7,58 +7,19 @@ import time
 
 import pytest
 from support.proxy import TcpProxy
+from support.recovery import (
+    NODES,
+    assert_passage_ids,
+    assert_shards_wait,
+    copy_disks,
+    erase_disks,
+    restore_disks,
+    run_unblock_command,
+    search_all,
+    wait_for_blocked_shards,
+    write_passages,
+)
 from support.waiting import wait_until
-
-NODES = ("node-0", "node-1", "node-2")
-
-
-def write_passages(cluster, prefix):
-    """Write to every shard, and return the IDs."""
-    passages = [{"id": f"{prefix}{index}", "text": f"{prefix} clause {index}"} for index in range(30)]
-    cluster.client.load_passages(passages)
-    return {passage["id"] for passage in passages}
-
-
-def search_all(cluster):
-    return cluster.client.send_request(
-        "POST", "/v1/search", {"query": "clause", "k": 100, "allow_partial": False}
-    )
-
-
-def assert_passage_ids(cluster, expected_ids):
-    def fetch_full_answer():
-        response = search_all(cluster)
-        return response.parse_json() if response.status == 200 else None
-
-    assert {hit["id"] for hit in wait_until(fetch_full_answer, "a full answer")["hits"]} == expected_ids
-
-
-def wait_for_blocked_shards(cluster, field, expected_text):
-    return cluster.wait_for_state(
-        lambda state: all(expected_text in shard.get(field, "") for shard in state["shards"]),
-        f"every shard's {field} contains {expected_text}",
-    )
-
-
-def run_unblock_command(cluster, *names):
-    command = f"driftless nodes remove {' '.join(names)} --lost"
-    wait_for_blocked_shards(cluster, "unblock_command", command)
-    assert search_all(cluster).status == 503
-    assert command in cluster.run_command("status").stdout
-    cluster.run_command(*command.split()[1:])
-
-
-def copy_disks(cluster, directory, names):
-    cluster.pause_processes(*names)
-    for name in names:
-        shutil.copytree(cluster.get_data_directory(name), directory / name)
-    cluster.resume_processes(*names)
-
-
-def restore_disks(cluster, directory, names):
-    for name in names:
-        shutil.rmtree(cluster.get_data_directory(name))
-        shutil.move(directory / name, cluster.get_data_directory(name))
 
 
 @pytest.fixture
@@ -82,16 +43,44 @@ def test_two_old_disks_wait_for_the_intact_third(cluster, tmp_path):
     assert_passage_ids(cluster, expected_ids)
 
 
-def test_log_with_unrecorded_writes_survives_two_old_disks(cluster, tmp_path):
+def roll_back_unrecorded_writes(cluster, directory, erased_names=(), entry_count=1):
+    """Restart two nodes without writes that no controller has recorded, and return all acknowledged IDs."""
     expected_ids = write_passages(cluster, "old")
     cluster.kill_processes("controller-0")
-    copy_disks(cluster, tmp_path, NODES[:2])
-    expected_ids |= write_passages(cluster, "new")
-    time.sleep(1)  # The secondaries apply the writes.
-    cluster.kill_processes(*NODES)
-    restore_disks(cluster, tmp_path, NODES[:2])
-    cluster.start_processes("controller-0", *NODES[:2])
-    cluster.wait_for_full_answers()
+    copy_disks(cluster, directory, NODES[:2])
+    for _ in range(entry_count):
+        expected_ids |= write_passages(cluster, "new")
+    cluster.kill_processes(*NODES, *erased_names, signal_number=signal.SIGTERM)
+    restore_disks(cluster, directory, NODES[:2])
+    erase_disks(cluster, erased_names)
+    cluster.start_processes("controller-0", *erased_names, *NODES[:2])
+    return expected_ids
+
+
+def test_gateway_keeps_two_old_disks_from_serving_without_its_writes(cluster, tmp_path):
+    expected_ids = roll_back_unrecorded_writes(cluster, tmp_path)
+    assert_shards_wait(cluster, expected_ids, "a log that reaches position")
+    cluster.start_processes("node-2")
+    cluster.wait_until_verified()
+    assert_passage_ids(cluster, expected_ids)
+
+
+def test_two_old_disks_wait_a_while_for_the_third_if_no_gateway_knows_the_writes(cluster, tmp_path):
+    roll_back_unrecorded_writes(cluster, tmp_path, cluster.list_names("gateway"))
+    cluster.wait_for_state(lambda state: all(shard["searchable"] for shard in state["shards"]), "recovery")
+    assert "waiting up to 5 s for node-2" in cluster.read_current_log("controller-0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running process knows of the later writes")
+def test_two_old_disks_give_no_wrong_answer_if_every_other_disk_is_away(cluster, tmp_path):
+    expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, cluster.list_names("gateway"))
+    assert_shards_wait(cluster, expected_ids, "a log that reaches position")
+
+
+def test_both_branches_of_a_fork_keep_their_writes(cluster, tmp_path):
+    expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, cluster.list_names("gateway"), 10)
+    cluster.wait_for_state(lambda state: all(shard["searchable"] for shard in state["shards"]), "recovery")
+    write_passages(cluster, "shorter")
     cluster.start_processes("node-2")
     wait_for_blocked_shards(cluster, "blocked_reason", "node-2 holds acknowledged writes")
     wait_until(lambda: search_all(cluster).status == 503, "the shards stop serving")
@@ -102,6 +91,13 @@ def test_log_with_unrecorded_writes_survives_two_old_disks(cluster, tmp_path):
     )
     cluster.run_command("nodes", "remove", *NODES[:2], "--lost")
     assert_passage_ids(cluster, expected_ids)
+
+    cluster.wait_for_state(lambda state: all(shard["searchable"] for shard in state["shards"]), "recovery")
+    cluster.run_command("erase")  # Trims the log, so that a returning node would need a snapshot.
+    cluster.start_processes("node-0")
+    wait_until(lambda: "opened with" in cluster.read_current_log("node-0"), "node-0 has opened a replica")
+    time.sleep(5)  # Time in which its replicas would be replaced.
+    assert "snapshot" not in cluster.read_current_log("node-0")
 
 
 def test_idle_shard_recovers_with_a_member_that_was_away(cluster):

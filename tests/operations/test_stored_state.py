@@ -6,21 +6,10 @@ import time
 
 import pytest
 from support.client import CONNECTION_ERRORS
+from support.recovery import restore_etcd_snapshot, save_etcd_snapshot
 from support.waiting import wait_until
 
 SEARCH = ("POST", "/v1/search", {"query": "notice"})
-
-
-def save_etcd_snapshot(cluster, snapshot_directory):
-    cluster.kill_processes("etcd-0")
-    shutil.copytree(cluster.get_data_directory("etcd-0"), snapshot_directory)
-    cluster.start_all()
-
-
-def restore_etcd_snapshot(cluster, snapshot_directory):
-    """Requires that etcd-0 is stopped."""
-    shutil.rmtree(cluster.get_data_directory("etcd-0"))
-    shutil.copytree(snapshot_directory, cluster.get_data_directory("etcd-0"))
 
 
 def list_serving_nodes(state):

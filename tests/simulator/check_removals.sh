@@ -74,8 +74,14 @@ check_removal "epoch no-op"
 replace_text replication/log_survey.cpp 'evidence_.committed' 'LogPoint{}'
 check_removal "recorded commit position"
 
-replace_text replication/planner.cpp 'record_recovery(next);' ''
+replace_text replication/planner.cpp 'update_recoveries(current_, survey_, next);' ''
 check_removal "recorded recoveries, which reveal a forked log"
+
+replace_text replication/replica.cpp 'is_unassigned_ && is_log_superseded()' 'is_unassigned_'
+check_removal "later activation before a replica is deleted"
+
+replace_text replication/planner.cpp ' || survey_.can_old_quorum_survive(*in_sync_nodes)' ''
+check_removal "distrust of a process that started without the log"
 
 replace_text replication/deduplication.cpp 'if (request_id.empty())' 'if (true)'
 check_removal "retry deduplication"

@@ -97,12 +97,24 @@ size_t Cluster::count_replicas() const {
 }
 
 bool Cluster::can_lose_disk(const std::string& node) const {
-  return !options_.has_etcd_restores && count_replicas() == options_.replica_count &&
+  if (options_.has_etcd_restores) {
+    return replaced_nodes_.contains(node) || replaced_nodes_.size() < (options_.replica_count - 1) / 2;
+  }
+  return count_replicas() == options_.replica_count &&
          (lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2);
 }
 
 void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
+  if (const Replica* replica = get_node(node).get_replica()) {
+    replaced_incarnations_[node].insert(replica->get_report().incarnation());
+  }
   get_node(node).kill_process();
+  if (image.get_last_position() == LogPosition{}) {
+    control_plane_->erase_stored_view(node);
+  } else {
+    replaced_incarnations_.erase(node);
+  }
+  replaced_nodes_.insert(node);
   scheduler_.write_trace("{} gets a disk whose log ends at {}", node, image.get_last_position());
   get_node(node).get_disk().replace_image(image);
   lost_disks_[node] = last_incarnation_;
@@ -187,7 +199,24 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
     require(change_count <= 1 || change_count == declared_count, "epoch {} changes {} voters", next.epoch(),
             change_count);
     statistics_.membership_change_count += change_count;
+    check_old_read_quorum(next);
   }
+}
+
+void Cluster::check_old_read_quorum(const proto::ShardConfiguration& next) {
+  const MemberList& previous = configuration_.activated().members();
+  const size_t uninformed_count = std::ranges::count_if(previous, [&](const proto::ShardMember& member) {
+    const Replica* replica = get_node(member.node()).get_replica();
+    const bool may_be_running =
+        replaced_incarnations_[member.node()].contains(member.incarnation()) ||
+        (replica != nullptr && replica->get_report().incarnation() == member.incarnation());
+    return member.is_in_sync() && may_be_running &&
+           !is_in_sync(next.members(), member.node(), member.incarnation()) &&
+           std::ranges::count(declared_nodes_, member.node()) == 0;
+  });
+  require(uninformed_count < compute_majority(previous),
+          "stale read: {} members of epoch {} may serve without knowing of epoch {}", uninformed_count,
+          configuration_.activated().epoch(), next.epoch());
 }
 
 void Cluster::check_durability(LogPoint point) {

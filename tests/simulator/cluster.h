@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,10 @@ struct ClusterOptions {
   size_t controller_count = 1;
   // Selects create_coordinator_control_plane() instead of create_planner_control_plane().
   bool has_coordinator = false;
-  // Random runs then restore etcd from old snapshots, and lose no disk. Requires has_coordinator.
+  // For the coordinator. Unset, the shard is placed once all nodes have registered.
+  std::optional<size_t> initial_node_count;
+  // Random runs then restore etcd from old snapshots, and a lost disk is always empty. Requires
+  // has_coordinator.
   bool has_etcd_restores = false;
   // In random runs, the operator then declares some of the lost disks.
   bool has_declared_losses = false;
@@ -103,6 +107,7 @@ class Cluster {
   // Only declared losses can make it less than the option.
   size_t count_replicas() const;
   void check_transition(const proto::ShardConfiguration& next);
+  void check_old_read_quorum(const proto::ShardConfiguration& next);
 
   ClusterOptions options_;
   Scheduler scheduler_;
@@ -119,6 +124,10 @@ class Cluster {
   Incarnation last_incarnation_ = 0;
   // For each lost disk, last_incarnation_ at the loss. It is lost until a later incarnation is activated.
   std::map<std::string, Incarnation> lost_disks_;
+  // A restore of etcd can make a disk that was lost at any earlier time count as lost again.
+  std::set<std::string> replaced_nodes_;
+  // By node, while it has only received empty disks. They stand for processes that are paused elsewhere.
+  std::map<std::string, std::set<Incarnation>> replaced_incarnations_;
   std::vector<std::string> declared_nodes_;
   bool has_declared_loss_ = false;
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "replication/types.h"
+#include "simulator/scheduler.h"
 
 namespace driftless::simulator {
 
@@ -28,6 +29,10 @@ class ControlPlane {
   // later.
   virtual void store_configuration(const std::string& /*node*/,
                                    const proto::ShardConfiguration& /*configuration*/, bool /*is_synced*/) {}
+  // Called on a stopped node that gets an empty disk.
+  virtual void erase_stored_view(const std::string& /*node*/) {}
+  // Sets the wall clock of the controllers, which then continues from `time`.
+  virtual void set_clock(SimulatedTime /*time*/) {}
   // Returns a function that restores etcd to its present content, or null if that is not modelled.
   virtual std::function<void()> save_etcd_snapshot() { return nullptr; }
 

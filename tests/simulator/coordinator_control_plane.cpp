@@ -18,6 +18,7 @@ constexpr std::chrono::seconds kLeaseDuration{1};
 constexpr std::chrono::seconds kRequestTimeout{1};
 constexpr std::chrono::milliseconds kViewWriteDelay{20};
 constexpr std::chrono::seconds kRebuildTimeout{3};
+constexpr std::chrono::seconds kRecoveryDelay{2};
 
 // One tenure of one controller. It may outlive its lease, but then etcd refuses its decisions.
 struct Tenure {
@@ -91,6 +92,10 @@ class CoordinatorControlPlane : public ControlPlane {
       durable_views_[node].apply_configuration(configuration);
     }
   }
+
+  void erase_stored_view(const std::string& node) override { durable_views_.erase(node); }
+
+  void set_clock(SimulatedTime time) override { clock_offset_ = time - cluster_.get_scheduler().get_time(); }
 
   std::function<void()> save_etcd_snapshot() override {
     return [this, records = records_, desired_nodes = desired_nodes_,
@@ -203,7 +208,8 @@ class CoordinatorControlPlane : public ControlPlane {
         update_leadership(index);
         if (tenures_[index]) {
           tenures_[index]->coordinator.advance_time(
-              kControllerTimerInterval, cluster_.get_scheduler().get_time() / std::chrono::milliseconds(1));
+              kControllerTimerInterval,
+              (cluster_.get_scheduler().get_time() + clock_offset_) / std::chrono::milliseconds(1));
           run_coordinator(index);
         }
       }
@@ -235,9 +241,12 @@ class CoordinatorControlPlane : public ControlPlane {
     for (const auto& [key, record] : records_) {
       records.push_back(record);
     }
-    const CoordinatorOptions options{.initial_node_count = cluster_.get_node_names().size(),
+    const CoordinatorOptions options{.initial_node_count = cluster_.get_options().initial_node_count.value_or(
+                                         cluster_.get_node_names().size()),
                                      .failure_timeout = cluster_.get_options().failure_timeout,
-                                     .rebuild_timeout = kRebuildTimeout};
+                                     .rebuild_timeout = kRebuildTimeout,
+                                     .recovery_delay = kRecoveryDelay,
+                                     .is_cluster_inherited = leader_tenure_ > 0};
     ++leader_tenure_;
     tenures_[index] =
         std::make_shared<Tenure>(Tenure{leader_tenure_, Coordinator(options, leader_tenure_, records)});
@@ -254,7 +263,8 @@ class CoordinatorControlPlane : public ControlPlane {
       }
     }
     for (const std::string& address : tenure->coordinator.take_prompt_addresses()) {
-      network_.send_packet(names_[index], address, [&node = cluster_.get_node(address)] {
+      const std::string name = address.substr(0, address.find('@'));
+      network_.send_packet(names_[index], name, [&node = cluster_.get_node(name)] {
         node.run_task([&node] { node.send_report(); });
       });
     }
@@ -308,10 +318,10 @@ class CoordinatorControlPlane : public ControlPlane {
     }
     const proto::ShardRecord& shard = record.shard();
     desired_nodes_.assign(shard.desired_nodes().begin(), shard.desired_nodes().end());
-    if (is_recovery) {
+    if (is_recovery || is_new) {
       cluster_.restore_configuration(shard.configuration());
-    } else if (!is_new && shard.configuration().SerializeAsString() !=
-                              previous.shard().configuration().SerializeAsString()) {
+    } else if (shard.configuration().SerializeAsString() !=
+               previous.shard().configuration().SerializeAsString()) {
       cluster_.record_configuration(shard.configuration());
     }
   }
@@ -323,6 +333,7 @@ class CoordinatorControlPlane : public ControlPlane {
   std::vector<std::shared_ptr<Tenure>> tenures_;
   std::map<std::string, Agent> agents_;
   std::map<std::string, ClusterView> durable_views_;
+  SimulatedTime clock_offset_{};
 
   // The state of etcd.
   std::map<std::string, proto::StoredRecord> records_;

@@ -78,6 +78,7 @@ TEST_F(Counterexample, figure_8_with_rolled_back_disk_keeps_committed_entry) {
 
   get_node("a").cut_power();
   cluster->replace_disk("b", branch);
+  cluster->declare_lost("b");  // Otherwise the shard waits for "a".
   get_node("b").start_process();
   restart_node("c");
   wait_for_serving_nodes({"b", "c"});

@@ -55,6 +55,7 @@ TEST_F(KnownBug, restart_does_not_truncate_to_lagging_commit_position) {
   get_node("a").cut_power();
   restart_node("b");
   cluster->replace_disk("c", {});
+  cluster->declare_lost("c");  // Otherwise the shard waits for "a".
   get_node("c").start_process();
   wait_for_serving_nodes({"b", "c"});
   expect_recovery_with({"x"});

@@ -23,7 +23,9 @@ class LostDisk : public Scenario {
     for (const auto& node : report_delay == SimulatedTime{} ? cluster->get_node_names() : NodeList{}) {
       cluster->cut_controller_links(node);
     }
-    ASSERT_TRUE(write_to("a", "x"));
+    for (size_t count = 1; count <= unrecorded_write_count; ++count) {
+      ASSERT_TRUE(write_to("a", std::string(count, 'x')));
+    }
     cluster->run_for(report_delay + milliseconds(50));
     get_node("c").kill_process();
     cluster->get_control_plane().restart_controller(0);
@@ -53,6 +55,7 @@ class LostDisk : public Scenario {
     cluster->declare_lost(node);
   }
 
+  size_t unrecorded_write_count = 1;
   Checker history_of_c;
 };
 
@@ -90,6 +93,63 @@ TEST_F(LostDisk, forked_log_becomes_the_history_when_the_others_are_declared_los
   cluster->get_checker() = history_of_c;
   wait_for_serving_nodes({"c"});
   expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, recovery_waits_for_a_late_replica_with_unrecorded_writes) {
+  roll_back_majority({});
+  cluster->run_for(seconds(4));
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, forked_log_is_kept_after_any_number_of_recoveries) {
+  const Checker common_history = cluster->get_checker();
+  roll_back_majority({});
+  cluster->get_checker() = common_history;
+  for (int index = 0; index < 50; ++index) {
+    restart_node("a");
+    restart_node("b");
+    wait_for_serving_nodes({"a", "b"});
+    ASSERT_TRUE(write_to_primary(std::to_string(index)));
+  }
+  EXPECT_LT(get_configuration().recoveries_size(), 40);
+  get_node("c").start_process();
+  expect_no_service();
+  EXPECT_TRUE(get_image("c").applied.requests.contains("x"));
+}
+
+TEST_F(LostDisk, shorter_branch_is_kept_after_it_is_declared_lost) {
+  unrecorded_write_count = 10;
+  fork_history();
+  for (const auto& node : {"a", "b"}) {
+    get_node(node).kill_process();
+    cluster->declare_lost(node);
+  }
+  cluster->get_checker() = history_of_c;
+  wait_for_serving_nodes({"c"});
+  ASSERT_TRUE(write_to("c", "z"));
+  get_node("a").start_process();
+  cluster->run_for(seconds(8));
+  EXPECT_FALSE(is_serving("a"));
+  EXPECT_TRUE(get_image("a").applied.requests.contains("y"));
+}
+
+TEST_F(LostDisk, empty_replacement_completes_no_majority_until_its_predecessor_is_declared_lost) {
+  get_node("c").pause_process();
+  cluster->replace_disk("b", {});
+  get_node("b").start_process();
+  cluster->run_for(seconds(5));
+  EXPECT_FALSE(write_to("a", "refused"));
+  cluster->declare_lost("b");
+  wait_for_serving_nodes({"a", "b"});
+  EXPECT_TRUE(write_to_primary("x"));
+  expect_recovery_with({"initial", "x"});
+}
+
+TEST_F(LostDisk, renamed_nodes_keep_the_only_copies) {
+  for (const auto& node : cluster->get_node_names()) {
+    get_node(node).run_under_other_name();
+  }
+  expect_recovery_with({"initial"});
 }
 
 TEST_F(LostDisk, idle_shard_keeps_an_absent_member_and_recovers_with_it) {

@@ -40,7 +40,7 @@ int main(int argc, char** argv) {
       "Let the operator declare some of the lost disks");
   app.add_flag_callback(
       "--restore-etcd", [&] { fault_set = FaultSet::kRestoreEtcd; },
-      "Restore etcd from old snapshots, instead of losing disks");
+      "Restore etcd from old snapshots and set clocks back, instead of restoring old disks");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, print_abort_message);
 

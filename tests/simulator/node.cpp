@@ -46,6 +46,19 @@ void Node::cut_power() {
   disk_.lose_unsynced_changes(cluster_.get_random());
 }
 
+void Node::run_under_other_name() {
+  kill_process();
+  disk_.sync_changes();
+  Replica replica(ShardId{0}, name_ + "-renamed", cluster_.allocate_incarnation(),
+                  disk_.get_current_image().describe_state());
+  replica.set_configuration(cluster_.get_configuration());
+  if (replica.get_status().is_removed) {
+    cluster_.get_scheduler().write_trace("{} deletes its replica under another name", name_);
+    cluster_.get_control_plane().store_configuration(name_, replica.get_configuration(), true);
+    disk_.replace_image({});
+  }
+}
+
 void Node::pause_process() {
   if (process_) {
     cluster_.get_scheduler().write_trace("pause {}", name_);

@@ -37,6 +37,8 @@ class Node {
   void kill_process();
   // Kills the process, and drops unsynced writes.
   void cut_power();
+  // Kills the process, and lets one with another name open the disk and learn the configuration in etcd.
+  void run_under_other_name();
   void pause_process();
   void resume_process();
   void set_max_disk_delay(SimulatedTime delay) { max_disk_delay_ = delay; }

@@ -123,12 +123,16 @@ class RandomRun {
           &RandomRun::lose_disk, &RandomRun::restore_divergent_disk, &RandomRun::kill_next_primaries,
           &RandomRun::isolate_next_majority, &RandomRun::slow_disk, &RandomRun::cut_one_link,
           &RandomRun::isolate_group, &RandomRun::cut_peer_links, &RandomRun::degrade_network,
-          &RandomRun::disturb_controller, &RandomRun::move_replicas, &RandomRun::drift_node}) {
+          &RandomRun::disturb_controller, &RandomRun::move_replicas, &RandomRun::drift_node,
+          &RandomRun::rename_all_nodes}) {
       faults.insert(faults.end(), random_.draw_element<size_t>({0, 1, 1, 3}), fault);
     }
     if (cluster_.get_options().has_etcd_restores) {
       faults.insert(faults.end(), 3, &RandomRun::restore_etcd);
       faults.insert(faults.end(), 3, &RandomRun::save_etcd_snapshot);
+      // Around the shard's placement and first activation.
+      cluster_.run_for(random_.draw_duration(milliseconds(400)));
+      save_etcd_snapshot();
     }
     if (cluster_.get_options().has_declared_losses) {
       faults.insert(faults.end(), 3, &RandomRun::declare_lost_disk);
@@ -181,6 +185,13 @@ class RandomRun {
     }
   }
 
+  void rename_all_nodes() {
+    for (const auto& name : cluster_.get_node_names()) {
+      cluster_.get_node(name).run_under_other_name();
+      schedule_start(cluster_.get_node(name));
+    }
+  }
+
   void pause_node() {
     Node& node = draw_node();
     node.pause_process();
@@ -194,7 +205,8 @@ class RandomRun {
       return;
     }
     const auto& copies = disk_copies_[node.get_name()];
-    const bool is_empty = copies.empty() || random_.draw_percent(30);
+    const bool is_empty =
+        copies.empty() || cluster_.get_options().has_etcd_restores || random_.draw_percent(30);
     cluster_.replace_disk(node.get_name(), is_empty ? DiskImage{} : random_.draw_element(copies));
     schedule_start(node);
   }
@@ -319,9 +331,13 @@ class RandomRun {
   }
 
   void save_etcd_snapshot() {
-    if (cluster_.get_configuration().activated().epoch() != 0) {
-      etcd_restores_.push_back(cluster_.get_control_plane().save_etcd_snapshot());
-    }
+    etcd_restores_.emplace_back([this, restore = cluster_.get_control_plane().save_etcd_snapshot(),
+                                 time = cluster_.get_scheduler().get_time()] {
+      restore();
+      if (random_.draw_percent(50)) {
+        cluster_.get_control_plane().set_clock(time);
+      }
+    });
   }
 
   // The nodes that know the most are the likeliest to be down.

@@ -15,7 +15,8 @@ struct RunResult {
   uint64_t event_count = 0;
 };
 
-// kRestoreEtcd adds restores of etcd from old snapshots to the faults, in place of lost disks.
+// kRestoreEtcd adds restores of etcd from old snapshots and clocks that are set back, in place of outdated
+// disks.
 enum class FaultSet : uint8_t { kLoseDisks, kDeclareLostDisks, kRestoreEtcd };
 
 // trace_level 1 prints faults and configurations to standard error, and 2 prints every message too.

@@ -22,7 +22,8 @@ constexpr Duration kMemberExpiry = std::chrono::minutes(10);
 
 Coordinator::Coordinator(CoordinatorOptions options, uint64_t tenure,
                          std::span<const proto::StoredRecord> records)
-    : options_(options), tenure_(tenure), round_(tenure) {
+    : options_(options), round_(tenure) {
+  model_.tenure = tenure;
   DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
   for (const proto::StoredRecord& record : records) {
     apply_record(record, true);

@@ -22,6 +22,10 @@ struct CoordinatorOptions {
   Duration rebuild_timeout = std::chrono::seconds(60);
   // See choose_repair_grants. Zero suspends the repairs that need a grant.
   std::optional<size_t> repair_limit;
+  // See check_recovery_witnesses. It is well below the timeout of a write, which can therefore outlast it.
+  Duration recovery_delay = std::chrono::seconds(5);
+  // Whether an earlier tenure created the cluster, and so may have placed the shards that have no record.
+  bool is_cluster_inherited = false;
 };
 
 // Lives for one tenure. Not thread-safe.
@@ -65,6 +69,8 @@ class Coordinator {
   // In coordinator_heartbeats.cpp.
   Status check_sender(const proto::HeartbeatRequest& request) const;
   void apply_report(MemberState& sender, const proto::HeartbeatRequest& request);
+  void apply_known_decisions(const proto::HeartbeatRequest& request);
+  void raise_committed_point(ShardId shard, LogPoint point);
   void update_member(MemberState& state, const proto::Member& member);
   void finish_warm_up();
   proto::ViewUpdate collect_update(const MemberState& receiver) const;
@@ -78,6 +84,7 @@ class Coordinator {
   void plan_shards(Decision& decision);
   // Returns false if the shard has to be planned again even if nothing changes.
   bool plan_shard(ShardId shard, Decision& decision);
+  bool plan_placement(ShardId shard, Decision& decision);
   void apply_record(const proto::StoredRecord& record, bool is_inherited);
   MemberState& add_unreported_member(const proto::Member& member);
   MemberState& add_node(const std::string& name, const std::string& address);
@@ -90,7 +97,6 @@ class Coordinator {
   void prompt_members();
 
   const CoordinatorOptions options_;
-  const uint64_t tenure_;
   ClusterModel model_;
   IncidentHistory incidents_;
   RestoreRecovery recovery_;
@@ -101,7 +107,7 @@ class Coordinator {
   Duration next_periodic_time_{};
   Duration next_commit_record_time_{};
   bool has_unrecorded_commits_ = false;
-  uint64_t round_;  // Starts at tenure_, so that the rounds of different tenures differ.
+  uint64_t round_;  // Starts at the tenure, so that the rounds of different tenures differ.
   bool is_warming_up_ = true;
   bool has_unplanned_changes_ = true;
   bool are_grants_stale_ = true;

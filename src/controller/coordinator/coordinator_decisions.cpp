@@ -31,6 +31,13 @@ bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto
          std::ranges::none_of(route.replicas(), stays_searchable);
 }
 
+void set_blocked_reason(ShardState& shard, std::string reason) {
+  if (!reason.empty() && reason != shard.blocked_reason) {
+    spdlog::info("shard {}: {}", to_underlying(shard.get_id()), reason);
+  }
+  shard.blocked_reason = std::move(reason);
+}
+
 }  // namespace
 
 Decision Coordinator::plan_decision() {
@@ -123,14 +130,23 @@ void Coordinator::plan_shards(Decision& decision) {
   }
 }
 
+bool Coordinator::plan_placement(ShardId shard, Decision& decision) {
+  ShardState& state = model_.get_shard(shard);
+  set_blocked_reason(state, check_earlier_placement(model_, state));
+  if (!state.blocked_reason.empty()) {
+    return false;
+  }
+  const std::vector<std::string>& nodes = initial_placement_[to_underlying(shard)];
+  proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
+  *record.mutable_configuration() = create_initial_configuration(shard, nodes);
+  record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
+  return true;
+}
+
 bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
   ShardState& state = model_.get_shard(shard);
   if (!state.record) {
-    const std::vector<std::string>& nodes = initial_placement_[to_underlying(shard)];
-    proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
-    *record.mutable_configuration() = create_initial_configuration(shard, nodes);
-    record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
-    return true;
+    return plan_placement(shard, decision);
   }
 
   const proto::ShardConfiguration& configuration = state.record->configuration();
@@ -147,6 +163,17 @@ bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
   const auto& desired_nodes = state.record->desired_nodes();
   state.is_activation_uncertain |= has_later_epoch(state);
   ShardPlan plan = plan_shard_configuration(model_, state, reports);
+  if (plan.is_recovery) {
+    state.recovery_start_time = state.recovery_start_time.value_or(model_.observed_time);
+    if (std::string reason = check_recovery_witnesses(model_, state, reports, options_.recovery_delay);
+        !reason.empty()) {
+      set_blocked_reason(state, std::move(reason));
+      state.awaited_nodes.clear();
+      return false;
+    }
+  } else {
+    state.recovery_start_time.reset();
+  }
   if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
     return false;
   }
@@ -160,12 +187,10 @@ bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
     *record.mutable_configuration() = std::move(*plan.configuration);
     *record.mutable_desired_nodes() = desired_nodes;
     plan.reason.clear();
-  } else if (!plan.reason.empty() && plan.reason != state.blocked_reason) {
-    spdlog::info("shard {}: {}", to_underlying(shard), plan.reason);
   }
   state.awaited_nodes =
       plan.reason.empty() ? std::vector<std::string>() : list_awaited_nodes(model_, state, reports);
-  state.blocked_reason = std::move(plan.reason);
+  set_blocked_reason(state, std::move(plan.reason));
   return true;
 }
 
@@ -233,7 +258,11 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());
-    track_inheritance(state, configuration, is_inherited);
+    track_inheritance(state, configuration, is_inherited || (!state.record && options_.is_cluster_inherited));
+    if (configuration.activated().epoch() !=
+        (state.record ? state.record->configuration().activated().epoch() : 0)) {
+      state.activation_version = ++view_version_;
+    }
     if (!std::exchange(state.record, record.shard())) {
       state.start_deadline = model_.observed_time + kStartTimeout;
     }

@@ -7,6 +7,14 @@
 #include "replication/configuration.h"
 
 namespace driftless {
+namespace {
+
+bool has_log(const ShardState& shard, const std::string& node, const proto::ReplicaReport& report) {
+  return report.last_position() != 0 || report.applied().position() != 0 ||
+         (shard.record && is_serving_member(shard.record->configuration(), node, report.incarnation()));
+}
+
+}  // namespace
 
 Status Coordinator::check_sender(const proto::HeartbeatRequest& request) const {
   const std::string& name = request.member().name();
@@ -52,9 +60,9 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   sender.sequence = request.sequence();
   sender.round = request.round();
   sender.key_revision = request.key_revision();
-  sender.applied_view_version = request.tenure() == tenure_ ? request.view_version() : 0;
+  sender.applied_view_version = request.tenure() == model_.tenure ? request.view_version() : 0;
   sender.last_heartbeat_time = model_.observed_time;
-  recovery_.collect_lost_decisions(model_, request);
+  apply_known_decisions(request);
   apply_report(sender, request);
   if (sender.member.SerializeAsString() != request.member().SerializeAsString()) {
     update_member(sender, request.member());
@@ -79,7 +87,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
     return response;
   }
   prompted_members_.erase(sender.member.name());
-  if (sender.round != round_ && round_ != tenure_) {
+  if (sender.round != round_ && round_ != model_.tenure) {
     prompted_members_.insert(sender.member.name());
   }
   if (sender.applied_view_version != view_version_) {
@@ -90,6 +98,32 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   response.set_key_revision(model_.compute_key_revision());
   return response;
+}
+
+void Coordinator::apply_known_decisions(const proto::HeartbeatRequest& request) {
+  recovery_.collect_lost_decisions(model_, request);
+  const auto raise_epoch = [this](uint32_t number, Epoch epoch) {
+    if (number < model_.shards.size() && epoch > model_.shards[number].max_reported_epoch) {
+      model_.shards[number].max_reported_epoch = epoch;
+      handle_shard_change(ShardId{number});
+    }
+  };
+  for (const proto::ShardConfiguration& configuration : request.known_configurations()) {
+    raise_epoch(configuration.shard(), Epoch{configuration.epoch()});
+  }
+  for (const auto& [number, point] : request.known_commits()) {
+    raise_epoch(number, Epoch{point.epoch()});
+    if (number < model_.shards.size()) {
+      raise_committed_point(ShardId{number}, decode_log_point(point));
+    }
+  }
+}
+
+void Coordinator::raise_committed_point(ShardId shard, LogPoint point) {
+  if (LogPoint& committed = model_.get_shard(shard).committed; point > committed) {
+    committed = point;
+    has_unrecorded_commits_ = true;
+  }
 }
 
 void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
@@ -121,10 +155,7 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     const auto [entry, is_new] = sender.replicas.try_emplace(shard);
     proto::ReplicaStatus& stored = entry->second;
     ShardState& state = model_.get_shard(shard);
-    if (const LogPoint applied = decode_log_point(status.log().applied()); applied > state.committed) {
-      state.committed = applied;
-      has_unrecorded_commits_ = true;
-    }
+    raise_committed_point(shard, decode_log_point(status.log().applied()));
     // Under writes nearly every report differs only in these, which need neither a route nor a plan.
     if (status.log().has_applied()) {
       *stored.mutable_log()->mutable_applied() = status.log().applied();
@@ -146,8 +177,14 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
   // A heartbeat that does not name this tenure may be a delayed one, from before decisions that etcd has
   // lost.
   for (const auto& [shard, status] : sender.replicas) {
-    if (request.tenure() == tenure_ &&
-        model_.get_shard(shard).reported_nodes.insert(request.member().name()).second) {
+    ShardState& state = model_.get_shard(shard);
+    const std::string& node = request.member().name();
+    if (request.tenure() == model_.tenure && state.reported_nodes.insert(node).second) {
+      state.nodes_without_log.insert(node);
+      changed_shards.insert(shard);
+    }
+    if (state.nodes_without_log.contains(node) && has_log(state, node, status.log())) {
+      state.nodes_without_log.erase(node);
       changed_shards.insert(shard);
     }
   }
@@ -186,7 +223,7 @@ void Coordinator::finish_warm_up() {
 proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const {
   const ViewVersion base_version = receiver.applied_view_version;
   proto::ViewUpdate update;
-  update.set_tenure(tenure_);
+  update.set_tenure(model_.tenure);
   update.set_view_version(view_version_);
   if (model_.settings_version > base_version) {
     *update.mutable_settings() = get_settings(receiver.member.role());
@@ -209,11 +246,14 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       assignment.set_has_repair_grant(state.repair_grants.contains(receiver.member.name()));
     }
   }
-  if (receiver.member.role() == proto::ROLE_GATEWAY) {
-    for (const ShardState& state : model_.shards) {
-      if (state.route_version > base_version) {
-        *update.add_routes() = state.route;
-      }
+  for (const ShardState& state : model_.shards) {
+    if (receiver.member.role() == proto::ROLE_GATEWAY && state.route_version > base_version) {
+      *update.add_routes() = state.route;
+    }
+    if (state.record && state.activation_version > base_version) {
+      const proto::ActivatedEpoch& activated = state.record->configuration().activated();
+      (*update.mutable_commits())[state.route.shard()] =
+          encode_log_point({Epoch{activated.epoch()}, LogPosition{activated.position()}});
     }
   }
   return update;

@@ -9,8 +9,8 @@
 
 namespace driftless {
 
-// Version 2 only added fields and a key, so records of version 1 are read as they are.
-inline constexpr uint32_t kRecordFormatVersion = 2;
+// Each version only added fields and keys, so records of an earlier one are read as they are.
+inline constexpr uint32_t kRecordFormatVersion = 3;
 inline constexpr std::string_view kLeaderKey = "/driftless/leader";
 // Of every other key.
 inline constexpr std::string_view kStatePrefix = "/driftless/state/";

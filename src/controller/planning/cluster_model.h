@@ -61,8 +61,12 @@ struct ShardState {
   std::string blocked_reason;
   // Declaring these nodes lost would end that wait.
   std::vector<std::string> awaited_nodes;
-  // The last entry that any replica has reported as applied. The CommitRecord follows it.
+  // The last entry that any member has reported as committed. The CommitRecord follows it.
   LogPoint committed;
+  // Of the last activation, which every member learns.
+  ViewVersion activation_version = 0;
+  // The observed time since which the shard could restart from the replicas that have reported.
+  std::optional<Duration> recovery_start_time;
 
   // A tenure cannot tell whether etcd was restored before it began. These fields guard against that case.
   // Whether the record's epoch was read from etcd or from a member, and not issued by this tenure.
@@ -71,6 +75,8 @@ struct ShardState {
   bool is_activation_uncertain = false;
   // The nodes that have reported a replica of the shard since they learned of this tenure.
   std::set<std::string> reported_nodes;
+  // Those of them whose replica is empty, so that they may have forgotten the shard's later epochs.
+  std::set<std::string> nodes_without_log;
   // The greatest epoch of any configuration or log that was reported in this tenure.
   Epoch max_reported_epoch{};
 
@@ -88,6 +94,8 @@ struct ClusterModel {
   // is paused or starved, so that such a controller declares no member dead.
   Duration observed_time{};
   uint64_t unix_time_ms = 0;
+  // Random, unique and nonzero.
+  uint64_t tenure = 0;
   // Of the last change of the spaces, or of the start of the tenure.
   ViewVersion settings_version = 0;
   Duration settings_change_time{};

@@ -4,19 +4,34 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
 #include "replication/configuration.h"
 
 namespace driftless {
 namespace {
+
+// Epochs stay below 2^53, which JSON represents exactly.
+constexpr uint64_t kEpochsPerMillisecond = 1000;
+constexpr uint64_t kEpochJumpRange = uint64_t{1} << 20;
+
+// An epoch that builds on an older activation belongs to a history that has been replaced, whatever its
+// number.
+bool is_later_decision(const proto::ShardConfiguration& left, const proto::ShardConfiguration& right) {
+  return std::pair(left.activated().epoch(), left.epoch()) >
+         std::pair(right.activated().epoch(), right.epoch());
+}
 
 bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) {
   if (known.shard() >= model.shards.size()) {
     return false;
   }
   const std::optional<proto::ShardRecord>& record = model.shards[known.shard()].record;
-  // An epoch that builds on an older activation belongs to a history that has been replaced.
-  return !record || (is_newer(known, record->configuration()) &&
-                     known.activated().epoch() >= record->configuration().activated().epoch());
+  return !record || is_later_decision(known, record->configuration());
+}
+
+Epoch compute_epoch_jump(const ClusterModel& model, Epoch floor) {
+  return Epoch{std::max(to_underlying(floor), model.unix_time_ms * kEpochsPerMillisecond) +
+               hash_bytes(std::to_string(model.tenure)) % kEpochJumpRange};
 }
 
 }  // namespace
@@ -24,7 +39,7 @@ bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) 
 void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
                                              const proto::HeartbeatRequest& request) {
   for (const proto::ShardConfiguration& known : request.known_configurations()) {
-    if (is_lost(known, model) && is_newer(known, configurations_[ShardId{known.shard()}])) {
+    if (is_lost(known, model) && is_later_decision(known, configurations_[ShardId{known.shard()}])) {
       configurations_[ShardId{known.shard()}] = known;
     }
   }
@@ -43,7 +58,7 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
 Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
   Decision decision{.is_recovery = true};
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
-  cluster.set_epoch_floor(std::max(cluster.epoch_floor(), model.unix_time_ms));
+  cluster.set_epoch_floor(std::max(cluster.epoch_floor(), model.unix_time_ms * kEpochsPerMillisecond));
   if (spaces_) {
     *cluster.mutable_spaces() = *spaces_;
     cluster.set_is_target_published(is_target_published_);
@@ -92,35 +107,62 @@ void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next,
   if (is_inherited || !shard.record || next.epoch() != shard.record->configuration().epoch()) {
     shard.is_epoch_inherited = is_inherited;
   }
+  shard.max_reported_epoch = std::max(shard.max_reported_epoch, Epoch{next.epoch()});
   shard.is_activation_uncertain = !is_activated(next) && (is_inherited || shard.is_activation_uncertain);
+}
+
+std::string check_earlier_placement(const ClusterModel& model, const ShardState& shard) {
+  if (shard.committed != LogPoint{}) {
+    return "etcd was rolled back to before the shard's placement: waiting for a node that holds the shard";
+  }
+  for (const auto& [name, state] : model.members) {
+    if (state.record && state.sequence == 0) {
+      return fmt::format(
+          "waiting for {0}, which may hold the shard: start it, or run `driftless nodes remove {0}`", name);
+    }
+  }
+  return {};
 }
 
 std::string check_unconfirmed_configuration(const ShardState& shard,
                                             std::span<const std::string> lost_nodes) {
-  const MemberList& members = shard.record->configuration().activated().members();
+  const proto::ShardConfiguration& configuration = shard.record->configuration();
+  const MemberList& members = configuration.activated().members().empty()
+                                  ? configuration.members()
+                                  : configuration.activated().members();
   std::vector<std::string> voters;
-  size_t reported_count = 0;
+  std::vector<std::string> missing_voters;
+  size_t log_count = 0;
   for (const proto::ShardMember& member : members) {
-    if (member.is_voter()) {
-      voters.push_back(member.node());
-      const bool is_declared_lost = std::ranges::count(lost_nodes, member.node()) != 0;
-      reported_count += is_declared_lost || shard.reported_nodes.contains(member.node()) ? 1 : 0;
+    if (!member.is_voter()) {
+      continue;
+    }
+    voters.push_back(member.node());
+    if (shard.reported_nodes.contains(member.node())) {
+      log_count += shard.nodes_without_log.contains(member.node()) ? 0 : 1;
+    } else if (std::ranges::count(lost_nodes, member.node()) == 0) {
+      missing_voters.push_back(member.node());
     }
   }
-  if (!shard.is_epoch_inherited || voters.empty() || reported_count >= compute_majority(members)) {
+  if (!shard.is_epoch_inherited || missing_voters.empty() || log_count >= compute_majority(members)) {
     return {};
   }
-  return fmt::format("waiting for reports from a majority of [{}]", fmt::join(voters, ", "));
+  return fmt::format("waiting for logs from a majority of [{}]: [{}] have not reported",
+                     fmt::join(voters, ", "), fmt::join(missing_voters, ", "));
 }
 
 Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard) {
-  const Epoch floor = std::max(Epoch{model.cluster.epoch_floor()}, get_next_epoch(shard.max_reported_epoch));
-  const auto has_reported = [&](const std::string& node) { return shard.reported_nodes.contains(node); };
+  const proto::ShardConfiguration& configuration = shard.record->configuration();
+  const Epoch floor =
+      std::max(Epoch{model.cluster.epoch_floor()},
+               get_next_epoch(std::max(shard.max_reported_epoch, Epoch{configuration.epoch()})));
+  const auto has_reported_log = [&](const std::string& node) {
+    return shard.reported_nodes.contains(node) && !shard.nodes_without_log.contains(node);
+  };
   const bool may_have_lost_epochs =
-      has_later_epoch(shard) ||
-      (shard.is_epoch_inherited &&
-       !std::ranges::all_of(list_hosting_nodes(shard.record->configuration()), has_reported));
-  return may_have_lost_epochs ? std::max(floor, Epoch{model.unix_time_ms}) : floor;
+      has_later_epoch(shard) || configuration.epoch() < model.cluster.epoch_floor() ||
+      (shard.is_epoch_inherited && !std::ranges::all_of(list_hosting_nodes(configuration), has_reported_log));
+  return may_have_lost_epochs ? compute_epoch_jump(model, floor) : floor;
 }
 
 std::string check_stale_configuration(const ShardState& shard, const ReplicaReports& reports,
@@ -143,6 +185,11 @@ std::string check_stale_configuration(const ShardState& shard, const ReplicaRepo
         get_log_end(report) > voter_log_end) {
       return fmt::format("etcd was rolled back to before a move to {}: restore a newer snapshot", node);
     }
+  }
+  if (shard.committed.epoch > Epoch{configuration.epoch()} && voter_log_end < shard.committed) {
+    return fmt::format(
+        "etcd was rolled back: waiting for a node with a log that reaches position {} of epoch {}",
+        shard.committed.position, shard.committed.epoch);
   }
   return {};
 }

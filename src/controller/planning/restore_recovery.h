@@ -46,14 +46,20 @@ bool has_later_epoch(const ShardState& shard);
 // it.
 void track_inheritance(ShardState& shard, const proto::ShardConfiguration& next, bool is_inherited);
 
-// An inherited configuration may be changed only after a majority of its voters has reported no newer one.
-// lost_nodes count as such. Returns why the shard has to wait, or an empty string.
+// A shard without a record is placed only if no node can hold an earlier placement. Returns why the shard has
+// to wait, or an empty string.
+std::string check_earlier_placement(const ClusterModel& model, const ShardState& shard);
+
+// An inherited configuration may be changed only after a majority of its voters has reported a log and no
+// newer configuration, or when every voter has reported or is among lost_nodes. Returns why the shard has to
+// wait, or an empty string.
 std::string check_unconfirmed_configuration(const ShardState& shard,
                                             std::span<const std::string> lost_nodes = {});
 
-// Returns a number above every epoch that etcd may have lost. If one were issued again, two different log
-// entries could have the same epoch and position. A lost epoch may be known only to an unreachable node, but
-// a shard issues far fewer than one a millisecond, so the Unix time exceeds it.
+// Returns the least number of the next epoch. If an epoch that etcd has lost were issued again, two different
+// log entries could have the same epoch and position. A lost epoch may be known only to an unreachable node,
+// so the number then jumps to a random value above the Unix time. It exceeds every lost epoch unless the
+// clock was set back, and even then equals a given one with a probability of at most 2^-20.
 Epoch compute_epoch_floor(const ClusterModel& model, const ShardState& shard);
 
 // For a node whose stored view is behind its log, or damaged. If a replica is ahead of the

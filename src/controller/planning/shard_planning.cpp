@@ -5,6 +5,7 @@
 #include "controller/planning/lost_nodes.h"
 #include "controller/planning/restore_recovery.h"
 #include "replication/configuration.h"
+#include "replication/log_survey.h"
 
 namespace driftless {
 namespace {
@@ -13,7 +14,8 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
                                const ReplicaReports& reports) {
   ShardEvidence evidence{
       .history = shard.is_activation_uncertain ? ActivationHistory::kUncertain : ActivationHistory::kComplete,
-      .committed = shard.committed};
+      .committed = shard.committed,
+      .max_known_epoch = shard.max_reported_epoch};
   for (const std::string& node : shard.subscribers) {
     const MemberState& state = model.members.at(node);
     if (state.record && is_replica_lost(*state.record, shard.record->configuration())) {
@@ -56,6 +58,25 @@ ShardPlan plan_shard_configuration(const ClusterModel& model, const ShardState& 
   return plan_with_evidence(shard, reports, collect_evidence(model, shard, reports));
 }
 
+std::string check_recovery_witnesses(const ClusterModel& model, const ShardState& shard,
+                                     const ReplicaReports& reports, Duration recovery_delay) {
+  const Duration start_time = shard.recovery_start_time.value_or(model.observed_time);
+  for (const std::string& node : list_serving_nodes(shard.record->configuration())) {
+    if (model.observed_time < start_time + recovery_delay && !reports.contains(node) &&
+        !model.members.at(node).is_lost()) {
+      return fmt::format("waiting up to {} s for {}, which may hold later writes than the restarted replicas",
+                         recovery_delay / std::chrono::seconds(1), node);
+    }
+  }
+  for (const auto& [name, state] : model.members) {
+    if (state.member.role() == proto::ROLE_GATEWAY && state.member.is_alive() &&
+        (state.sequence == 0 || state.last_heartbeat_time < start_time)) {
+      return fmt::format("waiting for {} to report the writes that it has acknowledged", name);
+    }
+  }
+  return {};
+}
+
 std::vector<std::string> list_awaited_nodes(const ClusterModel& model, const ShardState& shard,
                                             const ReplicaReports& reports) {
   const auto ends_wait = [&](const std::vector<std::string>& nodes) {
@@ -67,6 +88,14 @@ std::vector<std::string> list_awaited_nodes(const ClusterModel& model, const Sha
   std::ranges::copy_if(shard.subscribers, std::back_inserter(nodes), [&](const std::string& node) {
     return !reports.contains(node) || node == shard.record->configuration().forked_node();
   });
+  // These come last, so that the result prefers a disk that is known to be gone to one that may return.
+  const ShardEvidence evidence = collect_evidence(model, shard, reports);
+  const LogSurvey survey(shard.record->configuration(), reports, evidence);
+  for (const auto& [node, report] : reports) {
+    if (survey.is_replaced(node)) {
+      nodes.push_back(node);
+    }
+  }
   if (!ends_wait(nodes)) {
     return {};
   }
@@ -77,6 +106,7 @@ std::vector<std::string> list_awaited_nodes(const ClusterModel& model, const Sha
       nodes = std::move(other_nodes);
     }
   }
+  std::ranges::sort(nodes);
   return nodes;
 }
 

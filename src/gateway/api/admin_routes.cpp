@@ -17,26 +17,47 @@ constexpr Duration kControllerTimeout = std::chrono::seconds(15);
 constexpr uint32_t kDefaultIncidentLimit = 100;
 constexpr uint32_t kMaxIncidentLimit = 5000;
 
+// A controller that has stepped down is unavailable to the client.
+Error translate_controller_error(Error error) {
+  if (error.code == ErrorCode::kNotPrimary) {
+    error.code = ErrorCode::kUnavailable;
+  }
+  return error;
+}
+
 template <typename Response, typename Request, typename Formatter>
 void forward_request(ControlClient& control_client, const Request& request, Formatter format,
                      HttpResponder respond) {
   control_client.call_controller<Response>(
       request, kControllerTimeout, [format, respond = std::move(respond)](Result<Response> response) mutable {
-        if (!response && response.error().code == ErrorCode::kNotPrimary) {
-          response.error().code = ErrorCode::kUnavailable;
-        }
-        respond(make_json_response(
-            response.map([&](const Response& reply) { return json::serialize(format(reply)); })));
+        respond(
+            make_json_response(response.map_error(translate_controller_error).map([&](const Response& reply) {
+              return json::serialize(format(reply));
+            })));
       });
 }
 
+// node is empty for a command on the model. The ticket keeps a delayed command from changing a later state.
 template <typename Request>
-void forward_command(ControlClient& control_client, const Request& request, HttpResponder respond) {
+void forward_command(ControlClient& control_client, const std::string& node, Request request,
+                     HttpResponder respond) {
   const auto format = [](const proto::CommandResponse& response) {
     return json::object{{"space", format_optional_space(response.spaces().active().space())},
                         {"target_space", format_optional_space(response.spaces().target().space())}};
   };
-  forward_request<proto::CommandResponse>(control_client, request, format, std::move(respond));
+  proto::CommandTicketRequest ticket_request;
+  ticket_request.set_node(node);
+  control_client.call_controller<proto::CommandResponse>(
+      ticket_request, kControllerTimeout,
+      [&control_client, format, request = std::move(request),
+       respond = std::move(respond)](Result<proto::CommandResponse> response) mutable {
+        if (!response) {
+          respond(make_error_response(translate_controller_error(response.error())));
+          return;
+        }
+        *request.mutable_ticket() = response->ticket();
+        forward_request<proto::CommandResponse>(control_client, request, format, std::move(respond));
+      });
 }
 
 void handle_upgrade(ControlClient& control_client, ApiRequest request, HttpResponder respond) {
@@ -48,18 +69,18 @@ void handle_upgrade(ControlClient& control_client, ApiRequest request, HttpRespo
   }
   proto::UpgradeRequest upgrade;
   upgrade.set_bundle(std::move(request.http.body));
-  forward_command(control_client, upgrade, std::move(respond));
+  forward_command(control_client, "", std::move(upgrade), std::move(respond));
 }
 
 void handle_abort(ControlClient& control_client, const ApiRequest& /*request*/, HttpResponder respond) {
-  forward_command(control_client, proto::UpgradeAbortRequest(), std::move(respond));
+  forward_command(control_client, "", proto::UpgradeAbortRequest(), std::move(respond));
 }
 
 void handle_drain(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
   proto::DrainRequest drain;
   drain.set_node(make_printable(request.path_parameter));
   drain.set_is_draining(request.http.method == "PUT");
-  forward_command(control_client, drain, std::move(respond));
+  forward_command(control_client, drain.node(), drain, std::move(respond));
 }
 
 Result<bool> parse_lost_parameter(const std::string& query_string) {
@@ -82,7 +103,7 @@ void handle_removal(ControlClient& control_client, const ApiRequest& request, Ht
   proto::NodeRemovalRequest removal;
   removal.set_is_lost(*is_lost);
   removal.set_node(make_printable(request.path_parameter));
-  forward_command(control_client, removal, std::move(respond));
+  forward_command(control_client, removal.node(), removal, std::move(respond));
 }
 
 Result<proto::IncidentListRequest> parse_incident_query(const std::string& query_string,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/concurrency/coroutine.h"
+#include "membership/view_store.h"
 #include "replication/batch_compression.h"
 #include "rpc/stream.h"
 
@@ -86,6 +87,8 @@ class ShardWrite {
     for (milliseconds backoff = kMinRetryBackoff;; backoff = std::min(2 * backoff, kMaxRetryBackoff)) {
       Result<proto::WriteResponse> reply = co_await run_attempt(cause.code);
       if (reply) {
+        context_.view_store.record_commit(
+            shard_, {Epoch{reply->committed_epoch()}, LogPosition{reply->committed_position()}});
         co_return reply;
       }
       cause = std::move(reply.error());

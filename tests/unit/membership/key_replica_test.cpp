@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/files/file.h"
 #include "common/hash.h"
 #include "support/temporary_directory.h"
 
@@ -35,7 +36,7 @@ class KeyReplicaTest : public testing::Test {
       }
       on_reply(controller_table.collect_update(request.base_revision()));
     });
-    replica->load(cluster_id);
+    ASSERT_TRUE(replica->load(cluster_id));
   }
 
   void synchronize_replica() {
@@ -73,6 +74,22 @@ TEST_F(KeyReplicaTest, restores_lost_changes_after_controller_has_made_later_one
     EXPECT_EQ(is_accepted(secret), expected) << secret;
     EXPECT_EQ(controller_table.find_grant(secret) != nullptr, expected) << secret;
   }
+}
+
+TEST_F(KeyReplicaTest, answers_no_poll_between_a_damaged_file_and_the_next_synchronization) {
+  const auto is_poll_answered = [&] {
+    bool is_answered = false;
+    replica->handle_poll({}, [&](const auto& summary) { is_answered = summary.has_value(); });
+    return is_answered;
+  };
+  ASSERT_TRUE(write_file_atomically(directory.get_path() / "keys", "damaged"));
+  restart_replica();
+  restart_replica();
+  EXPECT_FALSE(is_poll_answered());
+  synchronize_replica();
+  EXPECT_TRUE(is_poll_answered());
+  restart_replica();
+  EXPECT_TRUE(is_poll_answered());
 }
 
 TEST_F(KeyReplicaTest, ignores_file_of_another_cluster) {

@@ -113,7 +113,24 @@ TEST_F(Planner, recovers_from_log_with_highest_epoch) {
   reports.erase("a");
   set_report("b", 2, {kPreviousEpoch, LogPosition{50}});
   set_report("c", 2, {kEpoch, LogPosition{12}});
+  EXPECT_THAT(plan_next().reason, HasSubstr("[b] started without the shard's log"));
+  set_report("a", 2, {kEpoch, LogPosition{11}});
   EXPECT_EQ(plan_next().configuration.value().primary(), "c");
+}
+
+TEST_F(Planner, does_not_elect_outdated_log_that_ends_in_a_greater_epoch) {
+  set_report("a", 2, {Epoch{9}, LogPosition{8}});
+  proto::EpochStart& start = *reports["a"].add_later_epochs();
+  start.set_epoch(9);
+  start.set_position(8);
+  start.set_previous_epoch(to_underlying(kPreviousEpoch));
+  for (const Incarnation incarnation : {1, 2}) {
+    set_report("b", incarnation, {kEpoch, LogPosition{12}});
+    set_report("c", incarnation, {kEpoch, LogPosition{12}});
+    const ShardPlan plan =
+        plan_configuration(current, reports, desired_nodes, {.history = ActivationHistory::kUncertain});
+    EXPECT_EQ(plan.configuration.value().primary(), "b");
+  }
 }
 
 TEST_F(Planner, does_not_recover_from_delayed_report_of_earlier_incarnation) {

@@ -1,0 +1,111 @@
+"""Data directories under other node names, and node names on other data directories."""
+
+import contextlib
+import os
+import shutil
+import signal
+
+import pytest
+from support.recovery import (
+    NODES,
+    assert_passage_ids,
+    set_argument,
+    wait_for_blocked_shards,
+    write_passages,
+)
+from support.waiting import wait_until
+
+
+def wait_for_restarted_replicas(cluster, shard_count):
+    wait_until(
+        lambda: all(
+            cluster.read_current_log(name).count("opened with") >= shard_count
+            for name in cluster.list_names("node")
+        ),
+        "every node has opened its replicas",
+    )
+    wait_for_blocked_shards(cluster, "blocked_reason", "a log that reaches position")
+
+
+def test_renamed_nodes_keep_the_only_copies(start_cluster):
+    cluster = start_cluster(shards=2, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    cluster.kill_processes(*NODES)
+    for name in NODES:
+        set_argument(cluster, name, "--name", f"{name}.example.com")
+    cluster.start_processes(*NODES)
+    wait_for_restarted_replicas(cluster, 2)
+    assert not any("deleting" in cluster.read_current_log(name) for name in NODES)
+    wait_for_blocked_shards(cluster, "blocked_reason", "start each under its earlier --name")
+
+    cluster.kill_processes(*NODES)
+    for name in NODES:
+        set_argument(cluster, name, "--name", name)
+    cluster.start_processes(*NODES)
+    assert_passage_ids(cluster, expected_ids)
+
+
+def test_groups_with_swapped_directories_keep_the_only_copies(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2, nodes=6, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    names = cluster.list_names("node")
+
+    def swap_directories():
+        cluster.kill_processes(*names)
+        directories = [cluster.get_data_directory(name) for name in names]
+        for first, second in zip(directories[:3], directories[3:], strict=True):
+            first.rename(tmp_path / "swapped")
+            second.rename(first)
+            (tmp_path / "swapped").rename(second)
+        cluster.start_processes(*names)
+
+    swap_directories()
+    wait_for_restarted_replicas(cluster, 2)
+    assert not any("deleting" in cluster.read_current_log(name) for name in names)
+    swap_directories()
+    assert_passage_ids(cluster, expected_ids)
+
+
+@contextlib.contextmanager
+def replace_paused_node(cluster, name, directory):
+    """Start a second process under the name, at another port, while the first stays paused."""
+    pid = cluster.get_process(name)["pid"]
+    try:
+        set_argument(cluster, name, "--data-directory", directory)
+        for flag in {"--listen", "--metrics-listen"} & set(cluster.get_process(name)["argv"]):
+            set_argument(cluster, name, flag, "127.0.0.1:0")
+        cluster.update_process(name, pid=0, start_token="", ports=[0, 0], data_directory=str(directory))
+        cluster.start_processes(name)
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize(
+    "is_directory_copied",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a current copy of the directory looks like a restart",
+            ),
+        ),
+    ],
+)
+def test_replacement_of_a_paused_node_forms_no_second_majority(start_cluster, is_directory_copied):
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    cluster.pause_processes("node-1", "node-2")
+    directory = cluster.directory / "replacement"
+    if is_directory_copied:
+        shutil.copytree(cluster.get_data_directory("node-1"), directory)
+    with replace_paused_node(cluster, "node-1", directory):
+        wait_until(lambda: cluster.read_log("node-1").count("opened with") == 2, "the replacement reports")
+        if cluster.client.send_request("PUT", "/v1/passages/old0", {"text": "clause"}).status != 503:
+            pytest.fail("a write was acknowledged that the paused majority would not serve")
+    wait_for_blocked_shards(cluster, "unblock_command", "driftless nodes remove node-1 --lost")
+    cluster.run_command("nodes", "remove", "node-1", "--lost")
+    assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
