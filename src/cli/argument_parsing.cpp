@@ -58,7 +58,10 @@ void add_value_checks(CLI::App& command) {
 // Throws unless next_argument may follow the option `name`, which has no attached value.
 void check_next_argument(const CLI::App& command, const std::string& name, bool is_flag,
                          const std::string& next_argument) {
-  if (!is_flag && (next_argument.starts_with("--") || next_argument == "-h")) {
+  // The value of --node-argument and the like is an option of another process, which refuses an unknown one.
+  const bool is_forwarded = name.ends_with("-argument") && command.get_option_no_throw(next_argument.substr(
+                                                               0, next_argument.find('='))) == nullptr;
+  if (!is_flag && !is_forwarded && (next_argument.starts_with("--") || next_argument == "-h")) {
     throw CLI::ArgumentMismatch(
         fmt::format("{0} needs a value, but is followed by {1}; if that is the value, write {0}={1}", name,
                     next_argument));

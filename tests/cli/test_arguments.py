@@ -30,6 +30,7 @@ def stored_passages(cluster):
         ("update --filter matter=7 --set client=globex --remove --dryrun", "--remove needs a value"),
         ("delete --filter matter=7 --api-key --dry-run", "--api-key needs a value"),
         ("restore . --api-key --verify-only", "--api-key needs a value"),
+        ("cluster up --node-argument --tls", "--node-argument needs a value"),
         ("nodes remove node-9 --lost=", "--lost has an empty value"),
         ("nodes remove node-9 --lost false", "--lost=false"),
         ("list --limit 0x10", "decimal integer"),
