@@ -31,6 +31,10 @@ proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>&
   return wait;
 }
 
+Status make_stopping_error() {
+  return make_error(ErrorCode::kUnavailable, "the node is stopping");
+}
+
 int64_t get_unix_time_s() {
   return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
 }
@@ -133,7 +137,7 @@ Status ErasureService::run_pass_if_needed(Database& database) {
     return {};
   }
   lock.unlock();
-  fence_replicas(pass);
+  DRIFTLESS_RETURN_IF_ERROR(fence_replicas(pass));
   // A blocked replica does not keep the others from being erased once.
   if (pass.blockers.empty() || is_due || last_attempted_number_ < pass.last_request_number) {
     last_attempted_number_ = pass.last_request_number;
@@ -154,7 +158,7 @@ Status ErasureService::run_pass_if_needed(Database& database) {
   return {};
 }
 
-void ErasureService::fence_replicas(Pass& pass) {
+Status ErasureService::fence_replicas(Pass& pass) {
   std::map<ShardId, std::future<bool>> fences;
   run_on_loop(loop_, [&] {
     if (!host_.get_damaged_shards().empty()) {
@@ -170,32 +174,41 @@ void ErasureService::fence_replicas(Pass& pass) {
   });
   std::set<ShardId> lagging_shards;
   for (auto& [shard, is_fenced] : fences) {
+    // After a failed apply, only ReplicaHost::stop ends the fence, and that follows this service's stop.
+    while (!is_stopping_ && is_fenced.wait_for(kPassPollInterval) != std::future_status::ready) {
+    }
+    if (is_stopping_) {
+      return make_stopping_error();
+    }
     if (!is_fenced.get()) {
       lagging_shards.insert(shard);
     }
-  }
-  if (!lagging_shards.empty()) {
-    pass.blockers.push_back(make_wait("not in sync with a majority", lagging_shards));
   }
   run_on_loop(loop_, [&] {
     for (ReplicaDriver* driver : host_.list_replicas()) {
       if (driver->is_running() && driver->get_data()) {
         pass.targets.push_back({driver->get_data(), driver->trim_applied_entries()});
+      } else {
+        lagging_shards.insert(driver->get_shard());
       }
     }
   });
+  if (!lagging_shards.empty()) {
+    pass.blockers.push_back(make_wait("not in sync with a majority", lagging_shards));
+  }
+  return {};
 }
 
-Status ErasureService::erase_files(Database& database, const Pass& pass) {
+Status ErasureService::erase_files(Database& database, Pass& pass) {
   const TimePoint start = Clock::now();
   while (Clock::now() < start + kReadGracePeriod && sleep_for(kPassPollInterval)) {
   }
-  DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(
-      pass.targets, "purging deleted passages",
-      [](const Target& target) { return target.data->store->schedule_pack_erasure(target.position); }));
-  DRIFTLESS_RETURN_IF_ERROR(wait_for_targets(pass.targets, "rewriting text packs", [](const Target& target) {
-    return Result<bool>(!target.data->store->has_pack_to_rewrite());
-  }));
+  DRIFTLESS_RETURN_IF_ERROR(
+      wait_for_targets(pass, "purging deleted passages", &ShardStore::schedule_pack_erasure));
+  DRIFTLESS_RETURN_IF_ERROR(
+      wait_for_targets(pass, "rewriting text packs", [](ShardStore& store, LogPosition /*position*/) {
+        return Result<bool>(!store.has_pack_to_rewrite());
+      }));
   publish_waits({make_wait("compacting tables")});
   DRIFTLESS_RETURN_IF_ERROR(database.erase_deleted_rows(is_stopping_));
   // Until every replica is in sync again, the damaged database may be needed.
@@ -207,12 +220,21 @@ Status ErasureService::erase_files(Database& database, const Pass& pass) {
   return {};
 }
 
-Status ErasureService::wait_for_targets(std::vector<Target> targets, const std::string& reason,
-                                        Callback<Result<bool>(const Target&)> is_ready) {
+Status ErasureService::wait_for_targets(
+    Pass& pass, const std::string& reason,
+    const std::function<Result<bool>(ShardStore&, LogPosition)>& is_ready) {
+  std::vector<Target> targets = pass.targets;
   do {
     std::set<ShardId> shards;
     for (Target& target : std::exchange(targets, {})) {
-      const Result<bool> is_finished = target.data->is_discarded ? true : is_ready(target);
+      const Result<bool> is_finished =
+          target.data->access_store([&](ShardStore& store) { return is_ready(store, target.position); });
+      // Its rows may still exist, so a later pass has to compact them.
+      if (target.data->is_discarded) {
+        pass.blockers.push_back(make_wait("being deleted or replaced", {target.data->store->get_shard()}));
+        std::erase_if(pass.targets, [&](const Target& other) { return other.data == target.data; });
+        continue;
+      }
       DRIFTLESS_RETURN_IF_ERROR(is_finished);
       if (!*is_finished) {
         shards.insert(target.data->store->get_shard());
@@ -224,7 +246,7 @@ Status ErasureService::wait_for_targets(std::vector<Target> targets, const std::
     }
     publish_waits({make_wait(reason, shards)});
   } while (sleep_for(kPassPollInterval));
-  return make_error(ErrorCode::kUnavailable, "the node is stopping");
+  return make_stopping_error();
 }
 
 void ErasureService::publish_waits(Waits waits) {

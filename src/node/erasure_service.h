@@ -35,7 +35,8 @@ class ErasureService {
     // Database::get_shard_change_count at the start. A replica that comes or goes brings or leaves old data.
     uint64_t shard_change_count = 0;
     std::vector<Target> targets;
-    // The replicas that may lack an acknowledged write. With any, the pass completes no request.
+    // The replicas that may lack an acknowledged write, or are closing. With any, the pass completes no
+    // request.
     Waits blockers;
   };
 
@@ -44,10 +45,11 @@ class ErasureService {
   // These run on thread_.
   void run_passes();
   [[nodiscard]] Status run_pass_if_needed(Database& database);
-  void fence_replicas(Pass& pass);
-  [[nodiscard]] Status erase_files(Database& database, const Pass& pass);
-  [[nodiscard]] Status wait_for_targets(std::vector<Target> targets, const std::string& reason,
-                                        Callback<Result<bool>(const Target&)> is_ready);
+  [[nodiscard]] Status fence_replicas(Pass& pass);
+  [[nodiscard]] Status erase_files(Database& database, Pass& pass);
+  [[nodiscard]] Status wait_for_targets(
+      Pass& pass, const std::string& reason,
+      const std::function<Result<bool>(ShardStore&, LogPosition)>& is_ready);
   void publish_waits(Waits waits);
   // Ends early for a new request. Returns false after stop().
   bool sleep_for(Duration duration);

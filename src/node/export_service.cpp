@@ -17,9 +17,13 @@ Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_v
       get_counter("node_exported_bytes_total", "Bytes of passages that this node exported for backups");
   proto::ExportResponse page;
   std::string& lines = *page.mutable_lines();
-  const std::shared_ptr<const ShardView> view = data.store->create_view();
+  const auto view =
+      data.access_store([](const ShardStore& store) -> Result<std::shared_ptr<const ShardView>> {
+        return store.create_view();
+      });
+  DRIFTLESS_RETURN_IF_ERROR(view);
   DRIFTLESS_RETURN_IF_ERROR(
-      view->visit_texts({.begin = after_version + 1}, [&](PassageRecord& record, std::string_view text) {
+      (*view)->visit_texts({.begin = after_version + 1}, [&](PassageRecord& record, std::string_view text) {
         lines += format_passage_line({std::move(record.id), std::string(text), std::move(record.metadata)});
         lines += '\n';
         if (lines.size() < kPageSizeBytes && Clock::now() < end_time) {
@@ -28,12 +32,8 @@ Result<proto::ExportResponse> read_page(const ReplicaData& data, Version after_v
         page.set_next_after_version(record.version);
         return false;
       }));
-  if (data.is_discarded) {
-    return make_error(ErrorCode::kUnavailable, "the replica of shard {} was discarded during the export",
-                      to_underlying(data.store->get_shard()));
-  }
   page.set_digest(hash_bytes(lines));
-  page.set_passage_count(view->get_state().passage_count());
+  page.set_passage_count((*view)->get_state().passage_count());
   byte_counter.Increment(static_cast<double>(lines.size()));
   return page;
 }

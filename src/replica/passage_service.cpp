@@ -132,23 +132,15 @@ void PassageService::submit_fenced_read(ShardId shard, Responder<Response> respo
         make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", to_underlying(shard)));
     return;
   }
-  driver->fence([this, shard, read = std::move(read),
-                 respond = driver->withhold_until_stable(std::move(respond))](
+  driver->fence([this, read = std::move(read), respond = driver->withhold_until_stable(std::move(respond))](
                     Result<ReplicaDataPointer> data) mutable {
     if (!data) {
       respond(tl::unexpected(data.error()));
       return;
     }
-    submit_read<Response>(
-        std::move(respond),
-        [shard, data = std::move(*data), read = std::move(read)]() mutable -> Result<Response> {
-          Result<Response> response = read(*data->store);
-          if (data->is_discarded) {
-            return make_error(ErrorCode::kUnavailable,
-                              "the replica of shard {} was discarded during the read", to_underlying(shard));
-          }
-          return response;
-        });
+    submit_read<Response>(std::move(respond), [data = std::move(*data), read = std::move(read)]() mutable {
+      return data->access_store(read);
+    });
   });
 }
 

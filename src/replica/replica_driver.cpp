@@ -1,4 +1,5 @@
-// The state machine's inputs, and the requests that wait for it. replica_storage_actions.cpp has the rest.
+// The state machine's inputs, and the requests that wait for it.
+// replica_storage_actions.cpp and replica_removal.cpp have the rest.
 #include "replica/replica_driver.h"
 
 #include <spdlog/spdlog.h>
@@ -6,6 +7,7 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
+#include "replication/configuration.h"
 
 namespace driftless {
 namespace {
@@ -30,10 +32,23 @@ void ReplicaDriver::open() {
 
 void ReplicaDriver::stop() {
   is_stopped_ = true;
+  fail_requests();
+}
+
+Status ReplicaDriver::check_availability(ErrorCode code) const {
+  if (!is_running()) {
+    return make_error(code, "the replica of shard {} is not running", to_underlying(shard_));
+  }
+  if (is_disputed_) {
+    return make_error(code, "the replicas of shard {} hold different passages", to_underlying(shard_));
+  }
+  return {};
+}
+
+void ReplicaDriver::fail_requests() {
   writes_.fail_writes("stopped");
   propose_queued_writes();  // Refuses them.
-  reads_.fail_reads(
-      {ErrorCode::kUnavailable, fmt::format("the replica of shard {} has stopped", to_underlying(shard_))});
+  reads_.fail_reads(check_availability(ErrorCode::kUnavailable).error());
 }
 
 void ReplicaDriver::refresh_assignment() {
@@ -59,6 +74,8 @@ void ReplicaDriver::on_timer() {
     pack_tail_after_last_write();
     update_vector_role();
     schedule_actions();
+  } else if (is_outvoted() && !is_stopped_ && data_ && !is_handing_over_) {
+    prepare_rebuild();
   }
 }
 
@@ -105,8 +122,8 @@ void ReplicaDriver::perform_actions() {
     environment_.on_report_changed(*this);
   }
   // A snapshot that is being installed finishes first.
-  if (data_ && replica_->get_status().is_removed) {
-    remove_replica();
+  if (data_ && !is_handing_over_ && replica_->get_status().is_removed) {
+    prepare_removal();
   }
 }
 
@@ -128,10 +145,37 @@ void ReplicaDriver::update_vector_role() {
       role.peer_addresses.push_back(get_peer_address(*peer));
     }
   }
+  if (const proto::ActivatedEpoch& activated = replica_->get_configuration().activated(); is_serving()) {
+    role.serving_epoch = Epoch{activated.epoch()};
+    role.majority = compute_majority(activated.members());
+  }
   if (vector_role_ != role) {
     vector_role_ = role;
     data_->vectors->set_role(std::move(role));
   }
+}
+
+void ReplicaDriver::apply_comparison(ComparisonResult result) {
+  comparison_ = result;
+  const bool is_disputed =
+      result == ComparisonResult::kInconclusive ? is_disputed_ : result != ComparisonResult::kConfirmed;
+  if (std::exchange(is_disputed_, is_disputed) == is_disputed && !is_outvoted()) {
+    return;
+  }
+  environment_.storage->log_writer.submit(
+      [&database = *environment_.storage->database, shard = shard_, is_disputed] {
+        return database.set_shard_disputed(shard, is_disputed);
+      },
+      [] {});
+  if (is_disputed) {
+    spdlog::error("shard {}: the replica refuses requests until {}", to_underlying(shard_),
+                  is_outvoted() ? "it is rebuilt, because its passages differ from the majority's"
+                                : "a majority of the replicas has the same passages");
+    fail_requests();
+  } else {
+    spdlog::info("shard {}: a majority has confirmed the replica's passages", to_underlying(shard_));
+  }
+  environment_.on_report_changed(*this);
 }
 
 void ReplicaDriver::propose(std::string payload, TimePoint deadline, WriteCallback on_applied) {
@@ -141,7 +185,7 @@ void ReplicaDriver::propose(std::string payload, TimePoint deadline, WriteCallba
 }
 
 void ReplicaDriver::propose_queued_writes() {
-  while (!queued_writes_.empty() && !(is_running() && replica_->is_proposal_window_full())) {
+  while (!queued_writes_.empty() && !(is_running() && !is_disputed_ && replica_->is_proposal_window_full())) {
     QueuedWrite write = std::move(queued_writes_.front());
     queued_writes_.pop_front();
     if (Clock::now() > write.deadline) {
@@ -149,10 +193,9 @@ void ReplicaDriver::propose_queued_writes() {
           make_error(ErrorCode::kOverloaded, "the write's deadline passed before it was logged"));
       continue;
     }
-    const Result<LogPoint> point =
-        is_running() ? replica_->propose(std::move(write.payload))
-                     : make_error(ErrorCode::kNotPrimary, "the replica of shard {} is not running",
-                                  to_underlying(shard_));
+    const Result<LogPoint> point = check_availability(ErrorCode::kNotPrimary).and_then([&] {
+      return replica_->propose(std::move(write.payload));
+    });
     if (point) {
       writes_.add_write(*point, std::move(write.on_applied));
     } else {
@@ -179,9 +222,8 @@ void ReplicaDriver::post_stability_wait(Callback<void(Status)> on_stable) {
 
 void ReplicaDriver::wait_until_stable(LogPosition position, Duration write_back_delay,
                                       Callback<void(Status)> on_stable) {
-  if (!is_running()) {
-    on_stable(
-        make_error(ErrorCode::kUnavailable, "the replica of shard {} has stopped", to_underlying(shard_)));
+  if (const Status status = check_availability(ErrorCode::kUnavailable); !status) {
+    on_stable(status);
   } else if (reads_.wait_until_stable(*replica_, position, std::move(on_stable))) {
     environment_.loop.post_after(write_back_delay, [weak_self = weak_from_this(), position] {
       if (const auto self = weak_self.lock(); self && self->is_running()) {
@@ -195,9 +237,8 @@ void ReplicaDriver::wait_until_stable(LogPosition position, Duration write_back_
 void ReplicaDriver::add_read(ReadKind kind, PendingReads::ReadCallback on_fenced) {
   static prometheus::Histogram& latency =
       get_latency_histogram("node_fence_seconds", "Time from a read's arrival to the end of its fence");
-  if (!is_running()) {
-    on_fenced(
-        make_error(ErrorCode::kUnavailable, "the replica of shard {} is not running", to_underlying(shard_)));
+  if (const Status status = check_availability(ErrorCode::kUnavailable); !status) {
+    on_fenced(tl::unexpected(status.error()));
     return;
   }
   const TimePoint now = Clock::now();

@@ -28,6 +28,8 @@ struct ReplicaEnvironment {
   Callback<void(std::shared_ptr<ReplicaDriver>)> on_actions_pending;
   Callback<void(const ReplicaDriver&)> on_report_changed;
   Callback<void(const ReplicaDriver&)> on_removed;
+  // The driver has closed, and a new incarnation is to continue from the stored state.
+  Callback<void(ShardId)> on_reopen_needed;
 
   ClusterViewPointer view;
   bool is_controller_connected = false;
@@ -94,7 +96,14 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   const ReplicaDataPointer& get_data() const { return data_; }
   // Null until the replica has opened.
   const Replica* get_replica() const { return replica_.get(); }
-  bool is_running() const { return replica_ != nullptr && !is_stopped_; }
+  bool is_running() const { return replica_ != nullptr && !is_stopped_ && !is_outvoted(); }
+  // Its records have differed from a peer's, and no majority has confirmed them since. It still replicates,
+  // but refuses reads and writes.
+  bool is_disputed() const { return is_disputed_; }
+  // A snapshot of such a replica would create a majority for records that may be the wrong ones.
+  bool has_differing_peer() const { return is_disputed_ && comparison_ != ComparisonResult::kInconclusive; }
+  // It has left the shard, and waits for its eviction in order to be rebuilt.
+  bool is_outvoted() const { return comparison_ == ComparisonResult::kOutvoted; }
 
  private:
   struct StoredBatch {
@@ -112,6 +121,10 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   VectorReplicaHooks create_vector_hooks();
   void schedule_actions();
   void update_vector_role();
+  void apply_comparison(ComparisonResult result);
+  // Fails with code unless the replica accepts reads and writes.
+  [[nodiscard]] Status check_availability(ErrorCode code) const;
+  void fail_requests();
 
   // Runs work on a thread of pool, and the task that it returns on the loop's thread.
   void run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work);
@@ -124,8 +137,24 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void write_next_pack();
   // Texts are slow to read until they are in a pack, so the end of a load does not wait for the next purge.
   void pack_tail_after_last_write();
+
+  // These are in replica_removal.cpp.
   void install_snapshot(const std::string& source_node);
+  // store is the closed copy that the snapshot replaces.
+  void prepare_snapshot(const std::shared_ptr<ShardStore>& store, const std::string& source_node);
+  void receive_snapshot(const std::string& source_address);
+  void prepare_removal();
   void remove_replica();
+  void prepare_rebuild();
+  // Blocks, on a worker thread, after close_data. Then runs on_deleted on the loop's thread.
+  void delete_shard(Callback<void()> on_deleted);
+  // A majority of the voters of the activated epoch.
+  HandoverPeers choose_handover_peers(const proto::ShardConfiguration& configuration) const;
+  // Runs on_finished with whether the handover has succeeded. A failure is delayed, which limits retries.
+  void hand_over_texts(std::shared_ptr<const ShardStore> store, HandoverPeers peers,
+                       Callback<void(bool)> on_finished);
+  // Requires that data_ is closed.
+  void reopen_replica();
   // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
   void close_data(Callback<void()> on_closed);
 
@@ -141,13 +170,17 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   std::optional<ReplicaRole> vector_role_;  // The last one passed to data_.
   Epoch logged_epoch_{};                    // Of the last log write.
   LogPosition released_position_{};         // The last one passed to VectorReplica::release_snapshots().
-  bool is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  bool is_disputed_ = false;
+  ComparisonResult comparison_ = ComparisonResult::kInconclusive;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;
   LogPosition last_seen_position_{};
   int64_t unchanged_intervals_ = 0;  // Of the timer, since last_seen_position_ changed.
   bool is_writing_pack_ = false;
   bool is_indexing_ = false;
+  bool is_handing_over_ = false;
+  std::string logged_handover_error_;
   std::optional<StoredBatch> stored_batch_;  // Waits for the indexing of its predecessor.
   size_t storage_action_count_ = 0;
   Callback<void()> on_storage_idle_;

@@ -34,7 +34,12 @@ ReplicaHost::ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, Vie
                          }
                          request_heartbeat_();
                        },
-                   .on_removed = [this](const ReplicaDriver& driver) { erase_replica(driver); }} {}
+                   .on_removed = [this](const ReplicaDriver& driver) { erase_replica(driver); },
+                   .on_reopen_needed =
+                       [this](ShardId shard) {
+                         drivers_.erase(shard);
+                         open_replica(shard);
+                       }} {}
 
 void ReplicaHost::register_methods(RpcServer& server) {
   server.register_notification<proto::ReplicationBatch>([this](proto::ReplicationBatch batch) {
@@ -47,11 +52,25 @@ void ReplicaHost::register_methods(RpcServer& server) {
   server.register_method<proto::SnapshotRequest, proto::SnapshotChunk>(
       [this](proto::SnapshotRequest request, Responder<proto::SnapshotChunk> respond) {
         const ReplicaDriver* driver = find_replica(ShardId{request.shard()});
-        if (driver != nullptr && driver->get_data()) {
+        if (driver != nullptr && driver->get_data() && !driver->has_differing_peer()) {
           environment_.storage->snapshots.serve_chunk(driver->get_data(), std::move(request),
                                                       std::move(respond));
         } else {
-          respond(make_error(ErrorCode::kUnavailable, "this node has no copy of shard {}", request.shard()));
+          respond(make_error(ErrorCode::kUnavailable, "this node has no usable copy of shard {}",
+                             request.shard()));
+        }
+      });
+  server.register_method<proto::TextHandoverRequest, proto::TextHandoverResponse>(
+      [this](proto::TextHandoverRequest request, Responder<proto::TextHandoverResponse> respond) {
+        // Any other replica may lack passages, and then has no damage to report for them.
+        const ReplicaDriver* driver = find_replica(ShardId{request.shard()});
+        if (driver != nullptr && driver->get_data() && !driver->has_differing_peer() &&
+            (driver->is_serving() || driver->is_primary())) {
+          environment_.storage->handover.serve_request(driver->get_data(), std::move(request),
+                                                       std::move(respond));
+        } else {
+          respond(make_error(ErrorCode::kUnavailable, "the peer's replica of shard {} is not in sync",
+                             request.shard()));
         }
       });
 }
@@ -244,9 +263,16 @@ void ReplicaHost::purge_replicas() {
 void ReplicaHost::publish_report(const ReplicaDriver& driver) {
   const MutexLock lock(published_mutex_);
   if (driver.is_running()) {
-    published_[driver.get_shard()] = {driver.get_replica()->get_report(), driver.get_data()};
+    published_[driver.get_shard()] = {driver.get_replica()->get_report(),
+                                      driver.is_disputed() ? nullptr : driver.get_data(),
+                                      driver.is_disputed()};
   } else {
     published_.erase(driver.get_shard());
+  }
+  if (driver.is_outvoted()) {
+    outvoted_shards_.insert(driver.get_shard());
+  } else {
+    outvoted_shards_.erase(driver.get_shard());
   }
 }
 
@@ -259,11 +285,13 @@ ReplicaDataPointer ReplicaHost::find_data(ShardId shard) const {
 void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
   MutexLock lock(published_mutex_);
   const std::map<ShardId, PublishedReplica> replicas = published_;
+  // The controller then evicts the unreported replicas without waiting for a write.
+  report.set_has_corrupt_database(is_database_corrupt_ || !outvoted_shards_.empty());
   lock.unlock();
-  report.set_has_corrupt_database(is_database_corrupt_);
   for (const auto& [shard, replica] : replicas) {
     proto::ReplicaStatus& status = *report.add_replicas();
     *status.mutable_log() = replica.report;
+    status.set_is_disputed(replica.is_disputed);
     if (replica.data) {
       *status.mutable_vectors() = replica.data->vectors->get_report();
       status.set_passage_count(replica.data->store->get_state().passage_count());
@@ -298,6 +326,7 @@ void ReplicaHost::stop() {
   NodeStorage* storage = nullptr;
   run_on_loop(environment_.loop, [&] { storage = environment_.storage.get(); });
   if (storage != nullptr) {
+    storage->handover.stop();
     storage->snapshots.stop();
     storage->log_writer.stop();
   }

@@ -27,7 +27,7 @@ class ReplicaHost {
   ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, ViewStore& view_store,
               bool is_database_corrupt, ReplicaHostCallbacks callbacks);
 
-  // Serves ReplicationBatch and SnapshotRequest.
+  // Serves ReplicationBatch, SnapshotRequest and TextHandoverRequest.
   void register_methods(RpcServer& server);
   void set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards);
   void set_controller_connected(bool is_connected) { environment_.is_controller_connected = is_connected; }
@@ -60,6 +60,7 @@ class ReplicaHost {
   struct PublishedReplica {
     proto::ReplicaReport report;
     ReplicaDataPointer data;
+    bool is_disputed = false;
   };
 
   void quarantine_when_redundant(TimePoint deadline);
@@ -85,6 +86,7 @@ class ReplicaHost {
 
   mutable Mutex published_mutex_;
   std::map<ShardId, PublishedReplica> published_ GUARDED_BY(published_mutex_);
+  std::set<ShardId> outvoted_shards_ GUARDED_BY(published_mutex_);
 };
 
 }  // namespace driftless

@@ -17,16 +17,21 @@ void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_load
                                             return database.sync();
                                           })
                                           .and_then([&] { return log->load_state(); });
-  if (!stored) {
-    environment_.on_failure(stored.error());
+  const Result<bool> is_disputed = stored.and_then(
+      [&](const StoredReplicaState& /*state*/) { return database.is_shard_disputed(shard_); });
+  if (!is_disputed) {
+    environment_.on_failure(is_disputed.error());
     return;
   }
   data->vectors = environment_.options.open_vectors(data->store, create_vector_hooks());
   environment_.loop.post([this, self = shared_from_this(), log = std::move(log), data = std::move(data),
-                          stored = std::move(*stored), on_loaded = std::move(on_loaded)]() mutable {
+                          stored = std::move(*stored), is_disputed = *is_disputed,
+                          on_loaded = std::move(on_loaded)]() mutable {
     log_ = std::move(log);
     data_ = std::move(data);
     vector_role_.reset();
+    is_disputed_ = is_disputed;
+    comparison_ = is_disputed ? ComparisonResult::kDisputed : ComparisonResult::kInconclusive;
     if (!is_stopped_) {
       on_loaded(stored);
     }
@@ -48,7 +53,16 @@ VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
                     });
     });
   };
-  return {.propose = std::move(propose_record), .on_source_damage = environment_.on_failure};
+  auto on_comparison = [&loop = environment_.loop, weak_self = weak_from_this()](ComparisonResult result) {
+    loop.post([weak_self, result] {
+      if (const auto self = weak_self.lock(); self && self->is_running() && self->data_) {
+        self->apply_comparison(result);
+      }
+    });
+  };
+  return {.propose = std::move(propose_record),
+          .on_source_damage = environment_.on_failure,
+          .on_comparison = std::move(on_comparison)};
 }
 
 void ReplicaDriver::run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work) {
@@ -196,55 +210,6 @@ void ReplicaDriver::write_next_pack() {
       is_writing_pack_ = false;
       write_next_pack();
     };
-  });
-}
-
-void ReplicaDriver::close_data(Callback<void()> on_closed) {
-  data_->is_discarded = true;
-  on_storage_idle_ = [this, data = std::move(data_), on_closed = std::move(on_closed)]() mutable {
-    environment_.maintenance_pool.submit(
-        [self = shared_from_this(), data = std::move(data), on_closed = std::move(on_closed)]() mutable {
-          data->vectors->close();
-          on_closed();
-        });
-  };
-  // The empty write comes after any trim, which is not counted as a storage action.
-  ++storage_action_count_;
-  environment_.storage->log_writer.submit(
-      [] { return Status(); }, [this, self = shared_from_this()] { finish_storage_action([] {}); });
-  environment_.on_report_changed(*this);
-}
-
-void ReplicaDriver::install_snapshot(const std::string& source_node) {
-  const proto::Member* source = environment_.view->find_member(source_node);
-  close_data([this, address = source == nullptr ? std::string() : get_peer_address(*source)] {
-    environment_.storage->snapshots.install(
-        shard_, address, [this, self = shared_from_this()](Status status) {
-          if (!status) {
-            spdlog::warn("shard {}: the snapshot failed: {}", to_underlying(shard_), status.error().message);
-          }
-          load_state([this](const StoredReplicaState& stored) {
-            spdlog::info("shard {}: the snapshot ended at position {}", to_underlying(shard_),
-                         stored.trimmed.position);
-            replica_->on_snapshot_finished(stored.trimmed);
-            schedule_actions();
-            environment_.on_report_changed(*this);
-          });
-        });
-  });
-}
-
-void ReplicaDriver::remove_replica() {
-  spdlog::info("shard {}: deleting the replica, which has moved to another node", to_underlying(shard_));
-  stop();
-  // Without its log, this configuration is the node's only evidence that the shard has had later epochs.
-  environment_.view_store.record_configuration(replica_->get_configuration());
-  close_data([this] {
-    if (const Status status = environment_.view_store.sync(); !status) {
-      environment_.on_failure(status.error());
-    } else if (environment_.storage->database->remove_shard(shard_)) {
-      environment_.loop.post([this, self = shared_from_this()] { environment_.on_removed(*this); });
-    }
   });
 }
 

@@ -13,6 +13,10 @@
 namespace driftless {
 namespace {
 
+Key make_dispute_key(ShardId shard) {
+  return std::move(Key().append(kDisputePrefix).append(to_underlying(shard)));
+}
+
 Status write_node_row(const Tables& tables, const Key& key, std::string_view value) {
   RowBatch batch(tables);
   batch.put(Table::kNode, key, value);
@@ -30,6 +34,33 @@ Status write_identity(const Tables& tables, const std::string& cluster_id, const
   identity.set_node_name(node_name);
   DRIFTLESS_RETURN_IF_ERROR(write_node_row(tables, Key().append(kIdentityKey), identity.SerializeAsString()));
   return tables.sync();
+}
+
+Result<bool> is_shard_removed(const Tables& tables, ShardId shard) {
+  rocksdb::PinnableSlice value;
+  return tables.read_row(Table::kNode, make_shard_list_key(shard), value)
+      .and_then([&](bool is_listed) {
+        return is_listed ? true : tables.read_row(Table::kState, Key(shard, StateRow::kShardState), value);
+      })
+      .map(std::logical_not<>());
+}
+
+// Returns the shards that have a row in table. It stops at damage, which the shard's own reads report.
+std::set<ShardId> list_shards_with_rows(const Tables& tables, Table table) {
+  std::set<ShardId> shards;
+  rocksdb::ReadOptions options;
+  options.total_order_seek = true;
+  const std::unique_ptr<rocksdb::Iterator> rows(
+      tables.get_database().NewIterator(options, tables.get_family(table)));
+  for (rows->SeekToFirst(); rows->Valid();) {
+    const ShardId shard{static_cast<uint32_t>(
+        decode_trailing_number(rows->key().ToStringView().substr(0, sizeof(uint64_t))))};
+    if (!shards.insert(shard).second) {
+      break;
+    }
+    rows->Seek(Key(shard).get_prefix_end());
+  }
+  return shards;
 }
 
 }  // namespace
@@ -58,6 +89,12 @@ Status Database::remove_incomplete_shards() {
   DRIFTLESS_RETURN_IF_ERROR(incomplete_shards);
   for (const ShardId shard : *incomplete_shards) {
     DRIFTLESS_RETURN_IF_ERROR(remove_shard(shard));
+  }
+  // Earlier releases could write texts after their shard's removal, where no erasure reaches them.
+  for (const ShardId shard : list_shards_with_rows(*tables_, Table::kTexts)) {
+    const Result<bool> is_removed = is_shard_removed(*tables_, shard);
+    DRIFTLESS_RETURN_IF_ERROR(is_removed);
+    DRIFTLESS_RETURN_IF_ERROR(*is_removed ? remove_shard(shard) : Status());
   }
   return list_shards().and_then([this](const std::vector<ShardId>& shards) -> Status {
     std::set<std::filesystem::path> directories;
@@ -143,6 +180,7 @@ Status Database::remove_shard(ShardId shard) {
   ++shard_change_count_;
   RowBatch batch(*tables_);
   batch.remove(Table::kNode, make_shard_list_key(shard));
+  batch.remove(Table::kNode, make_dispute_key(shard));
   for (uint32_t table = to_underlying(Table::kLog); table < to_underlying(Table::kSummaries); ++table) {
     batch.remove_prefix(Table{table}, Key(shard));
   }
@@ -153,6 +191,21 @@ Status Database::remove_shard(ShardId shard) {
   DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_vector_directory(*tables_, shard), {}));
   ++shard_change_count_;
   return {};
+}
+
+Result<bool> Database::is_shard_disputed(ShardId shard) const {
+  rocksdb::PinnableSlice value;
+  return tables_->read_row(Table::kNode, make_dispute_key(shard), value);
+}
+
+Status Database::set_shard_disputed(ShardId shard, bool is_disputed) {
+  RowBatch batch(*tables_);
+  if (is_disputed) {
+    batch.put(Table::kNode, make_dispute_key(shard), "");
+  } else {
+    batch.remove(Table::kNode, make_dispute_key(shard));
+  }
+  return batch.write(WriteKind::kLogAppend);
 }
 
 Status Database::sync_logs() {

@@ -37,6 +37,11 @@ class Database {
   // Deletes the log and the applied state. The shard's store and log must not be written again.
   [[nodiscard]] Status remove_shard(ShardId shard);
 
+  // Whether the shard's records were found to differ from another replica's. The mark is durable after
+  // sync_logs, and ends with the shard's removal or replacement.
+  [[nodiscard]] Result<bool> is_shard_disputed(ShardId shard) const;
+  [[nodiscard]] Status set_shard_disputed(ShardId shard, bool is_disputed);
+
   // Makes the earlier calls of ShardLog::write_entries durable.
   [[nodiscard]] Status sync_logs();
   // Makes all earlier writes durable. During a bulk load it can take a second.

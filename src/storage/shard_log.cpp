@@ -96,4 +96,23 @@ Result<LogSlice> ShardLog::read_entries(LogRange range) const {
   return slice;
 }
 
+Status ShardLog::visit_mutations(LogPosition position, Callback<void(const proto::Mutation&)> visitor) const {
+  return visit_rows(
+      {tables_, Table::kLog, Key(shard_)}, [&](std::string_view key, std::string_view value) -> Status {
+        if (LogPosition{decode_trailing_number(key)} <= position) {
+          return {};
+        }
+        auto record =
+            tables_.parse_row<proto::LogEntry>(value).and_then([this](const proto::LogEntry& entry) {
+              return tables_.parse_row<proto::LogRecord>(entry.payload());
+            });
+        DRIFTLESS_RETURN_IF_ERROR(record);
+        DRIFTLESS_RETURN_IF_ERROR(record->has_write() ? expand_batch(*record->mutable_write()) : Status());
+        for (const proto::Mutation& mutation : record->write().mutations()) {
+          visitor(mutation);
+        }
+        return {};
+      });
+}
+
 }  // namespace driftless

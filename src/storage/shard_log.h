@@ -7,6 +7,7 @@
 #include "common/concurrency/mutex.h"
 #include "common/result.h"
 #include "common/types.h"
+#include "proto/write.pb.h"
 #include "replication/replica_actions.h"
 
 namespace driftless {
@@ -27,6 +28,9 @@ class ShardLog {
   // Deletes the entries up to and including last_trimmed.
   [[nodiscard]] Status trim_entries(LogPoint last_trimmed);
   [[nodiscard]] Result<LogSlice> read_entries(LogRange range) const;
+  // Visits the puts and deletes of the entries after position, whether they are committed or not.
+  [[nodiscard]] Status visit_mutations(LogPosition position,
+                                       Callback<void(const proto::Mutation&)> visitor) const;
 
  private:
   LogPosition get_last_position() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {

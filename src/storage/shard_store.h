@@ -90,6 +90,9 @@ class ShardStore {
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;
   // The same without parsing or allocation: replaces the content of row, which is empty for no passage.
   [[nodiscard]] virtual Status fetch_serialized_passage(Version version, std::string& row) const = 0;
+  // The same, but a damaged text counts as no passage. It fails only if the disk fails the read, which leaves
+  // open whether the text is intact.
+  [[nodiscard]] virtual Status fetch_intact_passage(Version version, std::string& row) const = 0;
   // Visits the passages that are in memory or in the page cache, without blocking. versions must not descend,
   // and visitor must not read passages.
   virtual void visit_cached_passages(std::span<const Version> versions, PassageRowVisitor visitor) const = 0;
@@ -129,7 +132,8 @@ class ShardStore {
   // Finds the first pack that starts at or after begin and in which a read or a check has met damage. Returns
   // all its damaged versions, ascending.
   virtual std::vector<Version> list_damaged_texts(Version begin) const = 0;
-  // Rewrites one pack durably. replacements has some of the versions of one list_damaged_texts.
+  // Rewrites one pack durably. replacements has some of the versions of one list_damaged_texts. Fails
+  // with kUnavailable, and changes nothing, while the disk fails the read of another live text of the pack.
   [[nodiscard]] virtual Status replace_texts(const TextReplacements& replacements) = 0;
 };
 

@@ -1,7 +1,13 @@
 """Deleted and replaced passages leave the files of every node. The unit tests look inside compressed files."""
 
+import errno
 import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
 
+from support.corpus import generate_passages
+from support.database_files import get_database
+from support.disk_faults import DiskFaults
 from support.waiting import wait_until
 
 
@@ -82,3 +88,69 @@ def test_erases_on_schedule_without_a_request(start_cluster):
     )
     cluster.start_processes("node-0")
     wait_until(lambda: not find_files(cluster, *deleted), "the passage is erased")
+
+
+def start_cluster_with_spare_node(start_cluster):
+    """Returns the cluster and a secondary of its only shard."""
+    cluster = start_cluster(shards=1, nodes=4)
+    replicas = cluster.wait_until_verified()["shards"][0]["replicas"]
+    return cluster, next(replica["node"] for replica in replicas if not replica["primary"])
+
+
+def drain_blocked_node(cluster, name):
+    """Afterwards, a removal or an erasure that does not wait for the blocked operation has had time to finish."""
+    cluster.run_command("nodes", "drain", name)
+    wait_until(lambda: "deleting the replica" in cluster.read_log(name), f"{name} closes its replica")
+    time.sleep(4)
+
+
+def test_removal_of_a_replica_waits_for_its_running_purge(start_cluster):
+    cluster, name = start_cluster_with_spare_node(start_cluster)
+    with DiskFaults(cluster, name) as faults:
+        deleted = put_secret_passage(cluster)
+        faults.set_rule("sync", ".slots2")
+        cluster.client.delete_passage(deleted[0])
+        cluster.run_command("erase")
+        faults.wait_for_match()
+        drain_blocked_node(cluster, name)
+        assert list(get_database(cluster, name).glob("vectors/0/*"))
+    cluster.run_command("erase", "--wait")
+    assert not list(get_database(cluster, name).glob("vectors/0/*"))
+    assert find_files(cluster, *deleted) == []
+
+
+def test_erasure_waits_for_a_closing_replica(start_cluster):
+    cluster, name = start_cluster_with_spare_node(start_cluster)
+    with ThreadPoolExecutor() as pool, DiskFaults(cluster, name) as faults:
+        faults.set_rule("sync", ".pack")
+        cluster.client.load_passages(
+            [passage | {"text": "clause"} for passage in generate_passages(8200, seed=1)]
+        )
+        faults.wait_for_match()
+        deleted = put_secret_passage(cluster)
+        cluster.client.delete_passage(deleted[0])
+        erasure = pool.submit(cluster.run_command, "erase", "--wait")
+        drain_blocked_node(cluster, name)
+        assert not erasure.done()
+    erasure.result()
+    assert find_files(cluster, *deleted) == []
+
+
+def test_node_reopens_after_a_failed_apply_that_an_erasure_awaits(start_cluster):
+    cluster = start_cluster(shards=1, replicas=2, nodes=2)
+    with ThreadPoolExecutor() as pool, DiskFaults(cluster, "node-1") as faults:
+        cluster.run_command("erase", "--wait")
+        faults.set_rule("sync", ".log")
+        pool.submit(cluster.get_client(1).send_request, "PUT", "/v1/passages/a", {"text": "a write"})
+        faults.wait_for_match()
+        faults.set_rule("write", ".log")  # The entry is logged, so the next write applies it.
+        faults.wait_for_match()
+        cluster.run_command("erase")
+        time.sleep(0.5)  # For the erasure's fence.
+        faults.set_rule("write", ".log", errno.ENOSPC)
+        wait_until(lambda: "taking all replicas out" in cluster.read_log("node-1"), "the apply has failed")
+    wait_until(lambda: cluster.read_current_log("node-1").count("opened with") > 1, "node-1 has reopened")
+    wait_until(
+        lambda: cluster.client.send_request("PUT", "/v1/passages/b", {"text": "a later write"}).status == 200,
+        "a write succeeds",
+    )

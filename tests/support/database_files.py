@@ -7,6 +7,7 @@ Damage to those goes unnoticed, so a test that expects a reaction must not selec
 import os
 import re
 import shutil
+import struct
 import subprocess
 import tempfile
 
@@ -51,13 +52,19 @@ def list_synced_logs(database):
     return [path for path, synced_bytes in synced_sizes.items() if synced_bytes > path.stat().st_size // 2]
 
 
-def list_registered_packs(database):
+def scan_state_rows(database):
+    """Return the values of the column family `state` by their keys, both as bytes."""
     # ldb reads a copy, so that it cannot change what the node recovers from.
     with tempfile.TemporaryDirectory() as copy:
         shutil.copytree(database, copy, dirs_exist_ok=True)
-        keys = run_ldb(f"--db={copy}", "--column_family=state", "--no_value", "scan")
-    rows = re.findall(rf"^0x(\w{{16}}){b'p'.hex()}(\w{{16}})$", keys, re.MULTILINE)
-    return [database / f"texts/{int(shard, 16)}/{int(index, 16):06}.pack" for shard, index in rows]
+        output = run_ldb(f"--db={copy}", "--column_family=state", "scan")
+    rows = re.findall(r"^0x(\w*) \S+ 0x(\w*)$", output, re.MULTILINE)
+    return {bytes.fromhex(key): bytes.fromhex(value) for key, value in rows}
+
+
+def list_registered_packs(database):
+    keys = [struct.unpack(">QxQ", key) for key in scan_state_rows(database) if key[8:9] == b"p"]
+    return [database / f"texts/{shard}/{index:06}.pack" for shard, index in keys]
 
 
 LISTERS_BY_KIND = {

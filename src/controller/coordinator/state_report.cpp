@@ -75,6 +75,12 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
   for (int index = 0; index < shard.route.replicas_size(); ++index) {
     const proto::ReplicaRoute& replica = shard.route.replicas(index);
     const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
+    if (status != nullptr && status->is_disputed() && !shard.can_answer_searches()) {
+      details.emplace(
+          "blocked_reason",
+          "its replicas hold different passages, and no majority of them agrees: start the missing "
+          "replicas, or stop the node with the wrong data and move its database/ elsewhere");
+    }
     const proto::SpaceReport* report =
         status == nullptr
             ? nullptr

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "common/hash.h"
-#include "common/metrics.h"
 #include "proto/search.pb.h"
 
 namespace driftless {
@@ -12,16 +10,6 @@ namespace {
 constexpr Duration kFetchTimeout = std::chrono::seconds(1);
 constexpr size_t kFetchTextCount = 256;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
-
-void count_damaged_texts(const std::string& outcome, size_t text_count) {
-  get_counter("damaged_texts_total", "Damaged texts, by the outcome of their repair.", {{"outcome", outcome}})
-      .Increment(static_cast<double>(text_count));
-}
-
-bool is_copy_of(const PassageRecord& record, const proto::StoredPassage& copy) {
-  return copy.version() == record.version && copy.id() == record.id && copy.metadata() == record.metadata &&
-         hash_bytes(copy.text()) == record.text_hash;
-}
 
 }  // namespace
 
@@ -53,44 +41,22 @@ bool TextRepair::run_step() {
 }
 
 Result<std::vector<Version>> TextRepair::repair_texts(std::span<const Version> damaged_versions) const {
-  std::vector<PassageRecord> records;
-  TextReplacements replacements;
-  const std::shared_ptr<const ShardView> view = replica_.store->create_view();
-  for (const Version version : damaged_versions) {
-    Result<std::optional<PassageRecord>> record = view->find_record(version);
-    DRIFTLESS_RETURN_IF_ERROR(record);
-    if (*record) {
-      records.push_back(std::move(**record));
-    } else {
-      replacements[version] = "";
-    }
-  }
-  const size_t live_count = records.size();
+  Result<TextReplacement> replacement = TextReplacement::create(*replica_.store, damaged_versions);
+  DRIFTLESS_RETURN_IF_ERROR(replacement);
   for (const std::string& address : replica_.get_role().peer_addresses) {
-    fetch_copies(address, records, replacements);
-    std::erase_if(records,
-                  [&](const PassageRecord& record) { return replacements.contains(record.version); });
+    fetch_copies(address, replacement->list_missing_versions(), *replacement);
   }
-  // Without any copy the file stays as it is, because it may be the best one left.
-  if (const size_t repaired_count = live_count - records.size(); repaired_count > 0 || records.empty()) {
-    DRIFTLESS_RETURN_IF_ERROR(replica_.store->replace_texts(replacements));
-    spdlog::warn("shard {}: replaced {} of {} damaged texts, from version {}", to_underlying(replica_.shard),
-                 repaired_count, live_count, damaged_versions.front());
-    count_damaged_texts("repaired", repaired_count);
-  }
-  std::vector<Version> unrepaired_versions(records.size());
-  std::ranges::transform(records, unrepaired_versions.begin(), &PassageRecord::version);
-  return unrepaired_versions;
+  return replacement->write_copies().map([&] { return replacement->list_missing_versions(); });
 }
 
-void TextRepair::fetch_copies(const std::string& address, std::span<const PassageRecord> records,
-                              TextReplacements& replacements) const {
-  while (!records.empty()) {
+void TextRepair::fetch_copies(const std::string& address, std::span<const Version> versions,
+                              TextReplacement& replacement) const {
+  while (!versions.empty()) {
     proto::FetchRequest request;
-    for (const PassageRecord& record : records.first(std::min(records.size(), kFetchTextCount))) {
+    for (const Version version : versions.first(std::min(versions.size(), kFetchTextCount))) {
       proto::PassageReference& reference = *request.add_passages();
       reference.set_shard(to_underlying(replica_.shard));
-      reference.set_version(record.version);
+      reference.set_version(version);
     }
     // A large reply ends early.
     const auto reply = replica_.node.rpc.call_blocking<proto::FetchResponse>(address, request, kFetchTimeout);
@@ -98,11 +64,9 @@ void TextRepair::fetch_copies(const std::string& address, std::span<const Passag
       return;
     }
     for (const proto::StoredPassage& copy : reply->passages()) {
-      if (is_copy_of(records.front(), copy)) {
-        replacements[copy.version()] = copy.SerializeAsString();
-      }
-      records = records.subspan(1);
+      replacement.add_copy(copy.version(), copy.text());
     }
+    versions = versions.subspan(reply->passages_size());
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "replica/vectors/replica_context.h"
+#include "storage/text_replacement.h"
 
 namespace driftless {
 
@@ -20,9 +21,8 @@ class TextRepair {
  private:
   // Returns the live versions that no replica has supplied.
   [[nodiscard]] Result<std::vector<Version>> repair_texts(std::span<const Version> damaged_versions) const;
-  // Adds to replacements the copies from address that match their records.
-  void fetch_copies(const std::string& address, std::span<const PassageRecord> records,
-                    TextReplacements& replacements) const;
+  void fetch_copies(const std::string& address, std::span<const Version> versions,
+                    TextReplacement& replacement) const;
 
   ReplicaContext& replica_;
   Mutex mutex_;

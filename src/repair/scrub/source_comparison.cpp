@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
 #include "common/metrics.h"
 
@@ -13,6 +12,8 @@ namespace {
 
 constexpr size_t kBuildStepRecordCount = 2048;
 constexpr Duration kRequestTimeout = std::chrono::milliseconds(250);
+// After a comparison that timeouts left without a majority. A request blocks the node's other scrubs.
+constexpr Duration kSlowRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kApplyLag = std::chrono::milliseconds(200);
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
 
@@ -69,7 +70,14 @@ bool SourceComparison::run_build_step() {
 
 bool SourceComparison::run_comparison_step() {
   const MutexLock step_lock(step_mutex_, std::try_to_lock);
-  if (!step_lock || Clock::now() < next_comparison_time_) {
+  if (!step_lock) {
+    return false;
+  }
+  const ReplicaRole role = replica_.get_role();
+  const bool is_result_outdated = result_ == ComparisonResult::kConfirmed
+                                      ? has_peer_found_difference_.load()
+                                      : role.serving_epoch != compared_epoch_;
+  if (Clock::now() < next_comparison_time_ && (comparison_position_ || !is_result_outdated)) {
     return false;
   }
   MutexLock tree_lock(tree_mutex_);
@@ -84,33 +92,68 @@ bool SourceComparison::run_comparison_step() {
   }
   tree_lock.unlock();
   const LogPosition position = *std::exchange(comparison_position_, std::nullopt);
-  next_comparison_time_ = Clock::now() + std::min(kRetryDelay, replica_.node.scrub_period);
-
-  const std::vector<std::string> addresses = replica_.get_role().peer_addresses;
-  std::map<uint64_t, size_t> differing_root_counts;
-  for (const std::string& address : addresses) {
-    const auto difference = find_difference(address, position);
-    if (!difference) {
-      continue;
-    }
-    if (!*difference) {
-      get_counter("source_comparisons_total", "Merkle comparisons that found equal passage records.")
-          .Increment();
-      next_comparison_time_ = Clock::now() + replica_.node.scrub_period;
-      break;
-    }
-    const std::string description =
-        fmt::format("the passage records of versions {} to {} differ from those of {} at log position {}",
-                    (*difference)->range.begin, (*difference)->range.end - 1, address, position);
-    spdlog::error("shard {}: {}", to_underlying(replica_.shard), description);
-    if (++differing_root_counts[(*difference)->peer_root] > (addresses.size() + 1) / 2) {
-      replica_.report_source_damage({ErrorCode::kCorruption, description});
-    }
-  }
+  has_peer_found_difference_ = false;
+  compared_epoch_ = role.serving_epoch;
+  result_ =
+      role.serving_epoch == Epoch{} ? ComparisonResult::kInconclusive : compare_with_peers(role, position);
+  next_comparison_time_ = Clock::now() + (result_ == ComparisonResult::kConfirmed
+                                              ? replica_.node.scrub_period
+                                              : std::min(kRetryDelay, replica_.node.scrub_period));
+  replica_.hooks.on_comparison(result_);
   return true;
 }
 
+ComparisonResult SourceComparison::compare_with_peers(const ReplicaRole& role, LogPosition position) {
+  proto::SourceTreeRequest request;
+  request.set_shard(to_underlying(replica_.shard));
+  request.set_position(to_underlying(position));
+  request.set_serving_epoch(to_underlying(role.serving_epoch));
+  const Duration timeout = std::exchange(has_timed_out_, false) ? kSlowRequestTimeout : kRequestTimeout;
+  size_t equal_count = 1;  // Includes this replica.
+  size_t timeout_count = 0;
+  std::map<std::vector<uint64_t>, size_t> differing_root_counts;
+  for (size_t index = 0; index < role.peer_addresses.size() && equal_count < role.majority; ++index) {
+    const auto difference = find_difference(role.peer_addresses[index], request, timeout);
+    if (!difference) {
+      timeout_count += difference.error().code == ErrorCode::kTimeout ? 1 : 0;
+    } else if (!*difference) {
+      get_counter("source_comparisons_total", "Merkle comparisons that found equal passage records.")
+          .Increment();
+      ++equal_count;
+    } else {
+      spdlog::error(
+          "shard {}: the passage records of versions {} to {} differ from those of {} at log position {}",
+          to_underlying(replica_.shard), (*difference)->range.begin, (*difference)->range.end - 1,
+          role.peer_addresses[index], position);
+      if (++differing_root_counts[(*difference)->peer_roots] >= role.majority) {
+        return ComparisonResult::kOutvoted;
+      }
+    }
+  }
+  if (equal_count >= role.majority) {
+    return ComparisonResult::kConfirmed;
+  }
+  has_timed_out_ = timeout_count > 0;
+  if (has_timed_out_) {
+    spdlog::warn("shard {}: the comparison of passage records found no majority: {} peers timed out",
+                 to_underlying(replica_.shard), timeout_count);
+  }
+  return differing_root_counts.empty() ? ComparisonResult::kInconclusive : ComparisonResult::kDisputed;
+}
+
 Result<proto::SourceTreeResponse> SourceComparison::get_hashes(
+    const proto::SourceTreeRequest& request) const {
+  if (const Epoch epoch = replica_.get_role().serving_epoch; epoch != Epoch{request.serving_epoch()}) {
+    return make_error(ErrorCode::kUnavailable, "serving epoch mismatch: expected={}, actual={}",
+                      request.serving_epoch(), to_underlying(epoch));
+  }
+  if (request.level() < SourceTree::kLevelCount - 1) {
+    has_peer_found_difference_ = true;  // A peer descends only below a hash that differs.
+  }
+  return read_hashes(request);
+}
+
+Result<proto::SourceTreeResponse> SourceComparison::read_hashes(
     const proto::SourceTreeRequest& request) const {
   const MutexLock lock(tree_mutex_);
   const auto hashes =
@@ -131,26 +174,25 @@ void SourceComparison::close() {
 }
 
 Result<std::optional<SourceComparison::Difference>> SourceComparison::find_difference(
-    const std::string& address, LogPosition position) const {
-  proto::SourceTreeRequest request;
-  request.set_shard(to_underlying(replica_.shard));
-  request.set_position(to_underlying(position));
+    const std::string& address, proto::SourceTreeRequest request, Duration timeout) const {
   Difference difference;
   uint64_t differing_index = 0;
   for (uint32_t level = SourceTree::kLevelCount; level-- > 0;) {
     request.set_level(level);
     request.set_first_index(differing_index << SourceTree::kFanOutBits);
-    const auto own = get_hashes(request);
-    DRIFTLESS_RETURN_IF_ERROR(own);
+    const auto own = read_hashes(request);
     const auto other =
-        replica_.node.rpc.call_blocking<proto::SourceTreeResponse>(address, request, kRequestTimeout);
+        own ? replica_.node.rpc.call_blocking<proto::SourceTreeResponse>(address, request, timeout) : own;
+    if (!other && !difference.peer_roots.empty()) {
+      return difference;
+    }
     DRIFTLESS_RETURN_IF_ERROR(other);
     const auto mismatch = std::ranges::mismatch(own->hashes(), other->hashes()).in1;
     if (mismatch == own->hashes().end()) {
       return std::nullopt;
     }
     if (level == SourceTree::kLevelCount - 1) {
-      difference.peer_root = std::accumulate(other->hashes().begin(), other->hashes().end(), uint64_t{0});
+      difference.peer_roots.assign(other->hashes().begin(), other->hashes().end());
     }
     differing_index = request.first_index() + (mismatch - own->hashes().begin());
   }

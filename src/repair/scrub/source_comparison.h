@@ -13,7 +13,7 @@ namespace driftless {
 
 // Vectors are checked against the records' digests, so this check completes the chain from the log to the
 // index. Records are never merged between replicas, which could resurrect a delete: a replica that differs
-// from a majority of the shard is rebuilt. Thread-safe.
+// from a majority of the shard is rebuilt, and without a majority the differing replicas wait. Thread-safe.
 class SourceComparison {
  public:
   // No apply may be in progress.
@@ -27,6 +27,7 @@ class SourceComparison {
   // Returns false if no comparison is due.
   bool run_comparison_step();
 
+  // Answers a peer.
   [[nodiscard]] Result<proto::SourceTreeResponse> get_hashes(const proto::SourceTreeRequest& request) const;
 
   // Releases the store.
@@ -34,11 +35,15 @@ class SourceComparison {
 
  private:
   struct Difference {
-    VersionRange range;  // The first leaf that differs.
-    uint64_t peer_root = 0;
+    VersionRange range;  // The first leaf that differs, or all versions if the peer stopped replying.
+    std::vector<uint64_t> peer_roots;
   };
 
-  Result<std::optional<Difference>> find_difference(const std::string& address, LogPosition position) const;
+  ComparisonResult compare_with_peers(const ReplicaRole& role, LogPosition position)
+      EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  Result<std::optional<Difference>> find_difference(const std::string& address,
+                                                    proto::SourceTreeRequest request, Duration timeout) const;
+  [[nodiscard]] Result<proto::SourceTreeResponse> read_hashes(const proto::SourceTreeRequest& request) const;
 
   ReplicaContext& replica_;
 
@@ -48,6 +53,11 @@ class SourceComparison {
   uint64_t initial_record_count_ GUARDED_BY(step_mutex_) = 0;
   TimePoint next_comparison_time_ GUARDED_BY(step_mutex_){};
   std::optional<LogPosition> comparison_position_ GUARDED_BY(step_mutex_);
+  // Of the last comparison.
+  ComparisonResult result_ GUARDED_BY(step_mutex_) = ComparisonResult::kInconclusive;
+  Epoch compared_epoch_ GUARDED_BY(step_mutex_){};
+  bool has_timed_out_ GUARDED_BY(step_mutex_) = false;
+  mutable std::atomic<bool> has_peer_found_difference_ = false;
 
   mutable Mutex tree_mutex_;
   SourceTree tree_ GUARDED_BY(tree_mutex_);

@@ -5,22 +5,50 @@
 #include <algorithm>
 
 #include "common/files/file.h"
+#include "common/random_id.h"
 #include "replication/configuration.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kCopyChunkBytes = size_t{1} << 20;
+// A copy for the operator must not take the space that the running replicas need.
+constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 
 std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
   return data_directory / "database.corrupt";
+}
+
+std::filesystem::path get_differing_root(const std::filesystem::path& data_directory) {
+  return data_directory / "database.differing";
+}
+
+Status remove_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (remove_all(directory, error); error) {
+    return make_error(ErrorCode::kIoError, "cannot delete {}: {}", directory.string(), error.message());
+  }
+  return sync_directory(directory.parent_path());
+}
+
+// check_progress runs before each chunk, and its error ends the copy.
+Status copy_shard(
+    const ShardStore& store, Database& destination, const std::atomic<bool>& is_stopped,
+    Callback<Status()> check_progress = [] { return Status(); }) {
+  const std::unique_ptr<SnapshotReader> reader = store.create_snapshot_reader();
+  return destination.install_snapshot(store.get_shard(), [&]() -> Result<proto::SnapshotChunk> {
+    if (is_stopped) {
+      return make_error(ErrorCode::kUnavailable, "the node is stopping");
+    }
+    return check_progress().and_then([&] { return reader->read_chunk(kCopyChunkBytes); });
+  });
 }
 
 Status quarantine_directory(const std::filesystem::path& data_directory,
                             const std::filesystem::path& directory) {
   spdlog::error("moving the corrupt database to {}, and rebuilding its replicas",
                 get_quarantine_path(data_directory).string());
-  DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(data_directory));
+  DRIFTLESS_RETURN_IF_ERROR(remove_directory(get_quarantine_path(data_directory)));
   std::error_code error;
   std::filesystem::rename(directory, get_quarantine_path(data_directory), error);
   if (error) {
@@ -78,16 +106,11 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
     return;
   }
   for (const ShardId shard : (*source)->list_shards().value_or(std::vector<ShardId>())) {
-    const Status status =
-        (*source)->open_shard(shard).and_then([&](const std::shared_ptr<ShardStore>& store) {
-          const std::unique_ptr<SnapshotReader> reader = store->create_snapshot_reader();
-          return database.install_snapshot(shard, [&]() -> Result<proto::SnapshotChunk> {
-            if (is_stopped) {
-              return make_error(ErrorCode::kUnavailable, "the node is stopping");
-            }
-            return reader->read_chunk(kCopyChunkBytes);
-          });
-        });
+    if ((*source)->is_shard_disputed(shard).value_or(false)) {
+      continue;
+    }
+    const Status status = (*source)->open_shard(shard).and_then(
+        [&](const std::shared_ptr<ShardStore>& store) { return copy_shard(*store, database, is_stopped); });
     if (!status) {
       spdlog::error("shard {}: the replica is rebuilt from other nodes: {}", to_underlying(shard),
                     status.error().message);
@@ -95,13 +118,35 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
   }
 }
 
-Status remove_quarantined_database(const std::filesystem::path& data_directory) {
-  std::error_code error;
-  if (remove_all(get_quarantine_path(data_directory), error); error) {
-    return make_error(ErrorCode::kIoError, "cannot delete {}: {}",
-                      get_quarantine_path(data_directory).string(), error.message());
+void quarantine_shard(const std::filesystem::path& data_directory, const ShardStore& store,
+                      const std::atomic<bool>& is_stopped) {
+  const uint32_t shard = to_underlying(store.get_shard());
+  const std::filesystem::path directory =
+      get_differing_root(data_directory) / fmt::format("{}-{:016x}", shard, generate_random_id());
+  spdlog::error("shard {}: moving the differing replica to {}, and rebuilding it", shard, directory.string());
+  const auto check_free_space = [&]() -> Status {
+    std::error_code ignored;  // An error gives the maximum.
+    if (const uint64_t free_bytes = space(data_directory, ignored).available;
+        free_bytes < kMinQuarantineFreeBytes) {
+      return make_error(ErrorCode::kIoError, "too little disk space: free_bytes={}, minimum={}", free_bytes,
+                        kMinQuarantineFreeBytes);
+    }
+    return {};
+  };
+  const Status status = check_free_space()
+                            .and_then([&] { return Database::open(directory); })
+                            .and_then([&](const std::unique_ptr<Database>& copy) {
+                              return copy_shard(store, *copy, is_stopped, check_free_space);
+                            });
+  if (!status) {
+    spdlog::error("shard {}: cannot keep a copy of the differing replica: {}", shard, status.error().message);
+    std::ignore = remove_directory(directory);
   }
-  return sync_directory(data_directory);
+}
+
+Status remove_quarantined_database(const std::filesystem::path& data_directory) {
+  DRIFTLESS_RETURN_IF_ERROR(remove_directory(get_quarantine_path(data_directory)));
+  return remove_directory(get_differing_root(data_directory));
 }
 
 }  // namespace driftless

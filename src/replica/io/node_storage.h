@@ -9,6 +9,7 @@
 #include "replica/host_options.h"
 #include "replica/io/log_writer.h"
 #include "replica/io/snapshot_transfer.h"
+#include "replica/io/text_handover.h"
 
 namespace driftless {
 
@@ -28,12 +29,17 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
                                                                    const std::string& cluster_id,
                                                                    bool should_quarantine,
                                                                    DatabaseHooks hooks);
-// Copies into the empty database each shard that can still be read from database.corrupt. A copy is complete
-// or absent, and catches up like an old disk. A snapshot from a peer could instead meet damage there too, and
-// take that node out while this one is empty.
+// Copies into the empty database each undisputed shard that can still be read from database.corrupt. A copy
+// is complete or absent, and catches up like an old disk. A snapshot from a peer could instead meet damage
+// there too, and take that node out while this one is empty.
 void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cluster_id, Database& database,
                         const std::atomic<bool>& is_stopped);
 
+// Copies store into a database of its own in database.differing, unless disk space is scarce.
+void quarantine_shard(const std::filesystem::path& data_directory, const ShardStore& store,
+                      const std::atomic<bool>& is_stopped);
+
+// Deletes database.corrupt and database.differing.
 [[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
 
 struct NodeStorage {
@@ -41,11 +47,13 @@ struct NodeStorage {
               const RpcCredentials& credentials)
       : database(std::move(opened_database)),
         log_writer(*database),
-        snapshots(*database, cluster_id, loop, credentials) {}
+        snapshots(*database, cluster_id, loop, credentials),
+        handover(loop, credentials) {}
 
   std::unique_ptr<Database> database;
   LogWriter log_writer;
   SnapshotTransfers snapshots;
+  TextHandover handover;
 };
 
 }  // namespace driftless

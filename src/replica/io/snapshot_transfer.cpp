@@ -36,10 +36,10 @@ Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const ReplicaData& da
                       request.cluster_id());
   }
   if (request.chunk_index() == 0 && transfers_.size() < kMaxTransferCount) {
-    std::unique_ptr<SnapshotReader> reader = data.store->create_snapshot_reader();
-    if (!data.is_discarded) {
-      transfers_[request.transfer_id()].reader = std::move(reader);
-    }
+    DRIFTLESS_RETURN_IF_ERROR(data.access_store([&](const ShardStore& store) {
+      transfers_[request.transfer_id()].reader = store.create_snapshot_reader();
+      return Status();
+    }));
   }
   const auto found = transfers_.find(request.transfer_id());
   if (found == transfers_.end() || found->second.next_chunk_index++ != request.chunk_index()) {

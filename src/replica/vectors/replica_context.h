@@ -15,6 +15,14 @@
 
 namespace driftless {
 
+// The result of comparing a replica's passage records with those of the shard's other serving replicas.
+enum class ComparisonResult : uint8_t {
+  kConfirmed,     // A majority of the voters has these records.
+  kOutvoted,      // A majority agrees on other records.
+  kDisputed,      // A peer has other records, and no majority agrees.
+  kInconclusive,  // Too few peers have replied, and none of them differs.
+};
+
 // How the vector side reaches the replica's log. Called from background threads, with no lock held.
 struct VectorReplicaHooks {
   // Logs the record if this replica is the active primary. Runs the callback once, on any thread, after the
@@ -22,6 +30,7 @@ struct VectorReplicaHooks {
   Callback<void(proto::LogRecord, Callback<void(Status)>) const> propose;
   // The stored passages cannot be read, or contradict their own hashes. The replica has to be rebuilt.
   Callback<void(Error) const> on_source_damage;
+  Callback<void(ComparisonResult) const> on_comparison;
 };
 
 // The log's view of the replica. The vector side needs it for proposals and for repair from peers.
@@ -33,6 +42,9 @@ struct ReplicaRole {
   size_t member_index = 0;
   // True if the controller has granted a repair, and also while no controller is reachable.
   bool may_repair = true;
+  // The activated epoch in which this replica is in sync, or zero, and the size of a majority of its voters.
+  Epoch serving_epoch{};
+  size_t majority = 1;
 
   ChunkRanking get_ranking() const { return {member_index, peer_addresses.size() + 1}; }
   bool operator==(const ReplicaRole&) const = default;

@@ -37,15 +37,15 @@ class PinnedShardReader final : public SnapshotReader {
       sent_ += summarize_row("", chunk.dictionary().SerializeAsString());
     }
     for (size_t size_bytes = 0; slot_ < pack.get_text_count() && size_bytes < max_bytes; ++slot_) {
-      std::string_view row;
+      std::optional<std::string_view> row;
       if (const Status status = pack.read_stored_row(slot_, row); !status) {
         if (!is_text_damage(status.error())) {
           return tl::unexpected(status.error());
         }
         row = "";  // The receiver stores a damaged text too, and repairs it from any replica.
       }
-      size_bytes += row.size();
-      add_row(chunk, Key().append(pack.get_version(slot_)).view(), row);
+      size_bytes += row->size();
+      add_row(chunk, Key().append(pack.get_version(slot_)).view(), *row);
     }
     if (slot_ == pack.get_text_count()) {
       ++pack_index_;

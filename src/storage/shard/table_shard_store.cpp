@@ -72,6 +72,10 @@ class TableShardStore final : public ShardStore {
     return texts_.read_row(version, row);
   }
 
+  Status fetch_intact_passage(Version version, std::string& row) const override {
+    return texts_.read_intact_row(version, row);
+  }
+
   void visit_cached_passages(std::span<const Version> versions, PassageRowVisitor visitor) const override {
     texts_.visit_cached_rows(versions, visitor);
   }

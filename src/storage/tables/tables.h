@@ -66,10 +66,12 @@ inline Key make_version_key(ShardId shard, Version version) {
   return std::move(Key(shard).append(version));
 }
 
-// The rows of Table::kNode: the identity, the erasure schedule, and for each shard one of two values.
+// The rows of Table::kNode: the identity, the erasure schedule, and for each shard one of two values. A
+// disputed shard has a further, empty row.
 inline constexpr std::string_view kIdentityKey = "identity";
 inline constexpr std::string_view kErasureKey = "erasure";
 inline constexpr std::string_view kShardListPrefix = "shard";
+inline constexpr std::string_view kDisputePrefix = "disputed";
 inline constexpr std::string_view kShardComplete = "complete";
 inline constexpr std::string_view kShardInstalling = "installing";
 

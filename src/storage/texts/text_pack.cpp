@@ -21,10 +21,18 @@ namespace {
 // The last block holds the size of the directory's block.
 constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
 
-// A missing file and a bad sector are damage. Other errors, such as the limit of open files, are not.
+// A missing file is damage. EIO, a bad sector or a transient fault, becomes TryAgain: it fails the same reads
+// as damage does, but the bytes may be intact. Other errors, such as the limit of open files, fail the
+// database.
 rocksdb::Status convert_errno(const std::string& path) {
-  return errno == ENOENT || errno == EIO ? rocksdb::Status::Corruption(path, strerror(errno))
-                                         : rocksdb::Status::IOError(path, strerror(errno));
+  switch (errno) {
+    case ENOENT:
+      return rocksdb::Status::Corruption(path, strerror(errno));
+    case EIO:
+      return rocksdb::Status::TryAgain(path, strerror(errno));
+    default:
+      return rocksdb::Status::IOError(path, strerror(errno));
+  }
 }
 
 // Returns the flags of preadv2 for a read that must not wait for a disk. tmpfs has none, and refuses
@@ -98,9 +106,10 @@ Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, Sha
   std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index));
   proto::PackDirectory directory;
   const rocksdb::Status status = pack->load_directory(directory);
-  if (status.IsCorruption()) {
+  if (status.IsCorruption() || status.IsTryAgain()) {
     spdlog::error("cannot read any text of a pack: {}", status.ToString());
     pack->is_readable_ = false;
+    pack->has_open_read_error_ = status.IsTryAgain();
     pack->has_damaged_texts_ = true;
     for (size_t slot = 0; slot < kPackVersionCount; ++slot) {
       pack->offsets_.append_block(0);
@@ -177,6 +186,10 @@ rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const 
   return rocksdb::Status::OK();
 }
 
+bool TextPack::is_file_missing() const {
+  return access(path_.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 std::optional<size_t> TextPack::find_slot(Version version) const {
   // Each missing text moves the later ones down by one slot, so a nearly full pack needs little search.
   const size_t relative_version = version - first_version_;
@@ -200,9 +213,9 @@ Status TextPack::read_row(Version version, std::string& row) const {
     row.clear();
     return {};
   }
-  std::string_view content;
+  std::optional<std::string_view> content;
   DRIFTLESS_RETURN_IF_ERROR(read_stored_row(*slot, content));
-  return decode_row(content, row) ? Status() : report_damage(version, "cannot decompress it");
+  return decode_row(*content, row) ? Status() : report_damage(version, "cannot decompress it");
 }
 
 tl::unexpected<Error> TextPack::report_damage(Version version, std::string_view cause) const {
@@ -217,7 +230,7 @@ tl::unexpected<Error> TextPack::report_damage(Version version, std::string_view 
 }
 
 void TextPack::check_rows(Version begin, Version end) const {
-  std::string_view content;
+  std::optional<std::string_view> content;
   for (Version version = begin; version < end; ++version) {
     if (const std::optional<size_t> slot = find_slot(version)) {
       std::ignore = read_stored_row(*slot, content);
@@ -245,15 +258,18 @@ bool TextPack::decode_row(std::string_view content, std::string& row) const {
   return true;
 }
 
-Status TextPack::read_stored_row(size_t slot, std::string_view& content) const {
-  content = {};
+Status TextPack::read_stored_row(size_t slot, std::optional<std::string_view>& content) const {
   const Version version = get_version(slot);
   if (!is_readable_) {
+    content = has_open_read_error_ ? std::nullopt : std::optional(std::string_view());
     return report_damage(version, "its pack cannot be read");
   }
   const rocksdb::Status status =
-      read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), version, content);
-  if (status.IsCorruption()) {
+      read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), version, content.emplace());
+  if (status.IsTryAgain()) {
+    content.reset();
+  }
+  if (status.IsCorruption() || status.IsTryAgain()) {
     return report_damage(version, status.getState());
   }
   return tables_.check_status(status);
@@ -263,9 +279,14 @@ rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_
                                      std::string_view& content) const {
   thread_local std::string buffer;
   buffer.resize(std::max(buffer.size(), size_bytes));
-  const ssize_t read_bytes = pread(descriptor_, buffer.data(), size_bytes, static_cast<off_t>(offset));
-  if (read_bytes < 0) {
-    return convert_errno(path_);
+  // A read that reaches a bad sector is short, and only the next one fails.
+  size_t read_bytes = 0;
+  for (ssize_t step_bytes = 1; step_bytes > 0 && read_bytes < size_bytes; read_bytes += step_bytes) {
+    step_bytes = pread(descriptor_, &buffer[read_bytes], size_bytes - read_bytes,
+                       static_cast<off_t>(offset + read_bytes));
+    if (step_bytes < 0) {
+      return convert_errno(path_);
+    }
   }
   const std::string_view block(buffer.data(), read_bytes);
   content = get_block_content(block);

@@ -68,6 +68,9 @@ class TextPack {
   // False if open could not read the file. The file may hold the only copy of its texts, so only a repair
   // replaces it.
   bool is_readable() const { return is_readable_; }
+  // Whether it is unreadable because the disk failed a read, so that a later open may succeed.
+  bool has_open_read_error() const { return has_open_read_error_; }
+  bool is_file_missing() const;
 
   // Records that the text of version has to be repaired. Returns the error for its reader.
   tl::unexpected<Error> report_damage(Version version, std::string_view cause) const;
@@ -85,8 +88,10 @@ class TextPack {
                                 std::span<const Version> versions, PassageRowVisitor visitor);
 
   // Sets content to the stored form of a row, also if it is damaged. It is valid until this thread's next
-  // read.
-  [[nodiscard]] Status read_stored_row(size_t slot, std::string_view& content) const;
+  // read. It has no value after a read error of the disk, which leaves open whether the row is intact.
+  [[nodiscard]] Status read_stored_row(size_t slot, std::optional<std::string_view>& content) const;
+  // Converts the stored form of an intact row into the serialized StoredPassage.
+  bool decode_row(std::string_view content, std::string& row) const;
   rocksdb::Status read_directory(proto::PackDirectory& directory) const;
 
  private:
@@ -96,7 +101,6 @@ class TextPack {
   rocksdb::Status load_directory(proto::PackDirectory& directory);
   rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
                              std::string_view& content) const;
-  bool decode_row(std::string_view content, std::string& row) const;
 
   const Tables& tables_;
   const ShardId shard_;
@@ -108,6 +112,7 @@ class TextPack {
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
   BlockOffsets offsets_;
   bool is_readable_ = true;
+  bool has_open_read_error_ = false;
   mutable std::atomic<bool> has_damaged_texts_ = false;
   mutable Mutex mutex_;
   mutable std::set<Version> damaged_versions_ GUARDED_BY(mutex_);

@@ -57,20 +57,18 @@ Status TextPackWriter::append_stored_row(Version version, std::string_view conte
 
 Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
   const Version version = pack.get_version(slot);
-  std::string_view content;
+  std::optional<std::string_view> content;
   Status status = pack.read_stored_row(slot, content);
-  if (status && pack.get_dictionary() == dictionary_) {
-    return append_stored_row(version, content);
-  }
-  std::string row;
-  status = status.and_then([&] { return pack.read_row(version, row); });
-  if (status) {
-    return append_row(version, row);
-  }
-  if (!is_text_damage(status.error())) {
+  if (!status && (!content || !is_text_damage(status.error()))) {
     return status;
   }
-  return append_stored_row(version, content, /*is_damaged=*/true);
+  if (status && pack.get_dictionary() == dictionary_) {
+    return append_stored_row(version, *content);
+  }
+  if (std::string row; status && pack.decode_row(*content, row)) {
+    return append_row(version, row);
+  }
+  return append_stored_row(version, *content, /*is_damaged=*/true);
 }
 
 Status TextPackWriter::append_block(std::string_view content, uint64_t seed) {

@@ -22,7 +22,8 @@ class TextPackWriter {
   [[nodiscard]] Status append_row(Version version, std::string_view row);
   // content comes from a pack with the same dictionary.
   [[nodiscard]] Status append_stored_row(Version version, std::string_view content, bool is_damaged = false);
-  // A damaged row keeps its bytes and a wrong checksum, until a repair replaces it.
+  // A damaged row keeps its bytes and a wrong checksum, until a repair replaces it. After a read error of
+  // the disk it appends nothing, and fails with kUnavailable.
   [[nodiscard]] Status copy_row(const TextPack& pack, size_t slot);
   // Creates or replaces the pack, atomically and durably.
   [[nodiscard]] Status finish();

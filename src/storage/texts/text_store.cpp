@@ -21,6 +21,8 @@ constexpr uint64_t kPacksPerDictionaryTrial = 16;
 // A new pack is compressed on up to this many threads if the packs lag behind a load, which waits for them.
 constexpr size_t kMaxPackThreadCount = 4;
 
+constexpr Duration kRewriteRetryDelay = std::chrono::seconds(2);
+
 // A tail pack is written when it would gain this many versions, and grow by an eighth.
 constexpr Version kMinTailGrowthCount = 256;
 
@@ -67,8 +69,9 @@ Status TextStore::open_texts() {
   packs_ = std::move(packs);
   for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
     if (const TextPack& pack = *(*packs_)[pack_index];
-        pack.is_readable() && pack.get_text_count() > 0 && !pack.get_dictionary()) {
-      packs_to_rewrite_.insert(pack_index);  // Compresses a pack of format version 1.
+        pack.has_open_read_error() ||
+        (pack.is_readable() && pack.get_text_count() > 0 && !pack.get_dictionary())) {
+      packs_to_rewrite_.insert(pack_index);  // Opens it again, or compresses a pack of format version 1.
     }
   }
   return {};
@@ -144,6 +147,27 @@ Status TextStore::read_row(Version version, std::string& row) const {
   return (*packs)[version / kPackVersionCount]->read_row(version, row);
 }
 
+Status TextStore::read_intact_row(Version version, std::string& row) const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  if (version / kPackVersionCount >= packs->size()) {
+    return read_row(version, row);
+  }
+  row.clear();
+  const TextPack& pack = *(*packs)[version / kPackVersionCount];
+  const std::optional<size_t> slot = pack.find_slot(version);
+  if (!slot) {
+    return {};
+  }
+  std::optional<std::string_view> content;
+  if (const Status status = pack.read_stored_row(*slot, content); !status) {
+    return content && is_text_damage(status.error()) ? Status() : status;
+  }
+  if (!pack.decode_row(*content, row)) {
+    row.clear();
+  }
+  return {};
+}
+
 void TextStore::visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const {
   MutexLock lock(mutex_);
   const std::shared_ptr<const PackList> packs = packs_;
@@ -194,9 +218,11 @@ Result<Version> TextStore::check_texts(Version begin, size_t text_count) const {
   const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
   const Version end =
       pack.get_text_count() == 0 ? pack_range.end : std::min(begin + text_count, pack_range.end);
-  // The directory is in memory too, so a rewrite repairs it.
-  if (proto::PackDirectory directory; begin == pack_range.begin && pack.is_readable() &&
-                                      pack.get_text_count() > 0 && !pack.read_directory(directory).ok()) {
+  // The directory is in memory too, and a deleted file is still open, so a rewrite repairs both.
+  if (proto::PackDirectory directory;
+      pack.is_readable() &&
+      (pack.is_file_missing() ||
+       (begin == pack_range.begin && pack.get_text_count() > 0 && !pack.read_directory(directory).ok()))) {
     const MutexLock lock(mutex_);
     packs_to_rewrite_.insert(pack_index);
   }
@@ -320,9 +346,19 @@ bool TextStore::has_pack_to_rewrite() const {
   return !packs_to_rewrite_.empty() || !std::ranges::all_of(*packs_, &TextPack::is_readable);
 }
 
+std::optional<uint64_t> TextStore::find_due_rewrite() const {
+  for (const uint64_t pack_index : packs_to_rewrite_) {
+    if (const auto retry = rewrite_retry_times_.find(pack_index);
+        retry == rewrite_retry_times_.end() || retry->second <= Clock::now()) {
+      return pack_index;
+    }
+  }
+  return std::nullopt;
+}
+
 bool TextStore::has_pack_to_write(Version last_version) const {
   const MutexLock lock(mutex_);
-  return (last_version + 1) / kPackVersionCount > packs_->size() || !packs_to_rewrite_.empty();
+  return (last_version + 1) / kPackVersionCount > packs_->size() || find_due_rewrite();
 }
 
 Status TextStore::write_next_pack(Version last_version) {
@@ -332,12 +368,15 @@ Status TextStore::write_next_pack(Version last_version) {
     return create_pack(pack_count, /*has_backlog=*/last_version >
                                        (pack_count + 1) * kPackVersionCount + kPackVersionCount / 2);
   }
-  if (packs_to_rewrite_.empty()) {
-    return {};
-  }
-  const uint64_t pack_index = *packs_to_rewrite_.begin();
+  const std::optional<uint64_t> pack_index = find_due_rewrite();
   lock.unlock();
-  return rewrite_pack(pack_index);
+  Status status = pack_index ? rewrite_pack(*pack_index) : Status();
+  if (status || !is_text_damage(status.error())) {
+    return status;
+  }
+  lock.lock();
+  rewrite_retry_times_[*pack_index] = Clock::now() + kRewriteRetryDelay;
+  return {};
 }
 
 Result<bool> TextStore::is_live(Version version) const {
@@ -430,11 +469,16 @@ Status TextStore::rewrite_pack(uint64_t pack_index, TextReplacements replacement
   Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
   DRIFTLESS_RETURN_IF_ERROR(purged);
   std::ranges::sort(*purged->mutable_versions());
-  // Otherwise a power loss could roll the database back to a state in which the dropped texts are live.
-  if (std::exchange(has_unsynced_purge_, false) || !replacements.empty()) {
-    DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
+  if ((*get_packs())[pack_index]->has_open_read_error()) {
+    auto reopened = TextPack::open(tables_, shard_, pack_index);
+    DRIFTLESS_RETURN_IF_ERROR(reopened);
+    set_pack(pack_index, std::move(*reopened));
   }
   const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
+  if (!pack->is_readable() && replacements.empty()) {
+    return make_error(ErrorCode::kUnavailable, "cannot read pack {} of shard {}", pack_index,
+                      to_underlying(shard_));
+  }
   const Result<TextDictionaryPointer> dictionary =
       choose_dictionary(pack_index, [&](Version version) -> Result<std::string> {
         if (const auto replacement = replacements.find(version); replacement != replacements.end()) {
@@ -456,8 +500,12 @@ Status TextStore::rewrite_pack(uint64_t pack_index, TextReplacements replacement
         DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, replacement->second));
       }
     } else if (const std::optional<size_t> slot = pack->find_slot(version)) {
-      DRIFTLESS_RETURN_IF_ERROR((*writer)->copy_row(*pack, *slot));
+      DRIFTLESS_RETURN_IF_ERROR(copy_row(*pack, *slot, **writer));
     }
+  }
+  // Otherwise a power loss could roll the database back to a state in which the dropped texts are live.
+  if (std::exchange(has_unsynced_purge_, false) || !replacements.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
   }
   DRIFTLESS_RETURN_IF_ERROR(publish_pack(**writer));
   if (pack->has_damaged_texts()) {
@@ -470,6 +518,18 @@ Status TextStore::rewrite_pack(uint64_t pack_index, TextReplacements replacement
   return batch.write();
 }
 
+// Omits a superseded text that the disk cannot read.
+Status TextStore::copy_row(const TextPack& pack, size_t slot, TextPackWriter& writer) {
+  Status status = writer.copy_row(pack, slot);
+  if (status || !is_text_damage(status.error())) {
+    return status;
+  }
+  has_unsynced_purge_ = true;
+  return is_live(pack.get_version(slot)).and_then([&](bool is_version_live) {
+    return is_version_live ? status : Status();
+  });
+}
+
 Status TextStore::publish_pack(TextPackWriter& writer) {
   DRIFTLESS_RETURN_IF_ERROR(writer.finish());
   const uint64_t pack_index = writer.get_pack_index();
@@ -479,14 +539,20 @@ Status TextStore::publish_pack(TextPackWriter& writer) {
     return tables_.report_corruption(
         fmt::format("cannot read back pack {} of shard {}", pack_index, to_underlying(shard_)));
   }
+  set_pack(pack_index, std::move(*pack));
+  const MutexLock lock(mutex_);
+  packs_to_rewrite_.erase(pack_index);
+  rewrite_retry_times_.erase(pack_index);
+  return {};
+}
+
+void TextStore::set_pack(uint64_t pack_index, std::shared_ptr<const TextPack> pack) {
   auto packs = std::make_shared<PackList>(*get_packs());
   packs->resize(std::max<size_t>(packs->size(), pack_index + 1));
-  (*packs)[pack_index] = std::move(*pack);
+  (*packs)[pack_index] = std::move(pack);
   std::shared_ptr<const PackList> replaced = std::move(packs);  // Closes the old file outside the lock.
   const MutexLock lock(mutex_);
   packs_.swap(replaced);
-  packs_to_rewrite_.erase(pack_index);
-  return {};
 }
 
 }  // namespace driftless

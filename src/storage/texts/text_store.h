@@ -6,6 +6,7 @@
 // holds. Rows are slow to read, so searches use the tail pack, a temporary copy of most of them.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -40,6 +41,8 @@ class TextStore {
 
   // See ShardStore::fetch_serialized_passage.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
+  // See ShardStore::fetch_intact_passage.
+  [[nodiscard]] Status read_intact_row(Version version, std::string& row) const;
   // See ShardStore::visit_cached_passages.
   void visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const;
   void prefetch_row(Version version) const;
@@ -62,7 +65,8 @@ class TextStore {
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.
   [[nodiscard]] Status write_next_pack(Version last_version);
-  // Writes the pack again, without its purged texts.
+  // Writes the pack again, without its purged texts. If the disk fails the read of a live text that has no
+  // replacement, it leaves the file as it is, and fails with kUnavailable.
   [[nodiscard]] Status rewrite_pack(uint64_t pack_index, TextReplacements replacements = {});
 
  private:
@@ -79,7 +83,10 @@ class TextStore {
   [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
                                                                 TextDictionary::RowSource read_sample);
   void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
+  [[nodiscard]] Status copy_row(const TextPack& pack, size_t slot, TextPackWriter& writer);
   [[nodiscard]] Status publish_pack(TextPackWriter& writer);
+  void set_pack(uint64_t pack_index, std::shared_ptr<const TextPack> pack);
+  std::optional<uint64_t> find_due_rewrite() const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] Result<proto::SupersededVersions> read_purged_versions(uint64_t pack_index) const;
   void record_purged_count(uint64_t pack_index, size_t purged_count, const TextPack& pack);
 
@@ -92,6 +99,8 @@ class TextStore {
   Version tail_pack_end_ = 0;
   // A pack stays here until its rewrite has finished.
   mutable std::set<uint64_t> packs_to_rewrite_ GUARDED_BY(mutex_);
+  // By pack index, for those whose last rewrite met a read error.
+  std::map<uint64_t, TimePoint> rewrite_retry_times_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;
   // Its sources have been live at some time since the last purge.
   std::weak_ptr<const TextDictionary> checked_dictionary_;

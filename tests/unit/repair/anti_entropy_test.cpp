@@ -101,5 +101,25 @@ TEST(AntiEntropy, only_the_replica_that_missed_a_delete_is_rebuilt) {
   EXPECT_FALSE(shard.get_node(1).is_source_damaged);
 }
 
+TEST(AntiEntropy, replicas_of_another_epoch_have_no_vote) {
+  TestShard shard(3, std::chrono::milliseconds(10));
+  shard.load_passages(100);
+  TestNode& node = shard.get_node(2);
+  ASSERT_TRUE(wait_until([&] { return node.comparison == ComparisonResult::kConfirmed; }));
+  node.replica->set_role(
+      {.peer_addresses = {shard.get_node(0).process.get_address(), shard.get_node(1).process.get_address()},
+       .member_index = 2,
+       .serving_epoch = Epoch{2},
+       .majority = 2});
+  ASSERT_TRUE(wait_until([&] { return node.comparison == ComparisonResult::kInconclusive; }));
+  shard.log_divergent_batches(shard.make_batch({{"passage-50", std::nullopt}}), 2,
+                              shard.make_batch({{"unknown", std::nullopt}}));
+  for (int comparison_count = 0; comparison_count < 3; ++comparison_count) {
+    node.comparison = ComparisonResult::kConfirmed;
+    ASSERT_TRUE(wait_until([&] { return node.comparison != ComparisonResult::kConfirmed; }));
+    EXPECT_EQ(node.comparison, ComparisonResult::kInconclusive);
+  }
+}
+
 }  // namespace
 }  // namespace driftless

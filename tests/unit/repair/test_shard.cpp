@@ -256,14 +256,24 @@ void TestShard::open_replica(size_t index) {
                              append(record);
                              on_done({});
                            },
-                           [&node](const Error&) { node.is_source_damaged = true; }};
+                           [&node](const Error&) { node.is_source_damaged = true; },
+                           [&node](ComparisonResult result) {
+                             node.comparison = result;
+                             if (result == ComparisonResult::kOutvoted) {
+                               node.is_source_damaged = true;
+                             }
+                           }};
   const std::lock_guard lock(log_mutex_);
   node.replica = node.manager->open_replica(node.store, std::move(hooks));
   assign_role(index);
 }
 
 void TestShard::assign_role(size_t index) {
-  ReplicaRole role{.is_primary = index == 0, .member_index = index, .may_repair = may_repair_};
+  ReplicaRole role{.is_primary = index == 0,
+                   .member_index = index,
+                   .may_repair = may_repair_,
+                   .serving_epoch = Epoch{1},
+                   .majority = nodes_.size() / 2 + 1};
   for (const auto& node : nodes_) {
     if (node != nodes_[index]) {
       role.peer_addresses.push_back(node->process.get_address());

@@ -20,6 +20,7 @@ struct TestNode {
   std::unique_ptr<VectorManager> manager;
   std::shared_ptr<VectorReplica> replica;
   std::atomic<bool> is_source_damaged = false;
+  std::atomic<ComparisonResult> comparison = ComparisonResult::kInconclusive;
   std::atomic<LogPosition> max_visible_position = kMaxLogPosition;
 };
 

@@ -195,6 +195,25 @@ TEST_F(TextPackTest, rewrites_a_damaged_directory_from_memory) {
   EXPECT_TRUE(read_file(get_first_pack_path()).value() == content);
 }
 
+TEST_F(TextPackTest, writes_a_deleted_pack_again_from_its_open_file) {
+  write_packs();
+  remove_all(get_first_pack_path().parent_path());
+  ASSERT_TRUE(store->check_texts(64, 64) && store->check_texts(kPackVersionCount, 64));
+  EXPECT_EQ(write_packs(), 2);
+  reopen();
+  EXPECT_EQ(read_all_texts(*store), expected);
+}
+
+TEST_F(TextPackTest, opening_deletes_texts_that_were_written_after_the_removal_of_their_shard) {
+  ASSERT_TRUE(store->purge_superseded_versions());
+  ASSERT_TRUE(database->remove_shard(kShard));
+  ASSERT_TRUE(store->purge_superseded_versions());  // Writes the block's texts as rows.
+  ASSERT_TRUE(store->fetch_passage(1).value());
+  reopen();
+  EXPECT_FALSE(store->fetch_passage(1).value());
+  EXPECT_EQ(failure_count, 0);
+}
+
 TEST(TextDictionaryTest, replaces_the_incumbent_only_for_another_kind_of_text) {
   const auto read_english = [](Version version) { return make_text(static_cast<int>(version)); };
   const auto read_german = [](Version version) {

@@ -1,0 +1,102 @@
+"""A replica whose passages differ from the majority's is rebuilt. Without a majority, the shard waits."""
+
+import shutil
+
+from support.database_files import get_database, scan_state_rows
+from support.waiting import wait_until
+
+
+def copy_directory(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    shutil.copytree(source, destination)
+
+
+def install_differing_database(cluster, name):
+    """Runs the cluster repeatedly from one backup of its directories, with another write each time, until two runs
+    end in the same epoch and log position. Leaves it stopped, with the earlier run's database on the named node.
+    Returns the text that the other nodes have.
+    """
+    directories = [cluster.get_data_directory(process) for process in cluster.list_names()]
+    cluster.kill_processes(*cluster.list_names())
+    for directory in directories:
+        copy_directory(directory, f"{directory}.initial")
+    database = get_database(cluster, name)
+    databases_by_state = {}
+    while True:
+        cluster.start_all()
+        cluster.wait_until_verified()
+        text = f"The notice period is {len(databases_by_state)} days."
+        cluster.client.put_passage("notice", text)
+        cluster.kill_processes(*cluster.list_names())
+        state = scan_state_rows(database)[bytes(8) + b"s"]
+        if state in databases_by_state:
+            copy_directory(databases_by_state[state], database)
+            break
+        databases_by_state[state] = shutil.copytree(
+            database, cluster.directory / f"run-{len(databases_by_state)}"
+        )
+        for directory in directories:
+            copy_directory(f"{directory}.initial", directory)
+    for copy in [*cluster.directory.glob("*.initial"), *databases_by_state.values()]:
+        shutil.rmtree(copy)
+    return text
+
+
+def check_every_replica(cluster, expected_text):
+    cluster.wait_until_verified()
+    for _ in range(50):
+        assert cluster.client.get_passage("notice")["text"] == expected_text
+        assert [passage["text"] for passage in cluster.client.list_passages()] == [expected_text]
+    for name in cluster.list_names("node"):
+        assert "taking all replicas out" not in cluster.read_log(name)
+
+
+def wait_for_dispute(cluster, *names):
+    for name in names:
+        wait_until(
+            lambda name=name: "differ from those" in cluster.read_current_log(name), f"{name} has compared"
+        )
+    cluster.wait_for_state(
+        lambda state: "different passages" in state["shards"][0].get("blocked_reason", ""), "the shard waits"
+    )
+    assert cluster.client.send_request("GET", "/v1/passages/notice").status == 503
+
+
+def wait_for_rebuild(cluster, name):
+    wait_until(
+        lambda: cluster.read_current_log(name).count("opened with") > 1, f"{name} has reopened its replica"
+    )
+    assert "opened with applied_position=0" in cluster.read_current_log(name)
+
+
+def test_outvoted_replica_is_rebuilt_and_kept_until_an_erasure(start_cluster):
+    cluster = start_cluster(shards=1, gateways=1)
+    text = install_differing_database(cluster, "node-0")
+    cluster.start_processes(*cluster.list_names())
+    wait_for_rebuild(cluster, "node-0")
+    check_every_replica(cluster, text)
+    quarantine = cluster.get_data_directory("node-0") / "database.differing"
+    assert len(list(quarantine.glob("0-*/CURRENT"))) == 1
+    cluster.run_command("erase", "--wait")
+    assert not quarantine.exists()
+
+
+def test_differing_pair_waits_for_the_third_replica(start_cluster):
+    cluster = start_cluster(shards=1, gateways=1)
+    text = install_differing_database(cluster, "node-2")
+    cluster.start_processes(*(name for name in cluster.list_names() if name != "node-1"))
+    wait_for_dispute(cluster, "node-0", "node-2")
+    cluster.start_processes("node-1")
+    wait_for_rebuild(cluster, "node-2")
+    check_every_replica(cluster, text)
+
+
+def test_two_differing_replicas_wait_for_the_operator(start_cluster):
+    cluster = start_cluster(shards=1, replicas=2, nodes=2, gateways=1)
+    text = install_differing_database(cluster, "node-1")
+    cluster.start_processes(*cluster.list_names())
+    wait_for_dispute(cluster, "node-0", "node-1")
+    cluster.kill_processes("node-1")
+    shutil.rmtree(get_database(cluster, "node-1"))
+    cluster.start_processes("node-1")
+    check_every_replica(cluster, text)

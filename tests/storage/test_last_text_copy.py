@@ -1,0 +1,106 @@
+"""Neither a snapshot, a move nor the rewrite of a pack destroys the last intact copy of a text."""
+
+import errno
+
+import pytest
+from support.corpus import generate_passages
+from support.database_files import flip_bit, get_database
+from support.disk_faults import DiskFaults
+from support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def passages():
+    """Enough for one pack."""
+    return generate_passages(8500, seed=5)
+
+
+def get_pack_path(cluster, name):
+    return get_database(cluster, name) / "texts/0/000000.pack"
+
+
+def load_shard(cluster, passages):
+    """Returns the nodes of the only shard, the primary first."""
+    cluster.client.load_passages(passages)
+    replicas = cluster.wait_until_verified()["shards"][0]["replicas"]
+    names = [replica["node"] for replica in sorted(replicas, key=lambda replica: not replica["primary"])]
+    wait_until(lambda: all(get_pack_path(cluster, name).exists() for name in names), "the packs exist")
+    return names
+
+
+def wait_for_log_line(cluster, name, *texts):
+    wait_until(lambda: any(text in cluster.read_current_log(name) for text in texts), f"{name} logs {texts}")
+
+
+def write_and_trim_log(cluster, *names):
+    def count_erasures(name):
+        return cluster.read_log(name).count("erased the deleted passages")
+
+    wait_until(
+        lambda: cluster.client.send_request("DELETE", "/v1/passages/absent").status == 200, "a write succeeds"
+    )
+    initial_counts = {name: count_erasures(name) for name in names}
+    cluster.run_command("erase")
+    wait_until(
+        lambda: all(count_erasures(name) > initial_counts[name] for name in names), "the logs are trimmed"
+    )
+
+
+def check_texts(cluster, passages):
+    cluster.wait_until_verified()
+    actual = {passage["id"]: passage["text"] for passage in cluster.client.list_passages()}
+    assert actual == {passage["id"]: passage["text"] for passage in passages}
+
+
+def test_snapshots_from_a_damaged_primary_lose_no_text(start_cluster, passages):
+    cluster = start_cluster(shards=1)
+    primary, second, first = load_shard(cluster, passages)
+    flip_bit(get_pack_path(cluster, primary), 5000)
+    cluster.kill_processes(first)
+    write_and_trim_log(cluster, primary, second)
+    cluster.kill_processes(second)
+    cluster.start_processes(first)
+    wait_for_log_line(cluster, first, "the snapshot ended")
+    write_and_trim_log(cluster, primary, first)
+    cluster.start_processes(second)
+    wait_for_log_line(cluster, second, "the snapshot ended")
+    check_texts(cluster, passages)
+
+
+@pytest.mark.parametrize("has_read_errors", [False, True])
+def test_moved_replica_hands_over_the_last_intact_copy(start_cluster, passages, has_read_errors):
+    cluster = start_cluster(shards=1, nodes=4)
+    *remaining_names, moved = load_shard(cluster, passages)
+    with DiskFaults(cluster, moved) as faults:
+        write_and_trim_log(cluster, moved, *remaining_names)
+        cluster.kill_processes(moved)
+        for name in remaining_names:
+            flip_bit(get_pack_path(cluster, name), 8)
+        cluster.run_command("nodes", "drain", moved, "--wait")
+        if has_read_errors:
+            faults.set_rule("read", ".pack", errno.EIO)
+        faults.start_process()
+        if has_read_errors:
+            wait_for_log_line(cluster, moved, "keeping the replica", "deleting the replica")
+            assert "deleting the replica" not in cluster.read_log(moved)
+    wait_until(lambda: not get_pack_path(cluster, moved).exists(), "the moved replica is deleted")
+    check_texts(cluster, passages)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_erasure_waits_until_read_errors_end(start_cluster, passages, is_restarted):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1)
+    (name,) = load_shard(cluster, passages)
+    with DiskFaults(cluster, name) as faults:
+        content = get_pack_path(cluster, name).read_bytes()
+        faults.set_rule("read", ".pack", errno.EIO)
+        cluster.client.delete_passage(passages[0]["id"])
+        if is_restarted:
+            faults.restart_process()
+        wait_until(lambda: "rewriting text packs" in cluster.run_command("erase").stdout, "the erasure waits")
+        faults.wait_for_match()
+        assert get_pack_path(cluster, name).read_bytes() == content
+    cluster.run_command("erase", "--wait")
+    assert get_pack_path(cluster, name).read_bytes() != content
+    check_texts(cluster, passages[1:])
+    assert "taking all replicas out" not in cluster.read_log(name)

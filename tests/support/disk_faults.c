@@ -1,0 +1,53 @@
+// A library for LD_PRELOAD that fails or blocks file operations. See disk_faults.py.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+// Returns the error number of the rule, which is 0 for blocking, or -1 if the rule does not match.
+static int match_rule(const char* operation, int descriptor) {
+  const char* rule_path = getenv("DISK_FAULT_RULE");
+  char rule[256] = "", rule_operation[16], pattern[128], link[64], path[PATH_MAX] = "";
+  int error_number = 0;
+  snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
+  if (readlink(rule_path, rule, sizeof(rule) - 1) < 0 ||
+      sscanf(rule, "%15s %127s %d", rule_operation, pattern, &error_number) != 3 ||
+      strcmp(operation, rule_operation) != 0 || readlink(link, path, sizeof(path) - 1) < 0 ||
+      strstr(basename(path), pattern) == NULL) {
+    return -1;
+  }
+  snprintf(path, sizeof(path), "%s matched %s", rule_path, rule);
+  mkdir(path, S_IRWXU);
+  return error_number;
+}
+
+static int inject_fault(const char* operation, int descriptor) {
+  const int initial_errno = errno;
+  int error_number = 0;
+  while ((error_number = match_rule(operation, descriptor)) == 0) {
+    usleep(10000);
+  }
+  errno = error_number > 0 ? error_number : initial_errno;
+  return error_number > 0;
+}
+
+#define INTERCEPT(operation, type, name, parameters, ...)                          \
+  type name parameters {                                                           \
+    static type(*_Atomic original) parameters;                                     \
+    if (original == NULL) {                                                        \
+      original = dlsym(RTLD_NEXT, #name);                                          \
+    }                                                                              \
+    return inject_fault(operation, descriptor) ? -1 : original(__VA_ARGS__);       \
+  }
+
+INTERCEPT("read", ssize_t, pread, (int descriptor, void* data, size_t size, off_t offset), descriptor, data, size, offset)
+INTERCEPT("read", ssize_t, preadv2, (int descriptor, const struct iovec* parts, int count, off_t offset, int flags), descriptor, parts, count, offset, flags)
+INTERCEPT("write", ssize_t, write, (int descriptor, const void* data, size_t size), descriptor, data, size)
+INTERCEPT("sync", int, fsync, (int descriptor), descriptor)
+INTERCEPT("sync", int, fdatasync, (int descriptor), descriptor)
