@@ -96,6 +96,7 @@ void KeyReplica::send_request(proto::KeyTableRequest request) {
   if (start_time - get_verification_time() < kKeyVerificationLifetime) {
     request.set_verified_digest(get_summary().digest());
   }
+  request.set_previous_value_rules(previous_value_rules_);
   call_controller_(request, [this, start_time, has_sent_keys = !request.known_keys().empty()](
                                 const Result<proto::KeyTableUpdate>& update) {
     if (!update) {

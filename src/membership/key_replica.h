@@ -34,6 +34,12 @@ class KeyReplica {
   void synchronize_if_stale();
   void mark_stale() { is_stale_ = true; }
 
+  // On a node: sends KeyTableRequest.previous_value_rules from the next synchronization on.
+  void report_previous_value_rules(uint32_t value_rules) {
+    previous_value_rules_ = value_rules;
+    mark_stale();
+  }
+
   // On a node: answers a gateway.
   void handle_poll(const proto::KeyPollRequest& request,
                    Callback<void(Result<proto::KeyTableSummary>)> respond);
@@ -62,6 +68,7 @@ class KeyReplica {
   std::vector<Callback<void(Status)>> next_waiters_;  // Arrived after it started.
   std::atomic<bool> is_stale_ = false;
   std::atomic<bool> is_loaded_ = false;
+  std::atomic<uint32_t> previous_value_rules_ = 0;
 
   struct LeaseHolder {
     std::string address;

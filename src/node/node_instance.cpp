@@ -31,7 +31,9 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
              .open_vectors = std::bind_front(&VectorManager::open_replica, &vector_manager_)},
             loop_, control_.get_view_store(), is_database_corrupt,
             {.on_failure = std::move(on_failure),
-             .request_heartbeat = [this] { control_.request_heartbeat(); }}),
+             .request_heartbeat = [this] { control_.request_heartbeat(); },
+             .on_migrated_database =
+                 std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
       write_service_(host_, loop_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
       text_workers_(host_, drift_, options_.scan.thread_count),

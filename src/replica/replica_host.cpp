@@ -21,6 +21,7 @@ ReplicaHost::ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, Vie
                          bool is_database_corrupt, ReplicaHostCallbacks callbacks)
     : is_database_corrupt_(is_database_corrupt),
       request_heartbeat_(std::move(callbacks.request_heartbeat)),
+      on_migrated_database_(std::move(callbacks.on_migrated_database)),
       environment_{.options = options,
                    .loop = loop,
                    .view_store = view_store,
@@ -122,6 +123,9 @@ void ReplicaHost::open_storage(bool should_quarantine) {
     if (!stored_shards) {
       environment_.on_failure(stored_shards.error());
       return;
+    }
+    if (const uint32_t value_rules = (*database)->get_previous_value_rules(); value_rules != 0) {
+      on_migrated_database_(value_rules);
     }
     *is_checking_shards = is_database_corrupt_;
     auto damaged_shards =

@@ -16,6 +16,8 @@ namespace driftless {
 struct ReplicaHostCallbacks {
   FailureHandler on_failure;
   Callback<void()> request_heartbeat;
+  // Runs once the database is open, if it has a DatabaseIdentity.previous_value_rules.
+  Callback<void(uint32_t previous_value_rules)> on_migrated_database;
 };
 
 // Used on the loop's thread, except where noted. It opens the database when the first view has arrived, so
@@ -76,6 +78,7 @@ class ReplicaHost {
 
   const bool is_database_corrupt_;
   Callback<void()> request_heartbeat_;
+  Callback<void(uint32_t previous_value_rules)> on_migrated_database_;
   std::atomic<bool> is_stopped_ = false;
   ReplicaEnvironment environment_;
   absl::flat_hash_map<ShardId, std::shared_ptr<ReplicaDriver>> drivers_;

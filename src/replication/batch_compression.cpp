@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/compression.h"
+#include "common/passages/value_rules.h"
 #include "proto/storage.pb.h"
 
 namespace driftless {
@@ -76,6 +77,7 @@ size_t get_expanded_payload_size(std::string_view payload) {
 }
 
 std::string encode_write_payload(proto::WriteBatch batch) {
+  batch.set_value_rules(static_cast<uint32_t>(ValueRules::kCurrent));
   proto::LogRecord header;
   if (batch.has_compressed()) {
     header.set_expanded_size_bytes(compute_expanded_size(batch));

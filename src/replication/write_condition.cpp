@@ -13,31 +13,74 @@ bool matches_passage(const proto::PassageMatcher& matcher, const CurrentPassage&
                             compute_content_hash(passage.text_hash, passage.metadata)) != 0;
 }
 
+boost::json::object parse_metadata(std::string_view metadata) {
+  return metadata.empty() ? boost::json::object() : std::move(parse_json(metadata).value().as_object());
+}
+
 // A field whose value is null counts as named, although extract_attributes leaves it out.
-bool is_field_named(std::string_view metadata, const Condition& condition) {
-  if (metadata.empty()) {
+bool is_field_named(std::string_view metadata, const std::function<bool(std::string_view)>& matches_field) {
+  return std::ranges::any_of(parse_metadata(metadata), matches_field, &boost::json::key_value_pair::key);
+}
+
+// True if stored has a value that condition excludes, and metadata neither names that very field, nor keeps
+// the value under another spelling of the field that condition covers.
+bool omits_stored_field(std::string_view metadata, const Condition& condition,
+                        const FieldAttributes& stored) {
+  const auto is_excluded = std::bind_front(&Condition::matches_attribute, &condition);
+  if (!condition.fields.contains(stored.field) || std::ranges::none_of(stored.attributes, is_excluded) ||
+      is_field_named(metadata, [&](std::string_view name) { return encode_field(name) == stored.field; })) {
     return false;
   }
-  const Result<boost::json::value> object = parse_json(metadata);
-  return std::ranges::any_of(object.value().as_object(), [&](const auto& member) {
-    return condition.fields.contains(encode_field(member.key()));
+  return std::ranges::none_of(extract_attributes(metadata), [&](const FieldAttributes& written) {
+    return condition.fields.contains(written.field) &&
+           std::ranges::includes(written.attributes, stored.attributes);
   });
 }
 
-bool omits_wall_field(const proto::Mutation& mutation, const Filter& wall_filter,
+bool omits_wall_field(const proto::Mutation& mutation, const BatchFilters& filters,
                       const CurrentPassage& current) {
-  if (mutation.is_delete() || wall_filter.conditions.empty()) {
+  if (mutation.is_delete()) {
     return false;
   }
-  const std::vector<FieldAttributes> fields = extract_attributes(current.metadata);
-  return std::ranges::any_of(wall_filter.conditions, [&](const Condition& condition) {
-    return !condition.matches(fields) && !is_field_named(mutation.metadata(), condition);
+  if (filters.wall_filter.conditions.empty()) {
+    // Under version 3, every spelling of the field that the condition covers counts as naming it.
+    return std::ranges::any_of(filters.released_wall_filter.conditions,
+                               [&](const ReleasedCondition& condition) {
+                                 return !condition.matches(parse_metadata(current.metadata)) &&
+                                        !is_field_named(mutation.metadata(), condition.matches_field);
+                               });
+  }
+  return std::ranges::any_of(extract_attributes(current.metadata), [&](const FieldAttributes& stored) {
+    return std::ranges::any_of(filters.wall_filter.conditions, [&](const Condition& condition) {
+      return omits_stored_field(mutation.metadata(), condition, stored);
+    });
   });
+}
+
+bool is_accessible(const BatchFilters& filters, const CurrentPassage& current) {
+  return filters.access_filter.conditions.empty()
+             ? filters.released_access_filter.matches(current.metadata)
+             : filters.access_filter.matches(extract_attributes(current.metadata));
+}
+
+Result<BatchFilters> parse_released_filters(const proto::WriteBatch& batch, ValueRules rules) {
+  Result<ReleasedFilter> access_filter = parse_released_filter(batch.access_filter(), rules);
+  DRIFTLESS_RETURN_IF_ERROR(access_filter);
+  Result<ReleasedFilter> wall_filter = parse_released_filter(batch.wall_filter(), rules);
+  DRIFTLESS_RETURN_IF_ERROR(wall_filter);
+  for (const std::string& field : batch.wall_fields()) {
+    add_released_wall_field(*wall_filter, field);
+  }
+  return BatchFilters{.released_access_filter = std::move(*access_filter),
+                      .released_wall_filter = std::move(*wall_filter)};
 }
 
 }  // namespace
 
 Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
+  if (const ValueRules rules{batch.value_rules()}; is_earlier_version(rules)) {
+    return parse_released_filters(batch, rules);
+  }
   Result<Filter> access_filter = parse_filter_text(batch.access_filter());
   DRIFTLESS_RETURN_IF_ERROR(access_filter);
   Result<Filter> wall_filter = parse_filter_text(batch.wall_filter());
@@ -54,9 +97,7 @@ Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
 std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,
                                         const std::optional<CurrentPassage>& current) {
   const proto::WriteCondition& condition = mutation.condition();
-  const auto& [access_filter, wall_filter] = filters;
-  const bool is_visible = current && (access_filter.conditions.empty() ||
-                                      access_filter.matches(extract_attributes(current->metadata)));
+  const bool is_visible = current && is_accessible(filters, *current);
   const auto matches = [&](const proto::PassageMatcher& matcher) {
     return is_visible && matches_passage(matcher, *current);
   };
@@ -67,7 +108,7 @@ std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const B
   if (current && !is_visible) {
     return kHiddenPassageVersion;
   }
-  if (current && omits_wall_field(mutation, wall_filter, *current)) {
+  if (current && omits_wall_field(mutation, filters, *current)) {
     return kWallFieldOmittedVersion;
   }
   return std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "common/hash.h"
 #include "common/passages/filter.h"
+#include "common/passages/released_filter.h"
 #include "proto/write.pb.h"
 
 namespace driftless {
@@ -29,10 +30,12 @@ struct CurrentPassage {
   std::string_view metadata;
 };
 
-// The parsed filters of a WriteBatch.
+// The parsed filters of a WriteBatch. Those that are not for its value_rules are empty.
 struct BatchFilters {
   Filter access_filter;
   Filter wall_filter;
+  ReleasedFilter released_access_filter;
+  ReleasedFilter released_wall_filter;
 };
 
 [[nodiscard]] Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch);

@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/filter.h"
+#include "common/types.h"
 
 namespace driftless {
 namespace {
@@ -70,7 +71,10 @@ Status parse_allow(const json::value& value, proto::ApiKey& key) {
                       "allow must be an object or a non-empty list of objects, got {}",
                       abbreviate_json(value));
   }
-  return serialize_filter(value).map([&](const std::string& text) { key.set_allow_filter(text); });
+  return serialize_filter(value).map([&](const std::string& text) {
+    key.set_allow_filter(text);
+    key.set_value_rules(text.empty() ? 0 : to_underlying(ValueRules::kCurrent));
+  });
 }
 
 Status parse_field(std::string_view field, const json::value& value, proto::ApiKey& key) {
@@ -134,11 +138,19 @@ std::string_view get_role_name(proto::KeyRole role) {
   return kRoleNames.at(role);
 }
 
+ValueRules get_value_rules(const proto::ApiKey& key) {
+  return std::max(ValueRules{key.value_rules()}, ValueRules::kVersion1);
+}
+
 std::string build_mandatory_filter(const proto::ApiKey& key) {
   const json::value deny = parse_optional_filter(key.deny_filter());
   const json::value allow = parse_optional_filter(key.allow_filter());
-  return combine_filters(allow.is_null() ? "" : format_json(skip_undecided_values(allow)),
-                         deny.is_null() ? "" : format_json(make_deny_filter(deny.as_object())));
+  // A deny hides under the current rules whatever it hid under earlier ones.
+  return combine_filters(
+      allow.is_null() ? "" : format_json(mark_wall_conditions(allow, get_value_rules(key))),
+      deny.is_null()
+          ? ""
+          : format_json(mark_wall_conditions(make_deny_filter(deny.as_object()), ValueRules::kCurrent)));
 }
 
 WallExclusions list_wall_exclusions(const std::string& mandatory_filter) {

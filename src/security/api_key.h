@@ -7,12 +7,13 @@
 #include <string>
 #include <string_view>
 
+#include "common/passages/value_rules.h"
 #include "common/result.h"
 #include "proto/access.pb.h"
 
 namespace driftless {
 
-inline constexpr uint32_t kApiKeyFormatVersion = 1;
+inline constexpr uint32_t kApiKeyFormatVersion = 2;
 
 // With the value "allow", a put may omit a field by which a wall hides the stored passage.
 inline constexpr std::string_view kWallRemovalHeader = "Wall-Removal";
@@ -27,6 +28,10 @@ std::string generate_key_secret();
 boost::json::object format_key(const proto::ApiKey& key);
 
 std::string_view get_role_name(proto::KeyRole role);
+
+// Returns the rules of the key's allow filter. While they are unknown, that is version 1, which shows the
+// least.
+ValueRules get_value_rules(const proto::ApiKey& key);
 
 // Returns the filter, in JSON, of the passages that match the key's allow filter and have none of its
 // denied values. It is empty for an unrestricted key. key comes from parse_key_definition.

@@ -8,6 +8,7 @@
 
 #include "common/hash.h"
 #include "common/json.h"
+#include "common/types.h"
 #include "security/api_key.h"
 
 namespace driftless {
@@ -15,7 +16,7 @@ namespace {
 
 namespace json = boost::json;
 
-Result<proto::ApiKey> parse_key_line(std::string_view line) {
+Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_rules) {
   Result<json::value> document = parse_json(line);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!is_json_object(*document)) {
@@ -34,11 +35,20 @@ Result<proto::ApiKey> parse_key_line(std::string_view line) {
     return make_error(ErrorCode::kInvalidArgument, "revoked must be a boolean, got {}",
                       abbreviate_json(is_revoked));
   }
+  const json::value value_rules = fields.emplace("value_rules", to_underlying(default_rules)).first->value();
+  json::error_code error;
+  const ValueRules rules{value_rules.to_number<uint32_t>(error)};
+  if (error || (rules != ValueRules::kCurrent && !is_earlier_version(rules))) {
+    return make_error(ErrorCode::kInvalidArgument, "value_rules must be 1 to {}, got {}",
+                      to_underlying(ValueRules::kCurrent), abbreviate_json(value_rules));
+  }
+  fields.erase("value_rules");
   fields.erase("secret_sha256");
   fields.erase("revoked");
   return parse_key_definition(format_json(*document)).map([&](proto::ApiKey key) {
     key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
     key.set_is_revoked(is_revoked.get_bool());
+    key.set_value_rules(key.allow_filter().empty() ? 0 : to_underlying(rules));
     return key;
   });
 }
@@ -48,15 +58,22 @@ Result<proto::ApiKey> parse_key_line(std::string_view line) {
 std::string format_key_line(const proto::ApiKey& key) {
   json::object fields = format_key(key);
   fields["secret_sha256"] = encode_hex(key.secret_sha256());
+  if (!key.allow_filter().empty()) {
+    fields["value_rules"] = to_underlying(get_value_rules(key));
+  }
   return format_json(fields) + '\n';
 }
 
 ParsedKeys parse_key_lines(std::string_view lines) {
+  return parse_key_lines_with_rules(lines, ValueRules::kVersion2);
+}
+
+ParsedKeys parse_key_lines_with_rules(std::string_view lines, ValueRules default_rules) {
   ParsedKeys parsed;
   std::set<std::string> names;
   for (const auto line :
        absl::StrSplit(absl::string_view(lines.data(), lines.size()), '\n', absl::SkipWhitespace())) {
-    Result<proto::ApiKey> key = parse_key_line({line.data(), line.size()});
+    Result<proto::ApiKey> key = parse_key_line({line.data(), line.size()}, default_rules);
     if (key && !names.insert(key->name()).second) {
       key = make_error(ErrorCode::kInvalidArgument, "the name \"{}\" is repeated", key->name());
     }

@@ -1,6 +1,8 @@
-// API keys as the JSON lines of a backup: the fields of GET /v1/keys, and "secret_sha256".
+// API keys as the JSON lines of a backup: the fields of GET /v1/keys, "secret_sha256", and with an allow
+// filter "value_rules".
 #pragma once
 
+#include "common/passages/value_rules.h"
 #include "common/result.h"
 #include "proto/access.pb.h"
 
@@ -14,6 +16,8 @@ struct ParsedKeys {
   std::vector<Error> errors;  // One for each invalid line and each repeated name.
 };
 
+// A line without "value_rules" gets version 2, the first that wrote keys to backups.
 ParsedKeys parse_key_lines(std::string_view lines);
+ParsedKeys parse_key_lines_with_rules(std::string_view lines, ValueRules default_rules);
 
 }  // namespace driftless

@@ -8,7 +8,12 @@ namespace driftless {
 namespace {
 
 uint64_t compute_key_digest(const proto::ApiKey& key) {
-  return hash_bytes(key.name() + key.secret_sha256(), key.is_revoked() ? 1 : 0);
+  return hash_bytes(key.name() + key.secret_sha256(), 2 * key.value_rules() + (key.is_revoked() ? 1 : 0));
+}
+
+// Of two records of one key, the one with the greater rank replaces the other.
+std::pair<bool, uint32_t> get_change_rank(const proto::ApiKey& key) {
+  return {key.is_revoked(), key.value_rules()};
 }
 
 }  // namespace
@@ -68,8 +73,19 @@ Result<std::vector<proto::ApiKey>> KeyTable::plan_change(const proto::KeyTableRe
 
 bool KeyTable::lacks_change(const proto::ApiKey& key) const {
   const auto known = keys_.find(key.name());
-  return known == keys_.end() || (known->second.secret_sha256() == key.secret_sha256() && key.is_revoked() &&
-                                  !known->second.is_revoked());
+  return known == keys_.end() || (known->second.secret_sha256() == key.secret_sha256() &&
+                                  get_change_rank(key) > get_change_rank(known->second));
+}
+
+std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) const {
+  std::vector<proto::ApiKey> keys;
+  for (const auto& [name, key] : keys_) {
+    if (value_rules != 0 && key.value_rules() == 0 && !key.allow_filter().empty() && !key.is_revoked()) {
+      keys.emplace_back(key).set_value_rules(value_rules);
+      keys.back().set_format_version(kApiKeyFormatVersion);
+    }
+  }
+  return keys;
 }
 
 proto::KeyTableUpdate KeyTable::collect_update(uint64_t base_revision) const {

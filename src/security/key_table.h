@@ -50,7 +50,11 @@ class KeyTable {
   // Returns the records that the request's change has to store, without their revisions.
   [[nodiscard]] Result<std::vector<proto::ApiKey>> plan_change(const proto::KeyTableRequest& request) const;
 
-  // Whether key is a creation or a revocation that this table does not have.
+  // Returns the records that give value_rules to the keys of earlier releases that need them. Zero gives
+  // none.
+  std::vector<proto::ApiKey> plan_value_rules(uint32_t value_rules) const;
+
+  // Whether key is a creation, a revocation or a result of plan_value_rules that this table does not have.
   bool lacks_change(const proto::ApiKey& key) const;
 
   proto::KeyTableUpdate collect_update(uint64_t base_revision) const;

@@ -27,11 +27,8 @@ Result<std::optional<proto::DatabaseIdentity>> read_identity(const Tables& table
   return tables.read_message<proto::DatabaseIdentity>(Table::kNode, Key().append(kIdentityKey));
 }
 
-Status write_identity(const Tables& tables, const std::string& cluster_id, const std::string& node_name) {
-  proto::DatabaseIdentity identity;
+Status write_identity(const Tables& tables, proto::DatabaseIdentity identity) {
   identity.set_format_version(kDatabaseFormatVersion);
-  identity.set_cluster_id(cluster_id);
-  identity.set_node_name(node_name);
   DRIFTLESS_RETURN_IF_ERROR(write_node_row(tables, Key().append(kIdentityKey), identity.SerializeAsString()));
   return tables.sync();
 }
@@ -113,27 +110,41 @@ Status Database::check_format() {
     if (std::error_code ignored; exists(get_pack_root(*tables_), ignored)) {
       return tables_->report_corruption("the database has packs but no rows");
     }
-    return write_identity(*tables_, "", "");
+    return write_identity(*tables_, {});
   }
-  // Version 3 only adds rows and log records, which an earlier release would misread.
-  if (const uint32_t version = (*identity)->format_version(); version == 1 || version == 2) {
-    spdlog::info("migrating the database from format version {} to {}", version, kDatabaseFormatVersion);
-    DRIFTLESS_RETURN_IF_ERROR(version == 1 ? add_row_summaries(*tables_) : Status());
-    return write_identity(*tables_, (*identity)->cluster_id(), (*identity)->node_name());
-  }
-  if ((*identity)->format_version() != kDatabaseFormatVersion) {
+  proto::DatabaseIdentity stored = **identity;
+  if (stored.format_version() == 0 || stored.format_version() > kDatabaseFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "database format version mismatch: expected={}, actual={}",
-                      kDatabaseFormatVersion, (*identity)->format_version());
+                      kDatabaseFormatVersion, stored.format_version());
   }
+  DRIFTLESS_RETURN_IF_ERROR(stored.format_version() < kDatabaseFormatVersion ? migrate_format(stored)
+                                                                             : Status());
+  previous_value_rules_ = stored.previous_value_rules();
   return {};
+}
+
+// The identity is written last, so a migration that a crash interrupts is repeated.
+Status Database::migrate_format(proto::DatabaseIdentity& identity) {
+  const uint32_t version = identity.format_version();
+  spdlog::info("migrating the database from format version {} to {}", version, kDatabaseFormatVersion);
+  DRIFTLESS_RETURN_IF_ERROR(version == 1 ? add_row_summaries(*tables_) : Status());
+  const Result<std::vector<ShardId>> shards = list_shards();
+  DRIFTLESS_RETURN_IF_ERROR(shards);
+  for (const ShardId shard : *shards) {
+    DRIFTLESS_RETURN_IF_ERROR(add_value_rules_to_log(*tables_, shard, ValueRules{version}));
+  }
+  identity.set_previous_value_rules(version);
+  return write_identity(*tables_, identity);
 }
 
 Status Database::claim_identity(const std::string& cluster_id, const std::string& node_name) {
   const auto stored = read_identity(*tables_);
   DRIFTLESS_RETURN_IF_ERROR(stored);
-  const proto::DatabaseIdentity identity = stored->value_or(proto::DatabaseIdentity());
+  proto::DatabaseIdentity identity = stored->value_or(proto::DatabaseIdentity());
   if (identity.cluster_id().empty()) {
-    return write_identity(*tables_, cluster_id, node_name);
+    identity.set_cluster_id(cluster_id);
+    identity.set_node_name(node_name);
+    return write_identity(*tables_, identity);
   }
   // Another node's copy of the same cluster is no different from an old copy of this node's.
   if (identity.cluster_id() != cluster_id) {

@@ -15,7 +15,7 @@ namespace driftless {
 
 class BulkModeSwitch;
 
-inline constexpr uint32_t kDatabaseFormatVersion = 3;
+inline constexpr uint32_t kDatabaseFormatVersion = 4;
 
 // Thread-safe. The objects that it returns must not be used after its destruction. A crash leaves a prefix of
 // the log appends of all shards, and a prefix of the other writes that is not ahead of it.
@@ -29,6 +29,9 @@ class Database {
 
   // Durably records whom the data belongs to. Fails with kConflict if it belongs to someone else.
   [[nodiscard]] Status claim_identity(const std::string& cluster_id, const std::string& node_name);
+
+  // See DatabaseIdentity.previous_value_rules.
+  uint32_t get_previous_value_rules() const { return previous_value_rules_; }
 
   [[nodiscard]] Result<std::vector<ShardId>> list_shards() const;
   // Returns the shard's store, which is empty if the database has none. Keep one store per shard.
@@ -63,11 +66,13 @@ class Database {
  private:
   explicit Database(std::shared_ptr<Tables> tables);
   [[nodiscard]] Status check_format();
+  [[nodiscard]] Status migrate_format(proto::DatabaseIdentity& identity);
   [[nodiscard]] Status remove_incomplete_shards();
   [[nodiscard]] Status copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk);
   [[nodiscard]] Result<std::vector<ShardId>> list_shards(std::string_view condition) const;
 
   std::shared_ptr<Tables> tables_;
+  uint32_t previous_value_rules_ = 0;
   std::atomic<uint64_t> shard_change_count_ = 0;
   std::unique_ptr<BulkModeSwitch> bulk_mode_switch_;
 };

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from support.client import encode_json_lines
+from support.client import Client, encode_json_lines
 from support.corpus import write_passages
 
 pytestmark = pytest.mark.xdist_group("dates")
@@ -56,8 +56,8 @@ def test_load_takes_the_date_order(cluster, tmp_path):
     path = write_passages(tmp_path / "dates.jsonl", make_passages("due", ["01/03/2024", "31/03/24 10:00"]))
     result = cluster.run_command("load", path, check=False)
     assert result.returncode != 0 and "dates.jsonl:1" in result.stderr and "--date-order" in result.stderr
-    assert cluster.run_command("load", path, "--date-order", "mdy", check=False).returncode != 0
-    cluster.run_command("load", path, "--date-order", "dmy")
+    assert cluster.run_command("load", path, "--date-order", "due=mdy", check=False).returncode != 0
+    cluster.run_command("load", path, "--date-order", "due=dmy")
     assert list_values(cluster, "due", {"gte": "2024-03"}) == ["2024-03-01", "2024-03-31 10:00"]
 
 
@@ -74,6 +74,46 @@ def test_the_date_order_leaves_matter_numbers_unchanged(cluster, tmp_path):
         cluster.run_command("load", *flags, path)
         (passage,) = cluster.client.list_passages({"matter": "10.11.12"})
         assert passage["metadata"] == metadata | expected_changes
+
+
+def test_an_order_without_a_field_refuses_a_possible_matter_number(cluster, tmp_path):
+    path = write_passages(tmp_path / "file.jsonl", make_passages("file", ["10/11/12"]))
+    result = cluster.run_command("load", path, "--date-order", "dmy", check=False)
+    assert result.returncode != 0 and "file=dmy" in result.stderr and "file=keep" in result.stderr
+    assert cluster.client.get_passage("file-0") is None
+
+
+def test_every_line_of_the_date_order_header_counts(cluster):
+    metadata = {"issued": "01/03/2024", "reference": "10/11/2012"}
+    headers = {"Date-Order": "dmy", "date-order": "reference=keep"}
+    cluster.client.put_passage("headers", "Fees.", metadata, headers)
+    assert cluster.client.get_passage("headers")["metadata"] == metadata | {"issued": "2024-03-01"}
+
+
+def test_load_stores_the_output_of_list_unchanged(cluster, tmp_path):
+    values = ["01/03/2024", "10/11/12"]
+    cluster.client.send_bulk(make_passages("listed", values), KEEP).expect_json()
+    path = tmp_path / "listed.jsonl"
+    path.write_text(
+        cluster.run_command("list", "--filter", "listed=01/03/2024", "--filter", "listed=10/11/12").stdout
+    )
+    cluster.client.delete_passage("listed-0")
+    cluster.run_command("load", path)
+    assert list_values(cluster, "listed", {"exists": True}) == values
+    cluster.run_command("load", path, "--date-order", "listed=dmy")
+    assert list_values(cluster, "listed", {"exists": True}) == ["2024-03-01", "2012-11-10"]
+
+
+def test_a_rewritten_value_stays_behind_its_wall(start_cluster):
+    cluster = start_cluster(shards=1)
+    passages = make_passages("matter", ["10/11/2012", "10/12/2012"])
+    assert cluster.client.send_bulk(passages, {"Date-Order": "dmy"}).expect_json()["errors"] == []
+    admin = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    for name, condition in (("deny", "matter=10/11/2012"), ("allow", "matter!=10/11/2012")):
+        flags = ("--role", "read", f"--{name}", condition, "--api-key", admin)
+        secret = cluster.run_command("key", "create", name, *flags).stdout.strip()
+        reader = Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+        assert [passage["id"] for passage in reader.list_passages()] == ["matter-1"]
 
 
 def test_a_range_fails_while_it_depends_on_an_unreadable_date(cluster):

@@ -13,7 +13,10 @@ from support.format1_model import write_format1_model
 from support.waiting import wait_until
 
 # The cluster directories of one release use the same ports.
-RELEASES = [pytest.param(commit, marks=pytest.mark.xdist_group(commit)) for commit in ("41f7d39", "5c69bda")]
+RELEASES = [
+    pytest.param(commit, marks=pytest.mark.xdist_group(commit))
+    for commit in ("41f7d39", "5c69bda", "183e2a3")
+]
 for_each_release = pytest.mark.parametrize("release", RELEASES)
 for_releases_with_documents = pytest.mark.parametrize("release", RELEASES[1:])
 
@@ -136,3 +139,13 @@ def test_released_dates_match_conditions(released_directory, expected):
         assert list_dates("2024-03-05") == ["5 March 2024"]
         assert list_dates("2024-04-01") == ["2024-03-31T23:30:00-02:00"]
         assert list_dates("01/03/2024") == ["01/03/2024"]
+
+
+@pytest.mark.parametrize("release", RELEASES[2:])
+def test_a_restored_key_keeps_the_dates_that_its_release_showed(released_directory, expected, start_cluster):
+    cluster = start_cluster(shards=1, gateways=1)
+    cluster.run_command("restore", released_directory / "backup")
+    admin = create_client(cluster, expected["secrets"]["admin"])
+    admin.put_passage("reinterpreted", "A notice", {"executed": "2024-03-01 07:00 GMT +8"})
+    passages = create_client(cluster, expected["secrets"]["dated"]).list_passages()
+    assert [passage["id"] for passage in passages] == [f"dated-{index}" for index in (1, 2, 3, 4, 5, 7)]

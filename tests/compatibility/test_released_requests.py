@@ -41,8 +41,6 @@ def test_repeated_requests_undo_no_later_write(tmp_path, release):
         applied_ids = set(list_passage_ids())
         for key, (status, reply) in expected["replies"].items():
             refused_ids = list_refused_ids(key, status, reply)
-            if key.startswith("walled") and release != "183e2a3":  # These releases had other wall rules.
-                refused_ids = list_refused_ids(key, 403, reply)
             applied_ids -= refused_ids
             assert list_refused_ids(key, *replies[key]) <= refused_ids, key
             assert refused_ids or replies[key] == [status, reply], key

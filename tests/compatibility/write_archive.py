@@ -55,6 +55,7 @@ def create_keys(cluster):
         "admin": admin_secret,
         "walled": run_key_command("create", "walled", "--role", "read", *wall),
         "conflicted": run_key_command("create", "conflicted", "--role", "read", "--deny", "client=Vandelay"),
+        "dated": run_key_command("create", "dated", "--role", "read", "--allow", "executed>=2020"),
         "revoked": run_key_command("create", "revoked", "--role", "read"),
     }
     run_key_command("revoke", "revoked")
@@ -79,7 +80,7 @@ def write_cluster(cluster, backup_directory, input_directory):
     wait_for_repair(cluster, 0)
     cluster.stop_all()
     cluster.start_all()
-    cluster.client.load_passages(passages[300:])
+    assert cluster.client.send_bulk(passages[300:], {"Date-Order": "keep"}).expect_json()["errors"] == []
     for passage in passages[:400:20]:
         cluster.client.delete_passage(passage["id"])
     for passage in passages[1:400:20]:
@@ -100,6 +101,15 @@ def write_cluster(cluster, backup_directory, input_directory):
     }
 
 
+def pack_directory(directory, archive_path, emptied_paths):
+    shutil.rmtree(directory / "cluster/logs")
+    (directory / "cluster/logs").mkdir()
+    for path in [*emptied_paths, *directory.rglob("wal/*.tmp")]:
+        path.write_bytes(b"")
+    with tarfile.open(archive_path, "w:xz") as archive:
+        archive.add(directory, ".")
+
+
 def write_archive(archive_path, directory, input_directory):
     sample_path = write_passages(input_directory / "sample.jsonl", generate_passages(400, seed=7))
     run_driftless("model", "fit", sample_path, "--output", input_directory / "model")
@@ -109,13 +119,8 @@ def write_archive(archive_path, directory, input_directory):
         expected = write_cluster(cluster, directory / "backup", input_directory)
         (directory / "expected.json").write_text(json.dumps(expected))
         cluster.kill_processes("node-0", "node-1")
-    shutil.rmtree(directory / "cluster/logs")
-    (directory / "cluster/logs").mkdir()
-    for path in [*directory.rglob("*.model"), *directory.rglob("wal/*.tmp"), directory / "backup/model.bin"]:
-        if path.name != "initial.model":
-            path.write_bytes(b"")
-    with tarfile.open(archive_path, "w:xz") as archive:
-        archive.add(directory, ".")
+    model_paths = {*directory.rglob("*.model"), directory / "backup/model.bin"}
+    pack_directory(directory, archive_path, model_paths - {directory / "cluster/initial.model"})
 
 
 if __name__ == "__main__":

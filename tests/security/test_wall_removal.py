@@ -62,6 +62,14 @@ def test_put_must_name_the_field_that_hides_the_passage(secured, walled, metadat
     assert walled.get_passage("hidden")["text"] == "changed"
 
 
+def test_put_must_name_the_spelling_of_the_field_that_hides_the_passage(secured, walled):
+    secured.admin.put_passage("respelled", TEXT, {"client": "pending", "Client": "acme"})
+    for value in ("pending", "initech", None):
+        send_put(secured, "respelled", {"client": value}).expect_error(409)
+    send_put(secured, "respelled", {"client": "acme"}).expect_json()
+    assert walled.get_passage("respelled") is None
+
+
 def test_put_drops_a_field_that_hides_nothing(secured, walled):
     secured.admin.put_passage("visible", TEXT, {"client": "globex"})
     send_put(secured, "visible", {"type": "lease"}).expect_json()

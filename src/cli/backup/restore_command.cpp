@@ -8,6 +8,7 @@
 #include "cli/passages/load_files.h"
 #include "common/files/file.h"
 #include "common/json.h"
+#include "embedding/model/model_contents.h"
 #include "security/key_export.h"
 
 namespace driftless {
@@ -62,7 +63,18 @@ Status restore_keys(KeyInstaller& installer, const RestoreOptions& options, cons
                installer.is_cluster_open() ? ", and this cluster needs none" : "");
     return {};
   }
-  const Result<ParsedKeys> keys = read_file(options.directory / manifest.keys->name).map(parse_key_lines);
+  // The backups of value rules 2 and 3 have one format, but only the latter can hold a model of format 3.
+  const Result<uint32_t> model_format =
+      read_file(options.directory / manifest.model.name).and_then([](const std::string& bytes) {
+        return parse_model_contents(bytes).map(
+            [](const ModelContents& model) { return model.format_version; });
+      });
+  DRIFTLESS_RETURN_IF_ERROR(model_format);
+  const Result<ParsedKeys> keys =
+      read_file(options.directory / manifest.keys->name).map([&](const std::string& lines) {
+        return parse_key_lines_with_rules(lines,
+                                          *model_format < 3 ? ValueRules::kVersion2 : ValueRules::kVersion3);
+      });
   DRIFTLESS_RETURN_IF_ERROR(keys);
   // An earlier release accepted walls that this one refuses. They must not block the passages.
   for (const Error& error : keys->errors) {

@@ -39,7 +39,7 @@ std::vector<FieldAttributes> extract_attributes(std::string_view metadata);
 std::string encode_field(std::string_view name);
 
 // Returns the bytes that identify the attribute's value in a group or a distinct count, under which 7 equals
-// "7". Returns nothing for the second attribute of a value that has two.
+// "7". Only one attribute of each value has a key.
 std::optional<std::string> make_value_key(std::string_view attribute);
 
 // Returns the string that a key stands for. Returns nothing if it may stand for a number, a time or a
@@ -57,19 +57,26 @@ enum class TextMatch {
 // Returns the encodings of the field names that equal name.
 AttributeInterval find_equal_fields(std::string_view name, TextMatch match);
 
-// Returns the attributes of the values of field that equal scalar, which is a string, number or boolean.
-std::vector<AttributeInterval> find_equal_attributes(std::string_view field, const boost::json::value& scalar,
-                                                     TextMatch match);
-
-// The first byte of an attribute. A type differs from its relatives only in how ranges treat it.
+// The first byte of an attribute.
 enum class AttributeType : char {
-  kTimeInNumber = 'b',         // 20240301, which has a kNumber attribute too.
-  kTimeInNumericString = 'c',  // "20240301", likewise.
+  // A value has exactly one attribute of these types.
+  kAmbiguousTime = 'a',  // See Timestamp::is_ambiguous.
   kTime = 'd',
   kNumber = 'n',
   kText = 't',
   kTextWithDigit = 'u',
   kTextLikeDate = 'v',  // See resembles_date().
+
+  // It may have some of these too.
+  kTimeInNumber = 'b',         // 20240301.
+  kTimeInNumericString = 'c',  // "20240301".
+  kNumberLikeDate = 'k',       // See find_date_resemblance().
+  kSpelling = 'l',             // The text of a string that is a number or a time, except "7" and YYYY-MM-DD.
+
+  // These keep the walls that were created under earlier value rules from showing more.
+  kVersion3Time = 'h',       // The time as which version 3 read the value, if that differs.
+  kFirstRulesVersion = 'i',  // The version since which the value has its type and time, unless that is 1.
+  kUnnormalizedText = 'j',   // The bytes of the field's name and the value, if one of them is not in NFC.
 };
 
 // Only the eight-digit numbers from the first to below the limit can be dates.
@@ -81,6 +88,8 @@ AttributeInterval find_all_attributes(AttributeType type);
 // Both return the lower limit of the attributes that equal the argument.
 std::string make_number_attribute(int64_t number);
 std::string make_time_attribute(const Timestamp& time);
+// The attributes of one resemblance have the order of their number attributes.
+std::string make_number_like_date_attribute(DateResemblance resemblance, std::string_view number_attribute);
 
 // Returns the NFC text of an encoded field.
 std::string_view get_field_name(std::string_view field);
@@ -93,6 +102,6 @@ struct Bound {
   std::optional<int> year;  // Set for four digits, which are both.
 };
 
-Bound parse_bound(const boost::json::value& scalar);
+Bound parse_bound(const boost::json::value& scalar, ValueRules rules = ValueRules::kCurrent);
 
 }  // namespace driftless

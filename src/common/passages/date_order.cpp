@@ -42,7 +42,7 @@ std::string format_day(chrono::year_month_day day) {
 
 // Returns nothing if text stays as it is. is_date_field means that the request names field with order.
 Result<std::optional<std::string>> rewrite_date(std::string_view field, std::string_view text,
-                                                DateOrder order, bool is_date_field) {
+                                                DateOrder order, bool is_date_field, ValueRules rules) {
   text = trim_white_space(text);
   if (text.empty() || text.size() > kMaxDateBytes || !absl::ascii_isdigit(text.front())) {
     return std::nullopt;
@@ -55,6 +55,14 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
       std::ranges::none_of(kPartOrders,
                            [&](DateOrder other) { return parts->read_day(other).has_value(); })) {
     return std::nullopt;
+  }
+  if (order != DateOrder::kUnspecified && !is_date_field && parts->has_only_short_numbers() &&
+      rules == ValueRules::kCurrent) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata.{0} is \"{1}\", which may be a date or an identifier: name the field in "
+                      "`load --date-order` or the header {2}, as {0}={3} for a date or {0}=keep otherwise",
+                      abbreviate_text(field, 80), text, kDateOrderHeader,
+                      kOrderNames.at(to_underlying(order)));
   }
   if (const auto day = parts->read_day(order)) {
     return format_day(*day).append(text.substr(text.size() - rest.size()));
@@ -164,6 +172,18 @@ bool is_identifier_field(std::string_view field) {
   return field == kDocumentField;
 }
 
+std::vector<std::string> list_date_rewritings(std::string_view text) {
+  std::vector<std::string> dates;
+  for (const DateOrder order : kPartOrders) {
+    if (const std::optional<std::string> date =
+            rewrite_date("", text, order, /*is_date_field=*/true, ValueRules::kCurrent)
+                .value_or(std::nullopt)) {
+      dates.push_back(*date);
+    }
+  }
+  return dates;
+}
+
 Result<std::optional<json::value>> apply_date_order(std::string_view field, const json::value& value,
                                                     const DateOrderRules& rules) {
   const auto field_order =
@@ -179,7 +199,7 @@ Result<std::optional<json::value>> apply_date_order(std::string_view field, cons
   const auto elements = view_elements(value);
   for (size_t index = 0; index < elements.size(); ++index) {
     if (const json::string* text = elements[index].if_string()) {
-      const auto date = rewrite_date(field, *text, order, is_date_field);
+      const auto date = rewrite_date(field, *text, order, is_date_field, rules.value_rules);
       DRIFTLESS_RETURN_IF_ERROR(date);
       if (const std::optional<std::string>& date_text = *date) {
         json::value& copy = rewritten ? *rewritten : rewritten.emplace(value);

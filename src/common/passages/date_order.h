@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/passages/value_rules.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -27,10 +28,12 @@ enum class DateOrder {
 };
 
 struct DateOrderRules {
-  // For the fields without an element in field_orders. It never rewrites a value that resembles an
-  // identifier.
+  // For the fields without an element in field_orders. It never rewrites three numbers without a
+  // four-digit year, which may be an identifier.
   DateOrder default_order = DateOrder::kUnspecified;
   std::vector<std::pair<std::string, DateOrder>> field_orders;  // Each field is from encode_field().
+  // Version 3 reproduces what its release stored: default_order rewrites 10/11/12 too.
+  ValueRules value_rules = ValueRules::kCurrent;
 };
 
 // Parses a comma-separated list of ORDER and FIELD=ORDER, where ORDER is dmy, mdy, ymd or keep. It may be
@@ -47,8 +50,9 @@ class DateParts {
   std::optional<std::chrono::year_month_day> read_day(DateOrder order) const;
   // Returns the day if the year has four digits, and the valid orders agree.
   std::optional<std::chrono::year_month_day> read_certain_day() const;
+  bool has_only_short_numbers() const { return !has_full_year_ && !has_month_name_; }
   // True for 10.11.12 and 10-11-12, which are just as often version numbers and bank codes.
-  bool resembles_identifier() const { return !has_full_year_ && !has_month_name_ && separator_ != '/'; }
+  bool resembles_identifier() const { return has_only_short_numbers() && separator_ != '/'; }
 
  private:
   std::array<int, 3> values_{};
@@ -59,6 +63,9 @@ class DateParts {
 
 // True for the field that holds a document's ID, which may look like a date.
 bool is_identifier_field(std::string_view field);
+
+// Returns what each order stores for text in a named field, if it rewrites text.
+std::vector<std::string> list_date_rewritings(std::string_view text);
 
 // Applies rules to the metadata value of field. Returns the value to store, or nothing if that is value.
 [[nodiscard]] Result<std::optional<boost::json::value>> apply_date_order(std::string_view field,

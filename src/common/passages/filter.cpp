@@ -1,12 +1,13 @@
 #include "common/passages/filter.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 #include "common/json.h"
 #include "common/limits.h"
+#include "common/passages/equality.h"
 #include "common/passages/range.h"
+#include "common/types.h"
 
 namespace driftless {
 namespace {
@@ -14,6 +15,9 @@ namespace {
 namespace json = boost::json;
 
 using Intervals = std::vector<AttributeInterval>;
+
+// The option of a condition that mark_wall_conditions sets. Its operand is a ValueRules.
+constexpr std::string_view kWallOption = "wall_rules";
 
 // Returns the union as sorted, disjoint and non-empty intervals.
 Intervals merge_intervals(Intervals intervals) {
@@ -53,10 +57,18 @@ bool is_bound_operator(std::string_view name) {
   return name == "gt" || name == "gte" || name == "lt" || name == "lte";
 }
 
+// Unset for a condition that is no part of a wall.
+using WallRules = std::optional<ValueRules>;
+
+WallRules find_wall_rules(const json::object& operators) {
+  const json::value* version = operators.if_contains(kWallOption);
+  return version != nullptr && version->is_int64() ? WallRules(static_cast<ValueRules>(version->get_int64()))
+                                                   : std::nullopt;
+}
+
 class FilterBuilder {
  public:
-  FilterBuilder(size_t max_value_count, size_t max_condition_count)
-      : max_value_count_(max_value_count), max_condition_count_(max_condition_count) {}
+  explicit FilterBuilder(bool is_from_client) : is_from_client_(is_from_client) {}
 
   Result<Filter> build_filter(const json::value& value) && {
     for (const json::value& object : view_elements(value)) {
@@ -66,10 +78,10 @@ class FilterBuilder {
       }
       for (const auto& [field, operand] : object.get_object()) {
         DRIFTLESS_RETURN_IF_ERROR(add_conditions(field, operand));
-        if (requirement_count_ + exclusions_.size() > max_condition_count_) {
+        if (is_from_client_ && requirement_count_ + exclusions_.size() > kMaxFilterConditionCount) {
           return make_error(ErrorCode::kInvalidArgument,
                             "filter has more independent conditions than the limit of {}, at filter.{}",
-                            max_condition_count_, abbreviate_text(field, 80));
+                            kMaxFilterConditionCount, abbreviate_text(field, 80));
         }
       }
     }
@@ -80,9 +92,7 @@ class FilterBuilder {
       }
     }
     for (auto& [fields, intervals] : exclusions_) {
-      if (!intervals.empty()) {
-        filter.conditions.push_back({fields, merge_intervals(std::move(intervals)), true});
-      }
+      filter.conditions.push_back({fields, merge_intervals(std::move(intervals)), true});
     }
     return filter;
   }
@@ -90,20 +100,22 @@ class FilterBuilder {
  private:
   Status add_conditions(std::string_view field, const json::value& operand) {
     if (!is_json_object(operand) || operand.get_object().empty()) {
-      return add_value_set(field, "any_of", operand);
+      return add_value_set(field, "any_of", operand, std::nullopt);
     }
+    const WallRules wall_rules = is_from_client_ ? std::nullopt : find_wall_rules(operand.get_object());
+    const ValueRules rules = wall_rules.value_or(ValueRules::kCurrent);
     std::optional<Range> range;
     bool skips_undecided = false;
     for (const auto& [name, value] : operand.get_object()) {
       if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator) {
-        DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value));
+        DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value, wall_rules));
       } else if (name == "exists") {
-        DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value));
+        DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value, rules));
       } else if (is_bound_operator(name)) {
-        DRIFTLESS_RETURN_IF_ERROR((range ? *range : range.emplace()).apply_bound(field, name, value));
+        DRIFTLESS_RETURN_IF_ERROR((range ? *range : range.emplace(rules)).apply_bound(field, name, value));
       } else if (name == kSkipOperator && value.is_bool() && operand.get_object().size() > 1) {
         skips_undecided = value.get_bool();
-      } else {
+      } else if (name != kWallOption || !wall_rules) {
         return make_error(ErrorCode::kInvalidArgument,
                           "filter.{} has the unknown operator \"{}\", expected any_of, none_of, {}, {}, "
                           "exists, gt, gte, lt or lte",
@@ -115,31 +127,45 @@ class FilterBuilder {
       return {};
     }
     add_requirement(field, range->list_accepted_attributes(), TextMatch::kCanonical,
-                    skips_undecided ? Intervals() : range->list_undecided_attributes());
+                    skips_undecided || wall_rules ? Intervals() : range->list_undecided_attributes());
+    add_exclusion(field, range->list_excluded_attributes(field));
     return count_values(1);
   }
 
-  Status add_value_set(std::string_view field, std::string_view name, const json::value& operand) {
+  Status add_value_set(std::string_view field, std::string_view name, const json::value& operand,
+                       WallRules wall_rules) {
     DRIFTLESS_RETURN_IF_ERROR(count_values(std::max<size_t>(view_elements(operand).size(), 1)));
-    const TextMatch match = name.ends_with("_folded") ? TextMatch::kFolded : TextMatch::kCanonical;
+    const ValueRules rules = wall_rules.value_or(ValueRules::kCurrent);
     const bool is_requirement = name.starts_with("any_of");
-    Intervals required;
-    Intervals& intervals = is_requirement ? required : exclusions_[find_equal_fields(field, match)];
+    const TextMatch match = name.ends_with("_folded") ? TextMatch::kFolded
+                            : is_requirement          ? TextMatch::kCanonical
+                                                      : select_exclusion_match(field, operand, rules);
+    Intervals accepted;
+    Intervals excluded;
     for (const json::value& element : view_elements(operand)) {
       if (element.is_null() || !is_json_scalar(element)) {
         return make_error(ErrorCode::kInvalidArgument,
                           "filter.{} must be a string, number, boolean or a list of these, got {}",
                           abbreviate_text(field, 80), abbreviate_json(element));
       }
-      std::ranges::move(find_equal_attributes(field, element, match), std::back_inserter(intervals));
+      if (is_requirement) {
+        AllowedAttributes allowed = find_allowed_attributes(field, element, match, rules);
+        std::ranges::move(allowed.accepted, std::back_inserter(accepted));
+        std::ranges::move(allowed.excluded, std::back_inserter(excluded));
+      } else {
+        std::ranges::move(wall_rules ? find_denied_attributes(field, element, match, rules)
+                                     : find_equal_attributes(field, element, match),
+                          std::back_inserter(excluded));
+      }
     }
     if (is_requirement) {
-      add_requirement(field, std::move(required), match);
+      add_requirement(field, std::move(accepted), match);
     }
+    add_exclusion(field, std::move(excluded), match);
     return {};
   }
 
-  Status add_existence(std::string_view field, const json::value& operand) {
+  Status add_existence(std::string_view field, const json::value& operand, ValueRules rules) {
     if (!operand.is_bool()) {
       return make_error(ErrorCode::kInvalidArgument, "filter.{}.exists must be true or false, got {}",
                         abbreviate_text(field, 80), abbreviate_json(operand));
@@ -148,9 +174,15 @@ class FilterBuilder {
     if (operand.get_bool()) {
       add_requirement(field, {all_attributes});
     } else {
-      exclusions_[find_equal_fields(field, TextMatch::kCanonical)].push_back(all_attributes);
+      add_exclusion(field, {all_attributes}, select_exclusion_match(field, operand, rules));
     }
     return count_values(1);
+  }
+
+  void add_exclusion(std::string_view field, Intervals excluded, TextMatch match = TextMatch::kCanonical) {
+    if (!excluded.empty()) {
+      std::ranges::move(excluded, std::back_inserter(exclusions_[find_equal_fields(field, match)]));
+    }
   }
 
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
@@ -171,15 +203,14 @@ class FilterBuilder {
 
   Status count_values(size_t added_count) {
     value_count_ += added_count;
-    if (value_count_ > max_value_count_) {
+    if (is_from_client_ && value_count_ > kMaxFilterValueCount) {
       return make_error(ErrorCode::kInvalidArgument, "filter has {} values or more, the limit is {}",
-                        value_count_, max_value_count_);
+                        value_count_, kMaxFilterValueCount);
     }
     return {};
   }
 
-  size_t max_value_count_;
-  size_t max_condition_count_;
+  bool is_from_client_;
   size_t value_count_ = 0;
   size_t requirement_count_ = 0;
   // Both by Condition::fields.
@@ -218,15 +249,14 @@ Status check_range_is_decided(const Condition& range, std::string_view id,
   return {};
 }
 
-json::value skip_undecided_values(json::value filter) {
+json::value mark_wall_conditions(json::value filter, ValueRules rules) {
   const std::span objects = filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1);
   for (json::value& object : objects) {
     for (json::key_value_pair& member : object.as_object()) {
-      json::object* operators = member.value().if_object();
-      if (operators != nullptr &&
-          std::ranges::any_of(*operators, is_bound_operator, &json::key_value_pair::key)) {
-        (*operators)[kSkipOperator] = true;
+      if (!is_json_object(member.value())) {
+        member.value() = json::object{{"any_of", member.value()}};
       }
+      member.value().get_object()[kWallOption] = to_underlying(rules);
     }
   }
   return filter;
@@ -245,16 +275,15 @@ bool Filter::matches(std::span<const FieldAttributes> fields) const {
 }
 
 Result<Filter> parse_filter(const json::value& value) {
-  return FilterBuilder(kMaxFilterValueCount, kMaxFilterConditionCount).build_filter(value);
+  return FilterBuilder(/*is_from_client=*/true).build_filter(value);
 }
 
 Result<Filter> parse_filter_text(std::string_view text) {
-  constexpr size_t kUnlimited = std::numeric_limits<size_t>::max();
   if (text.empty()) {
     return {};
   }
   return parse_json(text).and_then(
-      [](const json::value& value) { return FilterBuilder(kUnlimited, kUnlimited).build_filter(value); });
+      [](const json::value& value) { return FilterBuilder(/*is_from_client=*/false).build_filter(value); });
 }
 
 Result<std::string> serialize_filter(const json::value& value) {

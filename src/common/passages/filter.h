@@ -52,9 +52,10 @@ Filter accept_undecided_attributes(Filter filter);
 [[nodiscard]] Status check_range_is_decided(const Condition& range, std::string_view id,
                                             std::span<const FieldAttributes> fields);
 
-// Sets kSkipOperator in each range of a valid filter. A wall hides what it cannot decide, and an error would
-// name a hidden passage.
-boost::json::value skip_undecided_values(boost::json::value filter);
+// Marks each condition of a valid filter as part of the wall of a key that was created under `rules`. Only
+// parse_filter_text accepts the result. A wall compares values as equality.h describes. It hides what a range
+// cannot decide, because an error would name a hidden passage.
+boost::json::value mark_wall_conditions(boost::json::value filter, ValueRules rules);
 
 // Parses a client's filter: an object, or an array of objects that all have to hold. Merges the exclusions of
 // each field, drops conditions that others imply, and enforces the limits on values and conditions.

@@ -41,4 +41,8 @@ std::optional<int> find_month(std::string_view name) {
   return month;
 }
 
+bool is_english_month_prefix(std::string_view name) {
+  return std::ranges::any_of(kMonthNames, [&](const auto& names) { return names.front().starts_with(name); });
+}
+
 }  // namespace driftless

@@ -10,4 +10,6 @@ namespace driftless {
 // name must be lowercase NFC.
 std::optional<int> find_month(std::string_view name);
 
+bool is_english_month_prefix(std::string_view name);
+
 }  // namespace driftless

@@ -183,6 +183,12 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
   }
   const json::object empty_metadata;
   const json::object& metadata = has_metadata ? nested->get_object() : empty_metadata;
+  // The values of a passage that the API returned were accepted as they are.
+  std::optional<DateOrderRules> stored_date_order;
+  if (syntax.date_order.default_order == DateOrder::kUnspecified && is_api_output(object)) {
+    stored_date_order.emplace(syntax.date_order).default_order = DateOrder::kKeep;
+  }
+  const DateOrderRules& date_order = stored_date_order ? *stored_date_order : syntax.date_order;
   std::string output;
   for (const auto& [field, value] : metadata) {
     if (!is_metadata_value(value)) {
@@ -190,7 +196,7 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
                         "metadata.{} must be a string, number, boolean, null or a list of these, got {}",
                         abbreviate_text(field, 80), abbreviate_json(value));
     }
-    DRIFTLESS_RETURN_IF_ERROR(append_member(output, field, value, syntax.date_order));
+    DRIFTLESS_RETURN_IF_ERROR(append_member(output, field, value, date_order));
   }
   if (!syntax.ignores_all_extra_fields && !is_api_output(object)) {
     const std::array<std::string_view, 4> known_fields{get_id_field(object), "text", "metadata", "delete"};

@@ -4,30 +4,49 @@
 #include <ranges>
 
 #include "common/json.h"
+#include "common/passages/equality.h"
 #include "common/passages/timestamp.h"
+#include "common/passages/unicode.h"
 #include "common/types.h"
 
 namespace driftless {
 namespace {
 
-// A number with more digits than a year may count days or seconds from some epoch.
-constexpr int kMinSerialNumber = 10000;
+constexpr int kFirstFourDigitYear = 1000;
+constexpr int kLastFourDigitYear = 9999;
 
 AttributeInterval change_type(AttributeInterval interval, AttributeType type) {
   interval.begin.front() = interval.end.front() = to_underlying(type);
   return interval;
 }
 
-// Returns the numbers that are recent years, and whose first instant is in times.
-AttributeInterval find_year_numbers(const AttributeInterval& times) {
-  const auto find_first_year = [](const std::string& min_attribute) {
-    const auto years = std::views::iota(kFirstRecentYear, kLastRecentYear + 1);
+// Returns the numbers of the years from first_year to last_year whose first instant is in times.
+AttributeInterval find_year_numbers(const AttributeInterval& times, int first_year, int last_year) {
+  const auto find_first_year = [=](const std::string& min_attribute) {
+    const auto years = std::views::iota(first_year, last_year + 1);
     const auto found = std::ranges::partition_point(
         years, [&](int year) { return make_time_attribute(make_year_timestamp(year)) < min_attribute; });
-    return kFirstRecentYear + (found - years.begin());
+    return first_year + (found - years.begin());
   };
   return {make_number_attribute(find_first_year(times.begin)),
           make_number_attribute(find_first_year(times.end))};
+}
+
+// Returns the numbers below and above the four-digit ones.
+std::vector<AttributeInterval> list_numbers_outside_years() {
+  const AttributeInterval numbers = find_all_attributes(AttributeType::kNumber);
+  return {{numbers.begin, make_number_attribute(kFirstFourDigitYear)},
+          {make_number_attribute(kLastFourDigitYear + 1), numbers.end}};
+}
+
+std::vector<AttributeInterval> subtract_interval(const std::vector<AttributeInterval>& intervals,
+                                                 const AttributeInterval& removed) {
+  std::vector<AttributeInterval> remaining;
+  for (const auto& [begin, end] : intervals) {
+    remaining.push_back({begin, std::min(end, removed.begin)});
+    remaining.push_back({std::max(begin, removed.end), end});
+  }
+  return remaining;
 }
 
 }  // namespace
@@ -41,8 +60,22 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
                       "2024-03-01, and of the same kind as the other bound, got {}",
                       abbreviate_text(field, 80), name, abbreviate_json(operand));
   }
-  for (auto& [type, interval] : intervals_) {
-    const AttributeInterval& equal_attributes = bound.attributes.at(type);
+  narrow_intervals(name, bound);
+  if (rules_ < ValueRules::kCurrent) {
+    narrow_intervals(name, parse_bound(operand, ValueRules::kVersion3));
+  }
+  has_upper_bound_ |= name.starts_with('l');
+  has_year_bound_ |= bound.year.has_value();
+  recent_year_bound_count_ += bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear ? 1 : 0;
+  return {};
+}
+
+void Range::narrow_intervals(std::string_view name, const Bound& bound) {
+  for (const auto& [type, equal_attributes] : bound.attributes) {
+    if (!intervals_.contains(type)) {
+      continue;
+    }
+    AttributeInterval& interval = intervals_.at(type);
     if (name.starts_with('g')) {
       interval.begin =
           std::max(interval.begin, name == "gte" ? equal_attributes.begin : equal_attributes.end);
@@ -50,54 +83,113 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
       interval.end = std::min(interval.end, name == "lte" ? equal_attributes.end : equal_attributes.begin);
     }
   }
-  has_upper_bound_ |= name.starts_with('l');
-  has_year_bound_ |= bound.year.has_value();
-  has_recent_year_bound_ |= bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear;
-  return {};
 }
 
 std::vector<AttributeInterval> Range::list_accepted_attributes() const {
   std::vector<AttributeInterval> accepted;
-  std::ranges::copy(std::views::values(intervals_), std::back_inserter(accepted));
   const bool has_numbers = intervals_.contains(AttributeType::kNumber);
-  // The amount 20240301 is not below 5000.
-  if (intervals_.contains(AttributeType::kTime) && !(has_numbers && has_year_bound_)) {
-    accepted.push_back(change_type(intervals_.at(AttributeType::kTime), AttributeType::kTimeInNumber));
-    accepted.push_back(change_type(intervals_.at(AttributeType::kTime), AttributeType::kTimeInNumericString));
+  if (has_numbers) {
+    accepted.push_back(intervals_.at(AttributeType::kNumber));
   }
-  if (!has_numbers) {
-    accepted.push_back(find_year_numbers(intervals_.at(AttributeType::kTime)));
+  // Version 2 was the first to read 20240301 as a date, and version 3 the first to read 2024 as one.
+  const ValueRules first_date_rules = has_year_bound_ ? ValueRules::kVersion3 : ValueRules::kVersion2;
+  if (!intervals_.contains(AttributeType::kTime) || (has_numbers && rules_ < first_date_rules)) {
+    return accepted;
+  }
+  const AttributeInterval& times = intervals_.at(AttributeType::kTime);
+  accepted.push_back(times);
+  accepted.push_back(change_type(times, AttributeType::kAmbiguousTime));
+  // The amount 20240301 is not below 5000.
+  if (!(has_numbers && has_year_bound_) && rules_ >= ValueRules::kVersion2) {
+    accepted.push_back(change_type(times, AttributeType::kTimeInNumber));
+    accepted.push_back(change_type(times, AttributeType::kTimeInNumericString));
+  }
+  if (!has_numbers && rules_ >= ValueRules::kVersion3) {
+    accepted.push_back(rules_ == ValueRules::kVersion3
+                           ? find_year_numbers(times, kFirstRecentYear, kLastRecentYear)
+                           : find_year_numbers(times, kFirstFourDigitYear, kLastFourDigitYear));
   }
   return accepted;
 }
 
+std::vector<AttributeInterval> Range::list_excluded_attributes(std::string_view field) const {
+  if (rules_ == ValueRules::kCurrent) {
+    return {};
+  }
+  std::vector<AttributeInterval> excluded{find_reinterpreted_attributes(rules_)};
+  // Version 1 compares the bytes of field names. Only a name in NFC can be told from its other forms.
+  if (rules_ == ValueRules::kVersion1) {
+    excluded.push_back(normalize_text(field) == field ? find_all_attributes(AttributeType::kUnnormalizedText)
+                                                      : AttributeInterval{"", "\xFF"});
+  }
+  return excluded;
+}
+
 std::vector<AttributeInterval> Range::list_undecided_attributes() const {
-  std::vector<AttributeInterval> undecided{find_all_attributes(AttributeType::kTextLikeDate)};
+  std::vector<AttributeInterval> undecided;
   if (!intervals_.contains(AttributeType::kTime)) {
-    undecided.push_back(find_all_attributes(AttributeType::kTime));
-  } else if (!intervals_.contains(AttributeType::kNumber)) {
+    undecided = {find_all_attributes(AttributeType::kTime),
+                 find_all_attributes(AttributeType::kAmbiguousTime)};
+  } else {
+    if (intervals_.contains(AttributeType::kNumber)) {
+      undecided = list_undecided_numbers();
+    } else {
+      undecided = subtract_interval(list_numbers_outside_years(), {make_number_attribute(kFirstCompactDate),
+                                                                   make_number_attribute(kCompactDateLimit)});
+      undecided.push_back(find_all_attributes(AttributeType::kNumberLikeDate));
+    }
     undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
-    undecided.push_back({make_number_attribute(kMinSerialNumber), make_number_attribute(kFirstCompactDate)});
-    undecided.push_back(
-        {make_number_attribute(kCompactDateLimit), find_all_attributes(AttributeType::kNumber).end});
-  } else if (has_recent_year_bound_) {
-    // As a number, "20240301" is above every year. These are the strings that differ from it as dates.
-    const AttributeInterval times =
-        change_type(intervals_.at(AttributeType::kTime), AttributeType::kTimeInNumericString);
-    undecided.push_back(
-        has_upper_bound_
-            ? times
-            : AttributeInterval{find_all_attributes(AttributeType::kTimeInNumericString).begin, times.begin});
+  }
+  undecided.push_back(find_all_attributes(AttributeType::kTextLikeDate));
+  return undecided;
+}
+
+// The field may as well hold amounts, on which a range must not fail. The more the bounds resemble dates, the
+// less a value has to.
+std::vector<AttributeInterval> Range::list_undecided_numbers() const {
+  const bool includes_weak_resemblance = !has_year_bound_ || recent_year_bound_count_ > 1;
+  const AttributeInterval& numbers = intervals_.at(AttributeType::kNumber);
+  const AttributeInterval& times = intervals_.at(AttributeType::kTime);
+  const AttributeInterval years = find_year_numbers(times, kFirstRecentYear, kLastRecentYear);
+  std::vector<AttributeInterval> undecided;
+  std::vector<AttributeInterval> candidates;
+  if (has_year_bound_) {
+    // As a number, 20240301 is above every year. These are the values that differ from it as dates.
+    const AttributeInterval differing_times =
+        has_upper_bound_ ? times
+                         : AttributeInterval{find_all_attributes(AttributeType::kTime).begin, times.begin};
+    undecided.push_back(change_type(differing_times, AttributeType::kTimeInNumericString));
+    if (recent_year_bound_count_ > 0) {
+      undecided.push_back(change_type(differing_times, AttributeType::kTimeInNumber));
+    }
+    candidates = list_numbers_outside_years();
+    candidates.push_back(years);
+  } else {
+    undecided = subtract_interval({years}, numbers);
+    candidates = {find_all_attributes(AttributeType::kNumber)};
+  }
+  for (const auto& [begin, end] : subtract_interval(candidates, numbers)) {
+    for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
+      if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {
+        undecided.push_back({make_number_like_date_attribute(resemblance, begin),
+                             make_number_like_date_attribute(resemblance, end)});
+      }
+    }
   }
   return undecided;
 }
 
 std::string explain_undecided_attribute(std::string_view attribute) {
   switch (static_cast<AttributeType>(attribute.front())) {
+    case AttributeType::kAmbiguousTime:
     case AttributeType::kTime:
       return "a date, and a bound is a number: write the bounds as dates";
+    case AttributeType::kTimeInNumber:
     case AttributeType::kTimeInNumericString:
       return "eight digits that may be a date or a number: write the bounds as YYYY-MM-DD";
+    case AttributeType::kNumberLikeDate:
+      return "a number whose digits may be a date: store dates as YYYY-MM-DD, or set skip_unreadable beside "
+             "the bounds if the field holds no dates";
     case AttributeType::kNumber:
       return "a number that may count days or seconds, and a bound is a date: write the bounds as numbers, "
              "or "

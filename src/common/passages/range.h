@@ -13,22 +13,32 @@ namespace driftless {
 // bounds have.
 class Range {
  public:
+  // Under earlier rules, it accepts only what those and the current rules both do.
+  explicit Range(ValueRules rules) : rules_(rules) {}
+
   // name is gt, gte, lt or lte. field is for the error message.
   [[nodiscard]] Status apply_bound(std::string_view field, std::string_view name,
                                    const boost::json::value& operand);
 
-  // Both are unsorted, and may hold empty intervals.
+  // These are unsorted, and may hold empty intervals.
   std::vector<AttributeInterval> list_accepted_attributes() const;
   // The values that may be dates, but that cannot be compared with the bounds.
   std::vector<AttributeInterval> list_undecided_attributes() const;
+  // Under earlier rules, a passage does not match if field has one of these.
+  std::vector<AttributeInterval> list_excluded_attributes(std::string_view field) const;
 
  private:
+  void narrow_intervals(std::string_view name, const Bound& bound);
+  // For bounds that are numbers and dates: the numbers outside the range that may be dates inside it.
+  std::vector<AttributeInterval> list_undecided_numbers() const;
+
+  ValueRules rules_;
   std::map<AttributeType, AttributeInterval> intervals_{
       {AttributeType::kNumber, find_all_attributes(AttributeType::kNumber)},
       {AttributeType::kTime, find_all_attributes(AttributeType::kTime)}};
   bool has_upper_bound_ = false;
   bool has_year_bound_ = false;
-  bool has_recent_year_bound_ = false;
+  int recent_year_bound_count_ = 0;
 };
 
 // Explains why a range cannot decide attribute, which is one of its undecided attributes, and what the user

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <utility>
 
 #include "common/passages/date_order.h"
 #include "common/passages/month_names.h"
@@ -16,7 +17,6 @@ namespace {
 
 namespace chrono = std::chrono;
 
-constexpr int64_t kSecondsPerDay = 86400;
 constexpr std::array<std::string_view, 7> kWeekdayNames = {"monday", "tuesday",  "wednesday", "thursday",
                                                            "friday", "saturday", "sunday"};
 constexpr size_t kMinWeekdayNameLength = 3;
@@ -24,7 +24,8 @@ constexpr size_t kMinWeekdayNameLength = 3;
 // A failed step clears is_valid_, and the later steps run on harmlessly.
 class TimestampParser {
  public:
-  explicit TimestampParser(std::string_view text) : text_(text) {}
+  TimestampParser(std::string_view text, ValueRules rules)
+      : text_(text), is_version_3_(rules == ValueRules::kVersion3) {}
 
   std::optional<Timestamp> parse() {
     timestamp_.period_seconds = kSecondsPerDay;
@@ -34,9 +35,12 @@ class TimestampParser {
       return std::nullopt;
     }
     timestamp_.unix_seconds = day.time_since_epoch().count() * kSecondsPerDay;
+    // In "2024-061 2", the last number may be part of an identifier.
+    const bool is_time_certain =
+        is_version_3_ || text_.find_first_not_of("0123456789 ,.-") != std::string_view::npos;
     if (timestamp_.period_seconds == kSecondsPerDay && consume_one_of({"t", " at ", ", ", " "})) {
       timestamp_.period_seconds = 0;
-      timestamp_.is_ambiguous = false;
+      timestamp_.is_ambiguous &= !is_time_certain;
       timestamp_.unix_seconds += read_time_of_day();
       timestamp_.unix_seconds -= read_offset();
     } else if (!timestamp_.is_ambiguous && (text_ == "z" || text_.find(':') != std::string_view::npos)) {
@@ -250,40 +254,78 @@ class TimestampParser {
     return 3600 * hour + 60 * minute + std::min(second, 59);
   }
 
+  // Reads "z", "+8", "-0500" or "+05:30". Returns nothing if none of them follows.
+  std::optional<int64_t> read_signed_offset() {
+    const std::optional<char> sign = consume_any_of(text_, "+-z");
+    if (!sign || sign == 'z') {
+      return sign ? std::optional<int64_t>(0) : std::nullopt;
+    }
+    int offset_seconds = 3600 * read_integer(1, 2, 23);
+    offset_seconds += 60 * read_sexagesimal(59);
+    offset_seconds += read_sexagesimal(59);
+    return sign == '-' ? -offset_seconds : offset_seconds;
+  }
+
+  // A zone name after the offset adds nothing: "[europe/paris]" as in RFC 9557, or " cet" as Go writes it.
+  bool is_at_zone_name() const {
+    if (text_.starts_with('[') && text_.ends_with(']')) {
+      return true;
+    }
+    const bool is_short_word = text_.rfind(' ') == 0 && text_.size() <= std::string_view(" (cet)").size();
+    return is_short_word && (is_version_3_ || (std::ranges::none_of(text_, absl::ascii_isdigit) &&
+                                               text_ != " am" && text_ != " pm" && !text_.ends_with(".m.")));
+  }
+
   int64_t read_offset() {
     consume_any_of(text_, " ");
-    const size_t size_before_offset = text_.size();
-    if (text_.starts_with("utc") || text_.starts_with("gmt")) {
-      text_.remove_prefix(3);
+    const bool names_utc = consume_one_of({"utc", "gmt"});
+    std::optional<int64_t> offset_seconds = read_signed_offset();
+    if (!names_utc && !offset_seconds) {
+      return 0;
     }
-    int64_t offset_seconds = 0;
-    if (const std::optional<char> sign = consume_any_of(text_, "+-z"); sign && sign != 'z') {
-      offset_seconds = 3600 * read_integer(1, 2, 23);
-      offset_seconds += 60 * read_sexagesimal(59);
-      offset_seconds += read_sexagesimal(59);
-      offset_seconds *= sign == '-' ? -1 : 1;
+    // "gmt +8", or "+0545 +0545" as Go writes a zone without a name.
+    if (!is_version_3_ && (text_.starts_with(" +") || text_.starts_with(" -"))) {
+      text_.remove_prefix(1);
+      const std::optional<int64_t> first_offset_seconds = std::exchange(offset_seconds, read_signed_offset());
+      is_valid_ &= !first_offset_seconds || first_offset_seconds == offset_seconds;
     }
-    // A zone name after the offset adds nothing: "[europe/paris]" as in RFC 9557, or " cet" as Go writes it.
-    const bool has_zone_name = (text_.starts_with('[') && text_.ends_with(']')) ||
-                               (text_.rfind(' ') == 0 && text_.size() <= std::string_view(" +0545").size());
-    if (text_.size() < size_before_offset && has_zone_name) {
+    if (is_at_zone_name()) {
       text_ = {};
     }
-    return offset_seconds;
+    return offset_seconds.value_or(0);
   }
 
   std::string_view text_;
+  bool is_version_3_;
   Timestamp timestamp_;
   bool is_valid_ = true;
 };
 
+bool is_recent_year(std::string_view digits) {
+  const int year = digits.size() == 4 ? std::stoi(std::string(digits)) : 0;
+  return year >= kFirstRecentYear && year <= kLastRecentYear;
+}
+
+bool is_day_or_month(std::string_view two_digits) {
+  return two_digits >= "01" && two_digits <= "31";
+}
+
+// True if the eight digits are a recent year, before or after a day and a month in either order.
+bool is_compact_date(std::string_view digits) {
+  const auto has_parts = [&](size_t year_offset, size_t day_offset) {
+    return is_recent_year(digits.substr(year_offset, 4)) && is_day_or_month(digits.substr(day_offset, 2)) &&
+           is_day_or_month(digits.substr(day_offset + 2, 2));
+  };
+  return has_parts(0, 4) || has_parts(4, 0);
+}
+
 }  // namespace
 
-std::optional<Timestamp> parse_timestamp(std::string_view text) {
+std::optional<Timestamp> parse_timestamp(std::string_view text, ValueRules rules) {
   // Most metadata values lack the four digits of a year, and so skip the lookup of names.
   const auto is_digit = [](char byte) { return absl::ascii_isdigit(byte); };
   return std::ranges::search_n(text, 4, true, {}, is_digit).empty() ? std::nullopt
-                                                                    : TimestampParser(text).parse();
+                                                                    : TimestampParser(text, rules).parse();
 }
 
 Timestamp make_year_timestamp(int year) {
@@ -304,13 +346,31 @@ bool resembles_date(std::string_view text) {
     if (std::string_view rest = text; DateParts::consume_parts(rest)) {
       return true;
     }
-    const std::string_view digits = consume_digits(text);
-    if (const int year = digits.size() == 4 ? std::stoi(std::string(digits)) : 0;
-        year >= kFirstRecentYear && year <= kLastRecentYear) {
+    if (is_recent_year(consume_digits(text))) {
       return true;
     }
   }
   return false;
+}
+
+std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool is_json_number) {
+  const std::string_view integer = consume_digits(text);
+  consume_any_of(text, ".");
+  const std::string_view fraction = consume_digits(text);
+  const bool has_fraction = fraction.find_first_not_of('0') != std::string_view::npos;
+  const bool has_date_length = integer.size() == 8 || integer.size() == 12 || integer.size() == 14;
+  if (has_fraction ? is_recent_year(integer) || (integer.size() <= 2 && is_recent_year(fraction))
+                   : has_date_length && is_compact_date(integer.substr(0, 8))) {
+    return is_json_number ? DateResemblance::kWeak : DateResemblance::kStrong;
+  }
+  const bool has_century = integer.starts_with("19") || integer.starts_with("20");
+  const bool is_short_date =
+      fraction.empty() ? integer.size() == 6 && (has_century || is_day_or_month(integer.substr(2, 2)))
+                       : integer.size() == 2 && fraction.size() == 2 && integer <= "12";
+  if ((integer.size() == 8 && has_century) || (is_short_date && !is_json_number)) {
+    return DateResemblance::kWeak;
+  }
+  return std::nullopt;
 }
 
 }  // namespace driftless

@@ -6,11 +6,15 @@
 #include <string>
 #include <string_view>
 
+#include "common/passages/value_rules.h"
+
 namespace driftless {
 
 // Four digits in this range, alone or within a text, are taken for a year.
 inline constexpr int kFirstRecentYear = 1800;
 inline constexpr int kLastRecentYear = 2199;
+
+inline constexpr int64_t kSecondsPerDay = 86400;
 
 struct Timestamp {
   int64_t unix_seconds = 0;
@@ -19,17 +23,27 @@ struct Timestamp {
   std::string fraction;
   // The length of the day, month or year that the text names. 0 if it names an instant.
   int64_t period_seconds = 0;
-  // True for a month, and for 2024-061, 20240301, 2024/3/1 and 31.3.2024, which may be identifiers.
+  // True for a month, and for 2024-061, 20240301, 2024/3/1, 31.3.2024 and 2024-061 2, which may be
+  // identifiers.
   bool is_ambiguous = false;
 };
 
 // Parses an ISO 8601 date, or another one with a four-digit year and one meaning. A time
 // and an offset may follow. Without an offset, it is in UTC. Letters in text must be lowercase.
-std::optional<Timestamp> parse_timestamp(std::string_view text);
+// rules is version 3 or later.
+std::optional<Timestamp> parse_timestamp(std::string_view text, ValueRules rules = ValueRules::kCurrent);
 
 Timestamp make_year_timestamp(int year);
 
 // True if the lowercase UTF-8 text holds a recent year, the parts of a date, or a digit outside ASCII.
 bool resembles_date(std::string_view text);
+
+enum class DateResemblance : char {
+  kWeak,    // As likely an amount: "240301", "03.24" and the JSON number 2024.03.
+  kStrong,  // A string with a recent year: "03.2024", "2024.03", "20032024" and "202403011030".
+};
+
+// text is a decimal number that is no timestamp. Returns nothing if no date has its digits.
+std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool is_json_number);
 
 }  // namespace driftless

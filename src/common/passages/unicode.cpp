@@ -20,6 +20,8 @@ constexpr int32_t kDotlessI = 0x131;
 constexpr int32_t kCombiningDotAbove = 0x307;
 constexpr int32_t kMinusSign = 0x2212;
 constexpr int32_t kNextLine = 0x85;
+constexpr int32_t kFirstHangulSyllable = 0xAC00;
+constexpr int32_t kLastHangulSyllable = 0xD7A3;
 // Besides the quotation marks: accents and modifier letters, which Unicode does not class as punctuation.
 constexpr std::u32string_view kApostrophes =
     U"`\u00B4\u02B9\u02BB\u02BC\u02BD\u02C8\u02CA\u02CB\u2018\u2019\uA78C\uFF40";
@@ -99,15 +101,15 @@ bool is_ascii(std::string_view text) {
 }
 
 // The typography comes first, because NFKC turns an acute accent into a space and a combining mark.
-std::string fold_non_ascii_text(std::string_view text) {
+std::string fold_non_ascii_text(std::string_view text, int32_t (*unify)(int32_t code_point)) {
   CodePoints unified = decompose_text(text, UTF8PROC_DECOMPOSE);
-  std::ranges::transform(unified, unified.begin(), unify_typography);
+  std::ranges::transform(unified, unified.begin(), unify);
   CodePoints folded;
   for (const int32_t code_point :
        decompose_text(compose_text(std::move(unified)),
                       UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE)) {
     if (code_point != kCombiningDotAbove || folded.empty() || folded.back() != 'i') {
-      folded.push_back(code_point == kDotlessI ? 'i' : unify_typography(code_point));
+      folded.push_back(code_point == kDotlessI ? 'i' : unify(code_point));
     }
   }
   return compose_text(std::move(folded));
@@ -115,13 +117,39 @@ std::string fold_non_ascii_text(std::string_view text) {
 
 }  // namespace
 
-std::string normalize_text(std::string_view text) {
-  return is_ascii(text) ? std::string(text) : compose_text(decompose_text(text, UTF8PROC_DECOMPOSE));
+std::string normalize_text(std::string_view text, ValueRules rules) {
+  if (is_ascii(text) || rules == ValueRules::kVersion1) {
+    return std::string(text);
+  }
+  // After a Hangul syllable, utf8proc takes the vowel U+11A7 for an empty final consonant, and drops it. It
+  // composes with nothing, so the parts that start with it are normalized apart.
+  std::string normalized;
+  while (!text.empty()) {
+    const std::string_view part =
+        rules == ValueRules::kCurrent ? text.substr(0, text.find("\u11A7", 1)) : text;
+    normalized += compose_text(decompose_text(part, UTF8PROC_DECOMPOSE));
+    text.remove_prefix(part.size());
+  }
+  return normalized;
 }
 
-std::string fold_text(std::string_view text) {
+bool has_hangul_syllable(std::string_view text) {
+  return !is_ascii(text) &&
+         std::ranges::any_of(decompose_text(normalize_text(text), /*options=*/0), [](int32_t code_point) {
+           return code_point >= kFirstHangulSyllable && code_point <= kLastHangulSyllable;
+         });
+}
+
+std::string fold_text(std::string_view text, ValueRules rules) {
+  if (rules == ValueRules::kVersion1) {
+    return std::string(text);
+  }
+  if (rules == ValueRules::kVersion2) {
+    return std::string(
+        trim_white_space(fold_non_ascii_text(text, [](int32_t code_point) { return code_point; })));
+  }
   const bool is_ascii_text = is_ascii(text);
-  std::string folded = is_ascii_text ? std::string(text) : fold_non_ascii_text(text);
+  std::string folded = is_ascii_text ? std::string(text) : fold_non_ascii_text(text, unify_typography);
   if (is_ascii_text) {
     for (char& byte : folded) {
       byte = kFoldedAscii[byte];

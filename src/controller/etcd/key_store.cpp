@@ -37,6 +37,9 @@ Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequ
     DRIFTLESS_RETURN_IF_ERROR(reload_if_changed());
   }
   DRIFTLESS_RETURN_IF_ERROR(recover_lost_keys(request));
+  for (proto::ApiKey& key : table_.plan_value_rules(request.previous_value_rules())) {
+    DRIFTLESS_RETURN_IF_ERROR(commit_keys({std::move(key)}));
+  }
   if (request.change_case() != proto::KeyTableRequest::CHANGE_NOT_SET) {
     DRIFTLESS_RETURN_IF_ERROR(
         table_.plan_change(request).and_then(std::bind_front(&KeyStore::commit_keys, this)));
@@ -61,9 +64,11 @@ Status KeyStore::reload_if_changed() {
     proto::KeyTableUpdate update;
     for (const EtcdEntry& entry : *entries) {
       proto::ApiKey& key = *update.add_keys();
-      if (!key.ParseFromString(entry.value) || key.format_version() != kApiKeyFormatVersion) {
-        return make_error(ErrorCode::kCorruption, "etcd key {} does not hold an API key of format_version {}",
-                          entry.key, kApiKeyFormatVersion);
+      if (!key.ParseFromString(entry.value) || key.format_version() == 0 ||
+          key.format_version() > kApiKeyFormatVersion) {
+        return make_error(ErrorCode::kCorruption,
+                          "etcd key {} does not hold an API key of format_version 1 to {}", entry.key,
+                          kApiKeyFormatVersion);
       }
       update.set_revision(std::max(update.revision(), key.revision()));
     }
@@ -108,7 +113,10 @@ Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
                       etcd_revision.error().message);
   }
   for (const proto::ApiKey& key : update.keys()) {
-    spdlog::info("API key {} is {}", key.name(), key.is_revoked() ? "revoked" : "created");
+    spdlog::info("API key {} is {}", key.name(),
+                 key.is_revoked()                         ? "revoked"
+                 : table_.get_keys().contains(key.name()) ? "updated"
+                                                          : "created");
   }
   table_.merge_update(update);
   etcd_revision_ = *etcd_revision;

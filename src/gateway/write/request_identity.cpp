@@ -44,12 +44,13 @@ Result<RequestIdentity> RequestIdentity::create(const WriteOrigin& origin, uint3
       parse_date_order(origin.date_order_lines.empty() ? "" : origin.date_order_lines.front());
   DRIFTLESS_RETURN_IF_ERROR(date_order);
   identity.released_date_order_ = std::move(*date_order);
+  identity.released_date_order_.value_rules = ValueRules::kVersion3;
   for (const std::string& line : origin.date_order_lines) {
     identity.request_hash_ = hash_bytes(line, identity.request_hash_);
   }
   identity.shard_count_ = shard_count;
   for (size_t release = 0; release < kReleaseCount; ++release) {
-    auto filter = parse_filter_text(origin.caller.mandatory_filter);
+    auto filter = parse_released_filter(origin.caller.mandatory_filter, static_cast<ValueRules>(release + 1));
     DRIFTLESS_RETURN_IF_ERROR(filter);
     identity.plans_[release].mandatory_filter = std::move(*filter);
     identity.plans_[release].batches.resize(shard_count);
@@ -89,8 +90,7 @@ void RequestIdentity::add_line(const InputLine& input, const std::optional<Relea
   for (size_t release = 0; release < kReleaseCount; ++release) {
     ReleasedPlan& plan = plans_[release];
     const std::optional<std::string>& metadata = line ? line->metadata[release] : refused;
-    if (!line || !metadata ||
-        (!line->text.empty() && !check_metadata_visible(*metadata, plan.mandatory_filter))) {
+    if (!line || !metadata || (!line->text.empty() && !plan.mandatory_filter.matches(*metadata))) {
       plan.request_hash = hash_bytes(input.text, plan.request_hash);
       continue;
     }

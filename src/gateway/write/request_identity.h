@@ -6,6 +6,7 @@
 #pragma once
 
 #include "common/passages/line_reader.h"
+#include "common/passages/released_filter.h"
 #include "gateway/write/released_lines.h"
 #include "gateway/write/write_batch.h"
 
@@ -50,7 +51,7 @@ class RequestIdentity {
     uint64_t content_hash = 0;
   };
   struct ReleasedPlan {
-    Filter mandatory_filter;
+    ReleasedFilter mandatory_filter;
     std::vector<std::vector<ReleasedBatch>> batches;  // By shard.
     uint64_t request_hash = 0;
   };

@@ -50,7 +50,7 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
       date_order_lines.push_back(value);
     }
   }
-  return parse_date_order(find_header(request.http.headers, kDateOrderHeader))
+  return parse_date_order(fmt::to_string(fmt::join(date_order_lines, ",")))
       .map([&](const DateOrderRules& date_order) {
         return WriteOrigin{std::move(caller), std::string(key), date_order, std::move(date_order_lines)};
       });
@@ -81,28 +81,12 @@ void identify_batch(proto::WriteBatch& batch, const std::string& access_filter) 
 
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
   const std::shared_ptr<const WallExclusions>& exclusions = origin.caller.wall_exclusions;
-  if (!exclusions || exclusions->empty()) {
+  if (!exclusions || std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
     return;
   }
-  // The filter is logged with the batch, so it leaves out the fields that every put names.
-  std::set<std::string_view> omitted_fields;
-  for (const proto::Mutation& mutation : batch.mutations()) {
-    if (mutation.is_delete()) {
-      continue;
-    }
-    const Result<boost::json::value> metadata =
-        parse_json(mutation.metadata().empty() ? std::string_view("{}") : mutation.metadata());
-    for (const auto& [field, conditions] : *exclusions) {
-      if (!metadata.value().as_object().contains(field)) {
-        omitted_fields.insert(field);
-      }
-    }
-  }
+  // A field that every put names is sent too, because a stored passage may have another spelling of it.
   std::vector<std::string_view> sent_conditions;
   for (const auto& [field, conditions] : *exclusions) {
-    if (!omitted_fields.contains(field)) {
-      continue;
-    }
     if (fits_in_batch(conditions)) {
       sent_conditions.insert(sent_conditions.end(), conditions.begin(), conditions.end());
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "proto/replication.pb.h"
 #include "storage/tables/row_batch.h"
 #include "storage/tables/row_cursor.h"
 
@@ -110,6 +111,28 @@ Status add_row_summaries(const Tables& tables) {
                                          }));
   }
   return batch.write();
+}
+
+Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules rules) {
+  // Parsing merges this into the record before it, whose bytes stay as they are.
+  proto::LogRecord suffix;
+  suffix.mutable_write()->set_value_rules(to_underlying(rules));
+  return visit_rows(
+      {tables, Table::kLog, Key(shard)}, [&](std::string_view key, std::string_view value) -> Status {
+        Result<proto::LogEntry> entry = tables.parse_row<proto::LogEntry>(value);
+        DRIFTLESS_RETURN_IF_ERROR(entry);
+        const Result<proto::LogRecord> record = tables.parse_row<proto::LogRecord>(entry->payload());
+        DRIFTLESS_RETURN_IF_ERROR(record);
+        const proto::WriteBatch& write = record->write();
+        if (write.value_rules() != 0 ||
+            (write.access_filter().empty() && write.wall_filter().empty() && write.wall_fields().empty())) {
+          return {};
+        }
+        suffix.AppendToString(entry->mutable_payload());
+        RowBatch batch(tables);
+        batch.replace(Table::kLog, Key().append(key), value, entry->SerializeAsString());
+        return batch.write(WriteKind::kLogAppend);
+      });
 }
 
 Status migrate_vectors(const Tables& tables, ShardId shard, const ShardView& view, const VectorFiles& files) {

@@ -1,12 +1,17 @@
 // Upgrades the rows of an older database format. Private to this module.
 #pragma once
 
+#include "common/passages/value_rules.h"
 #include "storage/vectors/vector_store.h"
 
 namespace driftless {
 
 // Computes the summaries that format version 1 lacks. It may be repeated after a crash.
 [[nodiscard]] Status add_row_summaries(const Tables& tables);
+
+// Sets WriteBatch.value_rules in the shard's log entries that have a filter but no such version. An entry
+// then has its release's outcome on every replica that receives it. It may be repeated too.
+[[nodiscard]] Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules rules);
 
 // Moves the shard's live vectors to `files`, from the table of database format version 1 and from vector
 // files of version 1. Both may also hold vectors of purged passages. It may be repeated too.

@@ -70,7 +70,8 @@ TEST(DateTest, reads_a_year_bound_as_its_whole_year_and_as_a_number) {
     EXPECT_EQ(evaluate_range(R"("gt":2024)", value), "no match") << value;
     EXPECT_EQ(evaluate_range(R"("lt":"2024-01-01")", value), "no match") << value;
   }
-  EXPECT_EQ(evaluate_range(R"("lt":2025)", "20240301"), "no match");
+  EXPECT_EQ(evaluate_range(R"("lt":2025)", "20240301"), "error");
+  EXPECT_EQ(evaluate_range(R"("lt":5000)", "20240301"), "no match");
   EXPECT_EQ(evaluate_range(R"("lt":"2025-01-01")", "20240301"), "match");
   EXPECT_EQ(evaluate_range(R"("gte":2020)", R"("20240301")"), "match");
 }
@@ -88,8 +89,18 @@ TEST(DateTest, fails_instead_of_skipping_what_may_be_a_date) {
   EXPECT_EQ(evaluate_range(R"("gte":"2020-01")", R"("Mar-24")"), "error");
   EXPECT_EQ(evaluate_range(R"("lt":2025)", R"("20240301")"), "error");
   EXPECT_EQ(evaluate_range(R"("gte":2025)", R"("20240301")"), "error");
-  EXPECT_EQ(evaluate_range(R"("gte":2020)", R"("7 days")"), "no match");
+  EXPECT_EQ(evaluate_range(R"("gte":2020)", R"("Mar-24")"), "error");
+  EXPECT_EQ(evaluate_range(R"("gte":5)", R"("7 days")"), "no match");
   EXPECT_EQ(evaluate_range(R"("gte":2020,"skip_unreadable":true)", R"("01/03/2024")"), "no match");
+}
+
+TEST(DateTest, compares_ordinary_amounts_with_four_digit_bounds) {
+  for (const char* bounds : {R"("lte":2000)", R"("gte":2000)", R"("gte":1000,"lt":5000)"}) {
+    for (const char* amount : {"12.5", "2030.03", "150125", "20000000", R"("12.50")", R"("2030.03")",
+                               R"("52000")", R"("150125")", R"("20000000")"}) {
+      EXPECT_NE(evaluate_range(bounds, amount), "error") << bounds << amount;
+    }
+  }
 }
 
 TEST(DateTest, compares_a_document_id_as_text) {
@@ -103,7 +114,7 @@ TEST(DateTest, compares_a_document_id_as_text) {
 TEST(DateTest, rewrites_a_date_in_the_given_order) {
   EXPECT_EQ(rewrite_text("01/03/2024", "dmy"), "2024-03-01");
   EXPECT_EQ(rewrite_text(" 1.3.2024 3:00 PM", "mdy"), "2024-01-03 3:00 PM");
-  EXPECT_EQ(rewrite_text("24/03/01", "ymd"), "2024-03-01");
+  EXPECT_EQ(rewrite_text("24/03/01", "a=ymd"), "2024-03-01");
   EXPECT_EQ(rewrite_text("1-Mar-99", "mdy"), "1999-03-01");
   EXPECT_EQ(rewrite_text("31.03.24", "a=dmy"), "2024-03-31");
   EXPECT_THAT(rewrite_text("03/31/2024", "dmy"), testing::HasSubstr("no date in the order dmy"));
@@ -125,6 +136,7 @@ TEST(DateTest, rewrites_a_possible_identifier_only_in_a_named_field) {
   EXPECT_EQ(rewrite_text("10.11.12", "mdy, a = dmy"), "2012-11-10");
   EXPECT_EQ(rewrite_text("10/11/12", "dmy,a=keep"), "10/11/12");
   EXPECT_THAT(rewrite_text("10/11/12", "b=dmy"), testing::HasSubstr("a=keep"));
+  EXPECT_THAT(rewrite_text("10/11/12", "dmy"), testing::HasSubstr("a=dmy for a date or a=keep"));
   EXPECT_THAT(rewrite_text("31.03.24", "a=mdy"), testing::HasSubstr("no date in the order mdy"));
   for (const char* order : {"a=", "=dmy", "a=uk", "dmy,mdy", "a=dmy,a=keep", "a\nb=dmy"}) {
     EXPECT_FALSE(parse_date_order(order)) << order;

@@ -19,6 +19,12 @@ bool matches_value(std::string_view name, std::string_view operand, std::string_
   return matches(fmt::format(R"({{"a":{{"{}":{}}}}})", name, operand), fmt::format(R"({{"a":{}}})", value));
 }
 
+bool is_denied(std::string_view operand, std::string_view value) {
+  const auto deny = parse_json(fmt::format(R"({{"a":{{"{}":{}}}}})", kDenyOperator, operand));
+  return !matches(format_json(mark_wall_conditions(deny.value(), ValueRules::kCurrent)),
+                  fmt::format(R"({{"a":{}}})", value));
+}
+
 TEST(FilterTest, requires_every_equality) {
   EXPECT_TRUE(matches("", ""));
   EXPECT_TRUE(matches(R"({"a":"x","b":["y","z"]})", R"({"a":"x","b":"z"})"));
@@ -136,7 +142,7 @@ TEST(FilterTest, reads_every_date_whose_day_and_month_are_certain) {
     EXPECT_TRUE(matches_value("lt", R"("2024/03/02")", date));
     EXPECT_FALSE(matches_value("gt", R"("1 Mar 2024")", date));
     EXPECT_TRUE(matches_value("any_of", date, date));
-    EXPECT_FALSE(matches_value(kDenyOperator, R"("2024-03-01")", date));
+    EXPECT_TRUE(is_denied(R"("2024-03-01")", date));
   }
   for (const char* text :
        {R"("01/03/2024")", R"("2024/02/30")", R"("2024/03.01")", R"("2024/03")", R"("1 Ma 2024")",
@@ -162,6 +168,17 @@ TEST(FilterTest, equates_nfc_and_nfd_in_values_and_fields) {
   EXPECT_TRUE(matches(R"({"soci\u00e9t\u00e9":"Zu\u0308rich"})", R"({"socie\u0301te\u0301":"Z\u00fcrich"})"));
   EXPECT_TRUE(matches_value("any_of", R"("\ud55c q\u0323\u0307")", R"("\u1112\u1161\u11ab q\u0307\u0323")"));
   EXPECT_TRUE(matches(R"([{"\u00e9":1},{"\u00e9":2}])", R"({"\u00e9":1,"e\u0301":2})"));
+}
+
+TEST(FilterTest, keeps_a_hangul_vowel_that_composes_with_nothing) {
+  EXPECT_FALSE(matches_value("any_of", R"("\uac00")", R"("\uac00\u11a7")"));
+  EXPECT_FALSE(matches(R"({"\uac00":1})", R"({"\uac00\u11a7":1})"));
+  EXPECT_TRUE(matches_value("any_of", R"("\u1100\u1161\u11a7e\u0301")", R"("\uac00\u11a7\u00e9")"));
+}
+
+TEST(FilterTest, accepts_the_mark_of_a_wall_from_no_client) {
+  const auto wall = mark_wall_conditions(parse_json(R"({"a":1})").value(), ValueRules::kVersion1);
+  EXPECT_THAT(parse_filter(wall).error().message, HasSubstr("unknown operator"));
 }
 
 TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {

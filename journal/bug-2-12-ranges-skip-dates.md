@@ -1,0 +1,19 @@
+# Bug 2.12: ranges skipped dates, and an offset was dropped
+
+**Found by** independent testers of the gateway and of the search path (models).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Years as bounds skipped `Mar-24`. | Text with a digit was an error only if no bound was a number. | It is one whenever the bounds may be dates, `20240301` included. |
+| Days as bounds skipped `03.2024` and `20032024`. | Numbers below 10,000 and near 20 million counted as decided. | Every number that is no year and no day is an error. |
+| They skipped the years `1799` and `3023`. | Only 1800 to 2199 were years. | Every four-digit number is. |
+| `07:00 GMT +8` was read as UTC. | Any six bytes after a zone were dropped as its name. | An offset there is read. Other digits, or `PM`, make the value unreadable. |
+
+Under bounds that are numbers too, failing on every number with the digits of a date would break `amount>=2000`: `"12.50"` and `"150125"`
+are dates in some format. So a number has a weak or a strong resemblance, and a weak one counts only if both bounds look like dates. With
+one year as the only bound, `"240301"` is still compared as a number.
+
+**Cost.** More ranges get a 400, such as four-digit bounds over the text `USD 500`. `skip_unreadable` gives the former answer.
+
+**Test.** `test_a_range_matches_the_readable_dates_in_it` and `test_a_range_skips_no_unreadable_date` in
+`tests/api/test_value_properties.py`, and `DateTest.compares_ordinary_amounts_with_four_digit_bounds`.

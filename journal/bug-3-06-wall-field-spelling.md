@@ -1,0 +1,15 @@
+# Bug 3.6: another spelling of a field lifted a wall
+
+**Found by** an independent tester of the gateway (a model).
+
+**How it showed.** A passage had `client=pending`, and an update hid it with `Client=acme`. Loading the original line again exposed it.
+
+**Cause.** A `deny` covers every spelling of its field, so the shard took any of them for naming the field. The gateway did not even send
+the condition if every put named one.
+
+**Fix.** A put must name the stored field that holds the denied value, or keep its values under another spelling that the wall covers. Still
+failing the condition would not be enough, because it merges the values of all keys. Entries of `183e2a3` keep their outcome (bug 1.4).
+
+**Cost.** Every batch with a put logs the walls' conditions, up to 8 KiB for each field.
+
+**Test.** `test_put_must_name_the_spelling_of_the_field_that_hides_the_passage` in `tests/security/test_wall_removal.py`.

@@ -1,0 +1,111 @@
+"""After a release upgrade, log entries keep their outcome, and no key sees more than before."""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from support.client import Client
+from support.cluster import Cluster, list_replicas
+from support.format1_model import write_format1_model
+from support.waiting import wait_until
+
+# All archives use the same ports.
+pytestmark = pytest.mark.xdist_group("released_walls")
+
+# Every release reads these as the current rules do.
+ORDINARY_VALUES = ["O'Brien", "M\u00fcller", "7", True, "2024-03-01", "2024-03-01T07:00:00Z"]
+
+
+@pytest.fixture(params=["41f7d39", "5c69bda", "183e2a3"])
+def expected(request, tmp_path):
+    with tarfile.open(Path(__file__).parent / f"walls/{request.param}.tar.xz") as archive:
+        archive.extractall(tmp_path / "released")
+    model_path = write_format1_model(tmp_path / "model")
+    for path in (tmp_path / "released").rglob("*.model"):
+        shutil.copyfile(model_path, path)
+    return json.loads((tmp_path / "released/expected.json").read_text())
+
+
+@pytest.fixture
+def cluster(tmp_path, expected):
+    with Cluster(tmp_path / "released/cluster", expected["base_port"]) as cluster:
+        yield cluster
+
+
+def connect(cluster, secret):
+    return Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+
+
+def list_indexes(client, copy):
+    return {int(passage["id"].split("-")[1]) for passage in client.list_passages({"copy": copy})}
+
+
+def wait_for_primary(admin):
+    def find_primary():
+        state = admin.get_cluster_state()
+        replicas = list_replicas(state)
+        if state["active_controller"] and [replica["state"] for replica in replicas] == ["verified"] * 3:
+            return next((replica["node"] for replica in replicas if replica["primary"]), None)
+        return None
+
+    return wait_until(find_primary, "every replica is verified")
+
+
+def test_a_lagging_replica_applies_entries_as_their_release_did(cluster, expected):
+    admin = connect(cluster, expected["admin_secret"])
+    wait_for_primary(admin)
+    last_version = expected["last_passage"]["version"]
+    # With one peer stopped, the lagging replica answers about half of the reads.
+    peer = next(name for name in cluster.list_names("node") if name != expected["lagging_node"])
+    cluster.kill_processes(peer)
+    admin.put_passage("new", "A clause.")
+    for _ in range(30):
+        # An entry with another outcome shifts all later versions.
+        assert admin.get_passage("reloaded")["version"] == last_version
+        assert admin.get_passage("new")["version"] == last_version + 1
+    for key in expected["keys"] * 2:
+        assert list_indexes(admin, key["name"]) == set(key["hidden_indexes"]), key["wall"]
+
+
+def check_walls(cluster, expected):
+    all_indexes = set(range(len(expected["metadata"])))
+    ordinary_indexes = {expected["metadata"].index({"value": value}) for value in ORDINARY_VALUES}
+    visible_indexes_by_key = {}
+    for key in expected["keys"]:
+        visible_indexes = list_indexes(connect(cluster, key["secret"]), "kept")
+        exposed = [expected["metadata"][index] for index in visible_indexes & set(key["hidden_indexes"])]
+        assert exposed == [], key["wall"]
+        if is_positive_wall(key["wall"]):
+            lost_indexes = all_indexes - set(key["hidden_indexes"]) - visible_indexes
+            assert [expected["metadata"][index] for index in lost_indexes & ordinary_indexes] == [], key[
+                "wall"
+            ]
+        visible_indexes_by_key[key["name"]] = visible_indexes
+    return visible_indexes_by_key
+
+
+def is_positive_wall(wall):
+    """Whether the wall only requires values, none of which a release misread."""
+    return not any(part in json.dumps(wall) for part in ("deny", "none_of", "GMT +8"))
+
+
+def wait_for_value_rules(cluster, expected):
+    """Wait until a node has reported the previous release. Until then, its keys may see less."""
+    key = next(key for key in expected["keys"] if key["wall"] == {"allow": {"value": {"gte": "2024-03-01"}}})
+    indexes = {expected["metadata"].index({"value": date}) for date in ("1 March 2024", "1st March 2024")}
+    client = connect(cluster, key["secret"])
+    wait_until(
+        lambda: indexes - set(key["hidden_indexes"]) <= list_indexes(client, "kept"),
+        "the key sees the dates that its release read",
+    )
+
+
+def test_no_key_sees_more_after_the_upgrade_or_a_later_restore(cluster, expected, start_cluster, tmp_path):
+    wait_for_value_rules(cluster, expected)
+    visible_indexes_by_key = check_walls(cluster, expected)
+    cluster.run_command("backup", tmp_path / "backup", "--api-key", expected["admin_secret"])
+    restored = start_cluster(shards=1, gateways=1, model=tmp_path / "model")
+    restored.run_command("restore", tmp_path / "backup")
+    assert check_walls(restored, expected) == visible_indexes_by_key
