@@ -83,6 +83,8 @@ void PassageService::register_methods(RpcServer& server) {
       });
   server.register_method<proto::DocumentRequest, proto::DocumentResponse>(
       std::bind_front(&PassageService::handle_document_request, this));
+  server.register_serialized(get_method_id<proto::FencedFetchRequest>(),
+                             std::bind_front(&PassageService::handle_fenced_fetch, this));
   server.register_serialized(
       get_method_id<proto::FetchRequest>(), [this](std::string_view payload, Responder<std::string> respond) {
         submit_read<std::string>(std::move(respond), [this, payload = std::string(payload)] {
@@ -155,6 +157,24 @@ void PassageService::handle_get(proto::GetRequest request, Responder<proto::GetR
   submit_fenced_read<proto::GetResponse>(
       shard, std::move(respond),
       [id = std::move(*request.mutable_id())](const ShardStore& store) { return read_passage(store, id); });
+}
+
+void PassageService::handle_fenced_fetch(std::string_view payload, Responder<std::string> respond) {
+  const auto request = parse_message<proto::FencedFetchRequest>(payload);
+  if (!request) {
+    respond(tl::unexpected(request.error()));
+    return;
+  }
+  proto::FetchRequest fetch;
+  for (const Version version : request->versions()) {
+    proto::PassageReference& reference = *fetch.add_passages();
+    reference.set_shard(request->shard());
+    reference.set_version(version);
+  }
+  submit_fenced_read<std::string>(ShardId{request->shard()}, std::move(respond),
+                                  [this, references = fetch.SerializeAsString()](const ShardStore&) {
+                                    return fetch_passages(host_, references);
+                                  });
 }
 
 void PassageService::handle_document_request(proto::DocumentRequest request,

@@ -22,6 +22,7 @@ class PassageService {
 
  private:
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
+  void handle_fenced_fetch(std::string_view payload, Responder<std::string> respond);
   void handle_document_request(proto::DocumentRequest request, Responder<proto::DocumentResponse> respond);
   // Runs a linearizable read on a read thread.
   template <typename Response>

@@ -2,7 +2,7 @@
 //
 // The log of one shard, the lock shard, holds a queue of locks. A gateway holds its lock once no earlier one
 // covers any of its documents, and renews it until it is done. Each renewal issues a higher token. A lock
-// that is not renewed is revoked, together with all lower tokens. Its gateway may only be paused, so every
+// that is not renewed is revoked, and no other with it. Its gateway may only be paused, so every
 // batch carries a fencing token, and a new holder sends one to all shards before it reads or writes: from
 // then on they reject the revoked tokens. Time decides only how long a request waits, never what is applied.
 //
@@ -29,6 +29,10 @@ inline constexpr std::chrono::milliseconds kIdleLockTimeout{60'000};
 // Applies the change that is logged at point. Returns a token if its owner now holds the lock.
 std::optional<proto::FencingToken> apply_lock_change(proto::DocumentLockTable& table,
                                                      const proto::DocumentLockChange& change, LogPoint point);
+
+// Whether the owner of a lock may have copied one of these fields from a stored passage after position.
+bool may_have_copied_fields(const proto::DocumentLockTable& table, const proto::ReplacedFields& fields,
+                            LogPosition position);
 
 // Records the revocations that fencing_token reports. Fails with kPreconditionFailed if it is revoked itself.
 [[nodiscard]] Status apply_fencing_token(proto::DocumentLockTable& table,

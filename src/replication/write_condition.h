@@ -18,6 +18,10 @@ inline constexpr Version kHiddenPassageVersion = 0;
 inline constexpr Version kConditionFailedVersion = std::numeric_limits<Version>::max();
 inline constexpr Version kWallFieldOmittedVersion = kConditionFailedVersion - 1;
 
+inline bool is_skip_reason(Version version) {
+  return version == kHiddenPassageVersion || version >= kWallFieldOmittedVersion;
+}
+
 // Identifies a passage's content to a caller that may not see versions. text_hash is hash_bytes(text).
 inline uint64_t compute_content_hash(uint64_t text_hash, std::string_view metadata) {
   return hash_bytes(metadata, text_hash);

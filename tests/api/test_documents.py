@@ -103,9 +103,11 @@ def test_delete_by_filter_spares_a_document_whose_id_spells_the_same_value(clust
 
 def test_amendment_keeps_the_fields_that_it_does_not_name(cluster):
     clauses = make_clauses(4)
-    write_documents(cluster, make_document("fields", clauses, client="acme", state="draft", note="a"))
+    write_documents(
+        cluster, make_document("fields", clauses, client="acme", matter=7, state="draft", note="a")
+    )
     cluster.client.delete_passage("fields#0")
-    cluster.client.put_passage("fields#1", "Edited.", {"matter": 7})
+    cluster.client.put_passage("fields#1", "Edited.", {"client": "acme", "matter": 7, "note": "a"})
     write_documents(
         cluster, make_document("fields", clauses, state="signed"), make_document("fields", clauses, note=None)
     )
@@ -114,10 +116,20 @@ def test_amendment_keeps_the_fields_that_it_does_not_name(cluster):
     check_document(cluster, "fields", clauses)
 
 
-def test_amendment_must_name_a_field_in_which_the_stored_passages_differ(cluster):
+@pytest.mark.parametrize(
+    ("stored", "edited"),
+    [
+        ({"client": "acme"}, {"client": "globex"}),
+        ({"client": "acme"}, {"client": None}),
+        ({"client": "acme"}, {}),
+        ({}, {"client": "acme"}),
+    ],
+    ids=str,
+)
+def test_amendment_must_name_a_field_in_which_the_stored_passages_differ(cluster, stored, edited):
     clauses = make_clauses(3)
-    write_documents(cluster, make_document("mixed", clauses, client="acme"))
-    cluster.client.put_passage("mixed#1", "Edited.", {"client": "globex"})
+    write_documents(cluster, {"id": "mixed", "delete": True}, make_document("mixed", clauses, **stored))
+    cluster.client.put_passage("mixed#1", "Edited.", edited)
     (error,) = write_documents(cluster, make_document("mixed", clauses))["errors"]
     assert error["status"] == 409 and "metadata.client" in error["message"]
     assert cluster.client.get_passage("mixed#1")["text"] == "Edited."
@@ -125,9 +137,23 @@ def test_amendment_must_name_a_field_in_which_the_stored_passages_differ(cluster
     check_document(cluster, "mixed", clauses, client="globex")
 
 
+@pytest.mark.parametrize("metadata", [{}, {"document": "ledger"}], ids=str)
+def test_document_is_not_created_over_passages_that_no_document_write_made(cluster, metadata):
+    write_documents(cluster, {"id": "invoice", "delete": True})
+    for number in (0, 1041):
+        cluster.client.put_passage(f"invoice#{number}", "An amount is due.", metadata)
+    document = make_document("invoice", ["A template."])
+    (error,) = write_documents(cluster, document)["errors"]
+    assert error["status"] == 409 and '"invoice#0"' in error["message"]
+    for number in (0, 1041):
+        assert cluster.client.get_passage(f"invoice#{number}")["text"] == "An amount is due."
+    write_documents(cluster, {"id": "invoice", "delete": True}, document)
+    check_document(cluster, "invoice", ["A template."])
+
+
 def test_amendment_reads_stored_passages_that_need_several_replies(cluster):
     passages = [
-        {"id": f"paged#{index}", "text": "Old.", "metadata": {"note": f"{index:016000}"}}
+        {"id": f"paged#{index}", "text": "Old.", "metadata": {"document": "paged", "note": f"{index:016000}"}}
         for index in range(400)
     ]
     cluster.client.load_passages(passages)

@@ -1,7 +1,6 @@
 """Concurrent writes of one document leave the state that one of their serial orders gives."""
 
 import contextlib
-import functools
 import itertools
 import random
 import time
@@ -14,9 +13,19 @@ from support.documents import make_clauses, make_document, write_documents
 # A state maps the IDs of a document's passages to their texts and metadata.
 
 
+def is_refused(state, body):
+    """Return whether body is an amendment, and the passages differ in a field that it does not name."""
+    return (
+        "text" in body
+        and len({frozenset((each | body["metadata"]).items()) for _, each in state.values()}) > 1
+    )
+
+
 def apply_amendment(state, body):
     if body.get("delete"):
         return {}
+    if is_refused(state, body):
+        return state
     metadata = {"document": body["id"]}
     for _, stored_metadata in state.values():
         metadata |= stored_metadata
@@ -40,9 +49,16 @@ def apply_request(state, path, body):
     return new_state
 
 
-def list_requests(generator, document_id):
-    """Each field has one value in all requests but the amendments, so that no amendment gets a 409."""
+def apply_in_order(state, requests, order):
+    """Return the final state, and the outcome of each request."""
+    outcomes = {}
+    for index in order:
+        outcomes[index] = 409 if is_refused(state, requests[index][1]) else 200
+        state = apply_request(state, *requests[index])
+    return state, [outcomes[index] for index in sorted(order)]
 
+
+def list_requests(generator, document_id):
     def make_amendment(party, **metadata):
         clauses = make_clauses(generator.choice([1, 2, 12, 300]), party)
         return "/v1/documents", make_document(document_id, clauses, **metadata)
@@ -71,22 +87,23 @@ def read_state(cluster, document_id):
 
 
 def send_request(url, delay_s, path, body):
-    """Return whether the request has succeeded."""
+    """Return the status of the request, or of its line if that is refused."""
     time.sleep(delay_s)
     with contextlib.closing(Client(url)) as client:
         response = client.send_request("POST", path, body)
-    assert response.status in (429, 503) or not response.expect_json().get("errors")
-    return response.status == 200
+    errors = response.status not in (429, 503) and response.expect_json().get("errors")
+    return errors[0]["status"] if errors else response.status
 
 
 @pytest.mark.parametrize("round_count", [60, pytest.param(2000, marks=pytest.mark.long)])
-def test_concurrent_writes_of_a_document_have_a_serial_order(start_cluster, round_count):
+@pytest.mark.parametrize("is_uniform", [True, False])
+def test_concurrent_writes_of_a_document_have_a_serial_order(start_cluster, round_count, is_uniform):
     cluster, generator = start_cluster(), random.Random(1)
     checked_count = 0
     for document_id in (f"lease-{index}" for index in range(round_count)):
         clauses = make_clauses(generator.choice([2, 12, 300]))
-        write_documents(cluster, make_document(document_id, clauses, matter=document_id))
-        # An amendment moves this field to passages that a listing has already passed.
+        client = {"client": document_id} if is_uniform else {}
+        write_documents(cluster, make_document(document_id, clauses, matter=document_id, **client))
         metadata = {"document": document_id, "matter": document_id, "client": document_id}
         cluster.client.put_passage(f"{document_id}#{len(clauses) - 1}", "Edited.", metadata)
         initial_state = read_state(cluster, document_id)
@@ -99,11 +116,12 @@ def test_concurrent_writes_of_a_document_have_a_serial_order(start_cluster, roun
                 )
                 for request in requests
             ]
-        if all([future.result() for future in futures]):
-            serial_states = [
-                functools.reduce(lambda state, request: apply_request(state, *request), order, initial_state)
-                for order in itertools.permutations(requests)
+        outcomes = [future.result() for future in futures]
+        if {429, 503}.isdisjoint(outcomes):
+            serial_results = [
+                apply_in_order(initial_state, requests, order)
+                for order in itertools.permutations(range(len(requests)))
             ]
-            assert read_state(cluster, document_id) in serial_states, document_id
+            assert (read_state(cluster, document_id), outcomes) in serial_results, document_id
             checked_count += 1
     assert checked_count > round_count / 2

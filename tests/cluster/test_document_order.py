@@ -44,7 +44,9 @@ def test_write_follows_an_abandoned_one_that_is_logged_but_not_committed(
     paused_names = [find_replica_node(cluster, 0, is_primary=False), *cluster.list_names("controller")]
     cluster.pause_processes(*paused_names)
     with pytest.raises(TimeoutError):
-        Client(cluster.urls[0], timeout_s=0.5).put_passage("lease#5", "Abandoned.", {"client": "acme"})
+        Client(cluster.urls[0], timeout_s=0.5).put_passage(
+            "lease#5", "Abandoned.", {"client": "acme", "document": "lease"}
+        )
     with ThreadPoolExecutor() as executor:
         write = executor.submit(cluster.get_client(1).send_request, "POST", path, body)
         time.sleep(1)  # A write that did not wait for the abandoned one would be done by now.
@@ -129,21 +131,35 @@ def test_paused_update_writes_nothing_after_the_next_one(start_cluster):
     assert cluster.client.count_passages({"state": "second"}) == 2 * len(LONG_CLAUSES)
 
 
-@pytest.mark.parametrize("is_stored", [False, True], ids=["new_passage", "stored_passage"])
+@pytest.mark.parametrize(
+    ("is_stored", "index"),
+    [(False, len(LONG_CLAUSES) - 1), (True, len(LONG_CLAUSES) - 1), (True, len(LONG_CLAUSES))],
+    ids=["new_passage", "stored_passage", "removed_passage"],
+)
 @pytest.mark.parametrize("metadata", [{}, {"client": "acme"}], ids=["text_edit", "wall"])
-def test_amendment_drops_no_field_that_a_concurrent_put_adds(start_cluster, is_stored, metadata):
+def test_amendment_drops_no_field_that_a_concurrent_put_adds(start_cluster, is_stored, index, metadata):
     cluster = start_cluster()
-    last_id = f"lease#{len(LONG_CLAUSES) - 1}"
+    last_id = f"lease#{index}"
     if is_stored:
-        cluster.client.put_passage(last_id, "Stored.")
+        cluster.client.put_passage(last_id, "Stored.", {"document": "lease"})
     with start_long_write(cluster) as write:
         cluster.client.put_passage(last_id, "Edited.", metadata)
         status = write.result().status
     assert status in ((200, 503) if metadata else (200,))
-    assert cluster.client.get_passage(last_id)["metadata"].items() >= metadata.items()
+    assert cluster.client.count_passages({"client": "acme"}) == len(metadata)
     if status == 503:
-        write_documents(cluster, LONG_DOCUMENT)
+        assert [error["status"] for error in write_documents(cluster, LONG_DOCUMENT)["errors"]] == [409]
+        write_documents(cluster, LONG_DOCUMENT | metadata)
         assert cluster.client.count_passages(metadata) == len(LONG_CLAUSES)
+
+
+def test_amendment_restores_no_field_that_a_concurrent_put_removes(start_cluster):
+    cluster = start_cluster()
+    last_id = f"lease#{len(LONG_CLAUSES) - 1}"
+    cluster.client.put_passage(last_id, "Stored.", {"document": "lease", "office": "paris"})
+    with start_long_write(cluster):
+        cluster.client.put_passage(last_id, "Edited.", {"document": "lease"})
+    assert "office" not in cluster.client.get_passage(last_id)["metadata"]
 
 
 def test_many_concurrent_amendments_all_succeed_and_leave_one_version(start_cluster):

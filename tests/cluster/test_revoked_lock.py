@@ -20,7 +20,7 @@ def has_client_field(cluster, passage_id="lease#0"):
     ("path", "fields"), [("/v1/delete", {}), ("/v1/update", {"remove": ["client"]})], ids=["delete", "update"]
 )
 def test_change_that_an_amendment_overtakes_is_not_acknowledged(start_cluster, path, fields):
-    """The amendment copies `client` from the second step's passages to passage 0, and deletes them."""
+    """The amendment gives `client` back to passage 0, and deletes the second step's passages."""
     cluster = start_cluster(shards=1)
     write_documents(cluster, make_document("lease", make_clauses(CLAUSE_COUNT), client="vandelay"))
     body = {"filter": {"client": "vandelay"}, "confirm": True, **fields}
@@ -34,7 +34,11 @@ def test_change_that_an_amendment_overtakes_is_not_acknowledged(start_cluster, p
         )
         cluster.pause_processes("gateway-1")
         try:
-            write_documents(cluster, make_document("lease", make_clauses(1, "Vendor")))
+            amendment = make_document("lease", make_clauses(1, "Vendor"))
+            # It is refused if only some passages have lost the field.
+            errors = write_documents(cluster, amendment)["errors"]
+            if errors:
+                write_documents(cluster, amendment | {"client": "vandelay"})
         finally:
             cluster.resume_processes("gateway-1")
     assert change.result().status == 503 or not has_client_field(cluster)

@@ -2,6 +2,7 @@
 
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/routes.h"
+#include "gateway/documents/hidden_documents.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
@@ -39,6 +40,9 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
   Result<BulkPlan> plan = co_await run_work(&context.workers, [&] { return plan_request(context, request); });
   if (!plan) {
     co_return make_error_response(plan.error());
+  }
+  if (const Status status = co_await refuse_hidden_documents(context, request.caller, *plan); !status) {
+    co_return make_error_response(status.error());
   }
   std::string().swap(request.http.body);
   const std::vector<AuditedLine> lines = std::move(plan->audited_lines);

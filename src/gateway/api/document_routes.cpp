@@ -39,7 +39,8 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
     co_return tl::unexpected(range ? mandatory_filter.error() : range.error());
   }
   MemoryReservation& memory = *request.http.response_memory;
-  const Result<PassagePage> page = co_await read_document(context, *range, *mandatory_filter, memory);
+  const Result<PassagePage> page =
+      co_await read_document(context, request, *range, *mandatory_filter, memory);
   if (!page) {
     co_return tl::unexpected(page.error());
   }
@@ -76,9 +77,10 @@ Task<Result<std::string>> serve_update(const GatewayContext& context, const ApiR
     co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
   }
   ChangeAudit updates(request, "updated_ids");
-  const Status status = co_await update_targets(context, request, *selection->targets, *change, updates);
+  const Result<uint64_t> updated_count =
+      co_await update_targets(context, request, selection->change_id, *selection->targets, *change, updates);
   updates.finish_audit();
-  co_return status.map([&] { return fmt::format(R"({{"updated_count":{}}})", updates.get_passage_count()); });
+  co_return updated_count.map([](uint64_t count) { return fmt::format(R"({{"updated_count":{}}})", count); });
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
+#include "gateway/documents/hidden_documents.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/write/request_identity.h"
 #include "gateway/write/shard_write.h"
@@ -79,19 +80,13 @@ Result<PassageWrite> build_batch(const ApiRequest& request) {
   return write;
 }
 
-void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
-  Result<PassageWrite> write = build_batch(request);
-  const Result<TopologyPointer> topology = context.topology_source.get_topology();
-  if (!write || !topology) {
-    respond(make_error_response(write ? topology.error() : write.error()));
-    return;
-  }
-  const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  const proto::Mutation& mutation = write->batch.mutations(0);
+void send_write(const GatewayContext& context, ShardId shard, PassageWrite write, ApiRequest request,
+                HttpResponder respond) {
+  const proto::Mutation& mutation = write.batch.mutations(0);
   const uint64_t content_hash = compute_content_hash(hash_bytes(mutation.text()), mutation.metadata());
   const std::weak_ptr<const Stream> connection = request.http.connection;
-  write_to_shard(context, shard, std::move(write->batch), connection, OverloadPolicy::kRefuse,
-                 [request = std::move(request), content_hash, refusal = std::move(write->refusal),
+  write_to_shard(context, shard, std::move(write.batch), connection, OverloadPolicy::kRefuse,
+                 [request = std::move(request), content_hash, refusal = std::move(write.refusal),
                   respond = std::move(respond)](const Result<proto::WriteResponse>& result) mutable {
                    if (!result) {
                      respond(make_error_response(result.error()));
@@ -101,6 +96,36 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
                      respond(make_write_response(request, result->versions(0), content_hash));
                    }
                  });
+}
+
+Task<> check_document_and_send(const GatewayContext& context, ShardId shard, PassageWrite write,
+                               ApiRequest request, HttpResponder respond) {
+  proto::Mutation* const mutation = write.batch.mutable_mutations(0);
+  const auto refusals = co_await refuse_hidden_documents(context, request.caller, std::span(&mutation, 1));
+  if (!refusals) {
+    respond(make_error_response(refusals.error()));
+    co_return;
+  }
+  if (!refusals->empty()) {
+    write.refusal = refusals->front().error;
+  }
+  send_write(context, shard, std::move(write), std::move(request), std::move(respond));
+}
+
+void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
+  Result<PassageWrite> write = build_batch(request);
+  const Result<TopologyPointer> topology = context.topology_source.get_topology();
+  if (!write || !topology) {
+    respond(make_error_response(write ? topology.error() : write.error()));
+    return;
+  }
+  const ShardId shard = (*topology)->find_shard(request.path_parameter);
+  if (write->refusal || request.caller.mandatory_filter.empty()) {
+    send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
+  } else {
+    spawn_task(context.cluster_loop, check_document_and_send(context, shard, std::move(*write),
+                                                             std::move(request), std::move(respond)));
+  }
 }
 
 void handle_write(const GatewayContext& context, ApiRequest request, HttpResponder respond) {

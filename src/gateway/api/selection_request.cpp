@@ -7,6 +7,8 @@
 #include "common/json.h"
 #include "embedding/phrases/text_conditions.h"
 #include "gateway/api/json_fields.h"
+#include "gateway/documents/change_state.h"
+#include "gateway/documents/filter_change.h"
 #include "gateway/selection/change_guard.h"
 
 namespace driftless {
@@ -98,6 +100,10 @@ Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& 
       WriteTargets::create(context, selection->requested_filter, request.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(targets);
   selection->targets.emplace(std::move(*targets));
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  DRIFTLESS_RETURN_IF_ERROR(origin);
+  // No body is valid for both an update and a delete.
+  selection->change_id = selection->is_dry_run ? "" : compute_change_id(*origin, "filter", request.http.body);
   return selection;
 }
 
@@ -114,6 +120,11 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
   }
   if (!mistake || (!*mistake && !selection.is_dry_run && !selection.targets->can_be_undecided())) {
     co_return mistake;
+  }
+  // Asked after the checks, because a concurrent attempt may be what has made them fail.
+  if (const Result<bool> is_repeated = co_await has_earlier_attempt(context, selection.change_id);
+      !is_repeated || *is_repeated) {
+    co_return is_repeated.map([](bool) { return std::optional<std::string>(); });
   }
   const Result<uint64_t> match_count = co_await selection.targets->count_targets();
   if (!match_count) {

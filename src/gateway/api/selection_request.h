@@ -18,6 +18,7 @@ struct Selection {
   bool is_dry_run = false;
   bool is_confirmed = false;
   std::optional<WriteTargets> targets;  // Set by parse_change.
+  std::string change_id;                // Likewise. See compute_change_id.
   boost::json::object other_fields;  // Accepted fields that are not among the above, for the route to parse.
 };
 

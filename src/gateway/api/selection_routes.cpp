@@ -46,12 +46,10 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
     co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
   }
   ChangeAudit deletions(request, "deleted_ids");
-  const Status status = co_await delete_targets(context, request, *selection->targets, deletions);
+  const Result<uint64_t> deleted_count =
+      co_await delete_targets(context, request, selection->change_id, *selection->targets, deletions);
   deletions.finish_audit();
-  if (!status) {
-    co_return tl::unexpected(status.error());
-  }
-  co_return fmt::format(R"({{"deleted_count":{}}})", deletions.get_passage_count());
+  co_return deleted_count.map([](uint64_t count) { return fmt::format(R"({{"deleted_count":{}}})", count); });
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "gateway/documents/document_change.h"
 
+#include <set>
+
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/documents/file_identity.h"
@@ -32,33 +34,52 @@ absl::flat_hash_set<std::string> list_encoded_fields(const json::object& metadat
   return fields;
 }
 
-Status add_stored_fields(json::object& metadata, const absl::flat_hash_set<std::string>& stored_metadata) {
-  const absl::flat_hash_set<std::string> named_fields = list_encoded_fields(metadata);
-  for (const std::string& text : stored_metadata) {
-    for (const auto& [field, value] : parse_metadata(text)) {
-      if (named_fields.contains(encode_field(field))) {
-        continue;
-      }
-      json::value& kept_value = metadata[field];
-      if (kept_value.is_null()) {
-        kept_value = value;
-      } else if (!value.is_null() && kept_value != value) {
-        return make_error(
-            ErrorCode::kConflict,
-            "the stored passages of the document differ in metadata.{}, which is {} and {}: give "
-            "that field its new value, or null",
-            abbreviate_text(field, 80), abbreviate_json(kept_value), abbreviate_json(value));
-      }
+// Returns the stored fields that line does not name.
+Result<json::object> find_kept_fields(const DocumentLine& line, const MetadataSet& stored_metadata) {
+  const absl::flat_hash_set<std::string> named_fields = list_encoded_fields(parse_metadata(line.metadata));
+  return find_common_fields(stored_metadata, [&](std::string_view field) {
+    return field != kDocumentField && !named_fields.contains(encode_field(field));
+  });
+}
+
+Status check_is_document(std::string_view id, const DocumentChange& change) {
+  if (change.metadata.empty() ||
+      std::ranges::any_of(change.metadata, std::bind_front(has_document_field, id))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "the document \"{0}\" would replace {1} passages that were not written as a document, such as "
+      "\"{0}#{2}\": choose another id, or delete them first",
+      id, change.stored_versions.size(),
+      std::min_element(change.stored_versions.begin(), change.stored_versions.end())->first);
+}
+
+// Leaves out the metadata that a failed write of lines has stored. Each of several lines would otherwise be
+// refused for the fields that only the others name.
+void remove_final_metadata(std::span<const DocumentLine> lines, const std::string& id,
+                           MetadataSet& metadata) {
+  std::vector<const DocumentLine*> own_lines;
+  for (const DocumentLine& line : lines) {
+    if (std::ranges::count(line.ids, id) != 0) {
+      own_lines.push_back(&line);
     }
   }
-  return {};
+  const std::vector<std::string> texts(metadata.begin(), metadata.end());
+  for (size_t index = 0; own_lines.size() > 1 && index < 2; ++index) {
+    if (build_final_metadata(own_lines, id, {texts[index]}) == texts[1 - index]) {
+      metadata = {texts[index]};
+    }
+  }
 }
 
 Result<std::string> build_metadata(const DocumentLine& line, std::string_view id,
-                                   const DocumentChange& change) {
+                                   const MetadataSet& stored_metadata) {
   json::object metadata = parse_metadata(line.metadata);
   DRIFTLESS_RETURN_IF_ERROR(add_document_field(metadata, id));
-  DRIFTLESS_RETURN_IF_ERROR(add_stored_fields(metadata, change.metadata));
+  const Result<json::object> kept_fields = find_kept_fields(line, stored_metadata);
+  DRIFTLESS_RETURN_IF_ERROR(kept_fields);
+  metadata.insert(kept_fields->begin(), kept_fields->end());
   std::string text = format_json(std::move(metadata));
   if (text.size() > kMaxMetadataBytes) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -94,11 +115,7 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
                            std::span<DocumentChange> changes, DocumentRules& rules) {
   const size_t index = find_target_index(line, ids, changes);
   DocumentChange& change = changes[index];
-  for (const std::string& metadata : change.metadata) {
-    if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
-      return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
-    }
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_document_visible(change.metadata, rules.mandatory_filter));
   if (line.texts.empty()) {
     change.metadata.clear();
     change.line = &line;
@@ -109,7 +126,8 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
     return make_error(ErrorCode::kInvalidArgument, "id has {} bytes with the suffix #{}, the limit is {}",
                       id_bytes, line.texts.size() - 1, kMaxIdBytes);
   }
-  const Result<std::string> metadata = build_metadata(line, ids[index], change);
+  DRIFTLESS_RETURN_IF_ERROR(check_is_document(ids[index], change));
+  const Result<std::string> metadata = build_metadata(line, ids[index], change.metadata);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, rules.mandatory_filter));
   DRIFTLESS_RETURN_IF_ERROR(check_file_identity(line, index, *metadata, ids, changes, rules));
@@ -119,14 +137,78 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   return {};
 }
 
+std::vector<LineResult> apply_document_lines(std::span<const DocumentLine> lines,
+                                             std::span<const std::string> ids,
+                                             std::span<DocumentChange> changes, DocumentRules& rules) {
+  for (size_t index = 0; index < ids.size(); ++index) {
+    MetadataSet& metadata = changes[index].metadata;
+    if (metadata.size() == 2 && check_document_visible(metadata, rules.mandatory_filter)) {
+      remove_final_metadata(lines, ids[index], metadata);
+    }
+  }
+  std::vector<LineResult> results;
+  for (const DocumentLine& line : lines) {
+    results.push_back(apply_document_line(line, ids, changes, rules).map([&]() -> size_t {
+      return std::ranges::find(changes, &line, &DocumentChange::line) - changes.begin();
+    }));
+  }
+  return results;
+}
+
+bool has_document_field(std::string_view id, std::string_view metadata) {
+  json::object fields = parse_metadata(metadata);
+  return fields.contains(kDocumentField) && add_document_field(fields, id).has_value();
+}
+
+Status check_document_visible(const MetadataSet& stored_metadata, const Filter& mandatory_filter) {
+  for (const std::string& metadata : stored_metadata) {
+    if (!check_metadata_visible(metadata, mandatory_filter)) {
+      return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
+    }
+  }
+  return {};
+}
+
+Result<json::object> find_common_fields(const MetadataSet& stored_metadata,
+                                        absl::FunctionRef<bool(std::string_view field)> is_selected) {
+  json::object common_fields;
+  // In a fixed order, so that a repeated request gets the same message.
+  const std::set<std::string_view> texts(stored_metadata.begin(), stored_metadata.end());
+  for (const std::string_view text : texts) {
+    json::object fields = parse_metadata(text);
+    for (const auto& [field, value] : fields) {
+      if (is_selected(field)) {
+        common_fields.emplace(field, text.data() == texts.begin()->data() ? value : json::value());
+      }
+    }
+    for (const auto& [field, value] : common_fields) {
+      if (fields[field] != value) {
+        return make_error(
+            ErrorCode::kConflict,
+            "the stored passages of the document differ in metadata.{}, which is {} and {}: give "
+            "that field its new value, or null",
+            abbreviate_text(field, 80), abbreviate_json(value), abbreviate_json(fields[field]));
+      }
+    }
+  }
+  return common_fields;
+}
+
+Result<std::string> build_final_metadata(std::span<const DocumentLine* const> lines, std::string_view id,
+                                         MetadataSet stored_metadata) {
+  Result<std::string> metadata;
+  for (const DocumentLine* line : lines) {
+    metadata = line->texts.empty() ? std::string() : build_metadata(*line, id, stored_metadata);
+    DRIFTLESS_RETURN_IF_ERROR(metadata);
+    stored_metadata = metadata->empty() ? MetadataSet() : MetadataSet{*metadata};
+  }
+  return metadata;
+}
+
 bool keeps_unnamed_fields(const DocumentChange& change, std::string_view edited_metadata) {
-  const json::object named_fields = parse_metadata(change.line->metadata);
-  const json::object new_fields = parse_metadata(*change.metadata.begin());
-  return std::ranges::all_of(parse_metadata(edited_metadata), [&](const json::key_value_pair& member) {
-    const json::value* new_value = new_fields.if_contains(member.key());
-    return member.value().is_null() || member.key() == kDocumentField ||
-           named_fields.contains(member.key()) || (new_value != nullptr && *new_value == member.value());
-  });
+  MetadataSet metadata = change.metadata;
+  metadata.emplace(edited_metadata);
+  return find_kept_fields(*change.line, metadata).has_value();
 }
 
 }  // namespace driftless

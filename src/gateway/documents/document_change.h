@@ -4,19 +4,25 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <absl/functional/function_ref.h>
+
+#include <boost/json/object.hpp>
 #include <span>
 
 #include "gateway/documents/document_plan.h"
 
 namespace driftless {
 
+using MetadataSet = absl::flat_hash_set<std::string>;
+
 // One document, from its stored state to the one that the lines leave.
 struct DocumentChange {
   absl::flat_hash_map<uint64_t, Version> stored_versions;  // By the N of each stored passage ID#N.
   // The distinct metadata of the passages. After a line that is not a delete, it has one element.
-  absl::flat_hash_set<std::string> metadata;
+  MetadataSet metadata;
   // The last line that is accepted for this document, if any. It decides the texts.
   const DocumentLine* line = nullptr;
+  absl::flat_hash_set<uint64_t> kept_indexes;  // The passages that a repetition neither writes nor deletes.
 };
 
 // Each passage stores its document's metadata. So that a small request cannot fill a disk, the passages of a
@@ -43,8 +49,33 @@ struct DocumentRules {
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
                                          std::span<DocumentChange> changes, DocumentRules& rules);
 
-// For a passage that a put has edited since it was read. Returns whether the new passages keep each of its
-// fields that change.line does not name.
+// The index in ids of the document that a line changes, or why the line is refused.
+using LineResult = Result<size_t>;
+
+// Calls apply_document_line for each line. The passages that a failed write of the same lines has left do not
+// count as differing from the others.
+std::vector<LineResult> apply_document_lines(std::span<const DocumentLine> lines,
+                                             std::span<const std::string> ids,
+                                             std::span<DocumentChange> changes, DocumentRules& rules);
+
+// Whether metadata has the field that a write of the document id gives each passage.
+bool has_document_field(std::string_view id, std::string_view metadata);
+
+// Fails with kForbidden unless all of stored_metadata matches mandatory_filter.
+[[nodiscard]] Status check_document_visible(const MetadataSet& stored_metadata,
+                                            const Filter& mandatory_filter);
+
+// Returns the selected fields of stored_metadata. Fails with kConflict unless each has one value throughout.
+// A field that is absent has the value null.
+[[nodiscard]] Result<boost::json::object> find_common_fields(
+    const MetadataSet& stored_metadata, absl::FunctionRef<bool(std::string_view field)> is_selected);
+
+// Returns the metadata that lines leave in the document id, or an empty string if they delete it.
+[[nodiscard]] Result<std::string> build_final_metadata(std::span<const DocumentLine* const> lines,
+                                                       std::string_view id, MetadataSet stored_metadata);
+
+// For a passage that a put has edited since it was read. Returns whether change.line would have had the same
+// result after that put.
 bool keeps_unnamed_fields(const DocumentChange& change, std::string_view edited_metadata);
 
 }  // namespace driftless

@@ -20,6 +20,10 @@ struct DocumentLock::State {
     proto::DocumentLockChange& change = *batch.mutable_lock_change();
     change.set_kind(kind);
     change.set_owner(owner);
+    change.set_revokes_by_owner(true);
+    if (replaced_fields) {
+      *change.mutable_replaced_fields() = *replaced_fields;
+    }
     if (kind == proto::DocumentLockChange::REQUEST) {
       change.mutable_id_hashes()->Add(id_hashes.begin(), id_hashes.end());
     }
@@ -27,15 +31,17 @@ struct DocumentLock::State {
   }
 
   // Returns whether the lock is held.
-  Task<Result<bool>> commit_change(proto::DocumentLockChange::Kind kind, ClientConnection connection) {
-    proto::WriteBatch batch = make_batch(kind);
+  Task<Result<bool>> commit_change(proto::WriteBatch batch, ClientConnection connection) {
     const auto reply = co_await commit_to_shard(context, kLockShard, std::move(batch), std::move(connection));
     co_return reply.map([this](const proto::WriteResponse& response) {
-      if (response.versions_size() != 2) {
+      if (response.versions_size() < 2) {
         return false;
       }
       fencing_token.set_token(response.versions(0));
       fencing_token.set_min_token(response.versions(1));
+      fencing_token.mutable_exempt_owners()->Assign(response.versions().begin() + 2,
+                                                    response.versions().end());
+      fencing_token.set_owner(owner);
       return true;
     });
   }
@@ -44,13 +50,15 @@ struct DocumentLock::State {
   static Task<> renew_until_released(std::shared_ptr<State> state) {
     const ClientConnection no_connection;
     for (co_await sleep_for(kRenewalInterval); !state->is_released; co_await sleep_for(kRenewalInterval)) {
-      std::ignore = co_await state->commit_change(proto::DocumentLockChange::RENEW, no_connection);
+      proto::WriteBatch renewal = state->make_batch(proto::DocumentLockChange::RENEW);
+      std::ignore = co_await state->commit_change(std::move(renewal), no_connection);
     }
   }
 
   const GatewayContext& context;
   const uint64_t owner = generate_random_id();
   std::vector<uint64_t> id_hashes;
+  std::optional<proto::ReplacedFields> replaced_fields;
   proto::FencingToken fencing_token;
   bool is_released = false;
 };
@@ -70,12 +78,20 @@ Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::func
     status = co_await work();
   }
   if (status && has_unconfirmed_read_) {
-    status = co_await confirm_reads(request);
+    proto::ChangeStateUpdate no_update;
+    status = co_await commit_state(request, std::move(no_update));
+  }
+  state_->is_released = true;
+  proto::WriteBatch release = state_->make_batch(proto::DocumentLockChange::RELEASE);
+  if (status && final_state_) {
+    *release.mutable_lock_change()->mutable_state_update() = std::move(*final_state_);
+    const ClientConnection no_connection;  // The work is done, even if its client has left.
+    const Result<bool> reply = co_await state_->commit_change(std::move(release), no_connection);
+    co_return reply ? Status() : tl::unexpected(reply.error());
   }
   // The release need not precede the reply: the client's next request waits for it in the queue.
-  state_->is_released = true;
-  write_to_shard(state_->context, kLockShard, state_->make_batch(proto::DocumentLockChange::RELEASE),
-                 std::nullopt, OverloadPolicy::kWait, [](const Result<proto::WriteResponse>&) {});
+  write_to_shard(state_->context, kLockShard, std::move(release), std::nullopt, OverloadPolicy::kWait,
+                 [](const Result<proto::WriteResponse>&) {});
   co_return status;
 }
 
@@ -85,7 +101,10 @@ Task<Status> DocumentLock::acquire(const ApiRequest& request) {
   }
   spawn_task(co_await boost::asio::this_coro::executor, State::renew_until_released(state_));
   const ShardVisitor fence_shard = [&](ShardId shard) {
-    return commit_barrier(state_->context, shard, request, &state_->fencing_token);
+    proto::WriteBatch barrier;
+    *barrier.mutable_fencing_token() = state_->fencing_token;
+    barrier.set_progress_id(progress_id_);
+    return commit_barrier(state_->context, shard, request, std::move(barrier));
   };
   co_return co_await visit_shards(state_->context, kMaxConcurrentReadCount, fence_shard);
 }
@@ -94,15 +113,21 @@ void DocumentLock::add_fencing_token(proto::WriteBatch& batch) {
   // The next holder writes only after all shards reject this token, so any shard that accepts it confirms the
   // reads.
   has_unconfirmed_read_ = false;
-  // A revocation covers all lower tokens.
-  const bool is_outer_token_lower =
-      outer_lock_ != nullptr && outer_lock_->state_->fencing_token.token() < state_->fencing_token.token();
-  *batch.mutable_fencing_token() = (is_outer_token_lower ? outer_lock_->state_ : state_)->fencing_token;
+  *batch.mutable_fencing_token() = state_->fencing_token;
+  if (outer_lock_ != nullptr) {
+    *batch.mutable_outer_fencing_token() = outer_lock_->state_->fencing_token;
+  }
 }
 
-Task<Status> DocumentLock::confirm_reads(const ApiRequest& request) {
+void DocumentLock::set_replaced_fields(proto::ReplacedFields fields) {
+  state_->replaced_fields = std::move(fields);
+}
+
+Task<Status> DocumentLock::commit_state(const ApiRequest& request, proto::ChangeStateUpdate update) {
+  proto::WriteBatch renewal = state_->make_batch(proto::DocumentLockChange::RENEW);
+  *renewal.mutable_lock_change()->mutable_state_update() = std::move(update);
   const ClientConnection connection = request.http.connection;
-  const Result<bool> is_held = co_await state_->commit_change(proto::DocumentLockChange::RENEW, connection);
+  const Result<bool> is_held = co_await state_->commit_change(std::move(renewal), connection);
   co_return is_held.and_then([](bool value) -> Status {
     return value ? Status() : make_error(ErrorCode::kPreconditionFailed, "the document lock has expired");
   });
@@ -112,8 +137,8 @@ Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {
   const TimePoint deadline = Clock::now() + kWriteTimeout;
   const ClientConnection connection = request.http.connection;
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
-    const Result<bool> is_held =
-        co_await state_->commit_change(proto::DocumentLockChange::REQUEST, connection);
+    proto::WriteBatch batch = state_->make_batch(proto::DocumentLockChange::REQUEST);
+    const Result<bool> is_held = co_await state_->commit_change(std::move(batch), connection);
     if (!is_held || *is_held) {
       co_return is_held ? Status() : tl::unexpected(is_held.error());
     }

@@ -29,7 +29,16 @@ class DocumentLock {
   // that the lock was still held during that read.
   Task<Status> run_locked(const ApiRequest& request, const std::function<Task<Status>()>& work);
 
-  // Adds the current token, which is revoked with this lock or the outer one.
+  // Makes the barriers create this proto::ChangeProgress. Call it before run_locked.
+  void set_progress_id(std::string progress_id) { progress_id_ = std::move(progress_id); }
+  // Declares that work copies the other fields of stored passages. Call it before run_locked or commit_state.
+  void set_replaced_fields(proto::ReplacedFields fields);
+  // Applies update on the lock shard. Fails with kPreconditionFailed if the lock has expired.
+  Task<Status> commit_state(const ApiRequest& request, proto::ChangeStateUpdate update);
+  // If work succeeds, run_locked applies update with the release, and waits for that.
+  void set_final_state(proto::ChangeStateUpdate update) { final_state_ = std::move(update); }
+
+  // Adds the current tokens of this lock and the outer one.
   void add_fencing_token(proto::WriteBatch& batch);
   // Call it after a read that may follow a batch.
   void record_read() { has_unconfirmed_read_ = true; }
@@ -39,10 +48,11 @@ class DocumentLock {
 
   Task<Status> acquire(const ApiRequest& request);
   Task<Status> wait_for_grant(const ApiRequest& request);
-  Task<Status> confirm_reads(const ApiRequest& request);
 
   const DocumentLock* const outer_lock_;
   const std::shared_ptr<State> state_;  // Shared with the renewal.
+  std::string progress_id_;
+  std::optional<proto::ChangeStateUpdate> final_state_;
   bool has_unconfirmed_read_ = true;
 };
 

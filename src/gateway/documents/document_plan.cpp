@@ -25,15 +25,15 @@ Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules&
   std::vector<DocumentGroup> groups;
   size_t group_line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    return parse_document_line(input.text, date_order).map([&](const PassageLine&) {
-      if (groups.empty() || group_line_count == kMaxLockedDocumentCount ||
-          groups.back().text.size() >= kFullGroupBytes) {
-        groups.push_back({input.text, input.number});
-        group_line_count = 0;
-      }
-      groups.back().text = {groups.back().text.begin(), input.text.end()};
-      ++group_line_count;
-    });
+    // Invalid lines count too, so that a repeated request has the same groups in any release.
+    if (groups.empty() || group_line_count == kMaxLockedDocumentCount ||
+        groups.back().text.size() >= kFullGroupBytes) {
+      groups.push_back({input.text, input.number});
+      group_line_count = 0;
+    }
+    groups.back().text = {groups.back().text.begin(), input.text.end()};
+    ++group_line_count;
+    return parse_document_line(input.text, date_order).map([](const PassageLine&) {});
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   return DocumentPlan{std::move(groups), std::move(*errors)};

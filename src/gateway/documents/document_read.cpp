@@ -3,14 +3,17 @@
 #include <map>
 
 #include "common/passages/document_id.h"
+#include "gateway/documents/change_state.h"
+#include "gateway/documents/document_lock.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/write_batch.h"
 
 namespace driftless {
+namespace {
 
-Task<Result<PassagePage>> read_document(const GatewayContext& context, const DocumentRange& range,
-                                        const Filter& mandatory_filter, MemoryReservation& memory) {
+Task<Result<PassagePage>> select_passages(const GatewayContext& context, const DocumentRange& range,
+                                          const Filter& mandatory_filter) {
   std::map<uint64_t, Version> versions;  // By passage index. One more than the limit shows that more follow.
   bool has_passage = false;
   const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
@@ -45,8 +48,63 @@ Task<Result<PassagePage>> read_document(const GatewayContext& context, const Doc
       page.passages.back().set_version(version);
     }
   }
-  const Status status = co_await fetch_page_texts(context, page, memory);
-  co_return status.map([&] { return std::move(page); });
+  co_return page;
+}
+
+Task<Result<bool>> is_document_unfinished(const GatewayContext& context, const std::string& id) {
+  std::string no_change_id;
+  const auto state = co_await read_lock_shard(context, std::span(&id, 1), std::move(no_change_id));
+  co_return state.map([](const LockShardState& found) { return !found.unfinished_documents.empty(); });
+}
+
+// Fails with kConflict if the document is unfinished before or after the selection. A hidden document is not
+// found, whatever its state.
+Task<Result<PassagePage>> select_finished_passages(const GatewayContext& context, const DocumentRange& range,
+                                                   const Filter& mandatory_filter) {
+  Result<bool> is_unfinished = co_await is_document_unfinished(context, range.document_id);
+  if (!is_unfinished) {
+    co_return tl::unexpected(is_unfinished.error());
+  }
+  Result<PassagePage> page = co_await select_passages(context, range, mandatory_filter);
+  if (!page) {
+    co_return page;
+  }
+  if (!*is_unfinished) {
+    is_unfinished = co_await is_document_unfinished(context, range.document_id);
+  }
+  if (is_unfinished && *is_unfinished) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the document \"{}\" may be incomplete or a mixture of two versions, because its last "
+        "write has failed: write or delete it again",
+        range.document_id);
+  }
+  co_return is_unfinished.map([&](bool) { return std::move(*page); });
+}
+
+}  // namespace
+
+Task<Result<PassagePage>> read_document(const GatewayContext& context, const ApiRequest& request,
+                                        const DocumentRange& range, const Filter& mandatory_filter,
+                                        MemoryReservation& memory) {
+  Result<PassagePage> page = co_await select_finished_passages(context, range, mandatory_filter);
+  // Only under the lock is it certain that the write is not still running.
+  if (!page && page.error().code == ErrorCode::kConflict) {
+    DocumentLock lock(context, std::span(&range.document_id, 1));
+    const std::function<Task<Status>()> select_again = [&]() -> Task<Status> {
+      page = co_await select_finished_passages(context, range, mandatory_filter);
+      co_return Status();
+    };
+    if (const Status status = co_await lock.run_locked(request, select_again); !status) {
+      co_return make_error(ErrorCode::kUnavailable, "a write of the document has not finished: {}",
+                           status.error().message);
+    }
+  }
+  if (!page) {
+    co_return page;
+  }
+  const Status status = co_await fetch_page_texts(context, *page, memory);
+  co_return status.map([&] { return std::move(*page); });
 }
 
 }  // namespace driftless

@@ -1,6 +1,7 @@
 // Reads the passages of one document in their order.
 #pragma once
 
+#include "gateway/api/router.h"
 #include "gateway/selection/passage_fetch.h"
 
 namespace driftless {
@@ -13,7 +14,10 @@ struct DocumentRange {
 
 // Returns up to range.limit passages from ID#start_index on that match mandatory_filter. Fails with kNotFound
 // if no passage of the whole document does. memory grows by the texts. The context must have a topology.
-Task<Result<PassagePage>> read_document(const GatewayContext& context, const DocumentRange& range,
-                                        const Filter& mandatory_filter, MemoryReservation& memory);
+//
+// Waits for a write of the document that has begun, and fails with kConflict if that ends unfinished.
+Task<Result<PassagePage>> read_document(const GatewayContext& context, const ApiRequest& request,
+                                        const DocumentRange& range, const Filter& mandatory_filter,
+                                        MemoryReservation& memory);
 
 }  // namespace driftless

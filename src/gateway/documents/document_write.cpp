@@ -4,6 +4,7 @@
 #include "common/passages/document_source.h"
 #include "gateway/documents/document_change.h"
 #include "gateway/documents/document_lock.h"
+#include "gateway/documents/group_repetition.h"
 #include "gateway/documents/stored_copies.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/selection/document_selection.h"
@@ -23,6 +24,7 @@ struct RequestState {
   const GatewayContext& context;
   const ApiRequest& request;
   DocumentRules rules;
+  std::string change_id;  // Empty without an idempotency key.
   ChangeAudit documents{request, "documents"};
   ChangeAudit deletions{request, "deleted_ids"};
   BulkResult result;  // Its errors are in no order yet.
@@ -48,7 +50,10 @@ std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
 // Writes consecutive lines under one lock.
 class GroupWrite {
  public:
-  GroupWrite(RequestState& state, std::span<const DocumentLine> lines) : state_(state), lines_(lines) {}
+  GroupWrite(RequestState& state, const DocumentGroup& group, std::span<const DocumentLine> lines)
+      : state_(state),
+        lines_(lines),
+        change_id_(derive_change_id(state.change_id, std::to_string(group.first_line_number))) {}
 
   Task<Status> write_group() {
     for (const std::string& id : locked_ids_) {
@@ -56,6 +61,7 @@ class GroupWrite {
         co_return status;
       }
     }
+    lock_.set_progress_id(derive_progress_id(change_id_));
     const std::function<Task<Status>()> write = [this] { return replace_documents(); };
     co_return co_await lock_.run_locked(state_.request, write);
   }
@@ -71,50 +77,122 @@ class GroupWrite {
       std::function<Status(const proto::DocumentPassage&, const std::string& metadata)>;
 
   Task<Status> replace_documents() {
-    const StoredPassageVisitor add_passage = [this](const proto::DocumentPassage& passage,
-                                                    const std::string& metadata) {
-      DocumentChange& change = changes_[passage.document_index()];
-      change.stored_versions[passage.passage_index()] = passage.version();
-      change.metadata.insert(metadata);
-      return Status();
-    };
-    Status status = co_await visit_stored_passages(add_passage);
-    if (status) {
-      status = co_await run_work(&context_.workers, [this] { return apply_lines(); });
+    const Result<LockShardState> stored = co_await read_lock_shard(context_, locked_ids_, change_id_);
+    if (!stored) {
+      co_return tl::unexpected(stored.error());
     }
+    const std::optional<proto::ChangeRecord>& record = stored->record;
+    Task<Status> start = record ? continue_change(*record, stored->unfinished_documents) : begin_change();
+    Status status = co_await std::move(start);
     for (const Phase phase : {Phase::kPut, Phase::kDelete}) {
       for (std::vector<PassageReference> passages = list_passages(phase); status && !passages.empty();) {
         status = co_await write_step(phase, passages);
       }
     }
+    if (status) {
+      lock_.set_final_state(make_state_update(/*is_finished=*/true));
+      count_results();
+    }
     co_return status;
   }
 
-  Task<Status> visit_stored_passages(const StoredPassageVisitor& visit_passage) {
-    const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
-      Status status;
-      for (const proto::DocumentPassage& passage : page.passages()) {
-        status = status ? visit_passage(passage, page.metadata(static_cast<int>(passage.metadata_index())))
-                        : status;
-      }
-      return make_ready_task(std::move(status));
+  Task<Status> begin_change() {
+    const StoredPassageVisitor add_passage = std::bind_front(&GroupWrite::add_stored_passage, this);
+    if (const Status status = co_await visit_stored_passages(add_passage); !status) {
+      co_return status;
+    }
+    std::optional<proto::ReplacedFields> replaced_fields;
+    proto::ChangeStateUpdate update = co_await run_work(&context_.workers, [&] {
+      results_ = apply_document_lines(lines_, ids_, changes_, state_.rules);
+      replaced_fields = list_replaced_fields(changes_);
+      return make_state_update(/*is_finished=*/false);
+    });
+    if (update.unfinished_documents().empty()) {
+      co_return Status();
+    }
+    if (replaced_fields) {
+      lock_.set_replaced_fields(std::move(*replaced_fields));
+    }
+    state_.has_sent_mutations = true;  // A read refuses the documents from here on.
+    co_return co_await lock_.commit_state(state_.request, std::move(update));
+  }
+
+  Task<Status> continue_change(const proto::ChangeRecord& record, const UnfinishedDocuments& unfinished) {
+    const auto progress = co_await read_progress(context_, change_id_);
+    if (!progress) {
+      co_return tl::unexpected(progress.error());
+    }
+    GroupRepetition repetition(lines_, ids_, state_.request.caller, change_id_, record, unfinished,
+                               *progress);
+    const StoredPassageVisitor add_passage = [&](const proto::DocumentPassage& passage,
+                                                 const std::string& metadata) {
+      repetition.add_stored_passage(passage, metadata);
+      return add_stored_passage(passage, metadata);
     };
-    const ShardVisitor read_shard = [&](ShardId shard) {
-      return visit_document_passages(context_, shard, ids_, add_page);
+    if (const Status status = co_await visit_stored_passages(add_passage); !status) {
+      co_return status;
+    }
+    results_ = co_await run_work(&context_.workers,
+                                 [&] { return repetition.continue_lines(changes_, state_.rules); });
+    co_return Status();
+  }
+
+  Status add_stored_passage(const proto::DocumentPassage& passage, const std::string& metadata) {
+    DocumentChange& change = changes_[passage.document_index()];
+    change.stored_versions[passage.passage_index()] = passage.version();
+    change.metadata.insert(metadata);
+    return {};
+  }
+
+  proto::ChangeStateUpdate make_state_update(bool is_finished) const {
+    proto::ChangeStateUpdate update;
+    for (size_t index = 0; index < changes_.size(); ++index) {
+      if (const DocumentChange& change = changes_[index]; change.line != nullptr) {
+        proto::UnfinishedDocument& document =
+            is_finished ? *update.add_finished_documents() : *update.add_unfinished_documents();
+        document.set_id_digest(compute_id_digest(ids_[index]));
+        document.set_change_id(owner_id_);
+        document.set_metadata_hash(
+            is_finished || change.metadata.empty() ? 0 : hash_metadata(*change.metadata.begin()));
+      }
+    }
+    if (!change_id_.empty()) {
+      update.set_change_id(change_id_);
+      proto::ChangeRecord& record = *update.mutable_record();
+      record.set_is_finished(is_finished);
+      record_line_results(lines_, ids_, results_, record);
+      if (!is_finished) {
+        record.mutable_last_versions()->Add(last_versions_.begin(), last_versions_.end());
+      }
+    }
+    return update;
+  }
+
+  Task<Status> visit_stored_passages(const StoredPassageVisitor& visit_passage) {
+    const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
+      const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
+        last_versions_[to_underlying(shard)] = page.state().last_version();
+        Status status;
+        for (const proto::DocumentPassage& passage : page.passages()) {
+          status = status ? visit_passage(passage, page.metadata(static_cast<int>(passage.metadata_index())))
+                          : status;
+        }
+        return make_ready_task(std::move(status));
+      };
+      co_return co_await visit_document_passages(context_, shard, ids_, add_page);
     };
     co_return co_await visit_shards(context_, kMaxConcurrentReadCount, read_shard);
   }
 
-  Status apply_lines() {
-    for (const DocumentLine& line : lines_) {
-      if (Status status = apply_document_line(line, ids_, changes_, state_.rules)) {
+  void count_results() {
+    for (size_t index = 0; index < lines_.size(); ++index) {
+      if (results_[index]) {
         ++state_.result.acknowledged_count;
-        state_.passage_count += line.texts.size();
+        state_.passage_count += lines_[index].texts.size();
       } else {
-        state_.result.errors.push_back({line.line_number, std::move(status.error())});
+        state_.result.errors.push_back({lines_[index].line_number, results_[index].error()});
       }
     }
-    return {};
   }
 
   std::vector<PassageReference> list_passages(Phase phase) const {
@@ -134,6 +212,9 @@ class GroupWrite {
         }
       }
     }
+    std::erase_if(passages, [this](const PassageReference& passage) {
+      return changes_[passage.document_index].kept_indexes.contains(passage.passage_index);
+    });
     return passages;
   }
 
@@ -173,9 +254,7 @@ class GroupWrite {
       size_bytes += line.passage.id.size() + line.passage.text.size() + line.passage.metadata.size();
       // apply_document_line has checked the metadata against the mandatory filter.
       proto::Mutation& mutation = add_bulk_line(plan, planned_count, std::move(line));
-      if (phase == Phase::kPut) {
-        require_stored_version(passage, *mutation.mutable_condition());
-      }
+      require_stored_version(passage, *mutation.mutable_condition());
     }
     identify_batches(plan, state_.request.caller.mandatory_filter);
     return plan;
@@ -192,6 +271,8 @@ class GroupWrite {
     for (std::vector<BulkBatch>& batches : plan->batches) {
       for (BulkBatch& batch : batches) {
         lock_.add_fencing_token(batch.batch);
+        batch.batch.set_progress_id(derive_progress_id(change_id_));
+        batch.batch.set_records_id_hashes(!change_id_.empty());
       }
     }
     state_.has_sent_mutations = true;
@@ -243,7 +324,7 @@ class GroupWrite {
     co_return has_changed ? Status() : tl::unexpected(rejection);
   }
 
-  // Returns the puts whose condition has failed.
+  // Returns the passages whose condition has failed.
   Result<std::vector<PassageReference>> record_result(Phase phase, std::span<const PassageReference> passages,
                                                       const BulkResult& result) {
     for (const auto& [index, version] : result.versions) {
@@ -256,8 +337,7 @@ class GroupWrite {
       PassageReference& passage = conflicts.emplace_back(passages[index]);
       // This includes a passage that a put has moved behind the caller's wall since the read. The other
       // passages are written, so that is no 403 either.
-      if (phase != Phase::kPut || error.code != ErrorCode::kPreconditionFailed ||
-          ++passage.retry_count > kMaxRetryCount) {
+      if (error.code != ErrorCode::kPreconditionFailed || ++passage.retry_count > kMaxRetryCount) {
         return tl::unexpected(error);
       }
     }
@@ -267,10 +347,14 @@ class GroupWrite {
   RequestState& state_;
   const GatewayContext& context_ = state_.context;
   const std::span<const DocumentLine> lines_;
+  const std::string change_id_;  // Empty without an idempotency key.
+  const std::string owner_id_ = change_id_.empty() ? generate_random_bytes(kRequestIdBytes) : change_id_;
   const std::vector<std::string> locked_ids_ =
       list_sorted_ids(lines_, /*includes_possible_duplicates=*/false);
   const std::vector<std::string> ids_ = list_sorted_ids(lines_, /*includes_possible_duplicates=*/true);
   std::vector<DocumentChange> changes_{ids_.size()};  // Parallel to ids_.
+  std::vector<LineResult> results_;                   // Parallel to lines_.
+  std::vector<Version> last_versions_ = std::vector<Version>(context_.topology_source.get_shard_count());
   DocumentLock lock_{context_, locked_ids_};
 };
 
@@ -279,10 +363,13 @@ Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> gr
   for (const DocumentGroup& group : groups) {
     std::vector<DocumentLine> lines =
         co_await run_work(&state.context.workers, [&] { return parse_document_group(group, date_order); });
+    if (lines.empty()) {
+      continue;
+    }
     if (const Status status = co_await find_stored_copies(state.context, lines); !status) {
       co_return status;
     }
-    GroupWrite write(state, lines);
+    GroupWrite write(state, group, lines);
     if (const Status status = co_await write.write_group(); !status) {
       co_return status;
     }
@@ -299,20 +386,24 @@ std::string format_reply(RequestState& state) {
 
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
   const std::string& body = request.http.body;
-  const Result<DateOrderRules> date_order =
-      parse_write_origin(request).map([](const WriteOrigin& origin) { return origin.date_order; });
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  if (!origin) {
+    co_return tl::unexpected(origin.error());
+  }
+  std::string change_id;
   Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
-    return date_order.and_then(std::bind_front(plan_documents, std::string_view(body)));
+    change_id = compute_change_id(*origin, "documents", body);
+    return plan_documents(body, origin->date_order);
   });
   Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
   if (!plan || !mandatory_filter) {
     co_return tl::unexpected(plan ? mandatory_filter.error() : plan.error());
   }
-  RequestState state{context, request, {std::move(*mandatory_filter)}};
+  RequestState state{context, request, {std::move(*mandatory_filter)}, std::move(change_id)};
   state.rules.wall_exclusions = request.caller.wall_exclusions;
   state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);
-  const Status status = co_await write_groups(state, plan->groups, *date_order);
+  const Status status = co_await write_groups(state, plan->groups, origin->date_order);
   state.documents.finish_audit();
   state.deletions.finish_audit();
   if (status) {

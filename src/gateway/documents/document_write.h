@@ -10,8 +10,8 @@ namespace driftless {
 //
 // It locks a group of documents, reads their stored passages, and writes each new passage once. The old
 // passages beyond a document's new end are deleted after all its new ones are acknowledged, so a failure
-// never leaves it shorter than both versions. A repeated request writes everything again: skipping the puts
-// as duplicates, and then deleting, would truncate a version that was loaded in between.
+// never leaves it shorter than both versions. The lock shard lists the documents as unfinished meanwhile. See
+// group_repetition.h for a request that is repeated with its idempotency key.
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request);
 
 }  // namespace driftless

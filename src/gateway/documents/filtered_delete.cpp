@@ -7,25 +7,33 @@ namespace driftless {
 namespace {
 
 // The log applies each delete only if the passage still exists and still matches condition_filter.
-Task<Status> delete_passages(const GatewayContext& context, const ApiRequest& request,
-                             const TargetBatch& targets, ChangeAudit& deletions) {
+Task<Status> delete_passages(FilterChange& change, const TargetBatch& targets, ChangeAudit& deletions) {
   proto::WriteBatch batch;
-  if (targets.lock != nullptr) {
-    targets.lock->add_fencing_token(batch);
-  }
+  std::vector<std::string_view> ids;
   for (const proto::SelectedPassage& passage : targets.passages) {
-    proto::Mutation& mutation = *batch.add_mutations();
-    mutation.set_id(passage.id());
-    mutation.set_is_delete(true);
-    mutation.mutable_condition()->mutable_if_match()->set_matches_any(true);
+    if (change.is_later_write(targets.shard, passage.version())) {
+      change.record_left_match();
+      continue;
+    }
+    ids.emplace_back(passage.id());
+    proto::Mutation& mutation = add_mutation(batch, {.passage = {passage.id()}, .is_delete = true});
+    if (change.is_continued()) {
+      mutation.mutable_condition()->mutable_if_match()->add_versions(passage.version());
+    } else {
+      mutation.mutable_condition()->mutable_if_match()->set_matches_any(true);
+    }
+  }
+  if (ids.empty()) {
+    co_return Status();
   }
   identify_batch(batch, targets.condition_filter);
-  const ClientConnection connection = request.http.connection;
-  const auto reply = co_await commit_to_shard(context, targets.shard, std::move(batch), connection);
+  const auto reply = co_await change.commit_batch(targets.shard, std::move(batch), targets.lock);
   co_return reply.and_then([&](const proto::WriteResponse& response) -> Status {
     for (int index = 0; index < response.versions_size(); ++index) {
       if (check_mutation_applied(response.versions(index))) {
-        DRIFTLESS_RETURN_IF_ERROR(deletions.record_id(targets.passages[index].id()));
+        DRIFTLESS_RETURN_IF_ERROR(deletions.record_id(ids[index]));
+      } else if (change.is_continued()) {
+        change.record_left_match();
       }
     }
     return {};
@@ -34,20 +42,18 @@ Task<Status> delete_passages(const GatewayContext& context, const ApiRequest& re
 
 }  // namespace
 
-Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
-                            const WriteTargets& targets, ChangeAudit& deletions) {
-  bool has_sent_mutations = false;
+Task<Result<uint64_t>> delete_targets(const GatewayContext& context, const ApiRequest& request,
+                                      const std::string& change_id, const WriteTargets& targets,
+                                      ChangeAudit& deletions) {
+  FilterChange change(context, request, change_id, std::nullopt, deletions);
   const TargetVisitor delete_batch = [&](const TargetBatch& batch) {
-    has_sent_mutations = true;
-    return delete_passages(context, request, batch, deletions);
+    return delete_passages(change, batch, deletions);
   };
-  const Status status = co_await visit_targets_for_write(context, request, targets, nullptr, delete_batch);
-  if (status || (!has_sent_mutations && status.error().code == ErrorCode::kOverloaded)) {
-    co_return status;
-  }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the delete stopped after {} or more passages, so repeat it: {}",
-                       deletions.get_passage_count(), status.error().message);
+  const std::function<Task<Status>()> work = [&] {
+    return visit_targets_for_write(context, change, targets, delete_batch);
+  };
+  std::vector<std::string> no_lock_ids;
+  co_return co_await change.apply_once(std::move(no_lock_ids), work);
 }
 
 }  // namespace driftless

@@ -9,8 +9,9 @@ namespace driftless {
 // Deletes each target whose write was acknowledged, failed or abandoned before the call, unless an edit ends
 // its match first. A document loses its targets either before or after a concurrent amendment.
 //
-// After kUnavailable, some targets may be deleted. After any other error, none is.
-Task<Status> delete_targets(const GatewayContext& context, const ApiRequest& request,
-                            const WriteTargets& targets, ChangeAudit& deletions);
+// See FilterChange for change_id and the result.
+Task<Result<uint64_t>> delete_targets(const GatewayContext& context, const ApiRequest& request,
+                                      const std::string& change_id, const WriteTargets& targets,
+                                      ChangeAudit& deletions);
 
 }  // namespace driftless

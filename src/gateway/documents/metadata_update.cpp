@@ -1,5 +1,6 @@
 #include "gateway/documents/metadata_update.h"
 
+#include "gateway/documents/change_state.h"
 #include "gateway/documents/target_traversal.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/passage_fetch.h"
@@ -18,52 +19,60 @@ struct UpdateBatch {
   proto::WriteBatch batch;
   std::vector<std::string> written_ids;  // One per mutation.
   std::vector<std::string> unchanged_ids;
+  bool has_left_match = false;
 };
+
+proto::ReplacedFields list_replaced_fields(const MetadataChange& change) {
+  proto::ReplacedFields fields;
+  for (const std::string& field : change.get_changed_fields()) {
+    fields.add_hashes(hash_field_name(get_field_name(field)));
+  }
+  std::sort(fields.mutable_hashes()->begin(), fields.mutable_hashes()->end());
+  return fields;
+}
 
 class MetadataUpdate {
  public:
-  MetadataUpdate(const GatewayContext& context, const ApiRequest& request, const WriteTargets& targets,
-                 const MetadataChange& change, ChangeAudit& updates)
-      : context_(context), request_(request), targets_(targets), change_(change), updates_(updates) {}
+  MetadataUpdate(const GatewayContext& context, const ApiRequest& request, const std::string& change_id,
+                 const WriteTargets& targets, const MetadataChange& change, ChangeAudit& updates)
+      : context_(context),
+        change_id_(change_id),
+        targets_(targets),
+        change_(change),
+        updates_(updates),
+        attempt_(context, request, change_id, list_replaced_fields(change), updates) {}
 
-  Task<Status> update_all_targets() {
-    Status status;
-    // The first pass finds a passage whose metadata would exceed the limit, before any has changed.
-    if (change_.can_grow_metadata()) {
-      const TargetVisitor check_batch =
-          std::bind_front(&MetadataUpdate::visit_stored_targets, this, &MetadataUpdate::check_passages);
-      status = co_await visit_targets_for_read(context_, targets_, check_batch);
+  Task<Result<uint64_t>> update_all_targets() {
+    if (const Status status = co_await check_all_targets(); !status) {
+      co_return tl::unexpected(status.error());
     }
-    if (status) {
-      status = co_await write_all_targets();
+    std::vector<std::string> lock_ids;
+    if (targets_.get_document_ids().empty()) {
+      lock_ids.emplace_back(kUpdateLockId);
     }
-    if (status || (!has_sent_mutations_ && (status.error().code == ErrorCode::kInvalidArgument ||
-                                            status.error().code == ErrorCode::kOverloaded))) {
-      co_return status;
-    }
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the update stopped after {} or more passages, so repeat it: {}",
-                         updates_.get_passage_count(), status.error().message);
+    const TargetVisitor write_batch =
+        std::bind_front(&MetadataUpdate::visit_stored_targets, this, &MetadataUpdate::write_passages);
+    const std::function<Task<Status>()> work = [&] {
+      return visit_targets_for_write(context_, attempt_, targets_, write_batch);
+    };
+    co_return co_await attempt_.apply_once(std::move(lock_ids), work);
   }
 
  private:
   using Pass = Task<Status> (MetadataUpdate::*)(const TargetBatch&, Passages);
 
-  Task<Status> write_all_targets() {
-    const TargetVisitor write_batch =
-        std::bind_front(&MetadataUpdate::visit_stored_targets, this, &MetadataUpdate::write_passages);
-    if (!targets_.get_document_ids().empty()) {
-      co_return co_await visit_targets_for_write(context_, request_, targets_, nullptr, write_batch);
+  // Finds a passage whose metadata would exceed the limit, before any has changed.
+  Task<Status> check_all_targets() {
+    if (!change_.can_grow_metadata()) {
+      co_return Status();
     }
-    const std::string lock_id(kUpdateLockId);
-    DocumentLock lock(context_, std::span(&lock_id, 1));
-    const std::function<Task<Status>()> write = [&]() -> Task<Status> {
-      const Status status =
-          co_await visit_targets_for_write(context_, request_, targets_, &lock, write_batch);
-      lock.record_read();  // The last listing may have had nothing to write.
-      co_return status;
-    };
-    co_return co_await lock.run_locked(request_, write);
+    const Result<bool> is_repeated = co_await has_earlier_attempt(context_, change_id_);
+    if (!is_repeated || *is_repeated) {
+      co_return is_repeated ? Status() : tl::unexpected(is_repeated.error());
+    }
+    const TargetVisitor check_batch =
+        std::bind_front(&MetadataUpdate::visit_stored_targets, this, &MetadataUpdate::check_passages);
+    co_return co_await visit_targets_for_read(context_, targets_, check_batch);
   }
 
   Task<Status> visit_stored_targets(Pass pass, const TargetBatch& batch) {
@@ -116,27 +125,31 @@ class MetadataUpdate {
 
   // Returns the IDs of the passages that another write has changed since they were read.
   Task<Result<std::vector<std::string>>> commit_passages(const TargetBatch& batch, const Passages& passages) {
-    Result<UpdateBatch> update = co_await run_work(&context_.workers, [&] { return build_batch(passages); });
+    Result<UpdateBatch> update =
+        co_await run_work(&context_.workers, [&] { return build_batch(batch.shard, passages); });
     if (!update) {
       co_return tl::unexpected(update.error());
     }
+    if (update->has_left_match) {
+      attempt_.record_left_match();
+    }
     Result<proto::WriteResponse> reply;
     if (!update->written_ids.empty()) {
-      has_sent_mutations_ = true;
-      if (batch.lock != nullptr) {
-        batch.lock->add_fencing_token(update->batch);
-      }
-      const ClientConnection connection = request_.http.connection;
-      reply = co_await commit_to_shard(context_, batch.shard, std::move(update->batch), connection);
+      reply = co_await attempt_.commit_batch(batch.shard, std::move(update->batch), batch.lock);
     }
     co_return reply.and_then(
         [&](const proto::WriteResponse& response) { return record_outcomes(*update, response); });
   }
 
-  Result<UpdateBatch> build_batch(const Passages& passages) const {
+  Result<UpdateBatch> build_batch(ShardId shard, const Passages& passages) const {
     UpdateBatch update;
     for (const proto::StoredPassage& passage : passages) {
       Result<std::string> metadata = change_.apply_to(passage);
+      // This includes the passages that the earlier attempts have changed and counted.
+      if (attempt_.is_later_write(shard, passage.version())) {
+        update.has_left_match |= !metadata || *metadata != passage.metadata();
+        continue;
+      }
       DRIFTLESS_RETURN_IF_ERROR(metadata);
       if (*metadata == passage.metadata()) {
         update.unchanged_ids.push_back(passage.id());
@@ -200,18 +213,19 @@ class MetadataUpdate {
   }
 
   const GatewayContext& context_;
-  const ApiRequest& request_;
+  const std::string& change_id_;
   const WriteTargets& targets_;
   const MetadataChange& change_;
   ChangeAudit& updates_;
-  bool has_sent_mutations_ = false;
+  FilterChange attempt_;
 };
 
 }  // namespace
 
-Task<Status> update_targets(const GatewayContext& context, const ApiRequest& request,
-                            const WriteTargets& targets, const MetadataChange& change, ChangeAudit& updates) {
-  MetadataUpdate update(context, request, targets, change, updates);
+Task<Result<uint64_t>> update_targets(const GatewayContext& context, const ApiRequest& request,
+                                      const std::string& change_id, const WriteTargets& targets,
+                                      const MetadataChange& change, ChangeAudit& updates) {
+  MetadataUpdate update(context, request, change_id, targets, change, updates);
   co_return co_await update.update_all_targets();
 }
 

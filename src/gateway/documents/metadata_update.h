@@ -12,8 +12,9 @@ namespace driftless {
 // before the update would write the old values back. Updates whose filters name no document run one at a
 // time.
 //
-// After kUnavailable, some targets may be updated. After any other error, none is.
-Task<Status> update_targets(const GatewayContext& context, const ApiRequest& request,
-                            const WriteTargets& targets, const MetadataChange& change, ChangeAudit& updates);
+// See FilterChange for change_id and the result.
+Task<Result<uint64_t>> update_targets(const GatewayContext& context, const ApiRequest& request,
+                                      const std::string& change_id, const WriteTargets& targets,
+                                      const MetadataChange& change, ChangeAudit& updates);
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/passages/document_id.h"
+#include "gateway/documents/unfinished_targets.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/passage_listing.h"
 #include "gateway/selection/shard_selection.h"
@@ -46,13 +47,14 @@ void add_target(const Topology& topology, const proto::StoredPassage& passage, P
 
 class TargetTraversal {
  public:
-  // request is null for a traversal without locks and barriers.
-  TargetTraversal(const GatewayContext& context, const ApiRequest* request, const WriteTargets& targets,
-                  DocumentLock* outer_lock, const TargetVisitor& visit_batch)
+  // change is null for a traversal without locks and barriers.
+  TargetTraversal(const GatewayContext& context, FilterChange* change, const WriteTargets& targets,
+                  const TargetVisitor& visit_batch)
       : context_(context),
-        request_(request),
+        change_(change),
+        request_(change == nullptr ? nullptr : &change->get_request()),
         targets_(targets),
-        outer_lock_(outer_lock),
+        outer_lock_(change == nullptr ? nullptr : change->get_lock()),
         visit_batch_(visit_batch) {}
 
   Task<Status> visit_all_targets() {
@@ -61,7 +63,9 @@ class TargetTraversal {
       const GroupVisitor visit_group = std::bind_front(&TargetTraversal::visit_named_group, this);
       status = co_await visit_documents(targets_.get_document_ids(), visit_group);
     } else if (request_ != nullptr && outer_lock_ == nullptr) {  // Taking a lock commits the barriers too.
-      const ShardVisitor commit = [&](ShardId shard) { return commit_barrier(context_, shard, *request_); };
+      const ShardVisitor commit = [&](ShardId shard) {
+        return commit_barrier(context_, shard, *request_, {});
+      };
       status = co_await visit_shards(context_, kMaxConcurrentReadCount, commit);
     }
     for (std::optional<std::string> after_id = ""; status && after_id;) {
@@ -154,9 +158,29 @@ class TargetTraversal {
         status = co_await visit_group(group, nullptr);
       } else {
         DocumentLock lock(context_, group, outer_lock_);
-        const std::function<Task<Status>()> visit = [&] { return visit_group(group, &lock); };
+        if (const auto& fields = change_->get_replaced_fields()) {
+          lock.set_replaced_fields(*fields);
+        }
+        const std::function<Task<Status>()> visit = [&] {
+          return visit_locked_group(group, lock, visit_group);
+        };
         status = co_await lock.run_locked(*request_, visit);
       }
+    }
+    co_return status;
+  }
+
+  Task<Status> visit_locked_group(std::span<const std::string> document_ids, DocumentLock& lock,
+                                  const GroupVisitor& visit_group) {
+    UnfinishedTargets unfinished(context_, *change_, lock);
+    Status status = co_await unfinished.read_documents(document_ids);
+    if (status) {
+      unfinished_ = &unfinished;
+      status = co_await visit_group(document_ids, &lock);
+      unfinished_ = nullptr;
+    }
+    if (status) {
+      status = co_await unfinished.finish_deleted_documents();
     }
     co_return status;
   }
@@ -226,6 +250,11 @@ class TargetTraversal {
   // Small batches are sent together, so that a small change takes one round of writes.
   Task<Status> visit_passages(const PassagesByShard& passages, const TargetFilter& filter,
                               DocumentLock* lock) {
+    if (unfinished_ != nullptr) {
+      if (const Status status = co_await unfinished_->record_targets(passages); !status) {
+        co_return status;
+      }
+    }
     size_t batch_size = 1;
     for (const std::vector<proto::SelectedPassage>& shard_passages : passages) {
       batch_size = std::clamp(shard_passages.size(), batch_size, kTargetsPerBatch);
@@ -249,10 +278,12 @@ class TargetTraversal {
   }
 
   const GatewayContext& context_;
+  FilterChange* const change_;
   const ApiRequest* const request_;
   const WriteTargets& targets_;
   DocumentLock* const outer_lock_;
   const TargetVisitor& visit_batch_;
+  UnfinishedTargets* unfinished_ = nullptr;  // Of the group that is locked, if any.
   const TopologyPointer topology_ = context_.topology_source.get_topology().value();
   const size_t shard_count_ = topology_->shards.size();
   const size_t page_size_ = std::clamp(kTargetsPerBatch * shard_count_, kMinPageSize, kMaxPageSize);
@@ -260,16 +291,15 @@ class TargetTraversal {
 
 }  // namespace
 
-Task<Status> visit_targets_for_write(const GatewayContext& context, const ApiRequest& request,
-                                     const WriteTargets& targets, DocumentLock* outer_lock,
-                                     const TargetVisitor& visit_batch) {
-  TargetTraversal traversal(context, &request, targets, outer_lock, visit_batch);
+Task<Status> visit_targets_for_write(const GatewayContext& context, FilterChange& change,
+                                     const WriteTargets& targets, const TargetVisitor& visit_batch) {
+  TargetTraversal traversal(context, &change, targets, visit_batch);
   co_return co_await traversal.visit_all_targets();
 }
 
 Task<Status> visit_targets_for_read(const GatewayContext& context, const WriteTargets& targets,
                                     const TargetVisitor& visit_batch) {
-  TargetTraversal traversal(context, nullptr, targets, nullptr, visit_batch);
+  TargetTraversal traversal(context, nullptr, targets, visit_batch);
   co_return co_await traversal.visit_all_targets();
 }
 

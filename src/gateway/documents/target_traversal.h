@@ -4,7 +4,7 @@
 // read again, so a document is changed before or after an amendment, and other documents stay writable.
 #pragma once
 
-#include "gateway/documents/document_lock.h"
+#include "gateway/documents/filter_change.h"
 #include "gateway/selection/write_targets.h"
 #include "proto/selection.pb.h"
 
@@ -23,10 +23,9 @@ struct TargetBatch {
 using TargetVisitor = std::function<Task<Status>(const TargetBatch&)>;
 
 // Visits each target once, unless it is edited meanwhile. That includes the targets whose write had failed or
-// was abandoned before the call. outer_lock is null, or is held and covers no document.
-Task<Status> visit_targets_for_write(const GatewayContext& context, const ApiRequest& request,
-                                     const WriteTargets& targets, DocumentLock* outer_lock,
-                                     const TargetVisitor& visit_batch);
+// was abandoned before the call.
+Task<Status> visit_targets_for_write(const GatewayContext& context, FilterChange& change,
+                                     const WriteTargets& targets, const TargetVisitor& visit_batch);
 
 // The same without locks and barriers, so it may miss the targets of concurrent and failed writes.
 Task<Status> visit_targets_for_read(const GatewayContext& context, const WriteTargets& targets,

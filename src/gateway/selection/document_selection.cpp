@@ -14,7 +14,8 @@ constexpr size_t kMaxIdsPerRequest = 2000;
 
 Task<Status> visit_document_passages(const GatewayContext& context, ShardId shard,
                                      std::span<const std::string> document_ids,
-                                     const DocumentPageVisitor& visit_page) {
+                                     const DocumentPageVisitor& visit_page,
+                                     const std::vector<bool>* needs_all_pages) {
   std::string after_id;
   for (size_t first_index = 0; first_index < document_ids.size();) {
     const size_t end_index = std::min(document_ids.size(), first_index + kMaxIdsPerRequest);
@@ -37,7 +38,12 @@ Task<Status> visit_document_passages(const GatewayContext& context, ShardId shar
     if (page->is_truncated()) {
       const proto::DocumentPassage& last = *page->passages().rbegin();
       first_index = last.document_index();
-      after_id = format_passage_id({document_ids[first_index], last.passage_index()});
+      if (needs_all_pages != nullptr && !(*needs_all_pages)[first_index] &&
+          page->passages(0).document_index() == first_index) {
+        ++first_index;
+      } else {
+        after_id = format_passage_id({document_ids[first_index], last.passage_index()});
+      }
     }
   }
   co_return Status();

@@ -19,6 +19,8 @@ class MetadataChange {
   // Returns the passage's new metadata, in the form of Passage::metadata. Fails if it exceeds the limit.
   [[nodiscard]] Result<std::string> apply_to(const proto::StoredPassage& passage) const;
 
+  // Each is from encode_field().
+  const absl::flat_hash_set<std::string>& get_changed_fields() const { return changed_fields_; }
   bool can_grow_metadata() const { return !assignments_.empty(); }
 
  private:

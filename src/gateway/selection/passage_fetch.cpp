@@ -26,6 +26,11 @@ Task<Status> fetch_from_shard(const GatewayContext& context, ShardId shard,
     }
     size_t size_bytes = 0;
     for (proto::StoredPassage& stored : *fetched) {
+      // The shard may have given up a part of its history since the selection.
+      if (stored.id() != passages[index]->id()) {
+        co_return make_error(ErrorCode::kUnavailable, "shard {} has another passage under a listed version",
+                             to_underlying(shard));
+      }
       size_bytes += stored.ByteSizeLong();
       *passages[index++] = std::move(stored);
     }
@@ -54,12 +59,9 @@ Task<Status> fetch_passages(const GatewayContext& context, std::span<proto::Stor
 Task<Result<std::vector<proto::StoredPassage>>> fetch_leading_passages(const GatewayContext& context,
                                                                        ShardId shard,
                                                                        std::span<const Version> versions) {
-  proto::FetchRequest request;
-  for (const Version version : versions) {
-    proto::PassageReference& reference = *request.add_passages();
-    reference.set_shard(to_underlying(shard));
-    reference.set_version(version);
-  }
+  proto::FencedFetchRequest request;
+  request.set_shard(to_underlying(shard));
+  request.mutable_versions()->Add(versions.begin(), versions.end());
   for (const TimePoint deadline = Clock::now() + kShardReadTimeout; Clock::now() < deadline;) {
     auto reply = co_await call_any_replica<proto::FetchResponse>(context, shard, request, deadline,
                                                                  kShardReadHedgeDelay);

@@ -27,6 +27,12 @@ bool is_placeholder(const proto::Mutation& mutation) {
 void add_placeholder(proto::WriteBatch& batch, std::string id) {
   proto::Mutation& mutation = *batch.add_mutations();
   mutation.set_id(std::move(id));
+  replace_by_placeholder(mutation);
+}
+
+void replace_by_placeholder(proto::Mutation& mutation) {
+  mutation.clear_text();
+  mutation.clear_metadata();
   mutation.set_is_delete(true);
   // No passage is both present and absent.
   mutation.mutable_condition()->mutable_if_match()->set_matches_any(true);

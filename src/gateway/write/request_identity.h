@@ -27,6 +27,7 @@ struct IdentifiedLine {
 // Appends a mutation for a refused line. It changes nothing, and succeeds only if an earlier attempt applied
 // the line.
 void add_placeholder(proto::WriteBatch& batch, std::string id);
+void replace_by_placeholder(proto::Mutation& mutation);
 // False for a batch of placeholders whose lines every release refuses.
 bool needs_shard(const proto::WriteBatch& batch);
 

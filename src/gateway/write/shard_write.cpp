@@ -254,11 +254,7 @@ Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context
 }
 
 Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
-                            const proto::FencingToken* fencing_token) {
-  proto::WriteBatch barrier;
-  if (fencing_token != nullptr) {
-    *barrier.mutable_fencing_token() = *fencing_token;
-  }
+                            proto::WriteBatch barrier) {
   const ClientConnection connection = request.http.connection;
   const auto reply = co_await commit_to_shard(context, shard, std::move(barrier), connection);
   co_return reply ? Status() : tl::unexpected(reply.error());

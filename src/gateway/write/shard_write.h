@@ -29,9 +29,10 @@ Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context
                                                    proto::WriteBatch batch,
                                                    ClientConnection client_connection);
 
-// Commits an empty batch. A write that failed or was abandoned before the call is then visible to reads, or
-// is never applied. Any write that chooses its mutations by a read needs a barrier before that read.
+// Commits a batch without mutations. A write that failed or was abandoned before the call is then visible to
+// reads, or is never applied. Any write that chooses its mutations by a read needs a barrier before that
+// read.
 Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
-                            const proto::FencingToken* fencing_token = nullptr);
+                            proto::WriteBatch barrier);
 
 }  // namespace driftless

@@ -1,6 +1,7 @@
 #include "storage/shard/document_reader.h"
 
 #include "common/passages/document_id.h"
+#include "storage/shard/change_rows.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
 
@@ -16,6 +17,9 @@ class DocumentReader {
       : tables_(tables), shard_(shard), max_bytes_(max_bytes) {}
 
   Result<proto::DocumentResponse> read_documents(const proto::DocumentRequest& request) && {
+    Result<proto::ChangeState> state = read_change_rows(tables_, shard_, request.state(), snapshot_.get());
+    DRIFTLESS_RETURN_IF_ERROR(state);
+    *response_.mutable_state() = std::move(*state);
     for (int index = 0; index < request.document_ids_size() && !response_.is_truncated(); ++index) {
       DRIFTLESS_RETURN_IF_ERROR(read_document(index, request.document_ids(index),
                                               index == 0 ? request.after_id() : std::string_view()));

@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "replication/batch_compression.h"
 #include "replication/document_locks.h"
+#include "storage/shard/change_rows.h"
 
 namespace driftless {
 namespace {
@@ -117,7 +118,10 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
           rejection = filters.error();
           return tl::unexpected(*rejection);
         }
+        const std::vector<uint64_t> id_hashes = list_recorded_id_hashes(write);
         DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *filters));
+        DRIFTLESS_RETURN_IF_ERROR(
+            record_progress(tables_, write, id_hashes, *applied_.versions, applied_.position, *this));
         write_changes();
         write_texts(payload);
         proto::RequestOutcome outcome;
@@ -149,12 +153,17 @@ Result<proto::DocumentLockTable> EntryApplier::read_lock_table() const {
 }
 
 Status EntryApplier::change_document_lock(const proto::DocumentLockChange& change, Epoch epoch) {
-  return read_lock_table().map([&](proto::DocumentLockTable table) {
-    if (const auto token = apply_lock_change(table, change, {epoch, applied_.position})) {
-      applied_.versions = std::vector<Version>{token->token(), token->min_token()};
-    }
-    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), table.SerializeAsString());
-  });
+  Result<proto::DocumentLockTable> table = read_lock_table();
+  DRIFTLESS_RETURN_IF_ERROR(table);
+  const auto token = apply_lock_change(*table, change, {epoch, applied_.position});
+  if (token) {
+    applied_.versions = std::vector<Version>{token->token(), token->min_token()};
+    std::ranges::copy(token->exempt_owners(), std::back_inserter(*applied_.versions));
+  }
+  batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), table->SerializeAsString());
+  return token || change.kind() == proto::DocumentLockChange::RELEASE
+             ? apply_state_update(tables_, shard_, change.state_update(), applied_.position, *this, batch_)
+             : Status();
 }
 
 Result<Status> EntryApplier::check_fencing_token(const proto::WriteBatch& write) {
@@ -165,6 +174,9 @@ Result<Status> EntryApplier::check_fencing_token(const proto::WriteBatch& write)
   DRIFTLESS_RETURN_IF_ERROR(table);
   const uint64_t previous_min_token = table->min_token();
   Status status = apply_fencing_token(*table, write.fencing_token());
+  if (status && write.has_outer_fencing_token()) {
+    status = apply_fencing_token(*table, write.outer_fencing_token());
+  }
   if (table->min_token() != previous_min_token) {
     batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), table->SerializeAsString());
   }

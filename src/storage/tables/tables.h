@@ -33,11 +33,12 @@ enum class StateRow : char {
   kPack = 'p',           // By pack index.
   kTextBlock = 'b',      // By log position.
   kDocumentLocks = 'k',
+  kUnfinishedDocument = 'u',  // By the digest of its ID.
 };
 // All but kLogStart.
 inline constexpr std::array kSnapshotStateRows = {
-    StateRow::kShardState, StateRow::kRequestRecord, StateRow::kRequestId,    StateRow::kSuperseded,
-    StateRow::kPack,       StateRow::kTextBlock,     StateRow::kDocumentLocks};
+    StateRow::kShardState, StateRow::kRequestRecord, StateRow::kRequestId,     StateRow::kSuperseded,
+    StateRow::kPack,       StateRow::kTextBlock,     StateRow::kDocumentLocks, StateRow::kUnfinishedDocument};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

@@ -16,6 +16,10 @@ class DocumentLocksTest : public testing::Test {
     change.set_owner(owner);
     change.mutable_id_hashes()->Add(id_hashes.begin(), id_hashes.end());
     change.set_time_ms(time_ms_);
+    change.set_revokes_by_owner(revokes_by_owner_);
+    if (replaced_fields_) {
+      *change.mutable_replaced_fields() = *replaced_fields_;
+    }
     point_.position = point_.position + 1;
     return apply_lock_change(table_, change, point_);
   }
@@ -23,6 +27,8 @@ class DocumentLocksTest : public testing::Test {
   proto::DocumentLockTable table_;
   LogPoint point_{Epoch{1}, LogPosition{}};
   int64_t time_ms_ = 1'000'000;
+  bool revokes_by_owner_ = true;
+  std::optional<proto::ReplacedFields> replaced_fields_;
 };
 
 TEST_F(DocumentLocksTest, grants_overlapping_locks_in_the_order_of_their_requests) {
@@ -55,6 +61,49 @@ TEST_F(DocumentLocksTest, revokes_only_the_tokens_that_were_not_renewed) {
   EXPECT_TRUE(apply_fencing_token(other_shard, successor));
   EXPECT_EQ(apply_fencing_token(other_shard, paused).error().code, ErrorCode::kPreconditionFailed);
   EXPECT_TRUE(apply_fencing_token(other_shard, renewed));
+}
+
+TEST_F(DocumentLocksTest, only_an_entry_of_an_earlier_release_revokes_the_old_token_of_a_renewed_lock) {
+  for (const bool revokes_by_owner : {false, true}) {
+    revokes_by_owner_ = revokes_by_owner;
+    table_.Clear();
+    const proto::FencingToken old_token = apply_change(Change::REQUEST, 1, {10}).value();
+    ASSERT_TRUE(apply_change(Change::REQUEST, 2, {20}));
+    time_ms_ += kContendedLockTimeout.count() + 1;
+    ASSERT_TRUE(apply_change(Change::RENEW, 1));
+    proto::DocumentLockTable other_shard;
+    ASSERT_TRUE(apply_fencing_token(other_shard, apply_change(Change::REQUEST, 3, {20}).value()));
+    EXPECT_EQ(apply_fencing_token(other_shard, old_token).has_value(), revokes_by_owner);
+
+    time_ms_ += kContendedLockTimeout.count() + 1;
+    const proto::FencingToken stale_exemption = apply_change(Change::RENEW, 3).value();
+    ASSERT_TRUE(apply_fencing_token(other_shard, apply_change(Change::REQUEST, 4, {10}).value()));
+    EXPECT_TRUE(apply_fencing_token(other_shard, stale_exemption));
+    EXPECT_FALSE(apply_fencing_token(other_shard, old_token));
+  }
+}
+
+TEST_F(DocumentLocksTest, reports_the_fields_that_an_owner_may_have_copied_since_a_position) {
+  const auto make_fields = [](std::initializer_list<uint64_t> hashes) {
+    proto::ReplacedFields fields;
+    fields.mutable_hashes()->Add(hashes.begin(), hashes.end());
+    return fields;
+  };
+  const auto run_write = [&](std::initializer_list<uint64_t> replaced_hashes) {
+    replaced_fields_ = make_fields(replaced_hashes);
+    apply_change(Change::REQUEST, 1, {10});
+    EXPECT_TRUE(may_have_copied_fields(table_, make_fields({9}), point_.position));
+    apply_change(Change::RELEASE, 1);
+    return point_.position;
+  };
+  const LogPosition first_end = run_write({5});
+  run_write({6, 7});
+  const LogPosition last_end = run_write({7, 8});
+  EXPECT_TRUE(may_have_copied_fields(table_, make_fields({7}), LogPosition{}));
+  EXPECT_FALSE(may_have_copied_fields(table_, make_fields({7}), first_end));
+  EXPECT_TRUE(may_have_copied_fields(table_, make_fields({6}), first_end));
+  EXPECT_TRUE(may_have_copied_fields(table_, make_fields({7, 8}), first_end));
+  EXPECT_FALSE(may_have_copied_fields(table_, make_fields({6}), last_end));
 }
 
 TEST_F(DocumentLocksTest, restarts_the_timeouts_on_the_clock_of_a_new_primary) {

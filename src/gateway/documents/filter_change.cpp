@@ -1,0 +1,141 @@
+#include "gateway/documents/filter_change.h"
+
+#include "gateway/documents/change_state.h"
+#include "gateway/write/shard_write.h"
+#include "replication/document_locks.h"
+
+namespace driftless {
+
+Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std::string& change_id) {
+  if (change_id.empty()) {
+    co_return false;
+  }
+  const Result<LockShardState> state = co_await read_lock_shard(context, {}, change_id);
+  co_return state.map([](const LockShardState& found) { return found.record.has_value(); });
+}
+
+Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_ids,
+                                                const std::function<Task<Status>()>& work) {
+  if (!change_id_.empty()) {
+    lock_ids.push_back('\xff' + change_id_);  // Invalid UTF-8, so no document has this ID.
+  }
+  Status status;
+  if (lock_ids.empty()) {
+    status = co_await work();
+  } else {
+    DocumentLock& lock = lock_.emplace(context_, lock_ids);
+    lock.set_progress_id(derive_progress_id(change_id_));
+    const std::function<Task<Status>()> run = [&]() -> Task<Status> {
+      Task<Status> task = change_id_.empty() ? work() : run_recorded(lock, work);
+      const Status outcome = co_await std::move(task);
+      lock.record_read();  // The last listing may have had nothing to write.
+      co_return outcome;
+    };
+    status = co_await lock.run_locked(request_, run);
+  }
+  const std::string_view name = replaced_fields_ ? "update" : "delete";
+  const uint64_t passage_count =
+      record_.is_finished() ? record_.passage_count() : earlier_count_ + changes_.get_passage_count();
+  if (status && record_.is_ambiguous()) {
+    status =
+        make_error(ErrorCode::kConflict,
+                   "the {} with this Idempotency-Key was interrupted, and has changed {} passages but not "
+                   "the matches that other requests wrote meanwhile: check the remaining matches, and "
+                   "send a request with a new key to change them",
+                   name, passage_count);
+  }
+  if (status) {
+    co_return passage_count;
+  }
+  if (const ErrorCode code = status.error().code;
+      !has_sent_mutations_ && (code == ErrorCode::kInvalidArgument || code == ErrorCode::kOverloaded ||
+                               code == ErrorCode::kConflict)) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the {} stopped after {} or more passages, so repeat it: {}",
+                       name, passage_count, status.error().message);
+}
+
+bool FilterChange::is_later_write(ShardId shard, Version version) const {
+  return is_continued() && version > record_.last_versions(static_cast<int>(to_underlying(shard)));
+}
+
+Task<Result<proto::WriteResponse>> FilterChange::commit_batch(ShardId shard, proto::WriteBatch batch,
+                                                              DocumentLock* lock) {
+  has_sent_mutations_ = true;
+  batch.set_progress_id(derive_progress_id(change_id_));
+  if (lock != nullptr) {
+    lock->add_fencing_token(batch);
+  }
+  return commit_to_shard(context_, shard, std::move(batch), request_.http.connection);
+}
+
+Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<Task<Status>()>& work) {
+  Status status = co_await begin_attempt(lock);
+  if (status && !record_.is_finished()) {
+    status = co_await work();
+    if (status) {
+      status = co_await finish_attempt(lock);
+    }
+  }
+  co_return status;
+}
+
+Task<Status> FilterChange::begin_attempt(DocumentLock& lock) {
+  const Result<LockShardState> state = co_await read_lock_shard(context_, {}, change_id_);
+  if (!state) {
+    co_return tl::unexpected(state.error());
+  }
+  record_ = state->record.value_or(proto::ChangeRecord());
+  if (record_.is_finished()) {
+    co_return Status();
+  }
+  const auto shards = co_await read_progress(context_, change_id_);
+  if (!shards) {
+    co_return tl::unexpected(shards.error());
+  }
+  for (const proto::ChangeState& shard : *shards) {
+    earlier_count_ += shard.progress().applied_count();
+  }
+  if (is_continued()) {
+    co_return Status();
+  }
+  record_.set_start_position(to_underlying(state->position));
+  record_.clear_last_versions();
+  for (const proto::ChangeState& shard : *shards) {
+    record_.add_last_versions(shard.last_version());
+  }
+  proto::ChangeStateUpdate update = make_state_update();
+  co_return co_await lock.commit_state(request_, std::move(update));
+}
+
+Task<Status> FilterChange::finish_attempt(DocumentLock& lock) {
+  if (has_left_match_) {
+    proto::ChangeStateRequest request;
+    request.set_includes_lock_table(true);
+    const Result<proto::ChangeState> state =
+        co_await read_change_state(context_, kLockShard, std::move(request));
+    if (!state) {
+      co_return tl::unexpected(state.error());
+    }
+    // After a delete, only a write with its own text could have brought the passage back.
+    proto::ReplacedFields text;
+    text.add_hashes(kTextFieldHash);
+    record_.set_is_ambiguous(may_have_copied_fields(state->lock_table(), replaced_fields_.value_or(text),
+                                                    LogPosition{record_.start_position()}));
+  }
+  record_.set_is_finished(true);
+  record_.clear_last_versions();
+  record_.set_passage_count(earlier_count_ + changes_.get_passage_count());
+  lock.set_final_state(make_state_update());
+  co_return Status();
+}
+
+proto::ChangeStateUpdate FilterChange::make_state_update() const {
+  proto::ChangeStateUpdate update;
+  update.set_change_id(change_id_);
+  *update.mutable_record() = record_;
+  return update;
+}
+
+}  // namespace driftless

@@ -1,0 +1,67 @@
+// Applies an update or a delete by filter once, however many attempts its idempotency key takes.
+//
+// The attempts exclude each other by a lock. The first records each shard's last version. A later one changes
+// only the matches up to that version, so it undoes no write that has followed. Such a write may be an
+// amendment or update that has merely copied what this change had to replace. If that is possible, and a
+// match is left, the change is not reported as successful.
+#pragma once
+
+#include "gateway/documents/document_lock.h"
+#include "gateway/selection/change_audit.h"
+
+namespace driftless {
+
+// Whether an attempt of the change has begun. The checks that it passed may fail once it has changed
+// passages. change_id is from compute_change_id.
+Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std::string& change_id);
+
+// One attempt. Used on one loop. The context must have a topology.
+class FilterChange {
+ public:
+  // replaced_fields is that of an update, and unset for a delete. changes counts this attempt's passages.
+  FilterChange(const GatewayContext& context, const ApiRequest& request, std::string change_id,
+               std::optional<proto::ReplacedFields> replaced_fields, const ChangeAudit& changes)
+      : context_(context),
+        request_(request),
+        change_id_(std::move(change_id)),
+        replaced_fields_(std::move(replaced_fields)),
+        changes_(changes) {}
+
+  // Runs work, unless an earlier attempt has finished. Holds a lock on lock_ids meanwhile. Returns the number
+  // of passages of all attempts. After kUnavailable, this attempt may have changed some. After any other
+  // error, it has not.
+  Task<Result<uint64_t>> apply_once(std::vector<std::string> lock_ids,
+                                    const std::function<Task<Status>()>& work);
+
+  // The other functions are for work.
+  const ApiRequest& get_request() const { return request_; }
+  const std::optional<proto::ReplacedFields>& get_replaced_fields() const { return replaced_fields_; }
+  // Null if no lock is held for the whole attempt.
+  DocumentLock* get_lock() { return lock_ ? &*lock_ : nullptr; }
+  // Whether an earlier attempt has changed passages.
+  bool is_continued() const { return earlier_count_ != 0; }
+  // Whether a match has been written since then. Leave it, and call record_left_match if it needs the change.
+  bool is_later_write(ShardId shard, Version version) const;
+  void record_left_match() { has_left_match_ = true; }
+  // Sends mutations under lock, which may be null.
+  Task<Result<proto::WriteResponse>> commit_batch(ShardId shard, proto::WriteBatch batch, DocumentLock* lock);
+
+ private:
+  Task<Status> run_recorded(DocumentLock& lock, const std::function<Task<Status>()>& work);
+  Task<Status> begin_attempt(DocumentLock& lock);
+  Task<Status> finish_attempt(DocumentLock& lock);
+  proto::ChangeStateUpdate make_state_update() const;
+
+  const GatewayContext& context_;
+  const ApiRequest& request_;
+  const std::string change_id_;  // Empty without an idempotency key.
+  const std::optional<proto::ReplacedFields> replaced_fields_;
+  const ChangeAudit& changes_;
+  std::optional<DocumentLock> lock_;
+  proto::ChangeRecord record_;
+  uint64_t earlier_count_ = 0;
+  bool has_left_match_ = false;
+  bool has_sent_mutations_ = false;
+};
+
+}  // namespace driftless

@@ -1,0 +1,277 @@
+#include "gateway/documents/group_repetition.h"
+
+#include <set>
+
+#include "common/hash.h"
+#include "common/json.h"
+#include "common/passages/document_id.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// A record holds no message, because that may quote data that has to be erased.
+LineResult find_recorded_result(const DocumentLine& line, std::span<const std::string> ids,
+                                const proto::ChangeRecord& record) {
+  const auto outcome = std::partition_point(
+      record.lines().begin(), record.lines().end(),
+      [&](const proto::LineOutcome& other) { return other.line_number() < line.line_number; });
+  const bool is_recorded = outcome != record.lines().end() && outcome->line_number() == line.line_number;
+  for (const std::string& id : line.ids) {
+    if (is_recorded && outcome->error_code() == 0 && hash_bytes(id) == outcome->id_hash()) {
+      return std::ranges::lower_bound(ids, id) - ids.begin();
+    }
+  }
+  return make_error(is_recorded && outcome->error_code() != 0 ? static_cast<ErrorCode>(outcome->error_code())
+                                                              : ErrorCode::kConflict,
+                    "an earlier attempt with this Idempotency-Key refused the line: send it with a new key");
+}
+
+Status make_overtaken_error(std::string_view id) {
+  return make_error(
+      ErrorCode::kConflict,
+      "the write with this Idempotency-Key was interrupted, and another request has changed the "
+      "document \"{}\" since: check the document, and send the line with a new key to write it",
+      id);
+}
+
+// Returns the metadata that the remaining passages get, or nothing if the stored passages do not decide it.
+std::optional<std::string> restore_metadata(std::span<const DocumentLine* const> lines, std::string_view id,
+                                            const proto::UnfinishedDocument& unfinished,
+                                            const MetadataSet& pending_metadata,
+                                            const MetadataSet& stored_metadata) {
+  const auto is_planned = [&](std::string_view text) {
+    return hash_metadata(text) == unfinished.metadata_hash();
+  };
+  if (unfinished.updated_field_hashes().empty()) {
+    const auto written = std::find_if(stored_metadata.begin(), stored_metadata.end(), is_planned);
+    if (pending_metadata.empty() && written != stored_metadata.end()) {
+      return *written;
+    }
+    const Result<std::string> metadata = build_final_metadata(lines, id, pending_metadata);
+    return metadata && is_planned(*metadata) ? std::optional(*metadata) : std::nullopt;
+  }
+  // The update came later than the lines, so its fields keep their stored values.
+  const auto is_updated = [&](std::string_view field) {
+    return std::ranges::count(unfinished.updated_field_hashes(), hash_field_name(field)) != 0;
+  };
+  Result<json::object> fields = find_common_fields(stored_metadata, is_updated);
+  const Result<std::string> planned =
+      build_final_metadata(lines, id, pending_metadata.empty() ? stored_metadata : pending_metadata);
+  if (stored_metadata.empty() || !fields || !planned) {
+    return std::nullopt;
+  }
+  for (const auto& [field, value] : parse_metadata(*planned)) {
+    if (!is_updated(field)) {
+      fields->emplace(field, value);
+    }
+  }
+  std::string metadata = format_json(*fields);
+  return metadata.size() <= kMaxMetadataBytes ? std::optional(std::move(metadata)) : std::nullopt;
+}
+
+}  // namespace
+
+GroupRepetition::GroupRepetition(std::span<const DocumentLine> lines, std::span<const std::string> ids,
+                                 const Caller& caller, std::string change_id, proto::ChangeRecord record,
+                                 const UnfinishedDocuments& unfinished,
+                                 std::span<const proto::ChangeState> progress)
+    : lines_(lines),
+      ids_(ids),
+      wall_exclusions_(caller.wall_exclusions),
+      change_id_(std::move(change_id)),
+      record_(std::move(record)),
+      documents_(ids.size()) {
+  for (const DocumentLine& line : lines) {
+    if (const LineResult& index = recorded_results_.emplace_back(find_recorded_result(line, ids, record_))) {
+      documents_[*index].lines.push_back(&line);
+    }
+  }
+  for (const auto& [id, document] : unfinished) {
+    documents_[std::ranges::lower_bound(ids, id) - ids.begin()].unfinished = document;
+  }
+  for (const proto::ChangeState& shard : progress) {
+    applied_id_hashes_.insert(shard.progress().id_hashes().begin(), shard.progress().id_hashes().end());
+  }
+}
+
+void GroupRepetition::add_stored_passage(const proto::DocumentPassage& passage, const std::string& metadata) {
+  Document& document = documents_[passage.document_index()];
+  if (record_.is_finished() || is_applied(passage.document_index(), passage.passage_index())) {
+    return;
+  }
+  const ShardId shard =
+      compute_shard(format_passage_id({ids_[passage.document_index()], passage.passage_index()}),
+                    record_.last_versions_size());
+  // An update gives the old text a new version too.
+  const bool is_later_put = document.unfinished && document.unfinished->updated_field_hashes().empty() &&
+                            passage.version() > record_.last_versions(static_cast<int>(to_underlying(shard)));
+  if (is_later_put && !omits_wall_field(document, metadata)) {
+    document.later_indexes.insert(passage.passage_index());
+  } else {
+    document.pending_metadata.insert(metadata);
+  }
+}
+
+std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange> changes,
+                                                        DocumentRules& rules) {
+  std::vector<LineResult> results = recorded_results_;
+  // A refusal whose cause remains gets its message again.
+  std::vector<DocumentChange> trial_changes(changes.begin(), changes.end());
+  const std::vector<LineResult> trial_results = apply_document_lines(lines_, ids_, trial_changes, rules);
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (!results[index] && !trial_results[index] &&
+        results[index].error().code == trial_results[index].error().code) {
+      results[index] = trial_results[index];
+    }
+  }
+  for (size_t index = 0; !record_.is_finished() && index < documents_.size(); ++index) {
+    if (documents_[index].lines.empty()) {
+      continue;
+    }
+    if (const Status status = continue_document(index, changes[index], rules.mandatory_filter); !status) {
+      for (const DocumentLine* line : documents_[index].lines) {
+        results[line - lines_.data()] = tl::unexpected(status.error());
+      }
+    }
+  }
+  return results;
+}
+
+bool GroupRepetition::is_applied(size_t document_index, uint64_t passage_index) const {
+  return applied_id_hashes_.contains(hash_bytes(format_passage_id({ids_[document_index], passage_index})));
+}
+
+// Such a put cannot count as later than the lines, because the shard would then have refused it.
+bool GroupRepetition::omits_wall_field(const Document& document, std::string_view metadata) const {
+  if (!wall_exclusions_) {
+    return false;
+  }
+  const json::object fields = parse_metadata(metadata);
+  const auto is_omitted = [&](const json::key_value_pair& member) {
+    return !member.value().is_null() && !fields.contains(member.key()) &&
+           std::ranges::any_of(*wall_exclusions_, [&](const auto& exclusion) {
+             return find_equal_fields(exclusion.first, TextMatch::kFolded)
+                 .contains(encode_field(member.key()));
+           });
+  };
+  return std::ranges::any_of(document.lines, [&](const DocumentLine* line) {
+    return std::ranges::any_of(parse_metadata(line->metadata), is_omitted);
+  });
+}
+
+Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
+                                          const Filter& mandatory_filter) {
+  Document& document = documents_[index];
+  if (!document.unfinished) {
+    return check_superseded(index, change);
+  }
+  const proto::UnfinishedDocument& unfinished = *document.unfinished;
+  const DocumentLine& last_line = *document.lines.back();
+  if (unfinished.has_deleted_passages() && change.metadata.empty()) {
+    return {};
+  }
+  if (unfinished.change_id() != change_id_ ||
+      (unfinished.has_deleted_passages() && !last_line.texts.empty())) {
+    return make_overtaken_error(ids_[index]);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check_document_visible(document.pending_metadata, mandatory_filter));
+  absl::flat_hash_set<uint64_t> kept_indexes = std::move(document.later_indexes);
+  for (const auto& [passage_index, version] : change.stored_versions) {
+    if (is_applied(index, passage_index)) {
+      kept_indexes.insert(passage_index);
+    }
+  }
+  bool has_pending_put = false;
+  for (uint64_t passage_index = 0; passage_index < last_line.texts.size(); ++passage_index) {
+    if (is_applied(index, passage_index)) {
+      kept_indexes.insert(passage_index);
+    }
+    has_pending_put |= !kept_indexes.contains(passage_index);
+  }
+  if (has_pending_put) {
+    const std::optional<std::string> metadata =
+        restore_metadata(document.lines, ids_[index], unfinished, document.pending_metadata, change.metadata);
+    if (!metadata) {
+      return make_overtaken_error(ids_[index]);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, mandatory_filter));
+    change.metadata = {*metadata};
+  }
+  change.kept_indexes = std::move(kept_indexes);
+  change.line = &last_line;
+  return {};
+}
+
+// A later write has replaced or deleted the document. If it saw none of the new passages, it has kept the old
+// values of the fields that the lines name.
+Status GroupRepetition::check_superseded(size_t index, const DocumentChange& change) const {
+  const std::vector<const DocumentLine*>& lines = documents_[index].lines;
+  if (change.metadata.empty() || lines.back()->texts.empty()) {
+    return {};
+  }
+  for (uint64_t passage_index = 0; passage_index < lines.back()->texts.size(); ++passage_index) {
+    if (is_applied(index, passage_index)) {
+      return {};
+    }
+  }
+  const Result<std::string> metadata = build_final_metadata(lines, ids_[index], change.metadata);
+  const bool has_named_values =
+      metadata && std::ranges::all_of(change.metadata, [&](const std::string& stored) {
+        return hash_metadata(stored) == hash_metadata(*metadata);
+      });
+  return has_named_values ? Status() : make_overtaken_error(ids_[index]);
+}
+
+void record_line_results(std::span<const DocumentLine> lines, std::span<const std::string> ids,
+                         std::span<const LineResult> results, proto::ChangeRecord& record) {
+  for (size_t index = 0; index < lines.size(); ++index) {
+    proto::LineOutcome& outcome = *record.add_lines();
+    outcome.set_line_number(lines[index].line_number);
+    if (const LineResult& result = results[index]) {
+      outcome.set_id_hash(hash_bytes(ids[*result]));
+    } else {
+      outcome.set_error_code(to_underlying(result.error().code));
+    }
+  }
+}
+
+std::optional<proto::ReplacedFields> list_replaced_fields(std::span<const DocumentChange> changes) {
+  std::map<uint64_t, size_t> amendment_counts;  // By field hash.
+  for (const DocumentChange& change : changes) {
+    if (change.line != nullptr && !change.line->texts.empty() && !change.stored_versions.empty()) {
+      std::set<uint64_t> hashes{kTextFieldHash};
+      for (const json::key_value_pair& member : parse_metadata(change.line->metadata)) {
+        hashes.insert(hash_field_name(member.key()));
+      }
+      for (const uint64_t hash : hashes) {
+        ++amendment_counts[hash];
+      }
+    }
+  }
+  proto::ReplacedFields fields;
+  for (const auto& [hash, count] : amendment_counts) {
+    if (count == amendment_counts.at(kTextFieldHash)) {
+      fields.add_hashes(hash);
+    }
+  }
+  return amendment_counts.empty() ? std::nullopt : std::optional(std::move(fields));
+}
+
+uint64_t hash_metadata(std::string_view metadata) {
+  std::map<std::string, std::string> values;
+  for (const auto& [field, value] : parse_metadata(metadata)) {
+    if (!value.is_null()) {
+      values.emplace(field, format_json(value));
+    }
+  }
+  std::string text;
+  for (const auto& [field, value] : values) {
+    append_json_string(text, field);
+    text += value;
+  }
+  return hash_bytes(compute_sha256(text));
+}
+
+}  // namespace driftless

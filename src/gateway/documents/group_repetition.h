@@ -1,0 +1,59 @@
+// Decides what remains to be done for a group of documents that an earlier attempt has begun. Has no I/O.
+//
+// Each line keeps the outcome of that attempt. A document is continued only while the lock shard lists it as
+// unfinished by this change, since any later write of the document replaces that row. Of its passages, those
+// stay that the change has already written, and those that a put has written since it began.
+#pragma once
+
+#include "gateway/documents/change_state.h"
+#include "gateway/documents/document_change.h"
+
+namespace driftless {
+
+class GroupRepetition {
+ public:
+  // lines and ids are those of apply_document_line, and must outlive this object.
+  GroupRepetition(std::span<const DocumentLine> lines, std::span<const std::string> ids, const Caller& caller,
+                  std::string change_id, proto::ChangeRecord record, const UnfinishedDocuments& unfinished,
+                  std::span<const proto::ChangeState> progress);
+
+  // Call it for each stored passage of ids.
+  void add_stored_passage(const proto::DocumentPassage& passage, const std::string& metadata);
+
+  // changes has the stored state. Sets the remaining work in it, and returns the outcome of each line.
+  std::vector<LineResult> continue_lines(std::span<DocumentChange> changes, DocumentRules& rules);
+
+ private:
+  struct Document {
+    std::vector<const DocumentLine*> lines;  // The accepted ones.
+    std::optional<proto::UnfinishedDocument> unfinished;
+    absl::flat_hash_set<uint64_t> later_indexes;  // Of the passages that puts have written.
+    MetadataSet pending_metadata;                 // Of the passages that remain to be replaced.
+  };
+
+  bool is_applied(size_t document_index, uint64_t passage_index) const;
+  bool omits_wall_field(const Document& document, std::string_view metadata) const;
+  Status continue_document(size_t index, DocumentChange& change, const Filter& mandatory_filter);
+  Status check_superseded(size_t index, const DocumentChange& change) const;
+
+  const std::span<const DocumentLine> lines_;
+  const std::span<const std::string> ids_;
+  const std::shared_ptr<const WallExclusions> wall_exclusions_;
+  const std::string change_id_;
+  const proto::ChangeRecord record_;
+  std::vector<LineResult> recorded_results_;  // Parallel to lines_.
+  std::vector<Document> documents_;           // Parallel to ids_.
+  absl::flat_hash_set<uint64_t> applied_id_hashes_;
+};
+
+// The inverse of what the constructor reads from a record.
+void record_line_results(std::span<const DocumentLine> lines, std::span<const std::string> ids,
+                         std::span<const LineResult> results, proto::ChangeRecord& record);
+
+// Returns what every amendment among changes replaces, or nothing if none amends a stored document.
+std::optional<proto::ReplacedFields> list_replaced_fields(std::span<const DocumentChange> changes);
+
+// The same for any order of the fields, and with or without those that are null.
+uint64_t hash_metadata(std::string_view metadata);
+
+}  // namespace driftless

@@ -1,0 +1,234 @@
+"""A document write, update or delete that is repeated with its idempotency key undoes no later write."""
+
+import contextlib
+import http.client
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
+
+import pytest
+from support.client import Client, encode_json_lines
+from support.documents import check_document, make_clauses, make_document, write_documents
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.xdist_group("repeated_changes")
+
+# With this note in each passage, the gateway writes a document in several steps.
+NOTE = "x" * 8000
+OLD_CLAUSES, NEW_CLAUSES = make_clauses(4000, "Seller"), make_clauses(3990, "Vendor")
+LAST_INDEX = len(NEW_CLAUSES) - 1
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(shards=2)
+
+
+class Request:
+    """A POST request with an idempotency key of its own."""
+
+    def __init__(self, cluster, path, *lines):
+        self.cluster = cluster
+        self.arguments = ("POST", path, encode_json_lines(lines), {"Idempotency-Key": uuid.uuid4().hex})
+
+    def send(self, gateway_index=1):
+        with contextlib.closing(Client(self.cluster.urls[gateway_index])) as client:
+            return client.send_request(*self.arguments)
+
+    def abandon_when(self, has_begun):
+        with contextlib.closing(
+            http.client.HTTPConnection(urlsplit(self.cluster.urls[0]).netloc)
+        ) as connection:
+            connection.request(*self.arguments)
+            wait_until(has_begun, "the request has begun", interval_s=0)
+
+
+def read_document(cluster, document_id):
+    return cluster.client.send_request("GET", f"/v1/document?id={document_id}&limit=3")
+
+
+def get_text(cluster, document_id, index):
+    passage = cluster.client.get_passage(f"{document_id}#{index}")
+    return passage and passage["text"]
+
+
+def change_by_filter(cluster, path, document_id, **fields):
+    body = {"filter": {"document": document_id}, "confirm": True, **fields}
+    return cluster.client.send_request("POST", path, body).expect_json()
+
+
+def interrupt_amendment(cluster, *line_metadata):
+    """Return a document's ID, and the request that has left it a mixture."""
+
+    def try_interruption():
+        document_id = uuid.uuid4().hex
+        write_documents(
+            cluster, make_document(document_id, OLD_CLAUSES, client="acme", state="draft", tier=1)
+        )
+        lines = [make_document(document_id, NEW_CLAUSES, note=NOTE, **fields) for fields in line_metadata]
+        request = Request(cluster, "/v1/documents", *lines)
+        request.abandon_when(lambda: get_text(cluster, document_id, 0) == NEW_CLAUSES[0])
+        # A refused line waits for the document's lock, and changes nothing.
+        assert write_documents(cluster, make_document(document_id, ["Text."], document="other"))["errors"]
+        return get_text(cluster, document_id, LAST_INDEX) == OLD_CLAUSES[LAST_INDEX] and (
+            document_id,
+            request,
+        )
+
+    return wait_until(try_interruption, "an amendment is interrupted")
+
+
+def count_new_passages(cluster, document_id, **metadata):
+    """Return the number of passages, and of those that have the new text and this metadata."""
+    document_filter = {"document": document_id}
+    return (
+        cluster.client.count_passages(document_filter),
+        cluster.client.count_passages(document_filter | metadata, contains=["Vendor"]),
+    )
+
+
+def test_finished_document_write_returns_its_first_reply(cluster):
+    write_documents(cluster, make_document("finished", make_clauses(5), client="acme"))
+    cluster.client.put_passage("unrelated#7", "No document.")
+    lines = [make_document(name, make_clauses(3, "Vendor")) for name in ("finished", "unrelated", "created")]
+    request = Request(cluster, "/v1/documents", *lines, {"id": "deleted", "delete": True}, {"id": "invalid"})
+    reply = request.send(0).expect_json()
+    assert (reply["acknowledged"], reply["passage_count"]) == (3, 6)
+    later_lines = [make_document(name, make_clauses(4)) for name in ("created", "deleted")]
+    write_documents(cluster, {"id": "finished", "delete": True}, *later_lines)
+    assert request.send().expect_json() == reply
+    check_document(cluster, "finished", [])
+    for name in ("created", "deleted"):
+        check_document(cluster, name, make_clauses(4))
+
+
+def test_reused_key_applies_a_request_with_other_content(cluster):
+    for clauses in (make_clauses(2), make_clauses(3, "Vendor")):
+        document = make_document("reused", clauses)
+        cluster.client.send_request("POST", "/v1/documents", document, {"Idempotency-Key": "a"}).expect_json()
+        check_document(cluster, "reused", clauses)
+
+
+def test_finished_update_and_delete_return_their_first_counts(cluster):
+    document = make_document("counted", make_clauses(5), only_here=1)
+    write_documents(cluster, document)
+    update = Request(cluster, "/v1/update", {"filter": {"only_here": 1}, "set": {"client": "public"}})
+    assert update.send(0).expect_json() == {"updated_count": 5}
+    change_by_filter(cluster, "/v1/update", "counted", set={"client": "globex"})
+    assert update.send().expect_json() == {"updated_count": 5}
+    check_document(cluster, "counted", make_clauses(5), only_here=1, client="globex")
+
+    delete = Request(cluster, "/v1/delete", {"filter": {"only_here": 1}})
+    with ThreadPoolExecutor() as executor:
+        for response in [*executor.map(delete.send, [0, 1, 0, 1]), delete.send()]:
+            assert response.expect_json() == {"deleted_count": 5}
+    write_documents(cluster, document)
+    assert delete.send().expect_json() == {"deleted_count": 5}
+    check_document(cluster, "counted", make_clauses(5), only_here=1)
+
+
+@pytest.mark.parametrize("has_same_key", [True, False])
+def test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it(cluster, has_same_key):
+    document_id, request = interrupt_amendment(cluster, {"state": "signed"}, {"tier": 2})
+    assert "write or delete it again" in read_document(cluster, document_id).expect_error(409)
+    if not has_same_key:
+        request.arguments[-1].clear()
+    assert request.send().expect_json()["errors"] == []
+    counts = count_new_passages(cluster, document_id, client="acme", state="signed", tier=2)
+    assert counts == (len(NEW_CLAUSES),) * 2
+    read_document(cluster, document_id).expect_json()
+
+
+def test_completed_amendment_keeps_later_writes_of_single_passages(cluster):
+    document_id, request = interrupt_amendment(cluster, {"state": "signed"})
+    cluster.client.delete_passage(f"{document_id}#0")
+    edited_indexes = [1, LAST_INDEX, LAST_INDEX + 1]
+    for index in edited_indexes:
+        cluster.client.put_passage(
+            f"{document_id}#{index}", "Edited.", {"document": document_id, "matter": 7}
+        )
+    assert request.send().expect_json()["errors"] == []
+    assert [get_text(cluster, document_id, index) for index in (0, *edited_indexes)] == [None] + [
+        "Edited."
+    ] * 3
+    counts = count_new_passages(cluster, document_id, client="acme", matter={"exists": False})
+    assert counts == (len(NEW_CLAUSES), len(NEW_CLAUSES) - 3)
+
+
+def test_completed_amendment_keeps_a_later_update(cluster):
+    document_id, request = interrupt_amendment(cluster, {"client": "public", "state": "signed", "tier": 2})
+    change_by_filter(cluster, "/v1/update", document_id, set={"client": "globex"}, remove=["tier"])
+    read_document(cluster, document_id).expect_error(409)
+    assert request.send().expect_json()["errors"] == []
+    counts = count_new_passages(cluster, document_id, client="globex", state="signed", tier={"exists": False})
+    assert counts == (len(NEW_CLAUSES),) * 2
+
+
+@pytest.mark.parametrize("later_write", ["amendment", "delete", "filter"])
+def test_interrupted_amendment_stays_replaced_by_a_later_write(cluster, later_write):
+    document_id, request = interrupt_amendment(cluster, {})
+    if later_write == "filter":
+        change_by_filter(cluster, "/v1/delete", document_id)
+    elif later_write == "delete":
+        write_documents(cluster, {"id": document_id, "delete": True})
+    else:
+        write_documents(cluster, make_document(document_id, ["Later."], note=None))
+    assert request.send().expect_json()["errors"] == []
+    assert count_new_passages(cluster, document_id) == (later_write == "amendment", 0)
+    cluster.client.put_passage(f"{document_id}#0", "Edited.")
+    read_document(cluster, document_id).expect_json()
+
+
+# A change by filter takes these documents in three steps, in the order of their IDs.
+DOCUMENT_COUNT = 1500
+
+
+def interrupt_change(cluster, path, **fields):
+    """Return a filter, a changed and an unchanged document's ID, and the request."""
+
+    def try_interruption():
+        matter_filter = {"matter": f"m{uuid.uuid4().hex}"}
+        ids = [f"{matter_filter['matter']}-{index:04}" for index in range(DOCUMENT_COUNT)]
+        write_documents(
+            cluster, *(make_document(each, ["Old."], client="acme", **matter_filter) for each in ids)
+        )
+
+        def is_unchanged(document_id):
+            return cluster.client.count_passages({"document": document_id, "client": "acme"})
+
+        request = Request(cluster, path, {"filter": matter_filter, **fields})
+        request.abandon_when(lambda: not is_unchanged(ids[0]))
+        write_documents(cluster, {"id": "barrier", "delete": True})
+        return is_unchanged(ids[-1]) and (matter_filter, ids[0], ids[-1], request)
+
+    return wait_until(try_interruption, "a change is interrupted")
+
+
+def test_completed_delete_counts_all_attempts_and_keeps_later_documents(cluster):
+    matter_filter, deleted_id, _, request = interrupt_change(cluster, "/v1/delete")
+    write_documents(
+        cluster, *(make_document(each, ["Later."], **matter_filter) for each in (deleted_id, "z"))
+    )
+    assert request.send().expect_json() == {"deleted_count": DOCUMENT_COUNT}
+    assert [each["id"] for each in cluster.client.list_passages(matter_filter)] == [f"{deleted_id}#0", "z#0"]
+
+
+def test_completed_update_keeps_the_values_of_later_writes(cluster):
+    matter_filter, updated_id, other_id, request = interrupt_change(
+        cluster, "/v1/update", set={"client": "public"}
+    )
+    change_by_filter(cluster, "/v1/update", updated_id, set={"client": "globex"})
+    write_documents(cluster, make_document(other_id, ["Later."], client="globex"))
+    assert request.send().expect_json() == {"updated_count": DOCUMENT_COUNT - 1}
+    for client, expected_count in (("public", DOCUMENT_COUNT - 2), ("globex", 2)):
+        assert cluster.client.count_passages(matter_filter | {"client": client}) == expected_count
+
+
+@pytest.mark.parametrize("path", ["/v1/update", "/v1/delete"])
+def test_repetition_reports_no_success_if_a_later_write_has_copied_what_it_had_to_change(cluster, path):
+    fields = {"set": {"client": "globex"}} if path == "/v1/update" else {}
+    matter_filter, _, other_id, request = interrupt_change(cluster, path, **fields)
+    change_by_filter(cluster, "/v1/update", other_id, set={"state": "signed"})
+    for status in (503, 409, 409):
+        assert "send a request with a new key" in request.send().expect_error(status)
+    assert cluster.client.count_passages(matter_filter | {"client": "acme"}) == 1

@@ -1,0 +1,49 @@
+"""A key cannot write single passages of a document that its wall hides, and so cannot expose it."""
+
+import pytest
+from support.client import make_passage_path
+from support.documents import make_clauses, make_document
+
+pytestmark = pytest.mark.xdist_group("hidden_documents")
+
+NOTE = {"text": "A note.", "metadata": {"office": "paris"}}
+
+
+@pytest.fixture(scope="module")
+def walled(secured):
+    return secured.connect(secured.create_key("paris-writer", role="write", allow={"office": "paris"}))
+
+
+def write_document(client, document_id, **metadata):
+    document = make_document(document_id, make_clauses(5), **metadata)
+    return client.send_request("POST", "/v1/documents", document).expect_json()
+
+
+def test_key_cannot_add_a_passage_to_a_hidden_document(secured, walled):
+    write_document(secured.admin, "merger")
+    write_document(secured.admin, "lease", office="paris")
+    secured.admin.put_passage("invoice#1041", "A passage of no document.")
+    walled.send_request("PUT", make_passage_path("merger#999"), NOTE).expect_error(403)
+    reply = walled.send_bulk([NOTE | {"id": each} for each in ("lease#9", "merger#999", "invoice#1042")])
+    assert [(error["line"], error["status"]) for error in reply.expect_json()["errors"]] == [(2, 403)]
+    assert write_document(secured.admin, "merger")["errors"] == []
+    walled.send_request("GET", "/v1/document?id=merger").expect_error(404)
+
+
+def test_amendment_does_not_expose_a_document_of_which_one_clause_is_shared(secured, walled):
+    write_document(secured.admin, "shared")
+    path = make_passage_path("shared#1")
+    secured.admin.send_request("PUT", path, NOTE).expect_json()
+    walled.send_request("PUT", path, NOTE).expect_error(403)
+    walled.send_request("DELETE", path).expect_error(403)
+    assert [error["status"] for error in write_document(secured.admin, "shared")["errors"]] == [409]
+    assert len(walled.send_request("GET", "/v1/document?id=shared").expect_json()["passages"]) == 1
+
+
+def test_repeated_put_returns_its_first_result_after_the_document_is_hidden(secured, walled):
+    write_document(secured.admin, "moved", office="paris")
+    arguments = ("PUT", make_passage_path("moved#1"), NOTE, {"Idempotency-Key": "moved"})
+    reply = walled.send_request(*arguments).expect_json()
+    write_document(secured.admin, "moved", office="london")
+    assert walled.send_request(*arguments).expect_json() == reply
+    assert walled.get_passage("moved#1") is None
