@@ -9,6 +9,9 @@
 **Fix.** The one reader of input files decompresses a gzip file to its end before it passes on any content. A pipe is copied to an unlinked temporary
 file during that pass. Holding the content in memory instead would fail on large exports.
 
-**Cost.** Each gzip file is decompressed twice. Gzip data from a pipe needs its size in `$TMPDIR`, and is loaded only once the pipe has ended.
+A second tester (a model) pointed out that a NUL byte beyond the first MiB of a plain file was found too late as well. Plain files get the same first
+pass. Plain text from a pipe does not, because a generated corpus may be larger than the disk, and the lines before a NUL byte are intact.
 
-**Test.** `test_damaged_gzip_file_changes_nothing` in `tests/cli/test_load_failures.py`.
+**Cost.** Each file is read twice. Gzip data from a pipe needs its size in `$TMPDIR`, and is loaded only once the pipe has ended.
+
+**Test.** `test_damaged_gzip_file_changes_nothing` and `test_file_with_a_late_nul_byte_changes_nothing` in `tests/cli/test_load_failures.py`.

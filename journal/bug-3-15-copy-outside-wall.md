@@ -22,7 +22,8 @@ from a template would be refused once another had a field such as `review`.
 
 **Cost.** Each group of up to 500 text files or 8 MiB costs one pass over the rows of every shard, at a low priority, and makes the index build its
 layouts as a search does. A pass over the records has 8 s, so a very large shard without any verified replica makes the load wait or fail with a
-503. These costs were not measured at scale. JSON Lines and other writes are not affected.
+503. These costs were not measured at scale. On four busy cores, a first load of 175 contracts ran at 28,400, 30,700 and 25,900 passages a second,
+alternating with 33,000, 36,800 and 29,900 for `183e2a3`. JSON Lines and other writes are not affected.
 
 **Limits.** A file with a new path and mostly new passages, as after rewrapping its lines, cannot be told from a new contract. Two loads that run at
 once do not see each other's copies. A key with a wall can store a file whose text is hidden from it, as it can store any text that it has.

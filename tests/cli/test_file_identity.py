@@ -1,6 +1,7 @@
 """`load --documents` changes only the document of the named file, and copies none outside its wall."""
 
 import gzip
+import json
 import shutil
 
 import pytest
@@ -206,6 +207,32 @@ def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
     workspace.load_files("notes.txt")
     workspace.write_file("notes.txt", CONTRACT)
     assert '"lease.txt"' in workspace.expect_refusal("notes.txt")
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [("deal/merger.txt", "Rewritten entirely."), ("copy.txt", CONTRACT)],
+    ids=["same_file", "copy"],
+)
+def test_copy_does_not_leave_a_wall_on_the_document_id(workspace, name, text):
+    workspace.write_file("deal/merger.txt", CONTRACT)
+    workspace.load_files("merger.txt", directory="deal")
+    workspace.create_key(f"outside-merger-{len(text)}", "read", document="merger.txt")
+    workspace.write_file("other/merger.txt", "Another merger.")
+    workspace.load_files("other")
+    workspace.write_file(name, text)
+    assert "hides by its ID" in workspace.expect_refusal(name)
+    workspace.load_files(name, "--allow-wall-removal")
+
+
+def test_file_follows_an_earlier_write_of_any_of_its_ids(workspace):
+    workspace.write_file("lease.txt", CONTRACT)
+    workspace.load_files("./lease.txt")
+    # These lines fill one request of 2 MiB, in which the delete comes after many groups of documents.
+    lines = [json.dumps({"id": name, "delete": True}).ljust(127) for name in [*range(16_383), "./lease.txt"]]
+    workspace.write_file("changes.jsonl", "\n".join(lines))
+    workspace.load_files("changes.jsonl", "lease.txt")
+    assert workspace.admin.count_passages() == 6
 
 
 def test_walled_key_does_not_learn_the_text_of_a_hidden_document(workspace):

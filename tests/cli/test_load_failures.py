@@ -45,6 +45,22 @@ def test_damaged_gzip_file_changes_nothing(cluster, tmp_path, damage_content, is
         assert (result.returncode, cluster.client.count_passages({"run": str(tmp_path)})) == expected
 
 
+def test_file_with_a_late_nul_byte_changes_nothing(cluster, tmp_path):
+    (tmp_path / "export.jsonl").write_bytes(b'{"id": "early", "text": "Rent."}' + b"\n" * 2**21 + b"\0")
+    assert "NUL byte" in cluster.run_command("load", tmp_path / "export.jsonl", check=False).stderr
+    assert cluster.client.get_passage("early") is None
+
+
+def test_many_lines_that_the_gateway_rejects_do_not_stop_the_load(start_cluster):
+    cluster = start_cluster(shards=64, nodes=1, replicas=1)
+    lines = [{"id": index, "text": "Rent.", "signed": "01/03/2024"} for index in range(101_000)]
+    content = encode_json_lines([*lines, {"id": "valid", "text": "Rent."}]).decode()
+    assert (
+        "1 acknowledged, 101000 rejected"
+        in cluster.run_command("load", "-", input=content, check=False).stdout
+    )
+
+
 def test_every_skipped_file_and_linked_directory_is_named(cluster, tmp_path):
     for name in ("room/lease.txt", "room/a.pdf", "room/b.docx", "share/annex.txt"):
         (tmp_path / name).parent.mkdir(exist_ok=True)

@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "common/json.h"
+#include "gateway/write/bulk_plan.h"
 
 namespace driftless {
 namespace {
@@ -49,21 +50,36 @@ BulkSender::BulkSender(GatewayClient& client, std::string target, HttpHeaders he
       concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
       on_rejected_(std::move(on_rejected)) {}
 
-Status BulkSender::add_line(std::string_view id, std::string_view line, const LineLocation& location) {
-  if (open_body_.size() + line.size() > body_bytes_) {
+Status BulkSender::add_line(std::span<const std::string> ids, std::string_view line,
+                            const LineLocation& location, std::span<const std::string> compared_ids) {
+  // The gateway refuses a whole request that has more than kMaxInvalidLineCount invalid lines.
+  if (open_body_.size() + line.size() > body_bytes_ ||
+      open_request_.locations.size() == kMaxInvalidLineCount) {
     send_open_request();
   }
-  const uint64_t id_hash = hash_bytes(id);
-  const uint64_t open_number = completed_count_ + requests_in_flight_.size();
-  const auto [entry, is_new] = last_request_by_id_hash_.try_emplace(id_hash, open_number);
-  const uint64_t previous_number = std::exchange(entry->second, open_number);
-  while (previous_number != open_number && completed_count_ <= previous_number) {
-    await_oldest_request();
+  for (const std::string& id : compared_ids) {
+    await_writes(hash_bytes(id));
+  }
+  for (const std::string& id : ids) {
+    const uint64_t id_hash = hash_bytes(id);
+    await_writes(id_hash);
+    last_request_by_id_hash_[id_hash] = completed_count_ + requests_in_flight_.size();
+    open_request_.id_hashes.push_back(id_hash);
   }
   open_request_.locations.push_back(location);
-  open_request_.id_hashes.push_back(id_hash);
   open_body_.append(line) += '\n';
   return status_;
+}
+
+void BulkSender::await_writes(uint64_t id_hash) {
+  const auto entry = last_request_by_id_hash_.find(id_hash);
+  if (entry == last_request_by_id_hash_.end() ||
+      entry->second == completed_count_ + requests_in_flight_.size()) {
+    return;
+  }
+  for (const uint64_t request_number = entry->second; completed_count_ <= request_number;) {
+    await_oldest_request();
+  }
 }
 
 Status BulkSender::finish() {

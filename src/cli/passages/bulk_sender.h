@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 #include <future>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,9 +28,10 @@ class BulkSender {
   BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
              RejectionHandler on_rejected);
 
-  // line is the JSON of a passage or a delete with this id. An error means that a request has failed for
-  // good.
-  [[nodiscard]] Status add_line(std::string_view id, std::string_view line, const LineLocation& location);
+  // line is the JSON of a write that changes one of ids. It also follows the earlier writes of compared_ids.
+  // An error means that a request has failed for good.
+  [[nodiscard]] Status add_line(std::span<const std::string> ids, std::string_view line,
+                                const LineLocation& location, std::span<const std::string> compared_ids = {});
   // Sends the remaining lines, unless a request has failed, and waits for every response.
   [[nodiscard]] Status finish();
 
@@ -54,6 +56,8 @@ class BulkSender {
   Status send_lines(std::string_view body, Outcome& outcome);
   void send_open_request();
   void await_oldest_request();
+  // Waits for the requests in flight that have this ID.
+  void await_writes(uint64_t id_hash);
 
   GatewayClient& client_;
   const std::string target_;

@@ -104,9 +104,9 @@ class FileLoader {
       has_valid_line = true;
       const Passage& passage = parsed->passage;
       if (options_.ignored_fields.empty()) {
-        return sender_.add_line(passage.id, line.text, location);
+        return sender_.add_line({&passage.id, 1}, line.text, location);
       }
-      return sender_.add_line(passage.id,
+      return sender_.add_line({&passage.id, 1},
                               parsed->is_delete
                                   ? format_json(boost::json::object{{"id", passage.id}, {"delete", true}})
                                   : format_passage_line(passage),
@@ -125,8 +125,8 @@ class FileLoader {
     boost::json::object metadata = parse_metadata(options_.text_document_metadata);
     metadata[kSourceField] = *source;
     const DocumentIds ids = list_document_ids(file);
-    return sender_.add_line(ids.same_file_ids.back(), format_document_line(ids, *text, format_json(metadata)),
-                            {file, 1});
+    return sender_.add_line(ids.same_file_ids, format_document_line(ids, *text, format_json(metadata)),
+                            {file, 1}, ids.possible_duplicates);
   }
 
   void count_submission(uint64_t file_offset) {
@@ -225,6 +225,11 @@ void add_load_command(CLI::App& app) {
   command
       ->add_flag("--amend", options->allows_source_change,
                  "Replace the document with a text file's ID even if another file may have been loaded as it")
+      ->needs("--documents");
+  command
+      ->add_flag(
+          "--allow-wall-removal", options->may_remove_walls,
+          "Store a text file even if it resembles a document that a wall hides, and would not be hidden")
       ->needs("--documents");
   command
       ->add_option("--metadata", *metadata_expressions, "FIELD=VALUE for .txt and .md documents; repeatable")

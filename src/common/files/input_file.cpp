@@ -87,7 +87,7 @@ FilePointer create_temporary_file() {
   return {descriptor >= 0 && unlink(path.c_str()) == 0 ? fdopen(descriptor, "w+b") : nullptr, std::fclose};
 }
 
-// A gzip member's checksum follows its content, so a first pass verifies the file. A pipe is copied for that.
+// A wrong checksum or a NUL byte may come last, so a first pass verifies the file. A pipe is copied for that.
 Status visit_verified_blocks(const std::filesystem::path& path, FILE* file, BlockVisitor visitor) {
   const off_t start_offset = ftello(file);
   const bool is_pipe = start_offset < 0;
@@ -114,8 +114,9 @@ Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor
     return make_error(ErrorCode::kIoError, "cannot open {}: {}", path.string(), std::strerror(errno));
   }
   const int first_byte = std::ungetc(std::getc(file.get()), file.get());
-  return first_byte == kGzipSignature.front() ? visit_verified_blocks(path, file.get(), visitor)
-                                              : visit_stream_blocks(path, file.get(), nullptr, visitor);
+  return first_byte == kGzipSignature.front() || ftello(file.get()) >= 0
+             ? visit_verified_blocks(path, file.get(), visitor)
+             : visit_stream_blocks(path, file.get(), nullptr, visitor);
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path, size_t max_bytes) {

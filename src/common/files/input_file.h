@@ -14,8 +14,8 @@ namespace driftless {
 // file_offset counts the bytes of the file, as stored, that have been read. An error stops the iteration.
 using BlockVisitor = absl::FunctionRef<Status(std::string_view block, uint64_t file_offset)>;
 
-// Visits the whole content, through all gzip members, or fails. "-" is standard input. Nothing of a gzip
-// file is visited unless all of it is intact.
+// Visits the whole content, through all gzip members, or fails. "-" is standard input. Nothing is
+// visited unless all of it is intact, except that plain text from a pipe is visited as it arrives.
 [[nodiscard]] Status visit_file_blocks(const std::filesystem::path& path, BlockVisitor visitor);
 
 // Returns the whole content, which must be UTF-8 of at most max_bytes.

@@ -17,6 +17,12 @@ bool has_source(const DocumentChange& document, const std::string& source) {
   return std::ranges::count(document.metadata, source, find_document_source) != 0;
 }
 
+bool is_id_visible(std::string_view document_id, const Filter& wall) {
+  json::object metadata;
+  metadata[kDocumentField] = document_id;
+  return check_metadata_visible(format_json(metadata), wall).has_value();
+}
+
 // Returns the fields that a user has set, by their encoded names.
 std::map<std::string, json::value> parse_user_fields(std::string_view metadata) {
   std::map<std::string, json::value> fields;
@@ -43,7 +49,8 @@ struct IdentityCheck {
         return make_missing_field_error("the same file as", duplicate_id, field);
       }
     }
-    return {};
+    const std::string stored_source = find_document_source(metadata);
+    return stored_source.empty() || stored_source == source ? check_id_walls(duplicate_id) : Status();
   }
 
   // Contracts from one template are partial copies of each other. Such a copy may lack a field, unless a wall
@@ -62,10 +69,34 @@ struct IdentityCheck {
         return make_missing_field_error("a copy of", copy_id, field);
       }
     }
+    return check_id_walls(copy_id);
+  }
+
+  // No field can put a copy behind a wall that names the stored document's ID.
+  Status check_id_walls(std::string_view stored_id) const {
+    if (!rules.wall_exclusions) {
+      return {};
+    }
+    for (const auto& [field, conditions] : *rules.wall_exclusions) {
+      if (!find_equal_fields(field, TextMatch::kFolded).contains(encode_field(kDocumentField))) {
+        continue;
+      }
+      for (const std::string& condition : conditions) {
+        const Result<Filter> wall = parse_filter_text(condition);
+        DRIFTLESS_RETURN_IF_ERROR(wall);
+        if (!is_id_visible(stored_id, *wall) && is_id_visible(id, *wall)) {
+          return make_error(ErrorCode::kConflict,
+                            "\"{0}\" may be a copy of the document \"{1}\", which a wall hides by its ID: to "
+                            "amend that document, load the file as \"{1}\"; to store a second document "
+                            "outside that wall, pass --allow-wall-removal",
+                            id, stored_id);
+        }
+      }
+    }
     return {};
   }
 
-  Status check_same_file(const std::string& source, const DocumentChange& target) const {
+  Status check_same_file(const DocumentChange& target) const {
     if (source.empty() || rules.allows_source_change || has_source(target, source)) {
       return {};
     }
@@ -109,6 +140,7 @@ struct IdentityCheck {
   }
 
   const std::string& id;
+  const std::string source;
   const DocumentRules& rules;
   const std::map<std::string, json::value> named_fields;
   const std::map<std::string, json::value> new_fields;  // Including those that an amendment keeps.
@@ -144,7 +176,8 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
   }
   const std::string& id = ids[target_index];
   const bool is_amendment = !changes[target_index].metadata.empty();
-  const IdentityCheck check{id, rules, parse_user_fields(line.metadata), parse_user_fields(new_metadata)};
+  const IdentityCheck check{id, get_line_source(line), rules, parse_user_fields(line.metadata),
+                            parse_user_fields(new_metadata)};
   for (const std::string& duplicate_id : line.possible_duplicates) {
     // The remaining documents are less likely to be the line's than the one that it amends.
     if (duplicate_id == id && is_amendment) {
@@ -154,7 +187,7 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
       DRIFTLESS_RETURN_IF_ERROR(check.check_possible_duplicate(duplicate_id, metadata));
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(check.check_same_file(get_line_source(line), changes[target_index]));
+  DRIFTLESS_RETURN_IF_ERROR(check.check_same_file(changes[target_index]));
 
   const auto stored_version = std::ranges::find(line.stored_copies, id, &StoredCopy::id);
   const size_t kept_text_count =

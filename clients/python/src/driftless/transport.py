@@ -8,6 +8,7 @@ import socket
 import ssl
 import struct
 import time
+import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
@@ -22,6 +23,27 @@ MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 # After a cancellation with one of these statuses, the original request changes nothing.
 FINAL_STATUSES = (400, 403, 409, 412, 413)
+
+open_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def close_inherited_sockets() -> None:
+    """While a forked process holds a socket, its parent's close or death does not reach the gateway."""
+    for inherited_socket in list(open_sockets):
+        with contextlib.suppress(OSError):  # It is already closed.
+            os.close(inherited_socket.detach())
+
+
+if hasattr(os, "register_at_fork"):  # Windows has no fork.
+    os.register_at_fork(after_in_child=close_inherited_sockets)
+
+
+def abort_connection(connection: http.client.HTTPConnection) -> None:
+    """The shutdown reaches the gateway even if a fork during the connect has copied the socket."""
+    if connection.sock is not None:
+        with contextlib.suppress(OSError):
+            connection.sock.shutdown(socket.SHUT_RDWR)
+    connection.close()
 
 
 def is_retryable(status: int) -> bool:
@@ -100,11 +122,11 @@ class Gateway:
             response = connection.getresponse()
             body = response.read()
         except (OSError, http.client.HTTPException) as error:
-            connection.close()
+            abort_connection(connection)
             self.close()  # The idle connections are probably broken too.
             return Attempt(failure=f"{self._url}: {error!r}", is_outcome_unknown=True)
         except BaseException:  # KeyboardInterrupt, for example.
-            connection.close()
+            abort_connection(connection)
             raise
         if not response.will_close:
             set_reset_on_close(connection, False)
@@ -138,6 +160,7 @@ class Gateway:
             else:
                 connection = http.client.HTTPConnection(host, timeout=CONNECT_TIMEOUT_S)
             connection.connect()
+            open_sockets.add(connection.sock)
         return connection
 
     def _parse_response(self, response: http.client.HTTPResponse, body: bytes) -> Attempt:
@@ -185,12 +208,14 @@ class Transport:
             delay_s = backoff_s
             for offset in range(len(self._gateways)):
                 index = self._current_index = (first_index + offset) % len(self._gateways)
-                attempt = self._send_attempt(self._gateways[index], request)
+                with self._abandon_on_interrupt(request):
+                    attempt = self._send_attempt(self._gateways[index], request)
                 yield attempt
                 delay_s = max(delay_s, attempt.retry_after_s)
             if time.monotonic() + delay_s > deadline:
                 return
-            time.sleep(delay_s * random.uniform(1, 1.5))
+            with self._abandon_on_interrupt(request):
+                time.sleep(delay_s * random.uniform(1, 1.5))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
     def send_request(self, request: Request) -> JsonObject:
@@ -222,12 +247,17 @@ class Transport:
                 if failure is not None:
                     message = f"cannot cancel an earlier write with an unknown outcome: {failure.failure}"
                     return replace(failure, failure=message, is_outcome_unknown=False)
+        return gateway.send_request(request)
+
+    @contextlib.contextmanager
+    def _abandon_on_interrupt(self, request: Request) -> Iterator[None]:
         try:
-            return gateway.send_request(request)
+            yield
         except (ValueError, TypeError):  # An invalid header, so nothing was sent.
             raise
         except BaseException:
-            self.abandon_write(request)
+            if request.idempotency_key is not None:
+                self.abandon_write(request)
             raise
 
     def _cancel_write(
