@@ -3,9 +3,27 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
+#include "common/hash.h"
 #include "common/json.h"
 
 namespace driftless {
+namespace {
+
+// Returns response, or its first transient line error.
+Result<boost::json::object> check_line_errors(boost::json::object response) {
+  if (!response.contains("errors")) {
+    return response;
+  }
+  for (const auto& error : response.at("errors").as_array()) {
+    const int64_t status = error.at("status").as_int64();
+    if (status == 429 || status >= 500) {
+      return make_error(ErrorCode::kUnavailable, "{}", std::string_view(error.at("message").as_string()));
+    }
+  }
+  return response;
+}
+
+}  // namespace
 
 void add_client_options(CLI::App& command, ClientOptions& options) {
   command.add_option("--url", options.url, "URL of a gateway")
@@ -87,6 +105,17 @@ Result<boost::json::object> GatewayClient::request_json(HttpRequest request, Dur
 
 Result<HttpResponse> GatewayClient::send_with_retries(const HttpRequest& request) {
   return retry_transient_errors([&] { return send(request); });
+}
+
+WriteReply send_write(GatewayClient& client, HttpRequest request, Duration timeout) {
+  request.headers.emplace_back("Idempotency-Key", encode_hex(generate_random_bytes(16)));
+  bool has_unknown_outcome = false;
+  Result<boost::json::object> body = retry_transient_errors([&] {
+    Result<boost::json::object> response = client.request_json(request, timeout).and_then(check_line_errors);
+    has_unknown_outcome |= !response && get_http_status(response.error().code) >= 500;
+    return response;
+  });
+  return {std::move(body), has_unknown_outcome};
 }
 
 Result<uint32_t> fetch_shard_count(GatewayClient& client) {

@@ -1,7 +1,7 @@
 // The flags and the gateway connection that all client commands share.
 #pragma once
 
-#include <boost/json/fwd.hpp>
+#include <boost/json/object.hpp>
 #include <functional>
 #include <memory>
 #include <string>
@@ -73,6 +73,16 @@ template <typename Attempt>
     std::this_thread::sleep_for(delay);
   }
 }
+
+struct WriteReply {
+  Result<boost::json::object> body;
+  bool has_unknown_outcome = false;  // A failed attempt may have changed passages.
+};
+
+// Sends a write with retry_transient_errors, under one new idempotency key. A transient error of one of its
+// lines counts as a failed attempt.
+[[nodiscard]] WriteReply send_write(GatewayClient& client, HttpRequest request,
+                                    Duration timeout = GatewayClient::kDefaultTimeout);
 
 // Asks once, so that a wrong URL fails at once.
 [[nodiscard]] Result<uint32_t> fetch_shard_count(GatewayClient& client);

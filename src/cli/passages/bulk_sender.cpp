@@ -14,30 +14,6 @@ constexpr size_t kMinBodyBytes = size_t{2} << 20;
 constexpr size_t kMaxBodyBytes = size_t{32} << 20;
 constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
 
-// Returns response, or its first transient line error.
-Result<boost::json::object> check_line_errors(boost::json::object response) {
-  for (const auto& error : response.at("errors").as_array()) {
-    const int64_t status = error.at("status").as_int64();
-    if (status == 429 || status >= 500) {
-      return make_error(ErrorCode::kUnavailable, "{}", std::string_view(error.at("message").as_string()));
-    }
-  }
-  return response;
-}
-
-// Sets has_unknown_outcome if a failed attempt may have applied lines.
-Result<boost::json::object> send_with_retries(GatewayClient& client, const std::string& target,
-                                              HttpHeaders headers, std::string_view body,
-                                              bool& has_unknown_outcome) {
-  headers.emplace_back("Idempotency-Key", encode_hex(generate_random_bytes(16)));
-  const HttpRequest request{"POST", target, std::string(body), std::move(headers)};
-  return retry_transient_errors([&] {
-    Result<boost::json::object> response = client.request_json(request).and_then(check_line_errors);
-    has_unknown_outcome |= !response && get_http_status(response.error().code) >= 500;
-    return response;
-  });
-}
-
 }  // namespace
 
 BulkSender::BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
@@ -91,9 +67,8 @@ Status BulkSender::finish() {
 }
 
 Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
-  bool has_unknown_outcome = false;
-  const Result<boost::json::object> response =
-      send_with_retries(client_, target_, headers_, body, has_unknown_outcome);
+  const auto [response, has_unknown_outcome] =
+      send_write(client_, {"POST", target_, std::string(body), headers_});
   if (!response && response.error().code == ErrorCode::kTooLarge) {
     const size_t half_bytes = std::max(body.find('\n') + 1, body.rfind('\n', body.size() / 2) + 1);
     if (half_bytes == body.size()) {

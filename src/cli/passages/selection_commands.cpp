@@ -91,11 +91,26 @@ CLI::App* add_change_command(CLI::App& app, const char* name, const char* descri
   return command;
 }
 
+Result<json::object> apply_change(GatewayClient& client, const HttpRequest& request) {
+  // A wrong URL fails here at once, instead of after the retries.
+  DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
+  WriteReply reply = send_write(client, request, kChangeTimeout);
+  if (!reply.body && reply.has_unknown_outcome) {
+    return make_error(reply.body.error().code,
+                      "some matches may have been changed, and running the command again also changes those "
+                      "that are written until then: {}",
+                      reply.body.error().message);
+  }
+  return std::move(reply.body);
+}
+
 // participle is "deleted" or "updated".
 Status send_change(GatewayClient& client, const char* path, std::string_view participle,
                    const json::object& request, HttpHeaders headers = {}) {
-  const Result<json::object> response =
-      client.request_json({"POST", path, format_json(request), std::move(headers)}, kChangeTimeout);
+  const HttpRequest http_request{"POST", path, format_json(request), std::move(headers)};
+  const Result<json::object> response = request.at("dry_run").as_bool()
+                                            ? client.request_json(http_request, kChangeTimeout)
+                                            : apply_change(client, http_request);
   DRIFTLESS_RETURN_IF_ERROR(response);
   fmt::print("{} passages {}{}\n", response->at(fmt::format("{}_count", participle)).as_int64(),
              response->contains("dry_run") ? "would be " : "", participle);

@@ -113,6 +113,10 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
   if (selection.requested_filter.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "filter is empty: expected at least one condition");
   }
+  // It must be recorded even if the original would be refused at present.
+  if (is_cancellation(request) && !selection.is_dry_run) {
+    co_return std::optional<std::string>();
+  }
   Result<std::optional<std::string>> mistake;
   if (!selection.is_confirmed) {
     mistake =

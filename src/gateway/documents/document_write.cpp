@@ -82,6 +82,9 @@ class GroupWrite {
       co_return tl::unexpected(stored.error());
     }
     const std::optional<proto::ChangeRecord>& record = stored->record;
+    if (is_cancellation(state_.request) && !(record && record->is_finished())) {
+      co_return co_await cancel_change();
+    }
     Task<Status> start = record ? continue_change(*record, stored->unfinished_documents) : begin_change();
     Status status = co_await std::move(start);
     for (const Phase phase : {Phase::kPut, Phase::kDelete}) {
@@ -94,6 +97,14 @@ class GroupWrite {
       count_results();
     }
     co_return status;
+  }
+
+  Task<Status> cancel_change() {
+    results_.assign(lines_.size(),
+                    make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled"));
+    count_results();
+    proto::ChangeStateUpdate update = make_state_update(/*is_finished=*/true);
+    co_return co_await lock_.commit_state(state_.request, std::move(update));
   }
 
   Task<Status> begin_change() {
@@ -400,7 +411,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
     co_return tl::unexpected(plan ? mandatory_filter.error() : plan.error());
   }
   RequestState state{context, request, {std::move(*mandatory_filter)}, std::move(change_id)};
-  state.rules.wall_exclusions = request.caller.wall_exclusions;
+  state.rules.wall_exclusions = origin->caller.wall_exclusions;
   state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);
   const Status status = co_await write_groups(state, plan->groups, origin->date_order);

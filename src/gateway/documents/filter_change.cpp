@@ -73,6 +73,9 @@ Task<Result<proto::WriteResponse>> FilterChange::commit_batch(ShardId shard, pro
 Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<Task<Status>()>& work) {
   Status status = co_await begin_attempt(lock);
   if (status && !record_.is_finished()) {
+    if (is_cancellation(request_)) {
+      co_return co_await cancel_change(lock);
+    }
     status = co_await work();
     if (status) {
       status = co_await finish_attempt(lock);
@@ -105,6 +108,21 @@ Task<Status> FilterChange::begin_attempt(DocumentLock& lock) {
   for (const proto::ChangeState& shard : *shards) {
     record_.add_last_versions(shard.last_version());
   }
+  proto::ChangeStateUpdate update = make_state_update();
+  co_return co_await lock.commit_state(request_, std::move(update));
+}
+
+Task<Status> FilterChange::cancel_change(DocumentLock& lock) {
+  // The further attempts of such a change undo no later write, so a repetition may still complete it.
+  if (is_continued()) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the request with this Idempotency-Key has already changed {} passages: repeat it "
+                         "to change the other matches of that time",
+                         earlier_count_);
+  }
+  record_.set_is_finished(true);
+  record_.set_is_ambiguous(true);
+  record_.clear_last_versions();
   proto::ChangeStateUpdate update = make_state_update();
   co_return co_await lock.commit_state(request_, std::move(update));
 }

@@ -49,6 +49,7 @@ class FilterChange {
  private:
   Task<Status> run_recorded(DocumentLock& lock, const std::function<Task<Status>()>& work);
   Task<Status> begin_attempt(DocumentLock& lock);
+  Task<Status> cancel_change(DocumentLock& lock);
   Task<Status> finish_attempt(DocumentLock& lock);
   proto::ChangeStateUpdate make_state_update() const;
 

@@ -22,6 +22,12 @@ bool is_placeholder(const proto::Mutation& mutation) {
          mutation.condition().if_none_match().matches_any();
 }
 
+// No passage satisfies an empty matcher. Unlike a placeholder, the result always needs the shard.
+void cancel_mutation(proto::Mutation& mutation) {
+  replace_by_placeholder(mutation);
+  mutation.mutable_condition()->mutable_if_match()->Clear();
+}
+
 }  // namespace
 
 void add_placeholder(proto::WriteBatch& batch, std::string id) {
@@ -128,6 +134,9 @@ void RequestIdentity::set_request_ids(proto::WriteBatch& batch, size_t batch_ind
                                       std::span<const uint64_t> line_numbers) const {
   batch.set_request_id(compute_request_id(kRequestIdPrefix, batch_index, request_hash_));
   batch.set_request_id_covers_content(true);
+  if (origin_.is_cancellation) {
+    std::ranges::for_each(*batch.mutable_mutations(), cancel_mutation);
+  }
   // By batch index and hash. Releases that agree in both have sent the same batch.
   std::map<std::pair<uint32_t, uint64_t>, proto::EarlierBatch> earlier_batches;
   for (uint32_t index = 0; index < line_numbers.size(); ++index) {

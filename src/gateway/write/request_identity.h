@@ -41,7 +41,8 @@ class RequestIdentity {
   // Adds a PUT or DELETE as line 0. condition is empty if the request has none.
   void add_passage_request(const ApiRequest& request, const proto::WriteCondition& condition);
 
-  // Call it once all lines are added. line_numbers has one element per mutation.
+  // Call it once all lines are added. line_numbers has one element per mutation. For a cancellation, it
+  // also disables the mutations.
   void set_request_ids(proto::WriteBatch& batch, size_t batch_index,
                        std::span<const uint64_t> line_numbers) const;
 

@@ -10,6 +10,7 @@
 namespace driftless {
 namespace {
 
+constexpr std::string_view kCancellationHeader = "Cancel-Request";
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
 // Each replica logs and parses the conditions with every batch. Beyond this size, all values of the field
 // count as hidden.
@@ -25,6 +26,10 @@ bool fits_in_batch(const std::set<std::string>& conditions) {
 
 }  // namespace
 
+bool is_cancellation(const ApiRequest& request) {
+  return find_header(request.http.headers, kCancellationHeader) == "true";
+}
+
 Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
   const std::string_view key = find_header(request.http.headers, "Idempotency-Key");
   if (key.size() > kMaxIdempotencyKeyBytes) {
@@ -35,6 +40,12 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
       connection && connection->get_receive_age() > kWriteTimeout) {
     return make_error(ErrorCode::kOverloaded, "the write waited for more than {} s in the gateway",
                       kWriteTimeout.count());
+  }
+  const std::string_view cancellation = find_header(request.http.headers, kCancellationHeader);
+  if (!cancellation.empty() && (cancellation != "true" || key.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "Cancel-Request must be true, and needs an Idempotency-Key; got \"{}\"",
+                      make_printable(abbreviate_text(cancellation, 80)));
   }
   Caller caller = request.caller;
   if (const std::string_view value = find_header(request.http.headers, kWallRemovalHeader);
@@ -52,7 +63,8 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
   }
   return parse_date_order(fmt::to_string(fmt::join(date_order_lines, ",")))
       .map([&](const DateOrderRules& date_order) {
-        return WriteOrigin{std::move(caller), std::string(key), date_order, std::move(date_order_lines)};
+        return WriteOrigin{std::move(caller), std::string(key), date_order, std::move(date_order_lines),
+                           is_cancellation(request)};
       });
 }
 

@@ -23,7 +23,12 @@ struct WriteOrigin {
   std::string idempotency_key;  // Empty if the client sent none.
   DateOrderRules date_order;
   std::vector<std::string> date_order_lines;  // The values of that header, as they were sent.
+  bool is_cancellation = false;
 };
+
+// Whether the request only records its identity, so that a delayed original is a duplicate and changes
+// nothing.
+bool is_cancellation(const ApiRequest& request);
 
 // Fails with kOverloaded if the request arrived more than kWriteTimeout ago, as after a pause: its client may
 // have timed out behind a proxy that keeps the connection open.
