@@ -1,6 +1,7 @@
 """`load` applies nothing of a damaged file, and names every file that it leaves out."""
 
 import gzip
+import json
 import os
 import threading
 
@@ -59,6 +60,23 @@ def test_many_lines_that_the_gateway_rejects_do_not_stop_the_load(start_cluster)
         "1 acknowledged, 101000 rejected"
         in cluster.run_command("load", "-", input=content, check=False).stdout
     )
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"space": "acme"}, {"shard": 1, "space": "acme"}, {"score": 5}, {"distance": 1, "score": "high"}],
+    ids=str,
+)
+def test_line_that_only_resembles_a_reply_keeps_its_fields(cluster, fields):
+    expected_metadata = {"kind": "export", "version": 3} | fields
+    line = {"id": "export", "text": "Price.", "metadata": {"kind": "export"}, "version": 3} | fields
+    cluster.run_command("load", "-", input=json.dumps(line))
+    passage = cluster.client.get_passage("export")
+    assert passage["metadata"] == expected_metadata
+    (hit,) = cluster.client.search("price", filter={"kind": "export"}, rerank=True, collapse=True)["hits"]
+    for reply in (passage, hit):
+        cluster.run_command("load", "-", input=json.dumps(reply))
+        assert cluster.client.get_passage("export")["metadata"] == expected_metadata
 
 
 def test_every_skipped_file_and_linked_directory_is_named(cluster, tmp_path):

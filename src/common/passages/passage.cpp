@@ -4,6 +4,7 @@
 
 #include "common/json.h"
 #include "common/limits.h"
+#include "common/types.h"
 
 namespace driftless {
 namespace {
@@ -106,33 +107,37 @@ Result<std::string> extract_text(const json::object& object, size_t max_bytes) {
 
 // True for a passage as get, list and search return it. Its other fields describe the stored copy.
 bool is_api_output(const json::object& object) {
-  static constexpr auto kOutputFields =
-      std::to_array<std::string_view>({"id", "text", "metadata", "version", "shard", "space", "distance",
-                                       "score", "copy_count", "rerank_score"});
   const json::value* version = object.if_contains("version");
-  return version != nullptr && (version->is_int64() || version->is_null()) && object.contains("id") &&
-         object.contains("metadata") && std::ranges::all_of(object, [](const json::key_value_pair& member) {
-           return std::ranges::count(kOutputFields, std::string_view(member.key())) != 0;
-         });
+  if (version == nullptr || !(version->is_int64() || version->is_null()) || !object.contains("id") ||
+      !object.contains("text") || !object.contains("metadata")) {
+    return false;
+  }
+  const auto has_integer = [&](std::string_view field) {
+    return object.contains(field) && object.at(field).is_int64();
+  };
+  const auto has_number = [&](std::string_view field) {
+    const json::value* value = object.if_contains(field);
+    return value != nullptr && is_json_scalar(*value) && !value->is_string() && !value->is_bool() &&
+           !value->is_null();
+  };
+  const json::value* space = object.if_contains("space");
+  size_t field_count = 4;
+  if (has_integer("shard") && space != nullptr && space->is_string() && parse_space_id(space->get_string())) {
+    field_count += 2;
+  } else if (has_integer("distance") && has_number("score")) {
+    field_count += 2 + (has_integer("copy_count") ? 1 : 0) + (has_number("rerank_score") ? 1 : 0);
+  }
+  return object.size() == field_count;
 }
 
 void drop_ignored_fields(json::object& object, std::span<const std::string> ignored_fields) {
-  const auto is_ignored = [&](std::string_view field) {
-    return std::ranges::count(ignored_fields, field) != 0;
-  };
-  // is_api_output needs these two, so they are dropped last.
-  constexpr std::array<std::string_view, 2> kMarkerFields{"version", "metadata"};
-  for (const std::string& field : ignored_fields) {
-    if (std::ranges::count(kMarkerFields, field) == 0) {
-      object.erase(field);
-    }
+  // Without an ignored field, the other fields of a reply would count as metadata.
+  if (!ignored_fields.empty() && is_api_output(object)) {
+    object = json::object{
+        {"id", object.at("id")}, {"text", object.at("text")}, {"metadata", object.at("metadata")}};
   }
-  for (const std::string_view field : kMarkerFields) {
-    if (is_ignored(field) && is_api_output(object)) {
-      object[field] = nullptr;
-    } else if (is_ignored(field)) {
-      object.erase(field);
-    }
+  for (const std::string& field : ignored_fields) {
+    object.erase(field);
   }
 }
 

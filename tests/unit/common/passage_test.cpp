@@ -46,7 +46,9 @@ TEST(PassageTest, keeps_extra_fields_as_metadata) {
       R"({"b":1,"client":"acme","version":[2]})");
   EXPECT_EQ(parse_passage_body("1", R"({"id":1,"text":"a","version":2})")->metadata, R"({"version":2})");
   EXPECT_EQ(
-      parse_passage_body("1", R"({"id":"1","text":"a","metadata":{"b":1},"version":2,"shard":0})")->metadata,
+      parse_passage_body(
+          "1", R"({"id":"1","text":"a","metadata":{"b":1},"version":2,"shard":0,"space":"0123456789abcdef"})")
+          ->metadata,
       R"({"b":1})");
 }
 
