@@ -139,6 +139,35 @@ def test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it(cluster
     read_document(cluster, document_id).expect_json()
 
 
+def send_cancellation(cluster, request):
+    *arguments, headers = request.arguments
+    return cluster.client.send_request(*arguments, headers | {"Cancel-Request": "true"})
+
+
+def test_cancelled_amendment_is_not_continued(cluster):
+    document_id, request = interrupt_amendment(cluster, {})
+    for response in (send_cancellation(cluster, request), request.send()):
+        assert [error["status"] for error in response.expect_json()["errors"]] == [409]
+    assert get_text(cluster, document_id, LAST_INDEX) == OLD_CLAUSES[LAST_INDEX]
+    read_document(cluster, document_id).expect_error(409)
+
+
+def test_cancellation_leaves_a_partly_applied_update_to_its_repetition(cluster):
+    def try_interruption():
+        document_id = uuid.uuid4().hex
+        write_documents(cluster, make_document(document_id, OLD_CLAUSES))
+        request = Request(
+            cluster,
+            "/v1/update",
+            {"filter": {"document": document_id}, "set": {"note": NOTE, "run": document_id}},
+        )
+        request.abandon_when(lambda: cluster.client.count_passages({"run": document_id}))
+        return send_cancellation(cluster, request).status == 409 and request
+
+    request = wait_until(try_interruption, "an update is interrupted")
+    assert request.send().expect_json() == {"updated_count": len(OLD_CLAUSES)}
+
+
 def test_completed_amendment_keeps_later_writes_of_single_passages(cluster):
     document_id, request = interrupt_amendment(cluster, {"state": "signed"})
     cluster.client.delete_passage(f"{document_id}#0")

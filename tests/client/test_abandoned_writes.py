@@ -1,11 +1,13 @@
 """A write that a proxy delays or repeats undoes no later write of our own clients."""
 
 import contextlib
+import json
 import socket
 import subprocess
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pytest
 from driftless import (
@@ -51,6 +53,9 @@ class FaultProxy(ThreadingHTTPServer):
     def forward_request(self, request):
         with contextlib.closing(DirectClient(self.gateway_url)) as gateway:
             return gateway.send_request(*request)
+
+    def answer_next_write(self, status, reply):
+        self.faults.append(lambda _: SimpleNamespace(status=status, body=json.dumps(reply).encode()))
 
     def delay_next_write(self):
         """Return a function that delivers it."""
@@ -194,6 +199,31 @@ def test_command_repeats_a_change_by_filter_under_one_key(cluster, proxy, argume
         "1 passages"
     )
     assert cluster.client.get_passage("later")["metadata"] == {"matter": 7}
+
+
+def test_commands_report_an_earlier_attempt_with_an_unknown_outcome(proxy):
+    error = {"line": 1, "status": 403, "code": "forbidden", "message": "refused"}
+    for arguments, status, reply, expected_message in (
+        (["load", "-"], 200, {"acknowledged": 0, "errors": [error]}, "an earlier attempt may have applied"),
+        (["delete", "--filter", "matter=7"], 403, {"error": error}, "some matches may have been changed"),
+    ):
+        proxy.delay_next_write()
+        proxy.answer_next_write(status, reply)
+        result = run_driftless(
+            *arguments, "--url", proxy.url, input='{"id": "a", "text": "Rent."}', check=False
+        )
+        assert result.returncode == 1 and expected_message in result.stderr
+
+
+def test_load_names_the_files_after_a_failed_request(proxy, tmp_path):
+    # The second line starts another request, which waits for the first.
+    (tmp_path / "first.jsonl").write_text(('{"id": "a", "text": "Rent."}'.ljust(2**21) + "\n") * 2)
+    (tmp_path / "second.jsonl").write_text('{"id": "b", "text": "Rent."}')
+    proxy.answer_next_write(403, {"error": {"code": "forbidden", "message": "refused"}})
+    result = run_driftless(
+        "load", "first.jsonl", "second.jsonl", "--url", proxy.url, cwd=tmp_path, check=False
+    )
+    assert result.returncode == 1 and "second.jsonl: not loaded" in result.stderr
 
 
 @pytest.mark.xfail(strict=True, reason="a delayed request without a key or a condition equals a new one")
