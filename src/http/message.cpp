@@ -19,6 +19,16 @@ std::string_view find_header(const HttpHeaders& headers, std::string_view name) 
   return {};
 }
 
+std::string join_header_values(const HttpHeaders& headers, std::string_view name) {
+  std::string values;
+  for (const auto& [header_name, value] : headers) {
+    if (boost::beast::iequals(header_name, name)) {
+      values.append(values.empty() ? "" : ",").append(value);
+    }
+  }
+  return values;
+}
+
 int get_http_status(ErrorCode code) {
   switch (code) {
     case ErrorCode::kInvalidArgument:

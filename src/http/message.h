@@ -19,6 +19,8 @@ using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
 // Returns the value of the header, ignoring the case of name, or an empty view.
 std::string_view find_header(const HttpHeaders& headers, std::string_view name);
+// Returns the values of all lines of a header that holds a list, separated by commas.
+std::string join_header_values(const HttpHeaders& headers, std::string_view name);
 
 struct HttpRequest {
   std::string method = "GET";

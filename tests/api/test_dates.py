@@ -116,6 +116,64 @@ def test_a_rewritten_value_stays_behind_its_wall(start_cluster):
         assert [passage["id"] for passage in reader.list_passages()] == ["matter-1"]
 
 
+def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
+    client = Client(cluster.urls[0], headers={"Date-Order": "filed=dmy"})
+    client.load_passages(make_passages("filed", ["01/03/2024", "03/01/2024"]))
+    assert [hit["id"] for hit in client.search("payment", filter={"filed": "01/03/2024"})["hits"]] == ["filed-0"]
+    deletion = {"filter": {"filed": {"exists": True, "none_of": "01/03/2024"}}, "confirm": True}
+    client.send_request("POST", "/v1/delete", deletion).expect_json()
+    assert list_values(cluster, "filed", {"exists": True}) == ["2024-03-01"]
+
+
+@pytest.mark.parametrize(
+    ("value", "operand"),
+    [("2024-03-01", "01/03/2024"), ("2024/3/1", "2024-03-01"), ("on or about 1 March 2024", "2024-03-01")],
+)
+def test_a_delete_is_refused_if_an_excluded_date_may_be_stored_otherwise(cluster, value, operand):
+    cluster.client.put_passage("guarded", "Payment terms.", {"guarded": value})
+    deletion = {"filter": {"guarded": {"exists": True, "none_of": operand}}}
+    assert value in cluster.client.send_request("POST", "/v1/delete", deletion).expect_error(400)
+
+
+def test_a_delete_is_refused_if_one_of_two_conditions_misses_a_spelling(cluster):
+    cluster.client.load_passages(make_passages("party", [["acme", "globex"], ["acme", "Globex"]]))
+    deletion = {"filter": [{"party": "acme"}, {"party": "globex"}]}
+    assert "Globex" in cluster.client.send_request("POST", "/v1/delete", deletion).expect_error(400)
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["1/3/24, 3:00\u202fPM", "01/03/2024\u00a010:00", "01/03/2024  10:00", "Fri 01/03/2024", "1. 3. 2024.",
+     "Freitag, 1.3.2024", "01\u201303\u20132024"],
+)  # fmt: skip
+def test_typography_and_weekdays_do_not_disguise_an_ambiguous_date(cluster, value):
+    body = {"text": "Payment terms.", "metadata": {"typed": value}}
+    cluster.client.send_request("PUT", "/v1/passages/typed", body).expect_error(400)
+    cluster.client.send_request("PUT", "/v1/passages/typed", body, {"Date-Order": "typed=dmy"}).expect_json()
+    assert cluster.client.count_passages({"typed": "2024-03-01"}) == 1
+
+
+def test_a_day_equals_the_output_of_common_formatters(cluster):
+    dates = ["Fri Mar  1 10:00:00 2024", "Fri Mar 1 10:00:00 UTC 2024", "Freitag, den 1. März 2024",
+        "Fri Mar 01 2024 10:00:00 GMT+0100 (Central European Standard Time)", "1 de marzo del 2024",
+        "sexta-feira, 1.º de março de 2024", "vendredi 1er mars 2024", "01-MAR-2024", "2024-Mar-01"]  # fmt: skip
+    cluster.client.load_passages(make_passages("formatted", dates))
+    assert list_values(cluster, "formatted", "2024-03-01") == dates
+
+
+def test_a_code_in_a_matter_number_is_no_month_or_weekday(cluster):
+    matters = ["2024-GEN-01", "2024-ENE-01", "2024-JAN-01", "SET-12-2024", "SEP-12-2024", "12-SEPTE-2024",
+        "SAT-2024-01-01", "SUN-2024-01-01"]  # fmt: skip
+    cluster.client.load_passages(make_passages("coded", matters))
+    assert [list_values(cluster, "coded", matter) for matter in matters] == [[matter] for matter in matters]
+
+
+def test_a_range_does_not_read_a_period_as_an_offset(cluster):
+    cluster.client.load_passages(make_passages("hearing", ["2024-03-01 14:00-15:00"]))
+    body = {"filter": {"hearing": {"gte": "2024-03-01", "lte": "2024-03-01"}}}
+    assert "hearing-0" in cluster.client.send_request("POST", "/v1/count", body).expect_error(400)
+
+
 def test_a_range_fails_while_it_depends_on_an_unreadable_date(cluster):
     client = cluster.client
     client.load_passages(make_passages("ended", ["2024-05-01"] * 1000 + ["n/a"]))

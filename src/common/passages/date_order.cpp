@@ -1,6 +1,7 @@
 #include "common/passages/date_order.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "common/passages/document_id.h"
 #include "common/passages/month_names.h"
 #include "common/passages/timestamp.h"
+#include "common/passages/unicode.h"
 #include "common/text.h"
 #include "common/types.h"
 
@@ -28,6 +30,7 @@ constexpr std::array kPartOrders{DateOrder::kDayMonthYear, DateOrder::kMonthDayY
                                  DateOrder::kYearMonthDay};
 // Exceeds a date with a time and a zone.
 constexpr size_t kMaxDateBytes = 96;
+constexpr int kMinDateDigitCount = 3;  // 1-Mar-24
 
 int parse_digits(std::string_view digits) {
   int value = 0;
@@ -44,12 +47,17 @@ std::string format_day(chrono::year_month_day day) {
 Result<std::optional<std::string>> rewrite_date(std::string_view field, std::string_view text,
                                                 DateOrder order, bool is_date_field, ValueRules rules) {
   text = trim_white_space(text);
-  if (text.empty() || text.size() > kMaxDateBytes || !absl::ascii_isdigit(text.front())) {
+  const bool is_current = rules == ValueRules::kCurrent;
+  if (text.size() > kMaxDateBytes || std::ranges::count_if(text, absl::ascii_isdigit) < kMinDateDigitCount) {
     return std::nullopt;
   }
-  const std::string lowercase = absl::AsciiStrToLower(std::string(text));
-  std::string_view rest = lowercase;
+  // A filter reads the folded text, in which all white space is alike.
+  const std::string lowercase = is_current ? fold_text(text) : absl::AsciiStrToLower(std::string(text));
+  std::string_view rest = is_current ? skip_weekday(lowercase) : lowercase;
   const std::optional<DateParts> parts = DateParts::consume_parts(rest);
+  if (is_current && parts && parts->may_end_with_point()) {
+    consume_any_of(rest, ".");
+  }
   if (!parts || (parts->resembles_identifier() && !is_date_field) ||
       !parse_timestamp(fmt::format("2000-01-01{}", rest)) ||
       std::ranges::none_of(kPartOrders,
@@ -65,7 +73,8 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
                       kOrderNames.at(to_underlying(order)));
   }
   if (const auto day = parts->read_day(order)) {
-    return format_day(*day).append(text.substr(text.size() - rest.size()));
+    const bool keeps_spelling = absl::EndsWithIgnoreCase(std::string(text), std::string(rest));
+    return format_day(*day).append(keeps_spelling ? text.substr(text.size() - rest.size()) : rest);
   }
   if (order == DateOrder::kUnspecified && parts->read_certain_day()) {
     return std::nullopt;

@@ -50,6 +50,8 @@ class DateParts {
   std::optional<std::chrono::year_month_day> read_day(DateOrder order) const;
   // Returns the day if the year has four digits, and the valid orders agree.
   std::optional<std::chrono::year_month_day> read_certain_day() const;
+  // True for "1. 3. 2024", after which some languages write another point.
+  bool may_end_with_point() const { return has_full_year_ && separator_ == '.'; }
   bool has_only_short_numbers() const { return !has_full_year_ && !has_month_name_; }
   // True for 10.11.12 and 10-11-12, which are just as often version numbers and bank codes.
   bool resembles_identifier() const { return has_only_short_numbers() && separator_ != '/'; }

@@ -125,6 +125,14 @@ Intervals find_equal_attributes(std::string_view field, const json::value& scala
   return intervals;
 }
 
+Intervals find_possibly_equal_attributes(std::string_view field, const json::value& scalar) {
+  Intervals intervals = find_denied_attributes(field, scalar, TextMatch::kFolded, ValueRules::kCurrent);
+  if (Scalar(scalar).has_unambiguous_time()) {
+    intervals.push_back(find_all_attributes(AttributeType::kTextLikeDate));
+  }
+  return intervals;
+}
+
 AllowedAttributes find_allowed_attributes(std::string_view field, const json::value& scalar, TextMatch match,
                                           ValueRules rules) {
   if (rules == ValueRules::kCurrent) {

@@ -107,7 +107,7 @@ class FilterBuilder {
     std::optional<Range> range;
     bool skips_undecided = false;
     for (const auto& [name, value] : operand.get_object()) {
-      if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator) {
+      if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator || (name == kPossibleMatchOperator && !is_from_client_)) {
         DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value, wall_rules));
       } else if (name == "exists") {
         DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value, rules));
@@ -148,7 +148,9 @@ class FilterBuilder {
                           "filter.{} must be a string, number, boolean or a list of these, got {}",
                           abbreviate_text(field, 80), abbreviate_json(element));
       }
-      if (is_requirement) {
+      if (name == kPossibleMatchOperator) {
+        std::ranges::move(find_possibly_equal_attributes(field, element), std::back_inserter(accepted));
+      } else if (is_requirement) {
         AllowedAttributes allowed = find_allowed_attributes(field, element, match, rules);
         std::ranges::move(allowed.accepted, std::back_inserter(accepted));
         std::ranges::move(allowed.excluded, std::back_inserter(excluded));
@@ -218,6 +220,19 @@ class FilterBuilder {
   std::map<AttributeInterval, Intervals> exclusions_;
 };
 
+// Calls visit with the field and the operators of each condition of a valid filter.
+void visit_conditions(json::value& filter, const std::function<void(std::string_view, json::object&)>& visit) {
+  const std::span objects = filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1);
+  for (json::value& object : objects) {
+    for (json::key_value_pair& member : object.as_object()) {
+      if (!is_json_object(member.value())) {
+        member.value() = json::object{{"any_of", member.value()}};
+      }
+      visit(member.key(), member.value().get_object());
+    }
+  }
+}
+
 }  // namespace
 
 bool Condition::matches_attribute(std::string_view attribute) const {
@@ -250,15 +265,9 @@ Status check_range_is_decided(const Condition& range, std::string_view id,
 }
 
 json::value mark_wall_conditions(json::value filter, ValueRules rules) {
-  const std::span objects = filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1);
-  for (json::value& object : objects) {
-    for (json::key_value_pair& member : object.as_object()) {
-      if (!is_json_object(member.value())) {
-        member.value() = json::object{{"any_of", member.value()}};
-      }
-      member.value().get_object()[kWallOption] = to_underlying(rules);
-    }
-  }
+  visit_conditions(filter, [&](std::string_view /*field*/, json::object& operators) {
+    operators[kWallOption] = to_underlying(rules);
+  });
   return filter;
 }
 
@@ -289,6 +298,29 @@ Result<Filter> parse_filter_text(std::string_view text) {
 Result<std::string> serialize_filter(const json::value& value) {
   return parse_filter(value).map(
       [&](const Filter& filter) { return filter.conditions.empty() ? std::string() : format_json(value); });
+}
+
+std::string apply_date_order_to_filter(std::string text, const DateOrderRules& rules) {
+  if (text.empty() || (rules.default_order == DateOrder::kUnspecified && rules.field_orders.empty())) {
+    return text;
+  }
+  json::value filter = parse_json(text).value();
+  visit_conditions(filter, [&](std::string_view field, json::object& operators) {
+    for (json::key_value_pair& member : operators) {
+      const auto elements = view_elements(member.value());
+      json::array operands(elements.begin(), elements.end());
+      for (const json::value& element : elements) {
+        // A value that a write would refuse can only be stored as it is.
+        if (const auto date = apply_date_order(field, element, rules).value_or(std::nullopt)) {
+          operands.push_back(*date);
+        }
+      }
+      if (operands.size() > elements.size() && !is_bound_operator(member.key())) {
+        member.value() = std::move(operands);
+      }
+    }
+  });
+  return format_json(filter);
 }
 
 std::string combine_filters(std::string_view first, std::string_view second) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/passages/attribute.h"
+#include "common/passages/date_order.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -18,6 +19,9 @@ inline constexpr size_t kMaxInlineFilterBytes = size_t{32} << 10;
 inline constexpr std::string_view kDenyOperator = "none_of_folded";
 // The same for any_of.
 inline constexpr std::string_view kAnySpellingOperator = "any_of_folded";
+
+// Like kAnySpellingOperator, but with find_possibly_equal_attributes(). Only parse_filter_text accepts it.
+inline constexpr std::string_view kPossibleMatchOperator = "any_of_possible_folded";
 
 // If true beside a range, the range has no undecided values: they do not match.
 inline constexpr std::string_view kSkipOperator = "skip_unreadable";
@@ -68,6 +72,10 @@ boost::json::value mark_wall_conditions(boost::json::value filter, ValueRules ru
 // Validates a client's filter as parse_filter does. Returns compact JSON text, or empty text if it accepts
 // all.
 [[nodiscard]] Result<std::string> serialize_filter(const boost::json::value& value);
+
+// text is a result of serialize_filter. Adds to each equality what a write with these rules stores for its
+// operands. The operands stay, since a passage may have been stored with another order.
+std::string apply_date_order_to_filter(std::string text, const DateOrderRules& rules);
 
 // Returns the conjunction of two texts that have the form of serialize_filter's.
 std::string combine_filters(std::string_view first, std::string_view second);

@@ -24,6 +24,15 @@ constexpr std::array<std::array<std::string_view, 7>, 12> kMonthNames{{
     {"december", "dezember", "décembre", "diciembre", "dicembre", "dezembro"},
 }};
 
+// Without the English names, which may be abbreviated. A Portuguese name may continue with "-feira".
+constexpr auto kWeekdayNames = std::to_array<std::string_view>({
+"montag", "dienstag", "mittwoch", "donnerstag", "freitag", "samstag", "sonnabend", "sonntag",
+"lundi", "mardi", "mercredi", "jeudi", "vendredi", "samedi", "dimanche",
+"lunes", "martes", "miércoles", "jueves", "viernes", "sábado", "domingo",
+"lunedì", "martedì", "mercoledì", "giovedì", "venerdì", "sabato", "domenica",
+"segunda", "terça", "quarta", "quinta", "sexta",
+"maandag", "dinsdag", "woensdag", "donderdag", "vrijdag", "zaterdag", "zondag"});
+
 }  // namespace
 
 std::optional<int> find_month(std::string_view name) {
@@ -41,8 +50,18 @@ std::optional<int> find_month(std::string_view name) {
   return month;
 }
 
+bool is_foreign_weekday_name(std::string_view name) {
+  return std::ranges::count(kWeekdayNames, name) != 0;
+}
+
 bool is_english_month_prefix(std::string_view name) {
   return std::ranges::any_of(kMonthNames, [&](const auto& names) { return names.front().starts_with(name); });
+}
+
+bool is_usual_english_month(std::string_view name) {
+  return name == "sept" || std::ranges::any_of(kMonthNames, [&](const auto& names) {
+           return name == names.front() || name == names.front().substr(0, kMinNameBytes);
+         });
 }
 
 }  // namespace driftless

@@ -49,6 +49,21 @@ class TimestampParser {
     return is_valid_ && text_.empty() ? std::optional(timestamp_) : std::nullopt;
   }
 
+  // Returns the rest of the text.
+  std::string_view skip_weekday() {
+    const std::string_view word = peek_word();
+    const bool is_english = word.size() >= kMinWeekdayNameLength &&
+                            std::ranges::any_of(kWeekdayNames, [&](std::string_view name) {
+                              return name[0] == word[0] && name.starts_with(word);
+                            });
+    if (is_english || (!is_version_3_ && is_foreign_weekday_name(word))) {
+      text_.remove_prefix(word.size());
+      skip_separators();
+    }
+    consume_prefix("the ");
+    return text_;
+  }
+
  private:
   size_t count_digits() const {
     std::string_view rest = text_;
@@ -100,26 +115,16 @@ class TimestampParser {
 
   // Skips the punctuation and the particles between the parts of a date that has a month name.
   void skip_separators() {
-    while (consume_one_of({" ", ",", ".", "-", "/", "the ", "day ", "of ", "de "})) {
+    while (consume_one_of({" ", ",", ".", "-", "/", "the ", "day ", "of ", "de "}) ||
+ (!is_version_3_ && consume_one_of({"del ", "den ", "feira"}))) {
     }
-  }
-
-  void skip_weekday() {
-    const std::string_view word = peek_word();
-    if (word.size() >= kMinWeekdayNameLength &&
-        std::ranges::any_of(kWeekdayNames, [&](std::string_view name) {
-          return name[0] == word[0] && name.starts_with(word);
-        })) {
-      text_.remove_prefix(word.size());
-      skip_separators();
-    }
-    consume_prefix("the ");
   }
 
   int read_month_name() {
-    const std::optional<int> month = find_month(peek_word());
+    const std::string_view name = peek_word();
+    const std::optional<int> month = find_month(name);
     is_valid_ &= month.has_value();
-    text_.remove_prefix(peek_word().size());
+    text_.remove_prefix(name.size());
     skip_separators();
     return month.value_or(0);
   }
@@ -128,6 +133,7 @@ class TimestampParser {
     const int day = read_integer(1, 2, 31);
     is_valid_ &= count_digits() == 0;
     consume_one_of({"st", "nd", "rd", "th", "er", "o ", "°"});
+    consume_prefix(is_version_3_ ? "" : ".o ");
     return day;
   }
 
@@ -137,6 +143,7 @@ class TimestampParser {
     if (const auto parts = DateParts::consume_parts(rest); parts && parts->read_certain_day()) {
       timestamp_.is_ambiguous = std::none_of(text_.begin(), rest.begin(), absl::ascii_islower);
       text_ = rest;
+      consume_prefix(!is_version_3_ && parts->may_end_with_point() ? "." : "");
       return parts->read_certain_day().value_or(chrono::year_month_day());
     }
     std::optional<int> day;
@@ -266,9 +273,11 @@ class TimestampParser {
     return sign == '-' ? -offset_seconds : offset_seconds;
   }
 
-  // A zone name after the offset adds nothing: "[europe/paris]" as in RFC 9557, or " cet" as Go writes it.
+  // A zone name after the offset adds nothing: "[europe/paris]" as in RFC 9557, " cet" as Go writes it, or
+  // " (central european time)" as JavaScript does.
   bool is_at_zone_name() const {
-    if (text_.starts_with('[') && text_.ends_with(']')) {
+    if ((text_.starts_with('[') && text_.ends_with(']')) ||
+ (!is_version_3_ && text_.starts_with(" (") && text_.ends_with(')') && std::ranges::none_of(text_, absl::ascii_isdigit))) {
       return true;
     }
     const bool is_short_word = text_.rfind(' ') == 0 && text_.size() <= std::string_view(" (cet)").size();
@@ -292,6 +301,8 @@ class TimestampParser {
     if (is_at_zone_name()) {
       text_ = {};
     }
+    // No zone is further west, so "14:00-15:00" is a period.
+    is_valid_ &= is_version_3_ || offset_seconds.value_or(0) >= -kSecondsPerDay / 2;
     return offset_seconds.value_or(0);
   }
 
@@ -300,6 +311,36 @@ class TimestampParser {
   Timestamp timestamp_;
   bool is_valid_ = true;
 };
+
+// True for "2024-gen-01" and "sat-2024-03-01". Without spaces, only a month's English name or its usual
+// abbreviation tells a date from an identifier with a code in it.
+bool has_possible_code(std::string_view text) {
+  if (text.find_first_of(" :") != std::string_view::npos) {
+    return false;
+  }
+  const auto is_letter = [](char byte) { return absl::ascii_islower(byte); };
+  for (const char* end = text.begin(); end != text.end();) {
+    const char* begin = std::find_if(end, text.end(), is_letter);
+    end = std::find_if_not(begin, text.end(), is_letter);
+    if (const std::string_view word(begin, end); word.size() > 2 && !is_usual_english_month(word)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns "fri mar 1 2024 10:00:00" for "fri mar 1 10:00:00 2024", as ctime writes it.
+std::optional<std::string> move_year_before_time(std::string_view text) {
+  const size_t colon = text.find(':');
+  const size_t time_offset = text.rfind(' ', colon);
+  const size_t year_offset = text.rfind(' ');
+  if (time_offset >= year_offset || text.size() - year_offset != std::string_view(" 2024").size()) {
+    return std::nullopt;
+  }
+  std::string moved(text);
+  std::rotate(&moved[time_offset], &moved[year_offset], moved.data() + moved.size());
+  return moved;
+}
 
 bool is_recent_year(std::string_view digits) {
   const int year = digits.size() == 4 ? std::stoi(std::string(digits)) : 0;
@@ -324,8 +365,23 @@ bool is_compact_date(std::string_view digits) {
 std::optional<Timestamp> parse_timestamp(std::string_view text, ValueRules rules) {
   // Most metadata values lack the four digits of a year, and so skip the lookup of names.
   const auto is_digit = [](char byte) { return absl::ascii_isdigit(byte); };
-  return std::ranges::search_n(text, 4, true, {}, is_digit).empty() ? std::nullopt
-                                                                    : TimestampParser(text, rules).parse();
+  if (std::ranges::search_n(text, 4, true, {}, is_digit).empty()) {
+    return std::nullopt;
+  }
+  std::optional<Timestamp> timestamp = TimestampParser(text, rules).parse();
+  if (rules == ValueRules::kVersion3) {
+    return timestamp;
+  }
+  if (timestamp) {
+    timestamp->is_ambiguous |= has_possible_code(text);
+  } else if (const std::optional<std::string> moved = move_year_before_time(text)) {
+    timestamp = TimestampParser(*moved, rules).parse();
+  }
+  return timestamp;
+}
+
+std::string_view skip_weekday(std::string_view text) {
+  return TimestampParser(text, ValueRules::kCurrent).skip_weekday();
 }
 
 Timestamp make_year_timestamp(int year) {

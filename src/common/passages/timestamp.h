@@ -23,7 +23,7 @@ struct Timestamp {
   std::string fraction;
   // The length of the day, month or year that the text names. 0 if it names an instant.
   int64_t period_seconds = 0;
-  // True for a month, and for 2024-061, 20240301, 2024/3/1, 31.3.2024 and 2024-061 2, which may be
+  // True for a month, and for 2024-061, 20240301, 2024/3/1, 31.3.2024, 2024-061 2 and 2024-gen-01, which may be
   // identifiers.
   bool is_ambiguous = false;
 };
@@ -32,6 +32,9 @@ struct Timestamp {
 // and an offset may follow. Without an offset, it is in UTC. Letters in text must be lowercase.
 // rules is version 3 or later.
 std::optional<Timestamp> parse_timestamp(std::string_view text, ValueRules rules = ValueRules::kCurrent);
+
+// Returns the lowercase text without the name of a weekday at its start.
+std::string_view skip_weekday(std::string_view text);
 
 Timestamp make_year_timestamp(int year);
 

@@ -121,7 +121,7 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
 
 }  // namespace
 
-Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter) {
+Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter, const DateOrderRules& date_order) {
   const Result<json::value> document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {
@@ -147,6 +147,7 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
       rerank != nullptr && !rerank->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(parse_rerank(*rerank, request));
   }
+  request.filter = apply_date_order_to_filter(std::move(request.filter), date_order);
   request.filter = attach_text_conditions(text_conditions, combine_filters(request.filter, mandatory_filter));
   return request;
 }

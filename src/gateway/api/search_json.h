@@ -4,13 +4,14 @@
 #include <string>
 #include <string_view>
 
+#include "common/passages/date_order.h"
 #include "search/search_types.h"
 
 namespace driftless {
 
 // mandatory_filter is the caller's, and becomes part of the request's filter.
 [[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
-                                                         std::string_view mandatory_filter);
+                                                         std::string_view mandatory_filter, const DateOrderRules& date_order = {});
 
 // Fails if memory cannot grow by the size of the result.
 [[nodiscard]] Result<std::string> format_search_answer(const SearchAnswer& answer, Duration elapsed,

@@ -22,7 +22,10 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
   const TimePoint start_time = Clock::now();
   const Caller& caller = request.caller;
   Result<SearchRequest> search = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_search_request(request.http.body, caller.mandatory_filter);
+    return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
+        .and_then([&](const DateOrderRules& date_order) {
+          return parse_search_request(request.http.body, caller.mandatory_filter, date_order);
+        });
   });
   if (!search) {
     co_return make_error_response(search.error());

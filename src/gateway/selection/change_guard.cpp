@@ -22,7 +22,7 @@ constexpr size_t kSampleMemoryBytes = size_t{16} << 20;
 
 // The operands of one field's exact comparisons.
 struct FieldOperands {
-  json::array required;
+  std::vector<json::array> required;  // By condition, since different elements of a list may satisfy them.
   json::array excluded;
 };
 
@@ -36,9 +36,24 @@ json::object make_condition(std::string_view field, std::string_view name, const
   return {{field, json::object{{name, operand}}}};
 }
 
+// Returns the operands, and the dates to which a date order may have rewritten them.
+json::array add_date_rewritings(const json::value& operands) {
+  json::array spellings;
+  for (const json::value& operand : view_elements(operands)) {
+    spellings.push_back(operand);
+    for (const std::string& date : list_date_rewritings(operand.is_string() ? operand.get_string().subview() : "")) {
+      spellings.emplace_back(date);
+    }
+  }
+  return spellings;
+}
+
 FilterOutline outline_filter(const std::string& text) {
   FilterOutline outline;
   json::array any_spelling_filter;
+  // The parser drops the conditions that others imply, which bounds the number of checks.
+  std::vector<Condition> unchecked = parse_filter_text(text).value().conditions;
+  outline.has_requirement = !std::ranges::all_of(unchecked, &Condition::negated);
   const auto add_conditions = [&](const std::string& field, json::object operators) {
     FieldOperands& operands = outline.fields[field];
     // A document's ID is no name: two spellings are two documents.
@@ -47,8 +62,10 @@ FilterOutline outline_filter(const std::string& text) {
         std::ranges::copy(view_elements(*values), std::back_inserter(operands.excluded));
       }
       if (const json::value* values = operators.if_contains("any_of")) {
-        std::ranges::copy(view_elements(*values), std::back_inserter(operands.required));
-        any_spelling_filter.push_back(make_condition(field, kAnySpellingOperator, *values));
+        if (std::erase(unchecked, parse_filter_text(format_json(make_condition(field, "any_of", *values))).value().conditions.at(0)) != 0) {
+          operands.required.emplace_back(view_elements(*values).begin(), view_elements(*values).end());
+        }
+        any_spelling_filter.push_back(make_condition(field, kAnySpellingOperator, add_date_rewritings(*values)));
         operators.erase("any_of");
       }
     }
@@ -65,16 +82,12 @@ FilterOutline outline_filter(const std::string& text) {
     }
   }
   outline.any_spelling_filter = format_json(any_spelling_filter);
-  outline.has_requirement =
-      !std::ranges::all_of(parse_filter_text(text).value().conditions, &Condition::negated);
   return outline;
 }
 
-// Returns the passages' values that are spellings of the operands, as FIELD=VALUE.
-std::vector<std::string> list_spellings(const PassagePage& page, const std::string& field,
-                                        const json::array& operands) {
-  const Filter is_spelling =
-      parse_filter_text(format_json(make_condition(field, kAnySpellingOperator, operands))).value();
+// Returns the passages' values that match spelling_filter, as FIELD=VALUE.
+std::vector<std::string> list_spellings(const PassagePage& page, const std::string& spelling_filter) {
+  const Filter is_spelling = parse_filter_text(spelling_filter).value();
   std::vector<std::string> spellings;
   for (const proto::StoredPassage& passage : page.passages) {
     const json::value metadata = parse_json(passage.metadata()).value();
@@ -94,13 +107,16 @@ std::vector<std::string> list_spellings(const PassagePage& page, const std::stri
 // Looks among the matches of `filter` for passages that have only other spellings of the operands.
 Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const std::string& filter,
                                            const std::string& field, const json::array& operands,
-                                           std::string_view consequence) {
+                                           bool is_exclusion) {
   if (operands.empty()) {
     co_return Mistake();
   }
-  const json::object condition{
-      {field, json::object{{kAnySpellingOperator, operands}, {"none_of", operands}}}};
-  const std::string sample_filter = combine_filters(filter, format_json(condition));
+  // An exclusion protects passages from the change, so every doubt counts.
+  json::object operators{{"none_of", operands}};
+  operators[is_exclusion ? kPossibleMatchOperator : kAnySpellingOperator] =
+      is_exclusion ? operands : add_date_rewritings(operands);
+  const std::string spelling_filter = format_json(json::object{{field, operators}});
+  const std::string sample_filter = combine_filters(filter, spelling_filter);
   const std::string after_id;
   MemoryReservation memory(std::make_shared<MemoryBudget>("sampled passages", kSampleMemoryBytes));
   const auto page = co_await list_passages(context, sample_filter, after_id, kSampledPassageCount, memory);
@@ -108,11 +124,11 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
     co_return page.map([](const PassagePage&) { return Mistake(); });
   }
   const std::vector<std::string> spellings =
-      co_await run_work(&context.workers, [&] { return list_spellings(*page, field, operands); });
+      co_await run_work(&context.workers, [&] { return list_spellings(*page, spelling_filter); });
   co_return fmt::format(
       "filter.{} {} passages that spell its value differently, such as {}; list each spelling, or match all "
       "with {} and {} (--any-spelling)",
-      abbreviate_text(field, 80), consequence, fmt::join(spellings, ", "), kAnySpellingOperator,
+      abbreviate_text(field, 80), is_exclusion ? "does not exclude" : "leaves out", fmt::join(spellings, ", "), kAnySpellingOperator,
       kDenyOperator);
 }
 
@@ -136,12 +152,13 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
   const std::string any_spelling_filter = combine_filters(outline.any_spelling_filter, mandatory_filter);
   for (const auto& [field, operands] : outline.fields) {
     Result<Mistake> mistake = co_await find_unknown_field(context, mandatory_filter, field);
-    if (mistake && !*mistake) {
-      mistake =
-          co_await find_other_spellings(context, any_spelling_filter, field, operands.required, "leaves out");
+    for (const json::array& required : operands.required) {
+      if (mistake && !*mistake) {
+        mistake = co_await find_other_spellings(context, any_spelling_filter, field, required, /*is_exclusion=*/false);
+      }
     }
     if (mistake && !*mistake) {
-      mistake = co_await find_other_spellings(context, filter, field, operands.excluded, "does not exclude");
+      mistake = co_await find_other_spellings(context, filter, field, operands.excluded, /*is_exclusion=*/true);
     }
     if (!mistake || *mistake) {
       co_return mistake;
