@@ -12,7 +12,7 @@ values differently, and an entry did not say which of them had logged it.
 
 | Option | Result |
 |---|---|
-| Give a lagging replica a snapshot instead of the log | Rejected. After a crash, an acknowledged entry can be unapplied on every replica. |
+| Give a lagging replica a snapshot instead of the log | Not enough. After a crash, an acknowledged entry can be unapplied on every replica. |
 | Store the earlier release in the lagging node's database | Rejected. A node with an empty disk can replay old entries from a peer. |
 | Copy the filter code of each release | Rejected. It would repeat most of the date parser twice. |
 | Put a version in the entry, and evaluate old versions value by value | Chosen. |
@@ -25,11 +25,11 @@ the release, and appends its version to each log entry that has a filter. The ve
 `released_filter.cpp` evaluates versions 1 to 3 without the index's attributes. It shares the parsers, which take the version. The dates of
 version 2 are a subset of those of version 3, so a regular expression selects them.
 
-**Cost.** The first start reads each log once more.
+That alone leaves a gap. A log can hold applied entries of a still earlier release, for a replica that has been down through two upgrades, and
+no stored byte tells them apart. The migration therefore trims the applied entries with a filter, except from format 1, which has no
+predecessor.
 
-**What remains.** `183e2a3` did not mark the entries that it inherited. If a replica has been down since before an earlier upgrade, and its
-peers still hold entries of the release before that one, those get the later version. No stored byte tells them apart. Empty such a node's
-data directory before starting it.
+**Cost.** The first start reads each log up to twice more. A replica that missed a walled write before the upgrade copies a snapshot.
 
 ## Test
 
@@ -37,4 +37,5 @@ data directory before starting it.
 delete its own copy of about 90 values, under about 100 walls. The lagging replica must end with the same passages and versions. The test
 found one error in my first evaluator: under version 3, the number 7 does not name the document `"7.0"`.
 
+`ReleasedFilterTest` compares the evaluator with each of those recorded outcomes, and `LogMigrationTest` covers unapplied and trimmed entries.
 The simulator has no filters and no releases, so it has no fault for this.

@@ -11,7 +11,8 @@
 
 Under bounds that are numbers too, failing on every number with the digits of a date would break `amount>=2000`: `"12.50"` and `"150125"`
 are dates in some format. So a number has a weak or a strong resemblance, and a weak one counts only if both bounds look like dates. With
-one year as the only bound, `"240301"` is still compared as a number.
+one year as the only bound, `"240301"` is still compared as a number. That part is open, and
+`test_a_single_year_bound_skips_no_date_of_six_digits` is expected to fail.
 
 **Cost.** More ranges get a 400, such as four-digit bounds over the text `USD 500`. `skip_unreadable` gives the former answer.
 

@@ -25,8 +25,7 @@ passage only if those rules and the current ones both show it.
 has reported, and after restoring an earlier release's backup with an older model, it has stricter rules than it may need. A new key with
 the same wall has the current rules.
 
-**What remains.** `41f7d39` compared ranges as doubles. A value that differs from an exclusive bound only beyond that precision was hidden,
-and is shown, since it does lie inside the range.
+`41f7d39` compared ranges as doubles, so its exclusive bounds also exclude the values that round to them.
 
 **Test.** `test_no_key_sees_more_after_the_upgrade_or_a_later_restore` in `tests/compatibility/test_released_walls.py` compares with what each
 released binary hid. `test_a_restored_key_keeps_the_dates_that_its_release_showed` covers a released backup.

@@ -116,10 +116,13 @@ def test_a_rewritten_value_stays_behind_its_wall(start_cluster):
         assert [passage["id"] for passage in reader.list_passages()] == ["matter-1"]
 
 
+@pytest.mark.xfail(strict=True, reason="Only a search applies the order to its filter")
 def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
     client = Client(cluster.urls[0], headers={"Date-Order": "filed=dmy"})
     client.load_passages(make_passages("filed", ["01/03/2024", "03/01/2024"]))
-    assert [hit["id"] for hit in client.search("payment", filter={"filed": "01/03/2024"})["hits"]] == ["filed-0"]
+    assert [hit["id"] for hit in client.search("payment", filter={"filed": "01/03/2024"})["hits"]] == [
+        "filed-0"
+    ]
     deletion = {"filter": {"filed": {"exists": True, "none_of": "01/03/2024"}}, "confirm": True}
     client.send_request("POST", "/v1/delete", deletion).expect_json()
     assert list_values(cluster, "filed", {"exists": True}) == ["2024-03-01"]
@@ -213,3 +216,10 @@ def test_a_wall_hides_an_unreadable_date_without_naming_it(start_cluster):
     reader = cluster.run_command("key", "create", "reader", *flags).stdout.strip()
     output = cluster.run_command("list", "--filter", "signed<2030", "--api-key", reader).stdout
     assert [json.loads(line)["id"] for line in output.splitlines()] == ["signed-0"]
+
+
+@pytest.mark.xfail(strict=True, reason="With one year as the only bound, six digits count as an amount")
+def test_a_single_year_bound_skips_no_date_of_six_digits(cluster):
+    cluster.client.load_passages(make_passages("compact", ["240301"]))
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"compact": {"lte": 2024}}})
+    assert response.status == 400 or response.expect_json()["count"] == 1

@@ -3,7 +3,8 @@
 Usage: DRIFTLESS_BINARY=RELEASED_BINARY PYTHONPATH=tests python3 tests/compatibility/write_wall_archive.py ARCHIVE
 
 While one node is down, each key tries to delete its own copy of every passage. The passages that remain are
-those that the release hides from the key. The archive's copies of the model are emptied.
+those that the release hides from the key. The archive's copies of the model are emptied. A JSON file beside the
+archive repeats the outcomes for released_filter_test.cpp.
 """
 
 import json
@@ -117,7 +118,12 @@ def write_archive(archive_path, directory, model_path):
     with Cluster(
         directory / "cluster", BASE_PORT, model=write_format1_model(model_path), **options
     ) as cluster:
-        (directory / "expected.json").write_text(json.dumps(write_cluster(cluster)))
+        expected = write_cluster(cluster)
+    (directory / "expected.json").write_text(json.dumps(expected))
+    walls = [[key["wall"], key["hidden_indexes"]] for key in expected["keys"]]
+    Path(archive_path.replace(".tar.xz", ".json")).write_text(
+        json.dumps({"metadata": METADATA, "walls": walls}) + "\n"
+    )
     pack_directory(directory, archive_path, list(directory.rglob("*.model")))
 
 

@@ -1,6 +1,8 @@
 #include "common/passages/attribute.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 
 #include "common/hash.h"
 #include "common/json.h"
@@ -52,7 +54,10 @@ void append_earlier_readings(std::vector<std::string>& attributes, const json::v
                              const Scalar& scalar) {
   const auto read_value = [&](ValueRules rules) { return Scalar(value, /*is_identifier=*/false, rules); };
   const bool is_text = !scalar.number && !scalar.time;
-  if (scalar.has_same_reading(read_value(is_text ? ValueRules::kVersion3 : ValueRules::kVersion1))) {
+  // Version 1 rounds a time to a double, which holds microseconds.
+  const bool was_rounded = scalar.time && scalar.time->fraction.size() > 6;
+  if (!was_rounded &&
+      scalar.has_same_reading(read_value(is_text ? ValueRules::kVersion3 : ValueRules::kVersion1))) {
     return;
   }
   ValueRules first_rules = ValueRules::kCurrent;
@@ -204,6 +209,12 @@ std::string make_time_attribute(const Timestamp& time) {
 std::string make_number_like_date_attribute(DateResemblance resemblance, std::string_view number_attribute) {
   return std::string{to_underlying(AttributeType::kNumberLikeDate), to_underlying(resemblance)}.append(
       number_attribute);
+}
+
+json::value find_adjacent_double(const json::value& scalar, bool is_above) {
+  constexpr double kMaxDouble = std::numeric_limits<double>::max();
+  return std::nextafter(std::strtod(Scalar(scalar).folded.c_str(), nullptr),
+                        is_above ? kMaxDouble : -kMaxDouble);
 }
 
 Bound parse_bound(const json::value& scalar, ValueRules rules) {

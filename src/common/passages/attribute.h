@@ -102,6 +102,9 @@ struct Bound {
   std::optional<int> year;  // Set for four digits, which are both.
 };
 
+// Returns the double that is next above or below the one nearest to scalar, which must spell a number.
+boost::json::value find_adjacent_double(const boost::json::value& scalar, bool is_above);
+
 Bound parse_bound(const boost::json::value& scalar, ValueRules rules = ValueRules::kCurrent);
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/json.h"
 #include "common/passages/attribute_layout.h"
@@ -173,6 +174,13 @@ TextMatch select_exclusion_match(std::string_view field, const json::value& oper
 Intervals find_denied_attributes(std::string_view field, const json::value& scalar, TextMatch match,
                                  ValueRules rules) {
   Intervals intervals = find_equal_attributes(field, scalar, match);
+  // The release of version 1 rounded an integer beyond 64 bits to a double when it stored the wall.
+  if (scalar.is_double() && std::abs(scalar.get_double()) >= 0x1p63) {
+    const auto find_adjacent_number = [&](bool is_above) {
+      return parse_bound(find_adjacent_double(scalar, is_above)).attributes.at(AttributeType::kNumber);
+    };
+    intervals.push_back({find_adjacent_number(false).end, find_adjacent_number(true).begin});
+  }
   if (!scalar.is_string()) {
     return intervals;
   }

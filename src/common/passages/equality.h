@@ -10,7 +10,8 @@ std::vector<AttributeInterval> find_equal_attributes(std::string_view field, con
 
 // Also returns what may mean the same: the dates to which a date order may have rewritten scalar, and for a
 // day or time, the ambiguous spellings within it and every text that resembles a date.
-std::vector<AttributeInterval> find_possibly_equal_attributes(std::string_view field, const boost::json::value& scalar);
+std::vector<AttributeInterval> find_possibly_equal_attributes(std::string_view field,
+                                                              const boost::json::value& scalar);
 
 // The other functions serve the wall of an API key that was created under `rules`. It shows a passage only if
 // both those rules and the current ones do.

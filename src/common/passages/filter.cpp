@@ -107,7 +107,8 @@ class FilterBuilder {
     std::optional<Range> range;
     bool skips_undecided = false;
     for (const auto& [name, value] : operand.get_object()) {
-      if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator || (name == kPossibleMatchOperator && !is_from_client_)) {
+      if (name == "any_of" || name == "none_of" || name == kAnySpellingOperator || name == kDenyOperator ||
+          (name == kPossibleMatchOperator && !is_from_client_)) {
         DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value, wall_rules));
       } else if (name == "exists") {
         DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value, rules));
@@ -221,7 +222,8 @@ class FilterBuilder {
 };
 
 // Calls visit with the field and the operators of each condition of a valid filter.
-void visit_conditions(json::value& filter, const std::function<void(std::string_view, json::object&)>& visit) {
+void visit_conditions(json::value& filter,
+                      const std::function<void(std::string_view, json::object&)>& visit) {
   const std::span objects = filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1);
   for (json::value& object : objects) {
     for (json::key_value_pair& member : object.as_object()) {

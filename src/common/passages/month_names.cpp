@@ -25,13 +25,13 @@ constexpr std::array<std::array<std::string_view, 7>, 12> kMonthNames{{
 }};
 
 // Without the English names, which may be abbreviated. A Portuguese name may continue with "-feira".
-constexpr auto kWeekdayNames = std::to_array<std::string_view>({
-"montag", "dienstag", "mittwoch", "donnerstag", "freitag", "samstag", "sonnabend", "sonntag",
-"lundi", "mardi", "mercredi", "jeudi", "vendredi", "samedi", "dimanche",
-"lunes", "martes", "miércoles", "jueves", "viernes", "sábado", "domingo",
-"lunedì", "martedì", "mercoledì", "giovedì", "venerdì", "sabato", "domenica",
-"segunda", "terça", "quarta", "quinta", "sexta",
-"maandag", "dinsdag", "woensdag", "donderdag", "vrijdag", "zaterdag", "zondag"});
+constexpr auto kWeekdayNames = std::to_array<std::string_view>(
+    {"montag",   "dienstag", "mittwoch",  "donnerstag", "freitag",  "samstag",  "sonnabend",
+     "sonntag",  "lundi",    "mardi",     "mercredi",   "jeudi",    "vendredi", "samedi",
+     "dimanche", "lunes",    "martes",    "miércoles",  "jueves",   "viernes",  "sábado",
+     "domingo",  "lunedì",   "martedì",   "mercoledì",  "giovedì",  "venerdì",  "sabato",
+     "domenica", "segunda",  "terça",     "quarta",     "quinta",   "sexta",    "maandag",
+     "dinsdag",  "woensdag", "donderdag", "vrijdag",    "zaterdag", "zondag"});
 
 }  // namespace
 

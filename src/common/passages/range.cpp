@@ -64,6 +64,11 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
   if (rules_ < ValueRules::kCurrent) {
     narrow_intervals(name, parse_bound(operand, ValueRules::kVersion3));
   }
+  // Version 1 compares doubles, so an exclusive bound also excludes the numbers that round to it.
+  if (rules_ == ValueRules::kVersion1 && !name.ends_with('e') &&
+      intervals_.contains(AttributeType::kNumber)) {
+    narrow_intervals(fmt::format("{}e", name), parse_bound(find_adjacent_double(operand, name == "gt")));
+  }
   has_upper_bound_ |= name.starts_with('l');
   has_year_bound_ |= bound.year.has_value();
   recent_year_bound_count_ += bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear ? 1 : 0;

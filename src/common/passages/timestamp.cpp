@@ -116,7 +116,7 @@ class TimestampParser {
   // Skips the punctuation and the particles between the parts of a date that has a month name.
   void skip_separators() {
     while (consume_one_of({" ", ",", ".", "-", "/", "the ", "day ", "of ", "de "}) ||
- (!is_version_3_ && consume_one_of({"del ", "den ", "feira"}))) {
+           (!is_version_3_ && consume_one_of({"del ", "den ", "feira"}))) {
     }
   }
 
@@ -277,7 +277,8 @@ class TimestampParser {
   // " (central european time)" as JavaScript does.
   bool is_at_zone_name() const {
     if ((text_.starts_with('[') && text_.ends_with(']')) ||
- (!is_version_3_ && text_.starts_with(" (") && text_.ends_with(')') && std::ranges::none_of(text_, absl::ascii_isdigit))) {
+        (!is_version_3_ && text_.starts_with(" (") && text_.ends_with(')') &&
+         std::ranges::none_of(text_, absl::ascii_isdigit))) {
       return true;
     }
     const bool is_short_word = text_.rfind(' ') == 0 && text_.size() <= std::string_view(" (cet)").size();

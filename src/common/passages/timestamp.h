@@ -23,8 +23,8 @@ struct Timestamp {
   std::string fraction;
   // The length of the day, month or year that the text names. 0 if it names an instant.
   int64_t period_seconds = 0;
-  // True for a month, and for 2024-061, 20240301, 2024/3/1, 31.3.2024, 2024-061 2 and 2024-gen-01, which may be
-  // identifiers.
+  // True for a month, and for 2024-061, 20240301, 2024/3/1, 31.3.2024, 2024-061 2 and 2024-gen-01, which may
+  // be identifiers.
   bool is_ambiguous = false;
 };
 

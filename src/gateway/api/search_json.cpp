@@ -121,7 +121,8 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
 
 }  // namespace
 
-Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter, const DateOrderRules& date_order) {
+Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter,
+                                           const DateOrderRules& date_order) {
   const Result<json::value> document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {

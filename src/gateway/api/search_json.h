@@ -11,7 +11,8 @@ namespace driftless {
 
 // mandatory_filter is the caller's, and becomes part of the request's filter.
 [[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
-                                                         std::string_view mandatory_filter, const DateOrderRules& date_order = {});
+                                                         std::string_view mandatory_filter,
+                                                         const DateOrderRules& date_order = {});
 
 // Fails if memory cannot grow by the size of the result.
 [[nodiscard]] Result<std::string> format_search_answer(const SearchAnswer& answer, Duration elapsed,

@@ -41,7 +41,8 @@ json::array add_date_rewritings(const json::value& operands) {
   json::array spellings;
   for (const json::value& operand : view_elements(operands)) {
     spellings.push_back(operand);
-    for (const std::string& date : list_date_rewritings(operand.is_string() ? operand.get_string().subview() : "")) {
+    for (const std::string& date :
+         list_date_rewritings(operand.is_string() ? operand.get_string().subview() : "")) {
       spellings.emplace_back(date);
     }
   }
@@ -62,10 +63,13 @@ FilterOutline outline_filter(const std::string& text) {
         std::ranges::copy(view_elements(*values), std::back_inserter(operands.excluded));
       }
       if (const json::value* values = operators.if_contains("any_of")) {
-        if (std::erase(unchecked, parse_filter_text(format_json(make_condition(field, "any_of", *values))).value().conditions.at(0)) != 0) {
+        if (std::erase(unchecked, parse_filter_text(format_json(make_condition(field, "any_of", *values)))
+                                      .value()
+                                      .conditions.at(0)) != 0) {
           operands.required.emplace_back(view_elements(*values).begin(), view_elements(*values).end());
         }
-        any_spelling_filter.push_back(make_condition(field, kAnySpellingOperator, add_date_rewritings(*values)));
+        any_spelling_filter.push_back(
+            make_condition(field, kAnySpellingOperator, add_date_rewritings(*values)));
         operators.erase("any_of");
       }
     }
@@ -128,8 +132,8 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
   co_return fmt::format(
       "filter.{} {} passages that spell its value differently, such as {}; list each spelling, or match all "
       "with {} and {} (--any-spelling)",
-      abbreviate_text(field, 80), is_exclusion ? "does not exclude" : "leaves out", fmt::join(spellings, ", "), kAnySpellingOperator,
-      kDenyOperator);
+      abbreviate_text(field, 80), is_exclusion ? "does not exclude" : "leaves out",
+      fmt::join(spellings, ", "), kAnySpellingOperator, kDenyOperator);
 }
 
 Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const std::string& mandatory_filter,
@@ -154,11 +158,13 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
     Result<Mistake> mistake = co_await find_unknown_field(context, mandatory_filter, field);
     for (const json::array& required : operands.required) {
       if (mistake && !*mistake) {
-        mistake = co_await find_other_spellings(context, any_spelling_filter, field, required, /*is_exclusion=*/false);
+        mistake = co_await find_other_spellings(context, any_spelling_filter, field, required,
+                                                /*is_exclusion=*/false);
       }
     }
     if (mistake && !*mistake) {
-      mistake = co_await find_other_spellings(context, filter, field, operands.excluded, /*is_exclusion=*/true);
+      mistake =
+          co_await find_other_spellings(context, filter, field, operands.excluded, /*is_exclusion=*/true);
     }
     if (!mistake || *mistake) {
       co_return mistake;

@@ -10,7 +10,9 @@ namespace driftless {
 [[nodiscard]] Status add_row_summaries(const Tables& tables);
 
 // Sets WriteBatch.value_rules in the shard's log entries that have a filter but no such version. An entry
-// then has its release's outcome on every replica that receives it. It may be repeated too.
+// then has its release's outcome on every replica that receives it. An applied entry may stem from a release
+// before that of `rules`, so it is trimmed instead, and a replica that lacks it copies a snapshot. It may be
+// repeated.
 [[nodiscard]] Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules rules);
 
 // Moves the shard's live vectors to `files`, from the table of database format version 1 and from vector
