@@ -67,7 +67,7 @@ class Controller::State {
         EtcdClient::create(etcd_loop_, options_.etcd_urls, options_.credentials.tls, options_.etcd_user);
     DRIFTLESS_RETURN_IF_ERROR(etcd);
     etcd_ = std::move(*etcd);
-    key_store_.emplace(*etcd_, server_);
+    key_store_.emplace(*etcd_, server_, options_.credentials.membership);
     const auto model = load_model_or_default(options_.model_path).and_then([this](const auto& bundle) {
       return drift_.add_model(*bundle);
     });
@@ -191,6 +191,7 @@ class Controller::State {
       sleep_unless_stopped(stop, kFailedLoadDelay);
       return;
     }
+    key_store_->schedule_reload();
     set_tenure(tenure);
     Status renewal;
     TimePoint renewal_time = Clock::now();
@@ -198,6 +199,7 @@ class Controller::State {
       renewal = election.renew_tenure();
       if (renewal) {
         renewal_time = Clock::now();
+        key_store_->schedule_reload();
       } else if (renewal.error().code == ErrorCode::kNotPrimary ||
                  Clock::now() - renewal_time > kRenewalTimeout) {
         spdlog::warn("the tenure ends: {}", renewal.error().message);

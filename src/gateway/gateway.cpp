@@ -65,7 +65,7 @@ Gateway::Gateway(GatewayOptions options)
                    options_.http_tls, std::bind_front(&Router::check_head, &router_), &workers_) {
   cluster_loop_.post(lower_thread_priority);
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
-  add_key_routes(router_, key_cache_);
+  add_key_routes(router_, context_, key_cache_);
   add_search_routes(router_, context_, search_service_);
   add_passage_routes(router_, context_);
   add_export_routes(router_, context_);
@@ -78,7 +78,6 @@ Gateway::Gateway(GatewayOptions options)
   add_asset_routes(router_);
   add_admin_routes(router_, control_client_);
   control_client_.register_methods(rpc_server_);
-  key_cache_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);
   scan_aggregator_.register_methods(rpc_server_);
   register_fault_method(rpc_server_, context_);
@@ -123,9 +122,7 @@ ControlClientOptions Gateway::make_control_options() {
 void Gateway::apply_view(const ClusterViewPointer& view) {
   drift_.set_peers(view->list_peer_addresses(options_.name));
   drift_.set_spaces(view->settings.spaces());
-  if (view->generation == 1) {
-    key_cache_.renew_lease();
-  }
+  key_cache_.apply_view(view);
   topology_source_.update(view, true);
 }
 

@@ -69,10 +69,6 @@ class ControlClient::State {
   ViewStore& get_view_store() { return view_store_; }
   KeyReplica& get_keys() { return keys_; }
 
-  void synchronize_keys(Callback<void(Status)> on_done) {
-    loop_.post([this, on_done = std::move(on_done)]() mutable { keys_.synchronize(std::move(on_done)); });
-  }
-
   void request_heartbeat() {
     if (!is_heartbeat_requested_.exchange(true)) {
       loop_.post([this] {
@@ -123,7 +119,8 @@ class ControlClient::State {
 
   void request_keys(const proto::KeyTableRequest& request,
                     Callback<void(Result<proto::KeyTableUpdate>)> on_reply) {
-    call_controller(get_method_id<proto::KeyTableRequest>(), request.SerializeAsString(), kKeyTimeout,
+    call_controller(get_method_id<proto::KeyTableRequest>(), request.SerializeAsString(),
+                    get_key_call_timeout(request, kKeyTimeout),
                     [on_reply = std::move(on_reply)](Result<std::string_view> payload) mutable {
                       on_reply(payload.and_then(parse_message<proto::KeyTableUpdate>));
                     });
@@ -159,7 +156,7 @@ class ControlClient::State {
       view_->describe_in(request);
     }
     view_store_.add_known_decisions(view_.get(), request);
-    request.set_key_revision(keys_.get_summary().revision());
+    request.set_key_revision(keys_.get_revision());
     view_store_.retry_write();
     keys_.retry_write();
     const std::string address = addresses[failure_count_ % addresses.size()];
@@ -184,7 +181,7 @@ class ControlClient::State {
     if (response.has_totals()) {
       totals_ = response.totals();
     }
-    if (response.key_revision() > keys_.get_summary().revision()) {
+    if (response.key_revision() > keys_.get_revision()) {
       keys_.mark_stale();
     }
     for (const proto::IncidentReceipt& receipt : response.stored_incidents()) {
@@ -324,7 +321,7 @@ ControlClient::~ControlClient() = default;
 void ControlClient::register_methods(RpcServer& server) {
   server.register_notification<proto::HeartbeatPrompt>(
       [this](const proto::HeartbeatPrompt& prompt) { state_->handle_prompt(prompt); });
-  server.register_method<proto::KeyPollRequest, proto::KeyTableSummary>(
+  server.register_method<proto::KeyPollRequest, proto::KeyTableUpdate>(
       std::bind_front(&KeyReplica::handle_poll, &get_keys()));
 }
 
@@ -354,10 +351,6 @@ ViewStore& ControlClient::get_view_store() {
 
 KeyReplica& ControlClient::get_keys() {
   return state_->get_keys();
-}
-
-void ControlClient::synchronize_keys(Callback<void(Status)> on_done) {
-  state_->synchronize_keys(std::move(on_done));
 }
 
 void ControlClient::request_heartbeat() {

@@ -58,8 +58,6 @@ class ControlClient {
   ViewStore& get_view_store();
 
   KeyReplica& get_keys();
-  // See KeyReplica::synchronize. on_done runs on the client's thread.
-  void synchronize_keys(Callback<void(Status)> on_done);
 
   // Sends a heartbeat within a few milliseconds. Call it when a report has changed in more than its counts,
   // or when the view seems stale. Calls are coalesced, so it is cheap to call often.

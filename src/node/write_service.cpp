@@ -67,14 +67,16 @@ Result<proto::WriteTicket> WriteService::issue_ticket(const proto::WriteTicketRe
     proto::WriteTicket ticket;
     ticket.set_shard(request.shard());
     ticket.set_epoch(get_epoch(*driver));
-    ticket.set_number(to_underlying(writes.sequencer.issue_ticket(expiry_time)));
+    ticket.set_number(
+        to_underlying(writes.sequencer.issue_ticket(expiry_time, Clock::now() + kTicketLifetime)));
     return ticket;
   });
 }
 
 bool WriteService::claim_ticket(const proto::WriteTicket& ticket) {
   const auto writes = shards_.find(ShardId{ticket.shard()});
-  return writes != shards_.end() && writes->second.sequencer.claim_ticket(TicketNumber{ticket.number()});
+  return writes != shards_.end() &&
+         writes->second.sequencer.claim_ticket(TicketNumber{ticket.number()}, Clock::now());
 }
 
 void WriteService::finish_ticket(const proto::WriteTicket& ticket, Callback<void()> action) {

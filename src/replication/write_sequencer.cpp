@@ -2,13 +2,15 @@
 
 namespace driftless {
 
-TicketNumber WriteSequencer::issue_ticket(TimePoint expiry_time) {
-  return slots_.emplace_hint(slots_.end(), TicketNumber{next_number_++}, Slot{expiry_time})->first;
+TicketNumber WriteSequencer::issue_ticket(TimePoint expiry_time, TimePoint claim_deadline) {
+  return slots_.emplace_hint(slots_.end(), TicketNumber{next_number_++}, Slot{expiry_time, claim_deadline})
+      ->first;
 }
 
-bool WriteSequencer::claim_ticket(TicketNumber number) {
+bool WriteSequencer::claim_ticket(TicketNumber number, TimePoint now) {
   const auto slot = slots_.find(number);
-  return slot != slots_.end() && !std::exchange(slot->second.is_claimed, true);
+  return slot != slots_.end() && now < slot->second.claim_deadline &&
+         !std::exchange(slot->second.is_claimed, true);
 }
 
 void WriteSequencer::set_action(TicketNumber number, Callback<void()> log_write) {

@@ -14,6 +14,10 @@ namespace driftless {
 
 enum class TicketNumber : uint64_t {};
 
+// A write that arrives later than this after its ticket is refused, even if no other write waits for it. That
+// bounds how long a write can follow the gateway's last check of its API key.
+inline constexpr Duration kTicketLifetime = std::chrono::seconds(10);
+
 // Does no I/O and reads no clock. Not thread-safe.
 class WriteSequencer {
  public:
@@ -23,10 +27,10 @@ class WriteSequencer {
   // first_number must be random, so that a ticket of an earlier process is unknown.
   explicit WriteSequencer(TicketNumber first_number) : next_number_(to_underlying(first_number)) {}
 
-  TicketNumber issue_ticket(TimePoint expiry_time);
-  // The ticket's write has arrived. Returns false if the ticket is unknown, revoked or already claimed.
-  // Otherwise it no longer expires, and needs a call of set_action.
-  [[nodiscard]] bool claim_ticket(TicketNumber number);
+  TicketNumber issue_ticket(TimePoint expiry_time, TimePoint claim_deadline = TimePoint::max());
+  // The ticket's write has arrived. Returns false if the ticket is unknown, revoked, already claimed or
+  // past its claim_deadline. Otherwise it no longer expires, and needs a call of set_action.
+  [[nodiscard]] bool claim_ticket(TicketNumber number, TimePoint now = {});
   void set_action(TicketNumber number, Callback<void()> log_write);
 
   // Runs, in ticket order, the actions that no valid ticket precedes. If one still waits for an unclaimed
@@ -36,6 +40,7 @@ class WriteSequencer {
  private:
   struct Slot {
     TimePoint expiry_time;
+    TimePoint claim_deadline;
     bool is_claimed = false;
     Callback<void()> action;
   };

@@ -7,6 +7,13 @@
 namespace driftless {
 namespace {
 
+constexpr size_t kMaxSmallPageBytes = size_t{32} << 10;
+constexpr size_t kPageBytes = size_t{256} << 10;
+
+uint64_t compute_voters_digest(const proto::KeyVoters& voters) {
+  return voters.generation() == 0 ? 0 : hash_bytes(std::to_string(voters.revision()), voters.generation());
+}
+
 uint64_t compute_key_digest(const proto::ApiKey& key) {
   return hash_bytes(key.name() + key.secret_sha256(), 2 * key.value_rules() + (key.is_revoked() ? 1 : 0));
 }
@@ -23,15 +30,33 @@ std::shared_ptr<const KeyGrant> KeyTable::find_grant(std::string_view secret) co
   return found == grants_by_secret_hash_.end() ? nullptr : found->second;
 }
 
+bool KeyTable::accepts_caller(const std::string& key_name) const {
+  const auto key = keys_.find(key_name);
+  return key_name.empty() ? keys_.empty() : key == keys_.end() || !key->second.is_revoked();
+}
+
+bool KeyTable::has_change(const proto::KeyTableRequest& request) const {
+  if (request.has_imported_keys()) {
+    return !keys_.empty() &&
+           std::ranges::none_of(request.imported_keys().keys(),
+                                [this](const proto::ApiKey& key) { return lacks_change(key); });
+  }
+  const auto key =
+      keys_.find(request.has_created_key() ? request.created_key().name() : request.revoked_name());
+  return key != keys_.end() &&
+         (request.has_created_key() ? key->second.secret_sha256() == request.created_key().secret_sha256()
+                                    : key->second.is_revoked());
+}
+
 Result<std::vector<proto::ApiKey>> KeyTable::list_changed_keys(const proto::KeyTableRequest& request) const {
   if (request.has_imported_keys()) {
     std::vector<proto::ApiKey> keys;
     for (const proto::ApiKey& imported : request.imported_keys().keys()) {
-      // A known key is stored again, so that a repeated import announces it again. Only a revocation changes
-      // it.
-      const auto known = keys_.find(imported.name());
-      proto::ApiKey& key = keys.emplace_back(known == keys_.end() ? imported : known->second);
-      key.set_is_revoked(lacks_change(imported) ? imported.is_revoked() : key.is_revoked());
+      // Only a revocation changes a known key.
+      if (const auto known = keys_.find(imported.name()); lacks_change(imported)) {
+        keys.emplace_back(known == keys_.end() ? imported : known->second)
+            .set_is_revoked(imported.is_revoked());
+      }
     }
     return keys;
   }
@@ -73,8 +98,19 @@ Result<std::vector<proto::ApiKey>> KeyTable::plan_change(const proto::KeyTableRe
 
 bool KeyTable::lacks_change(const proto::ApiKey& key) const {
   const auto known = keys_.find(key.name());
-  return known == keys_.end() || (known->second.secret_sha256() == key.secret_sha256() &&
-                                  get_change_rank(key) > get_change_rank(known->second));
+  if (known == keys_.end()) {
+    return true;
+  }
+  // A name has two secrets only if etcd lost a key before it was acknowledged, and the name was used again.
+  if (known->second.secret_sha256() != key.secret_sha256()) {
+    return key.revision() > known->second.revision();
+  }
+  return get_change_rank(key) > get_change_rank(known->second);
+}
+
+bool KeyTable::lacks_change(const proto::KeyVoters& voters) const {
+  return std::pair(voters.generation(), voters.revision()) >
+         std::pair(voters_.generation(), voters_.revision());
 }
 
 std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) const {
@@ -88,32 +124,74 @@ std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) cons
   return keys;
 }
 
-proto::KeyTableUpdate KeyTable::collect_update(uint64_t base_revision) const {
-  proto::KeyTableUpdate update;
-  // A base beyond this table's revision stems from before a restore of etcd.
-  update.set_base_revision(base_revision > revision_ ? 0 : base_revision);
+proto::KeyTableUpdate KeyTable::to_update() const {
+  proto::KeyTableUpdate update = collect_records(0, std::numeric_limits<uint64_t>::max());
   update.set_revision(revision_);
-  update.set_digest(digest_);
-  if (update.base_revision() != revision_ || revision_ == 0) {
-    for (const auto& [name, key] : keys_) {
-      if (key.revision() > update.base_revision()) {
-        *update.add_keys() = key;
-      }
+  return update;
+}
+
+proto::KeyTableUpdate KeyTable::collect_page(uint64_t base_revision, bool is_large_transfer) const {
+  // The records of one revision stay together, so that a revision tells where a transfer continues.
+  std::map<uint64_t, size_t> bytes_by_revision;
+  const bool is_peer_current = base_revision >= revision_ && base_revision > 0 && !is_large_transfer;
+  for (auto entry = is_peer_current ? keys_.end() : keys_.begin(); entry != keys_.end(); ++entry) {
+    if (entry->second.revision() > base_revision) {
+      bytes_by_revision[entry->second.revision()] += entry->second.ByteSizeLong();
     }
+  }
+  uint64_t end_revision = base_revision;
+  size_t page_bytes = 0;
+  for (const auto& [revision, size_bytes] : bytes_by_revision) {
+    if (is_large_transfer ? page_bytes > 0 && page_bytes + size_bytes > kPageBytes
+                          : page_bytes + size_bytes > kMaxSmallPageBytes) {
+      proto::KeyTableUpdate page = collect_records(base_revision, end_revision);
+      page.set_has_more(true);
+      return page;
+    }
+    page_bytes += size_bytes;
+    end_revision = revision;
+  }
+  proto::KeyTableUpdate page =
+      collect_records(base_revision, is_peer_current ? base_revision : std::numeric_limits<uint64_t>::max());
+  page.set_revision(revision_);
+  return page;
+}
+
+proto::KeyTableUpdate KeyTable::collect_records(uint64_t base_revision, uint64_t end_revision) const {
+  proto::KeyTableUpdate update;
+  update.set_base_revision(base_revision);
+  update.set_revision(end_revision);
+  update.set_digest(digest_);
+  if (base_revision == end_revision) {
+    return update;
+  }
+  const auto is_selected = [&](uint64_t revision) {
+    return revision > base_revision && revision <= end_revision;
+  };
+  for (const auto& [name, key] : keys_) {
+    if (is_selected(key.revision())) {
+      *update.add_keys() = key;
+    }
+  }
+  if (is_selected(voters_.revision())) {
+    *update.mutable_voters() = voters_;
   }
   return update;
 }
 
 void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
-  const uint64_t previous_digest = digest_;
+  bool have_walls_changed = false;
   for (const proto::ApiKey& key : update.keys()) {
-    // A name has two secrets only if etcd lost the first key, and the name was used again. The second stays.
-    if (lacks_change(key) || keys_.at(key.name()).secret_sha256() != key.secret_sha256()) {
-      store_key(key);
+    if (lacks_change(key)) {
+      have_walls_changed |= store_key(key);
     }
   }
-  if (digest_ != previous_digest) {
+  if (have_walls_changed) {
     collect_wall_exclusions();
+  }
+  if (lacks_change(update.voters())) {
+    digest_ ^= compute_voters_digest(voters_) ^ compute_voters_digest(update.voters());
+    voters_ = update.voters();
   }
   if (digest_ == update.digest()) {
     revision_ = update.revision();
@@ -122,29 +200,36 @@ void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
   }
 }
 
-void KeyTable::store_key(const proto::ApiKey& key) {
+bool KeyTable::store_key(const proto::ApiKey& key) {
+  bool have_walls_changed = false;
   const auto [entry, is_new] = keys_.try_emplace(key.name());
   if (!is_new) {
     digest_ ^= compute_key_digest(entry->second);
-    grants_by_secret_hash_.erase(entry->second.secret_sha256());
+    const auto previous = grants_by_secret_hash_.extract(entry->second.secret_sha256());
+    have_walls_changed = previous && !previous.mapped()->wall_exclusions.empty();
   }
   entry->second = key;
   digest_ ^= compute_key_digest(key);
   if (!key.is_revoked()) {
     const std::string filter = build_mandatory_filter(key);
-    grants_by_secret_hash_[key.secret_sha256()] =
+    const auto grant =
         std::make_shared<KeyGrant>(KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter)});
+    grants_by_secret_hash_[key.secret_sha256()] = grant;
+    have_walls_changed |= !grant->wall_exclusions.empty();
   }
+  return have_walls_changed;
 }
 
 void KeyTable::collect_wall_exclusions() {
-  auto exclusions = std::make_shared<WallExclusions>();
-  for (const auto& [secret_hash, grant] : grants_by_secret_hash_) {
-    for (const auto& [field, conditions] : grant->wall_exclusions) {
-      (*exclusions)[field].insert(conditions.begin(), conditions.end());
+  wall_exclusions_ = std::async(std::launch::deferred, [grants = grants_by_secret_hash_] {
+    auto exclusions = std::make_shared<WallExclusions>();
+    for (const auto& [secret_hash, grant] : grants) {
+      for (const auto& [field, conditions] : grant->wall_exclusions) {
+        (*exclusions)[field].insert(conditions.begin(), conditions.end());
+      }
     }
-  }
-  wall_exclusions_ = std::move(exclusions);
+    return std::shared_ptr<const WallExclusions>(std::move(exclusions));
+  });
 }
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <future>
 #include <map>
 #include <memory>
 #include <string>
@@ -17,9 +18,11 @@ namespace driftless {
 
 // A gateway uses its table for this long after it was last verified to be current.
 inline constexpr Duration kKeyLeaseDuration = std::chrono::seconds(3);
-// For this long, a verified table proves that etcd's equal one is complete. It spans a controller failover,
-// but not a key change followed by a restore of etcd.
-inline constexpr Duration kKeyVerificationLifetime = std::chrono::seconds(10);
+// A change waits this long for a lease holder that does not confirm it. The excess over the lease lets a
+// gateway prove, after a controller failover, that it has missed no acknowledged change.
+inline constexpr Duration kKeyLeaseRetention = std::chrono::seconds(4);
+// How long a gateway waits for the controller's reply to a change.
+inline constexpr Duration kKeyChangeTimeout = std::chrono::seconds(5);
 
 // The limits of one import keep it within those of an etcd transaction.
 inline constexpr size_t kMaxImportedKeyCount = 100;
@@ -33,20 +36,28 @@ struct KeyGrant {
   WallExclusions wall_exclusions;
 };
 
-// Not thread-safe.
+// Two tables that merge each other's records become equal, in whatever order they do so. Not thread-safe.
 class KeyTable {
  public:
   uint64_t get_revision() const { return revision_; }
-  // Equal for tables with the same names, secrets and revocations, whatever their revisions.
+  // Equal for tables with the same names, secrets, revocations and voters.
   uint64_t get_digest() const { return digest_; }
   // By name, revoked keys included.
   const std::map<std::string, proto::ApiKey>& get_keys() const { return keys_; }
+  const proto::KeyVoters& get_voters() const { return voters_; }
 
   // Returns null for an unknown or revoked secret.
   std::shared_ptr<const KeyGrant> find_grant(std::string_view secret) const;
-  // Those of all keys that are not revoked. Null until the table has a key.
-  std::shared_ptr<const WallExclusions> get_wall_exclusions() const { return wall_exclusions_; }
+  // Whether a caller that was authenticated under key_name still has access. It is empty for a request
+  // without credentials, and no key has the name of a certificate.
+  bool accepts_caller(const std::string& key_name) const;
+  // Those of all keys that are not revoked. Invalid until a key has a wall. The first get() computes them,
+  // and needs no access to the table.
+  using LazyWallExclusions = std::shared_future<std::shared_ptr<const WallExclusions>>;
+  LazyWallExclusions get_wall_exclusions() const { return wall_exclusions_; }
 
+  // Whether the request's change of keys would change nothing, because it has been made.
+  bool has_change(const proto::KeyTableRequest& request) const;
   // Returns the records that the request's change has to store, without their revisions.
   [[nodiscard]] Result<std::vector<proto::ApiKey>> plan_change(const proto::KeyTableRequest& request) const;
 
@@ -56,22 +67,29 @@ class KeyTable {
 
   // Whether key is a creation, a revocation or a result of plan_value_rules that this table does not have.
   bool lacks_change(const proto::ApiKey& key) const;
+  bool lacks_change(const proto::KeyVoters& voters) const;
 
-  proto::KeyTableUpdate collect_update(uint64_t base_revision) const;
-  // Adds the update's keys and revocations, and undoes none. The revision stays if earlier changes are
-  // missing.
+  // Returns all records.
+  proto::KeyTableUpdate to_update() const;
+  // Returns the next records after base_revision. Without is_large_transfer, the page is small, and may be
+  // empty although the table has more.
+  proto::KeyTableUpdate collect_page(uint64_t base_revision, bool is_large_transfer) const;
+  // Adds the update's records, and undoes none. The revision stays if earlier changes are missing.
   void merge_update(const proto::KeyTableUpdate& update);
 
  private:
   Result<std::vector<proto::ApiKey>> list_changed_keys(const proto::KeyTableRequest& request) const;
-  void store_key(const proto::ApiKey& key);
+  proto::KeyTableUpdate collect_records(uint64_t base_revision, uint64_t end_revision) const;
+  // Returns whether the walls have changed.
+  bool store_key(const proto::ApiKey& key);
   void collect_wall_exclusions();
 
   uint64_t revision_ = 0;
   uint64_t digest_ = 0;
   std::map<std::string, proto::ApiKey> keys_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyGrant>> grants_by_secret_hash_;
-  std::shared_ptr<const WallExclusions> wall_exclusions_;
+  proto::KeyVoters voters_;
+  LazyWallExclusions wall_exclusions_;
 };
 
 }  // namespace driftless

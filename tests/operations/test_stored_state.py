@@ -128,8 +128,7 @@ def test_gateway_with_outdated_stored_keys_refuses_requests(start_cluster):
     wait_until(lambda: "using the stored routes" in cluster.read_log("gateway-1"), "gateway-1 has routes")
     client = cluster.get_client(1)
     for _ in range(40):
-        assert get_search_status(client, revoked) == 503
+        assert get_search_status(client, revoked) in (401, 503)
         time.sleep(0.05)
-    cluster.start_processes(*cluster.list_names("controller"))
-    wait_until(lambda: get_search_status(client, admin) == 200, "gateway-1 has the current keys")
+    wait_until(lambda: get_search_status(client, admin) == 200, "gateway-1 has the keys of the nodes")
     assert get_search_status(client, revoked) == 401

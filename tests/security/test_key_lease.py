@@ -5,7 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.client import CONNECTION_ERRORS, Client
+from support.client import CONNECTION_ERRORS
+from support.keys import connect, create_admin_key
 from support.waiting import wait_until
 
 SEARCH = ("POST", "/v1/search", {"query": "notice"})
@@ -15,16 +16,6 @@ REQUESTS = [
     ("DELETE", "/v1/passages/a"),
     ("POST", "/v1/keys", {"name": "second", "role": "admin"}),
 ]
-
-
-def connect(cluster, secret=None, gateway_index=0):
-    return Client(
-        cluster.urls[gateway_index], headers={"Authorization": f"Bearer {secret}"} if secret else {}
-    )
-
-
-def create_admin_key(client, name):
-    return client.send_request("POST", "/v1/keys", {"name": name, "role": "admin"}).expect_json()["secret"]
 
 
 def wait_for_message(client, expected_text):

@@ -55,11 +55,20 @@ Status create_key(GatewayClient& client, const KeyOptions& options) {
   warn_of_unmatched_denials(client, *deny);
   const json::object definition{
       {"name", options.name}, {"role", options.role}, {"allow", *allow}, {"deny", *deny}};
-  return client.request_json({"POST", "/v1/keys", json::serialize(definition)})
-      .map([](const json::object& response) {
-        warn_of_unconfirmed_gateways(response);
-        fmt::print("{}\n", response.at("secret").as_string().c_str());
-      });
+  const Result<HttpResponse> response =
+      client.send_unchecked({"POST", "/v1/keys", json::serialize(definition)});
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  const json::value body = parse_json(response->body).value_or(nullptr);
+  if (!body.is_object() || !body.get_object().contains("secret")) {
+    return tl::unexpected(parse_error_response(*response));
+  }
+  fmt::print("{}\n", body.at("secret").as_string().c_str());
+  if (response->status >= 400) {
+    return make_error(ErrorCode::kUnavailable, "{}; keep the printed secret",
+                      parse_error_response(*response).message);
+  }
+  warn_of_unconfirmed_gateways(body.get_object());
+  return {};
 }
 
 void print_keys(const json::object& response) {

@@ -43,6 +43,10 @@ class GatewayClient {
   [[nodiscard]] static Result<std::unique_ptr<GatewayClient>> create(const ClientOptions& options);
   ~GatewayClient();
 
+  // Returns the response, whatever its status.
+  [[nodiscard]] Result<HttpResponse> send_unchecked(HttpRequest request, Duration timeout = kDefaultTimeout) {
+    return http_client_->send_blocking(std::move(request), timeout);
+  }
   // A status of 400 or more becomes the error that the response carries.
   [[nodiscard]] Result<HttpResponse> send(HttpRequest request, Duration timeout = kDefaultTimeout);
   // The same, for a response whose body is a JSON object.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/random_id.h"
+#include "controller/etcd/record_format.h"
 #include "security/api_key.h"
 
 namespace driftless {
@@ -9,13 +11,34 @@ namespace {
 
 constexpr std::string_view kRevisionKey = "/driftless/keys-revision";
 constexpr std::string_view kKeyPrefix = "/driftless/keys/";
+constexpr std::string_view kVotersKey = "/driftless/keys-voters";
 constexpr size_t kMaxQueueLength = 1000;
 // By then the gateway has given up, and a change would come as a surprise.
 constexpr auto kMaxQueueDelay = std::chrono::seconds(2);
 
+uint64_t find_max_revision(const proto::KeyTableUpdate& update) {
+  uint64_t revision = update.voters().revision();
+  for (const proto::ApiKey& key : update.keys()) {
+    revision = std::max(revision, key.revision());
+  }
+  return revision;
+}
+
+template <typename Record>
+Status parse_key_record(const EtcdEntry& entry, Record& record) {
+  if (!record.ParseFromString(entry.value) || record.format_version() == 0 ||
+      record.format_version() > kApiKeyFormatVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "etcd key {} does not hold an API key record of format_version 1 to {}", entry.key,
+                      kApiKeyFormatVersion);
+  }
+  return {};
+}
+
 }  // namespace
 
-KeyStore::KeyStore(EtcdClient& etcd, RpcServer& server) : etcd_(etcd) {
+KeyStore::KeyStore(EtcdClient& etcd, RpcServer& server, ClusterMembership membership)
+    : etcd_(etcd), membership_(std::move(membership)) {
   server.register_method<proto::KeyTableRequest, proto::KeyTableUpdate>([this](auto request, auto respond) {
     if (thread_.get_queue_length() >= kMaxQueueLength) {
       respond(make_error(ErrorCode::kOverloaded, "{} requests for API keys are waiting", kMaxQueueLength));
@@ -27,6 +50,12 @@ KeyStore::KeyStore(EtcdClient& etcd, RpcServer& server) : etcd_(etcd) {
   });
 }
 
+void KeyStore::schedule_reload() {
+  if (thread_.get_queue_length() == 0) {
+    thread_.submit([this] { std::ignore = reload_if_changed(); });
+  }
+}
+
 Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequest& request,
                                                        TimePoint arrival_time) {
   if (Clock::now() - arrival_time > kMaxQueueDelay) {
@@ -36,75 +65,167 @@ Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequ
   if (check_time_ <= arrival_time) {
     DRIFTLESS_RETURN_IF_ERROR(reload_if_changed());
   }
-  DRIFTLESS_RETURN_IF_ERROR(recover_lost_keys(request));
+  DRIFTLESS_RETURN_IF_ERROR(recover_lost_records(request.known_records()));
+  period_.record_request(request);
   for (proto::ApiKey& key : table_.plan_value_rules(request.previous_value_rules())) {
     DRIFTLESS_RETURN_IF_ERROR(commit_keys({std::move(key)}));
   }
   if (request.change_case() != proto::KeyTableRequest::CHANGE_NOT_SET) {
-    DRIFTLESS_RETURN_IF_ERROR(
-        table_.plan_change(request).and_then(std::bind_front(&KeyStore::commit_keys, this)));
+    DRIFTLESS_RETURN_IF_ERROR(request.has_voters() ? change_voters(request) : change_keys(request));
   }
-  is_verified_ |= request.has_verified_digest() && request.verified_digest() == table_.get_digest();
-  proto::KeyTableUpdate update = table_.collect_update(request.base_revision());
-  update.set_is_verified(is_verified_);
-  return update;
+  proto::KeyTableUpdate reply = table_.collect_page(request.base_revision(), request.is_large_transfer());
+  *reply.mutable_period() = period_.describe_period(request.lists_holders());
+  return reply;
 }
 
 Status KeyStore::reload_if_changed() {
   const TimePoint start_time = Clock::now();
-  const auto revision_entry = etcd_.get_entry(kRevisionKey);
-  DRIFTLESS_RETURN_IF_ERROR(revision_entry);
-  const EtcdRevision etcd_revision = *revision_entry ? (*revision_entry)->revision : 0;
-  if (etcd_revision != etcd_revision_ || Clock::now() - check_time_ > kKeyVerificationLifetime) {
-    is_verified_ = false;
-  }
-  if (etcd_revision != etcd_revision_) {
-    const auto entries = etcd_.list_entries(kKeyPrefix);
-    DRIFTLESS_RETURN_IF_ERROR(entries);
-    proto::KeyTableUpdate update;
-    for (const EtcdEntry& entry : *entries) {
-      proto::ApiKey& key = *update.add_keys();
-      if (!key.ParseFromString(entry.value) || key.format_version() == 0 ||
-          key.format_version() > kApiKeyFormatVersion) {
-        return make_error(ErrorCode::kCorruption,
-                          "etcd key {} does not hold an API key of format_version 1 to {}", entry.key,
-                          kApiKeyFormatVersion);
-      }
-      update.set_revision(std::max(update.revision(), key.revision()));
-    }
-    table_ = {};
-    table_.merge_update(update);
-    etcd_revision_ = etcd_revision;
+  const auto entry = etcd_.get_entry(kRevisionKey);
+  DRIFTLESS_RETURN_IF_ERROR(entry);
+  if (!*entry || (*entry)->value != revision_entry_.value || (*entry)->revision != revision_entry_.revision) {
+    DRIFTLESS_RETURN_IF_ERROR(load_table(*entry ? (*entry)->revision : 0));
+    period_ = {};
+  } else if (Clock::now() - check_time_ >= kKeyLeaseRetention) {
+    // Another controller may have acknowledged a change meanwhile, which a restore of etcd has hidden.
+    period_ = {};
   }
   check_time_ = start_time;
   return {};
 }
 
-Status KeyStore::recover_lost_keys(const proto::KeyTableRequest& request) {
-  for (const proto::ApiKey& key : request.known_keys()) {
+Result<EtcdTransaction::Condition> KeyStore::check_cluster_record() const {
+  proto::StoredRecord cluster_record;
+  cluster_record.mutable_cluster();
+  const auto entry = etcd_.get_entry(make_record_key(cluster_record));
+  DRIFTLESS_RETURN_IF_ERROR(entry);
+  if (!*entry) {
+    return make_error(ErrorCode::kUnavailable, "etcd holds no cluster");
+  }
+  const Result<proto::StoredRecord> record = parse_record(**entry);
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  const ClusterMembership stored_membership;
+  stored_membership.set_cluster_id(record->cluster().cluster_id());
+  if (stored_membership.get_tag() != membership_.get_tag()) {
+    return make_error(ErrorCode::kUnavailable, "etcd holds another cluster: {}",
+                      record->cluster().cluster_id());
+  }
+  return EtcdTransaction::Condition{(*entry)->key, (*entry)->revision};
+}
+
+Status KeyStore::load_table(EtcdRevision etcd_revision) {
+  const auto cluster_condition = check_cluster_record();
+  DRIFTLESS_RETURN_IF_ERROR(cluster_condition);
+  const auto entries = etcd_.list_entries(kKeyPrefix);
+  DRIFTLESS_RETURN_IF_ERROR(entries);
+  const auto voters_entry = etcd_.get_entry(kVotersKey);
+  DRIFTLESS_RETURN_IF_ERROR(voters_entry);
+  proto::KeyTableUpdate update;
+  if (*voters_entry) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_key_record(**voters_entry, *update.mutable_voters()));
+  }
+  for (const EtcdEntry& entry : *entries) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_key_record(entry, *update.add_keys()));
+  }
+  update.set_revision(find_max_revision(update));
+  table_ = {};
+  table_.merge_update(update);
+  revision_entry_ = {.revision = etcd_revision};
+  return commit_records({}, {*cluster_condition});
+}
+
+Status KeyStore::recover_lost_records(const proto::KeyTableUpdate& known_records) {
+  // A page is within the size limit of a transaction.
+  std::vector<proto::KeyTableUpdate> batches;
+  if (table_.lacks_change(known_records.voters())) {
+    *batches.emplace_back().mutable_voters() = known_records.voters();
+    period_.record_unlisted_leases();
+  }
+  for (const proto::ApiKey& key : known_records.keys()) {
     if (table_.lacks_change(key)) {
-      spdlog::warn("etcd was rolled back: recovering API key {} from a member", key.name());
-      DRIFTLESS_RETURN_IF_ERROR(commit_keys({key}));
+      if (batches.empty() || std::cmp_equal(batches.back().keys_size(), kMaxImportedKeyCount)) {
+        batches.emplace_back();
+      }
+      *batches.back().add_keys() = key;
     }
+  }
+  for (proto::KeyTableUpdate& batch : batches) {
+    spdlog::warn("etcd was rolled back: recovering API key records from a member: key_count={}",
+                 batch.keys_size());
+    DRIFTLESS_RETURN_IF_ERROR(commit_records(std::move(batch)));
   }
   return {};
 }
 
-Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
-  if (keys.empty()) {
+Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
+  const proto::KeyChangeCondition& condition = request.condition();
+  if (!period_.is_verified() || condition.period_id() != period_.get_id() ||
+      period_.get_age_ms() > condition.max_period_age_ms()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the change arrived late, or the controller has reloaded the API keys");
+  }
+  if (table_.has_change(request)) {
     return {};
   }
+  if (!table_.accepts_caller(condition.issuer_name())) {
+    return make_error(ErrorCode::kUnauthenticated, "the caller lost its access while the request ran");
+  }
+  return table_.plan_change(request).and_then(std::bind_front(&KeyStore::commit_keys, this));
+}
+
+Status KeyStore::change_voters(const proto::KeyTableRequest& request) {
+  if (request.condition().digest() != table_.get_digest()) {
+    return make_error(ErrorCode::kConflict, "key table digest mismatch: expected={}, actual={}",
+                      request.condition().digest(), table_.get_digest());
+  }
+  proto::KeyTableUpdate update;
+  proto::KeyVoters& voters = *update.mutable_voters();
+  voters = request.voters();
+  voters.set_format_version(kApiKeyFormatVersion);
+  voters.set_generation(table_.get_voters().generation() + 1);
+  voters.set_revision(choose_revision());
+  // Later changes do not ask the replaced voters for their lease holders.
+  if (voters.next_names().empty() && !table_.get_voters().names().empty()) {
+    period_.record_unlisted_leases();
+  }
+  return commit_records(std::move(update));
+}
+
+uint64_t KeyStore::choose_revision() const {
   // Taken from the clock, so that revisions keep increasing after etcd is restored from a snapshot.
   const uint64_t unix_time_us =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  return std::max(table_.get_revision() + 1, unix_time_us);
+}
+
+Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
   proto::KeyTableUpdate update;
-  update.set_revision(std::max({table_.get_revision() + 1, keys.front().revision(), unix_time_us}));
-  EtcdTransaction transaction{.conditions = {{std::string(kRevisionKey), etcd_revision_}},
-                              .writes = {{std::string(kRevisionKey), std::to_string(update.revision())}}};
-  for (proto::ApiKey& key : keys) {
-    key.set_revision(update.revision());
-    transaction.writes.push_back({std::string(kKeyPrefix) + key.name(), key.SerializeAsString()});
+  std::vector<std::string> log_lines;
+  for (const uint64_t revision = choose_revision(); proto::ApiKey & key : keys) {
+    const char* action = table_.get_keys().contains(key.name()) ? "updated" : "created";
+    log_lines.push_back(fmt::format("API key {} is {}", key.name(), key.is_revoked() ? "revoked" : action));
+    key.set_revision(revision);
     *update.add_keys() = std::move(key);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(commit_records(std::move(update)));
+  for (const std::string& line : log_lines) {
+    spdlog::info("{}", line);
+  }
+  return {};
+}
+
+Status KeyStore::commit_records(proto::KeyTableUpdate update,
+                                std::vector<EtcdTransaction::Condition> conditions) {
+  update.set_revision(std::max(table_.get_revision(), find_max_revision(update)));
+  // A restored etcd uses its revision numbers again, so the value identifies the write.
+  std::string revision_value = fmt::format("{} {}", update.revision(), generate_random_id());
+  conditions.push_back({std::string(kRevisionKey), revision_entry_.revision});
+  EtcdTransaction transaction{.conditions = std::move(conditions),
+                              .writes = {{std::string(kRevisionKey), revision_value}}};
+  for (const proto::ApiKey& key : update.keys()) {
+    transaction.writes.push_back({std::string(kKeyPrefix) + key.name(), key.SerializeAsString()});
+  }
+  if (update.has_voters()) {
+    transaction.writes.push_back({std::string(kVotersKey), update.voters().SerializeAsString()});
   }
   const auto etcd_revision = etcd_.commit(transaction);
   if (!etcd_revision) {
@@ -112,14 +233,8 @@ Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
     return make_error(ErrorCode::kUnavailable, "etcd has not confirmed the change: {}",
                       etcd_revision.error().message);
   }
-  for (const proto::ApiKey& key : update.keys()) {
-    spdlog::info("API key {} is {}", key.name(),
-                 key.is_revoked()                         ? "revoked"
-                 : table_.get_keys().contains(key.name()) ? "updated"
-                                                          : "created");
-  }
   table_.merge_update(update);
-  etcd_revision_ = *etcd_revision;
+  revision_entry_ = {.value = std::move(revision_value), .revision = *etcd_revision};
   return {};
 }
 

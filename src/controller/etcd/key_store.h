@@ -3,30 +3,46 @@
 
 #include "common/concurrency/thread_pool.h"
 #include "membership/etcd_client.h"
+#include "membership/lease_period.h"
 #include "rpc/server.h"
 #include "security/key_table.h"
 
 namespace driftless {
 
 // Independent of the controller's tenure: every change is a compare-and-swap on the table's revision key.
+// A store also writes that key before its first reply, which ends the lease period of any other.
 class KeyStore {
  public:
   // Stop the server's loop before destroying this object.
-  KeyStore(EtcdClient& etcd, RpcServer& server);
+  KeyStore(EtcdClient& etcd, RpcServer& server, ClusterMembership membership);
+
+  // Reads etcd in the background. The active controller calls it periodically, so that its lease period
+  // starts early and lasts without requests.
+  void schedule_reload();
 
  private:
   // These run on thread_.
   Result<proto::KeyTableUpdate> handle_request(const proto::KeyTableRequest& request, TimePoint arrival_time);
   Status reload_if_changed();
-  Status recover_lost_keys(const proto::KeyTableRequest& request);
+  // Fails unless etcd holds the cluster of this process. Returns the condition that it still does.
+  Result<EtcdTransaction::Condition> check_cluster_record() const;
+  Status load_table(EtcdRevision etcd_revision);
+  Status recover_lost_records(const proto::KeyTableUpdate& known_records);
+  Status change_keys(const proto::KeyTableRequest& request);
+  Status change_voters(const proto::KeyTableRequest& request);
+  uint64_t choose_revision() const;
+  // Stores keys under a new revision.
   Status commit_keys(std::vector<proto::ApiKey> keys);
+  // Stores the records of update as they are, in one transaction.
+  Status commit_records(proto::KeyTableUpdate update,
+                        std::vector<EtcdTransaction::Condition> conditions = {});
 
   EtcdClient& etcd_;
+  const ClusterMembership membership_;
   KeyTable table_;
-  EtcdRevision etcd_revision_ = 0;  // Of the revision key, when table_ was current.
-  TimePoint check_time_;            // table_ has every change that was committed before this time.
-  // Whether a gateway's verified table has equalled table_, and etcd has been read without a gap since.
-  bool is_verified_ = false;
+  EtcdEntry revision_entry_;  // As this store has last written it.
+  TimePoint check_time_;      // table_ has every change that was committed before this time.
+  LeasePeriod period_;
   ThreadPool thread_{"keys", 1};
 };
 

@@ -39,6 +39,31 @@ std::shared_ptr<const KeyGrant> make_certificate_grant(const HttpRequest& reques
                                                                           : proto::KEY_ROLE_NONE});
 }
 
+// key_name is empty for a request that began before the first key existed.
+Status check_key(const KeyCache& keys, const std::string& key_name) {
+  const Result<bool> is_accepted =
+      keys.read_table([&](const KeyTable& table) { return table.accepts_caller(key_name); });
+  DRIFTLESS_RETURN_IF_ERROR(is_accepted);
+  if (!*is_accepted) {
+    return make_error(ErrorCode::kUnauthenticated, "{} while the request ran",
+                      key_name.empty() ? "the first API key was created" : "the API key was revoked");
+  }
+  return {};
+}
+
+Status check_walls(const KeyCache& keys, const std::shared_ptr<const WallExclusions>& known) {
+  DRIFTLESS_RETURN_IF_ERROR(keys.check_lease());
+  const std::shared_ptr<const WallExclusions> current = keys.get_wall_exclusions();
+  const auto is_known = [&](const auto& entry) {
+    return known && known->contains(entry.first) &&
+           std::ranges::includes(known->at(entry.first), entry.second);
+  };
+  if (current && current != known && !std::ranges::all_of(*current, is_known)) {
+    return make_error(ErrorCode::kConflict, "the API keys changed while the request ran: repeat it");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
@@ -77,7 +102,9 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
   DRIFTLESS_RETURN_IF_ERROR(authentication);
   const KeyGrant* grant = authentication->get();
   if (grant == nullptr) {
-    return Caller{};
+    return is_recovery_request(request)
+               ? Caller{}
+               : Caller{.check_credentials = std::bind_front(check_key, std::cref(keys_), std::string())};
   }
   auto audit = std::make_shared<AuditRecord>(audit_log_, grant->name, request);
   if (const auto role = static_cast<proto::KeyRole>(required_role); grant->role < role) {
@@ -87,8 +114,12 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
     return error;
   }
   Caller caller{grant->name, grant->mandatory_filter, std::move(audit)};
-  if (required_role != Role::kRead) {
+  if (!find_bearer_token(request).empty()) {
+    caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);
+  }
+  if (required_role == Role::kWrite) {
     caller.wall_exclusions = keys_.get_wall_exclusions();
+    caller.check_walls = std::bind_front(check_walls, std::cref(keys_), caller.wall_exclusions);
   }
   return caller;
 }

@@ -1,6 +1,7 @@
 #include "gateway/access/key_cache.h"
 
 #include "common/metrics.h"
+#include "gateway/access/key_quorum.h"
 
 namespace driftless {
 namespace {
@@ -10,184 +11,153 @@ using namespace std::chrono_literals;
 constexpr Duration kRenewalInterval = 250ms;
 // The nodes are polled when the controller has not renewed the lease for this long.
 constexpr Duration kNodePollDelay = 750ms;
-constexpr Duration kChangeTimeout = 10s;
+
+prometheus::Gauge& get_lease_gauge() {
+  static prometheus::Gauge& gauge = get_gauge(
+      "gateway_keys_verified", "0 while the gateway refuses requests because its API keys may be stale");
+  return gauge;
+}
 
 }  // namespace
+
+Duration KeyCache::Timestamp::get_age() const {
+  return std::max<Duration>(Clock::now() - monotonic_time, std::chrono::system_clock::now() - wall_time);
+}
 
 KeyCache::KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client,
                    RpcCredentials credentials)
     : own_name_(std::move(own_name)),
       loop_(loop),
-      control_client_(control_client),
       keys_(control_client.get_keys()),
-      poller_(own_name_, loop, std::move(credentials)) {}
+      poller_(own_name_, loop, control_client, std::move(credentials)) {
+  get_lease_gauge().Set(0);
+}
 
-void KeyCache::register_methods(RpcServer& server) {
-  server.register_method<proto::KeyRefreshRequest, proto::KeyTableSummary>(
-      [this](auto /*request*/, auto respond) {
-        fetch_changes([this, respond = std::move(respond)](const Status& status) mutable {
-          respond(status.map([this] { return keys_.get_summary(); }));
-        });
-      });
-  loop_.post_periodically(kRenewalInterval, [this] { renew_lease(); });
+void KeyCache::apply_view(ClusterViewPointer view) {
+  loop_.post([this, view = std::move(view)] {
+    voter_updater_.apply_view(view);
+    if (!std::exchange(has_view_, true)) {
+      loop_.post_periodically(kRenewalInterval, [this] { start_renewal(); });
+      start_renewal();
+    }
+    spawn_task(loop_, update_voters());
+  });
+}
+
+Duration KeyCache::get_lease_age() const {
+  const MutexLock lock(mutex_);
+  return renewal_time_ ? renewal_time_->get_age() : Duration::max();
+}
+
+void KeyCache::record_renewal(const Timestamp& start_time) {
+  const MutexLock lock(mutex_);
+  if (!renewal_time_ || renewal_time_->monotonic_time <= start_time.monotonic_time) {
+    renewal_time_ = start_time;
+  }
 }
 
 Status KeyCache::check_lease() const {
-  if (Clock::now() - keys_.get_verification_time() < kKeyLeaseDuration) {
-    return {};
-  }
-  const MutexLock lock(mutex_);
-  return make_error(ErrorCode::kUnavailable, "{} cannot verify that its API keys are current: {}", own_name_,
-                    poll_failure_.empty() ? "it has not reached the other processes" : poll_failure_);
+  return get_lease_age() < kKeyLeaseDuration ? Status() : tl::unexpected(make_lease_error());
 }
 
-bool KeyCache::has_keys() const {
-  return keys_.read_table([](const KeyTable& table) { return !table.get_keys().empty(); });
+Error KeyCache::make_lease_error() const {
+  const MutexLock lock(mutex_);
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} cannot verify that its API keys are current: {}", own_name_,
+                      poll_failure_.empty() ? "it has not reached the other processes" : poll_failure_)};
+}
+
+std::shared_ptr<const WallExclusions> KeyCache::get_wall_exclusions() const {
+  const auto exclusions = keys_.read_table(std::mem_fn(&KeyTable::get_wall_exclusions));
+  return exclusions.valid() ? exclusions.get() : nullptr;
 }
 
 bool KeyCache::is_unverified_table_empty() const {
   const MutexLock lock(mutex_);
-  return Clock::now() - std::min(fetch_time_, agreement_time_) < kKeyLeaseDuration && !has_keys();
+  return Clock::now() - std::min(fetch_time_, agreement_time_) < kKeyLeaseDuration &&
+         keys_.read_table([](const KeyTable& table) { return table.get_keys().empty(); });
 }
 
-void KeyCache::renew_lease() {
-  loop_.dispatch([this] {
-    static prometheus::Gauge& lease_gauge = get_gauge(
-        "gateway_keys_verified", "0 while the gateway refuses requests because its API keys may be stale");
-    lease_gauge.Set(check_lease() ? 1 : 0);
-    const ClusterViewPointer view = control_client_.get_view();
-    if (!view) {
-      return;
-    }
-    fetch_changes([](const Status& /*status*/) {});
-    if (Clock::now() - keys_.get_verification_time() > kNodePollDelay) {
-      verify_with_nodes(view);
-    }
-  });
+void KeyCache::start_renewal() {
+  get_lease_gauge().Set(check_lease() ? 1 : 0);
+  if (!std::exchange(is_calling_controller_, true)) {
+    spawn_task(loop_, renew_with_controller());
+  }
+  if (get_lease_age() > kNodePollDelay) {
+    spawn_task(loop_, renew_with_nodes());
+  }
 }
 
-void KeyCache::fetch_changes(Callback<void(Status)> on_done) {
-  control_client_.synchronize_keys(
-      [this, start_time = Clock::now(), on_done = std::move(on_done)](Status status) mutable {
-        if (status) {
-          const MutexLock lock(mutex_);
-          fetch_time_ = start_time;
-        }
-        loop_.post(std::bind_front(std::move(on_done), std::move(status)));
-      });
+Task<> KeyCache::renew_with_controller() {
+  std::ignore = co_await verify_with_controller(/*lists_holders=*/false);
+  is_calling_controller_ = false;
+  co_await update_voters();
 }
 
-void KeyCache::verify_with_nodes(const ClusterViewPointer& view) {
-  const auto evaluate_poll = [this, view, start_time = Clock::now(),
-                              start_digest = keys_.get_summary().digest()](const KeyPoll& poll) {
-    const proto::KeyTableSummary own_summary = keys_.get_summary();
-    std::string failure;
-    for (const auto& [name, summary] : poll.summaries) {
-      if (summary.digest() == own_summary.digest() || summary.digest() == start_digest) {
-        continue;
-      }
-      // One node suffices, because those that agree may all have old disks.
-      failure = fmt::format("{} has other keys, and no controller has merged them yet", name);
-      if (summary.revision() < own_summary.revision()) {
-        poller_.update_node(*view, name,
-                            keys_.read_table([](const KeyTable& table) { return table.collect_update(0); }));
-      }
-    }
+Task<> KeyCache::update_voters() {
+  const bool has_changed = co_await voter_updater_.update_voters();
+  if (has_changed) {
+    co_await renew_with_nodes();  // It also gives them the new voters.
+  }
+}
+
+Task<Result<proto::KeyLeasePeriod>> KeyCache::verify_with_controller(bool lists_holders) {
+  if (!has_view_) {
+    co_return make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", own_name_);
+  }
+  const Timestamp start_time;
+  const Result<proto::KeyTableUpdate> reply = co_await poller_.poll_controller(lists_holders);
+  if (!reply) {
+    co_return make_error(ErrorCode::kUnavailable, "{}", reply.error().message);
+  }
+  {
     const MutexLock lock(mutex_);
-    if (failure.empty()) {
-      agreement_time_ = std::max(agreement_time_, start_time);
-      const NodeQuorum quorum(*view, poll);
-      failure = quorum.allows_read()
-                    ? ""
-                    : quorum.describe_failure() +
-                          "; start them, with empty data directories if their disks are gone";
-    }
-    if (failure.empty()) {
-      keys_.record_verification(start_time);
-    }
-    poll_failure_ = std::move(failure);
-  };
-  poller_.poll_nodes(*view, nullptr, evaluate_poll);
+    fetch_time_ = std::max(fetch_time_, start_time.monotonic_time);
+  }
+  // This table has every change that was acknowledged within kKeyLeaseRetention of the last renewal, and the
+  // controller's has every change that was acknowledged in its period. If the two overlap, none is missing.
+  const proto::KeyLeasePeriod& period = reply->period();
+  if (!period.is_verified() &&
+      get_lease_age() >= kKeyLeaseRetention + std::chrono::milliseconds(period.age_ms())) {
+    co_return tl::unexpected(make_lease_error());
+  }
+  poller_.mark_controller_verified(period.id());
+  record_renewal(start_time);
+  co_return period;
 }
 
-void KeyCache::commit_change(proto::KeyTableRequest change, ChangeCallback on_done) {
-  change.set_base_revision(keys_.get_summary().revision());
-  loop_.post([this, change = std::move(change), on_done = std::move(on_done)]() mutable {
-    const ClusterViewPointer view = control_client_.get_view();
-    if (!view) {
-      on_done(make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", own_name_));
-      return;
-    }
-    if (!change.has_created_key() ||
-        (has_keys() && list_wall_exclusions(build_mandatory_filter(change.created_key())).empty())) {
-      send_change(change, /*is_restriction=*/!change.has_created_key(), std::move(on_done));
-      return;
-    }
-    // The first key restricts access too, and a wall restricts the puts of all keys. The quorum is checked
-    // beforehand, because an error after the commit would lose the secret.
-    poller_.poll_nodes(
-        *view, nullptr, [this, view, change, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
-          if (const NodeQuorum quorum(*view, poll); quorum.allows_write()) {
-            send_change(change, /*is_restriction=*/true, std::move(on_done));
-          } else {
-            on_done(make_error(ErrorCode::kUnavailable,
-                               "the first API key, or one with a wall, needs a majority of the nodes, but {}",
-                               quorum.describe_failure()));
-          }
-        });
+Task<> KeyCache::renew_with_nodes() {
+  const Timestamp start_time;
+  const proto::KeyVoters voters = keys_.get_voters();
+  const KeyPoll poll = co_await poller_.poll_nodes(KeyPollPurpose::kRenewLease);
+  if (keys_.get_voters().revision() != voters.revision()) {
+    spawn_task(loop_, renew_with_nodes());
+    co_return;
+  }
+  // One node with other records suffices, because those that agree may all have old disks.
+  const auto differing = std::ranges::find_if(poll, [](const auto& entry) {
+    return !entry.second && entry.second.error().code == ErrorCode::kConflict;
   });
-}
-
-void KeyCache::send_change(const proto::KeyTableRequest& change, bool is_restriction,
-                           ChangeCallback on_done) {
-  auto announce_update = [this, is_restriction, is_repeatable = !change.has_created_key(),
-                          on_done = std::move(on_done)](const Result<proto::KeyTableUpdate>& update) mutable {
-    if (!update) {
-      on_done(tl::unexpected(update.error()));
-    } else if (is_restriction) {
-      announce_restriction(*update, is_repeatable, std::move(on_done));
-    } else {
-      poller_.poll_nodes(*control_client_.get_view(), &*update, [](const KeyPoll& /*poll*/) {});
-      refresh_gateways({}, std::move(on_done));
+  const Status status = differing == poll.end()
+                            ? check_read_quorum(voters, poll)
+                            : make_error(ErrorCode::kUnavailable, "{} has other keys: {}", differing->first,
+                                         differing->second.error().message);
+  if (status) {
+    record_renewal(start_time);
+    for (const auto& [name, reply] : poll) {
+      // A change that counts a reply of the node's previous process was on its other nodes before this poll.
+      if (reply &&
+          std::chrono::milliseconds(reply->period().age_ms()) > start_time.get_age() + kKeyLeaseRetention &&
+          reply->digest() == keys_.read_table(std::mem_fn(&KeyTable::get_digest))) {
+        poller_.mark_node_verified(name, reply->period().id());
+      }
     }
-  };
-  control_client_.call_controller<proto::KeyTableUpdate>(
-      change, kChangeTimeout,
-      [this, announce_update = std::move(announce_update)](Result<proto::KeyTableUpdate> update) mutable {
-        loop_.post(std::bind_front(std::move(announce_update), std::move(update)));
-      });
-}
-
-void KeyCache::announce_restriction(const proto::KeyTableUpdate& update, bool is_repeatable,
-                                    ChangeCallback on_done) {
-  auto end_leases = [this, is_repeatable, on_done = std::move(on_done)](const KeyPoll& poll) mutable {
-    Status outcome;
-    if (const NodeQuorum quorum(*control_client_.get_view(), poll); is_repeatable && !quorum.allows_write()) {
-      outcome =
-          make_error(ErrorCode::kUnavailable,
-                     "the change is stored, but {}, and a gateway that reaches only them still uses the "
-                     "old API keys: repeat the request when they are back",
-                     quorum.describe_failure());
-    }
-    AddressesByName lease_holders;
-    for (const auto& [name, summary] : poll.summaries) {
-      lease_holders.insert(summary.lease_holders().begin(), summary.lease_holders().end());
-    }
-    refresh_gateways(
-        std::move(lease_holders), [this, outcome, expiry_time = Clock::now() + kKeyLeaseDuration,
-                                   on_done = std::move(on_done)](std::vector<std::string> names) mutable {
-          loop_.post_after(names.empty() ? Duration::zero() : expiry_time - Clock::now(),
-                           std::bind_front(std::move(on_done), outcome.map([&] { return names; })));
-        });
-  };
-  poller_.poll_nodes(*control_client_.get_view(), &update, std::move(end_leases));
-}
-
-void KeyCache::refresh_gateways(AddressesByName gateways, Callback<void(std::vector<std::string>)> on_done) {
-  gateways.merge(control_client_.get_view()->list_member_addresses(proto::ROLE_GATEWAY));
-  poller_.refresh_gateways(gateways, [on_done = std::move(on_done)](KeyPoll poll) mutable {
-    on_done(std::move(poll.failed_names));
-  });
+  }
+  const MutexLock lock(mutex_);
+  if (differing == poll.end()) {
+    agreement_time_ = std::max(agreement_time_, start_time.monotonic_time);
+  }
+  poll_failure_ = status ? "" : status.error().message;
 }
 
 }  // namespace driftless

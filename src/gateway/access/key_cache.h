@@ -1,31 +1,25 @@
-// A gateway's lease on its copy of the API keys, and the changes that end other gateways' leases.
+// A gateway's lease on its copy of the API keys. docs/internals/key-lease.md explains why it is safe.
 #pragma once
 
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "common/concurrency/mutex.h"
-#include "gateway/access/key_poller.h"
-#include "membership/control_client.h"
+#include "gateway/access/key_voter_updater.h"
 
 namespace driftless {
 
 // The table, even an empty one, is used for kKeyLeaseDuration after it was verified. The controller renews
-// the lease. At a start, and while the controller cannot, a read quorum of the nodes does. A change that
-// restricts access is acknowledged once a write quorum has it and the older leases have ended. Thread-safe.
+// the lease. At a start, and while the controller cannot, a read quorum of the nodes does. Thread-safe.
 class KeyCache {
  public:
-  // Gets the names of the gateways that have not confirmed the change. Runs on the loop.
-  using ChangeCallback = Callback<void(Result<std::vector<std::string>>)>;
-
   // Stop loop and control_client before destroying this object.
   KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client, RpcCredentials credentials);
 
-  // Also starts to renew the lease periodically.
-  void register_methods(RpcServer& server);
-  void renew_lease();
+  // Call it with every view, in order. The first one starts the renewals.
+  void apply_view(ClusterViewPointer view);
 
-  void commit_change(proto::KeyTableRequest change, ChangeCallback on_done);
+  [[nodiscard]] Status check_lease() const;
 
   // Returns read(table), or kUnavailable without a lease.
   template <typename Reader>
@@ -33,32 +27,50 @@ class KeyCache {
     return check_lease().map([&] { return keys_.read_table(read); });
   }
 
-  // Needs no lease, because a member certificate may write without one.
-  std::shared_ptr<const WallExclusions> get_wall_exclusions() const {
-    return keys_.read_table([](const KeyTable& table) { return table.get_wall_exclusions(); });
-  }
+  // Needs no lease, and may therefore be outdated. Null without keys.
+  std::shared_ptr<const WallExclusions> get_wall_exclusions() const;
 
   // Whether etcd and the reachable nodes, which may be too few for a lease, have no key.
   bool is_unverified_table_empty() const;
 
+  EventLoop& get_loop() { return loop_; }
+  KeyReplica& get_replica() { return keys_; }
+
+  // Use these two on the loop.
+  KeyPoller& get_poller() { return poller_; }
+  // Makes the table equal to the controller's, and renews the lease. Fails unless that table is verified.
+  Task<Result<proto::KeyLeasePeriod>> verify_with_controller(bool lists_holders);
+
  private:
-  Status check_lease() const;
-  bool has_keys() const;
+  // The monotonic clock stops while a machine is suspended, and the wall clock can be set back.
+  struct Timestamp {
+    TimePoint monotonic_time = Clock::now();
+    std::chrono::system_clock::time_point wall_time = std::chrono::system_clock::now();
+
+    Duration get_age() const;
+  };
+
+  // Duration::max() before the first renewal.
+  Duration get_lease_age() const;
+  void record_renewal(const Timestamp& start_time);
+  Error make_lease_error() const;
 
   // These run on the loop.
-  void fetch_changes(Callback<void(Status)> on_done);
-  void verify_with_nodes(const ClusterViewPointer& view);
-  void send_change(const proto::KeyTableRequest& change, bool is_restriction, ChangeCallback on_done);
-  void announce_restriction(const proto::KeyTableUpdate& update, bool is_repeatable, ChangeCallback on_done);
-  void refresh_gateways(AddressesByName gateways, Callback<void(std::vector<std::string>)> on_done);
+  void start_renewal();
+  Task<> renew_with_controller();
+  Task<> renew_with_nodes();
+  Task<> update_voters();
 
   const std::string own_name_;
   EventLoop& loop_;
-  ControlClient& control_client_;
   KeyReplica& keys_;
   KeyPoller poller_;
+  KeyVoterUpdater voter_updater_{keys_, poller_};
+  bool has_view_ = false;
+  bool is_calling_controller_ = false;
 
   mutable Mutex mutex_;
+  std::optional<Timestamp> renewal_time_ GUARDED_BY(mutex_);
   TimePoint fetch_time_ GUARDED_BY(mutex_) = Clock::now() - kKeyLeaseDuration;
   // The start of the last poll in which no node had another table.
   TimePoint agreement_time_ GUARDED_BY(mutex_) = Clock::now() - kKeyLeaseDuration;

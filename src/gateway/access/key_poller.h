@@ -1,55 +1,62 @@
-// Asks other members for their copies of the API keys.
+// Exchanges a gateway's API keys with other processes.
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 
-#include "membership/cluster_view.h"
-#include "proto/access.pb.h"
-#include "rpc/broadcast_call.h"
+#include "common/concurrency/coroutine.h"
+#include "membership/control_client.h"
+#include "rpc/client.h"
 
 namespace driftless {
 
-struct KeyPoll {
-  std::map<std::string, proto::KeyTableSummary> summaries;  // By name.
-  std::vector<std::string> failed_names;
+// The outcomes of exchange_key_tables, by the name of the node.
+using KeyPoll = std::map<std::string, Result<proto::KeyTableUpdate>>;
+
+enum class KeyPollPurpose {
+  kRenewLease,
+  // Each node syncs its table to disk, and lists its lease holders.
+  kStoreChange,
 };
 
-// Counts the nodes that host a replica and are not declared lost, or all before the shards are placed. A node
-// that has been replaced but not removed would otherwise weigh against a healthy cluster.
-class NodeQuorum {
- public:
-  NodeQuorum(const ClusterView& view, const KeyPoll& poll);
-
-  // A change is stored on more than half of the nodes, so any half includes one that has it.
-  bool allows_write() const { return reply_count_ > failed_names_.size() || failed_names_.empty(); }
-  bool allows_read() const { return reply_count_ >= failed_names_.size() && reply_count_ > 0; }
-  std::string describe_failure() const;
-
- private:
-  size_t reply_count_ = 0;
-  std::set<std::string> failed_names_;
-};
-
-// Use it on the loop's thread. on_done runs there, once every member has replied or timed out.
+// Every call registers the gateway as a lease holder. Use it on the loop's thread, once there is a view.
 class KeyPoller {
  public:
-  KeyPoller(std::string own_name, EventLoop& loop, RpcCredentials credentials)
-      : own_name_(std::move(own_name)), rpc_(loop, std::move(credentials)) {}
+  KeyPoller(std::string own_name, EventLoop& loop, ControlClient& control_client, RpcCredentials credentials)
+      : own_name_(std::move(own_name)), control_client_(control_client), rpc_(loop, std::move(credentials)) {}
 
-  // Each node first stores update, unless it is null.
-  void poll_nodes(const ClusterView& view, const proto::KeyTableUpdate* update,
-                  Callback<void(KeyPoll)> on_done);
-  void update_node(const ClusterView& view, const std::string& name, const proto::KeyTableUpdate& update);
-  // Makes each gateway fetch the table from the controller.
-  void refresh_gateways(const AddressesByName& gateways, Callback<void(KeyPoll)> on_done);
+  Task<Result<proto::KeyTableUpdate>> poll_controller(bool lists_holders);
+  // Sends a request that has a change, once.
+  Task<Result<proto::KeyTableUpdate>> send_change(proto::KeyTableRequest request);
+  // Completes once every node of the view has replied or timed out.
+  Task<KeyPoll> poll_nodes(KeyPollPurpose purpose);
+  // Returns the names of the holders that may lack a record of this gateway. holders is by period_id.
+  Task<std::vector<std::string>> update_gateways(std::map<uint64_t, proto::KeyLeaseHolder> holders);
+
+  // Later calls tell the process that the table of this period has every acknowledged change.
+  void mark_controller_verified(uint64_t period_id) { verified_controller_period_id_ = period_id; }
+  void mark_node_verified(const std::string& name, uint64_t period_id) {
+    verified_node_period_ids_[name] = period_id;
+  }
 
  private:
-  proto::KeyPollRequest make_request(const ClusterView& view, const proto::KeyTableUpdate* update) const;
+  struct MemberCall {
+    std::string address;
+    proto::KeyTableRequest request;
+  };
+
+  proto::KeyTableRequest make_request(uint64_t verified_period_id, bool lists_holders) const;
+  // The result has the keys of calls.
+  Task<KeyPoll> poll_members(std::map<std::string, MemberCall> calls, KeyPollPurpose purpose);
+  KeyPeerCall make_member_call(std::string address, KeyPollPurpose purpose);
 
   const std::string own_name_;
+  ControlClient& control_client_;
   RpcClient rpc_;
+  uint64_t verified_controller_period_id_ = 0;
+  std::map<std::string, uint64_t> verified_node_period_ids_;
+  // The address of the one node with which a renewal runs a large transfer, while it does.
+  std::weak_ptr<const std::string> large_transfer_address_;
 };
 
 }  // namespace driftless

@@ -1,6 +1,6 @@
 #include "common/hash.h"
 #include "common/json.h"
-#include "gateway/access/key_cache.h"
+#include "gateway/access/key_change.h"
 #include "gateway/api/routes.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
@@ -11,19 +11,34 @@ namespace {
 
 namespace json = boost::json;
 
-// Responds with body and the field unconfirmed_gateways.
-void commit_and_respond(KeyCache& keys, proto::KeyTableRequest change, json::object body,
-                        HttpResponder respond) {
-  keys.commit_change(std::move(change), [body = std::move(body), respond = std::move(respond)](
-                                            Result<std::vector<std::string>> unconfirmed_names) mutable {
-    respond(make_json_response(unconfirmed_names.map([&](const std::vector<std::string>& names) {
-      body["unconfirmed_gateways"] = json::value_from(names);
-      return format_json(body);
-    })));
-  });
+HttpResponse make_change_response(json::object body, const KeyChangeOutcome& outcome) {
+  if (outcome.unconfirmed_names) {
+    body["unconfirmed_gateways"] = json::value_from(*outcome.unconfirmed_names);
+    return {.body = format_json(body)};
+  }
+  HttpResponse response = make_error_response(outcome.unconfirmed_names.error());
+  // Otherwise the only admin key could be one whose secret nobody has.
+  if (outcome.may_be_stored && body.contains("secret")) {
+    json::value error_body = parse_json(response.body).value();
+    error_body.as_object()["secret"] = body.at("secret");
+    response.body = format_json(error_body);
+  }
+  return response;
 }
 
-void handle_create(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
+// Responds with body and the field unconfirmed_gateways.
+void commit_and_respond(const GatewayContext& context, KeyCache& keys, const Caller& caller,
+                        proto::KeyTableRequest change, json::object body, HttpResponder respond) {
+  change.mutable_condition()->set_issuer_name(caller.key_name);
+  commit_key_change(
+      context, keys, std::move(change),
+      [body = std::move(body), respond = std::move(respond)](const KeyChangeOutcome& outcome) mutable {
+        respond(make_change_response(std::move(body), outcome));
+      });
+}
+
+void handle_create(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
+                   HttpResponder respond) {
   Result<proto::ApiKey> key = parse_key_definition(request.http.body);
   if (!key) {
     respond(make_error_response(key.error()));
@@ -38,14 +53,16 @@ void handle_create(KeyCache& keys, const ApiRequest& request, HttpResponder resp
   key->set_secret_sha256(compute_sha256(secret));
   proto::KeyTableRequest change;
   *change.mutable_created_key() = std::move(*key);
-  commit_and_respond(keys, std::move(change), std::move(body), std::move(respond));
+  commit_and_respond(context, keys, request.caller, std::move(change), std::move(body), std::move(respond));
 }
 
-void handle_revoke(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
+void handle_revoke(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
+                   HttpResponder respond) {
   const std::string name = make_printable(request.path_parameter);
   proto::KeyTableRequest change;
   change.set_revoked_name(name);
-  commit_and_respond(keys, std::move(change), {{"name", name}, {"revoked", true}}, std::move(respond));
+  commit_and_respond(context, keys, request.caller, std::move(change), {{"name", name}, {"revoked", true}},
+                     std::move(respond));
 }
 
 void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
@@ -70,7 +87,8 @@ void handle_export(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder 
                 : make_error_response(lines.error()));
 }
 
-void handle_import(KeyCache& keys, const ApiRequest& request, HttpResponder respond) {
+void handle_import(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
+                   HttpResponder respond) {
   auto [list, errors] = parse_key_lines(request.http.body);
   if (std::cmp_greater(list.keys_size(), kMaxImportedKeyCount)) {
     errors.push_back({ErrorCode::kTooLarge, fmt::format("the import has {} keys, the limit is {}",
@@ -87,19 +105,20 @@ void handle_import(KeyCache& keys, const ApiRequest& request, HttpResponder resp
   }
   proto::KeyTableRequest change;
   *change.mutable_imported_keys() = std::move(list);
-  commit_and_respond(keys, std::move(change), {}, std::move(respond));
+  commit_and_respond(context, keys, request.caller, std::move(change), {}, std::move(respond));
 }
 
 }  // namespace
 
-void add_key_routes(Router& router, KeyCache& keys) {
-  router.add_route({"POST", "/v1/keys", Role::kAdmin, std::bind_front(handle_create, std::ref(keys))});
-  router.add_route({"GET", "/v1/keys", Role::kAdmin, std::bind_front(handle_list, std::ref(keys))});
+void add_key_routes(Router& router, const GatewayContext& context, KeyCache& keys) {
   router.add_route(
-      {"DELETE", "/v1/keys/{name}", Role::kAdmin, std::bind_front(handle_revoke, std::ref(keys))});
+      {"POST", "/v1/keys", Role::kAdmin, std::bind_front(handle_create, std::cref(context), std::ref(keys))});
+  router.add_route({"GET", "/v1/keys", Role::kAdmin, std::bind_front(handle_list, std::ref(keys))});
+  router.add_route({"DELETE", "/v1/keys/{name}", Role::kAdmin,
+                    std::bind_front(handle_revoke, std::cref(context), std::ref(keys))});
   router.add_route({"GET", "/v1/export/keys", Role::kAdmin, std::bind_front(handle_export, std::ref(keys))});
-  router.add_route({"POST", "/v1/import/keys", Role::kAdmin, std::bind_front(handle_import, std::ref(keys)),
-                    kMaxKeyImportBytes});
+  router.add_route({"POST", "/v1/import/keys", Role::kAdmin,
+                    std::bind_front(handle_import, std::cref(context), std::ref(keys)), kMaxKeyImportBytes});
 }
 
 }  // namespace driftless

@@ -84,7 +84,7 @@ void send_write(const GatewayContext& context, ShardId shard, PassageWrite write
                 HttpResponder respond) {
   const proto::Mutation& mutation = write.batch.mutations(0);
   const uint64_t content_hash = compute_content_hash(hash_bytes(mutation.text()), mutation.metadata());
-  const std::weak_ptr<const Stream> connection = request.http.connection;
+  const ClientConnection connection = make_client_connection(request);
   write_to_shard(context, shard, std::move(write.batch), connection, OverloadPolicy::kRefuse,
                  [request = std::move(request), content_hash, refusal = std::move(write.refusal),
                   respond = std::move(respond)](const Result<proto::WriteResponse>& result) mutable {

@@ -72,6 +72,32 @@ Task<HttpResponse> add_auditing(std::shared_ptr<AuditRecord> audit, AuditDurabil
                : std::move(handler);
 }
 
+// The handler may have read data that was written after the caller had lost its access.
+Task<HttpResponse> withhold_unless_authorized(std::function<Status()> check_credentials, bool is_write,
+                                              Task<HttpResponse> handler) {
+  HttpResponse response = co_await std::move(handler);
+  const Status status = check_credentials();
+  if (status || response.status == get_http_status(ErrorCode::kUnauthenticated)) {
+    co_return response;
+  }
+  Error error = status.error();
+  if (is_write) {
+    error = {ErrorCode::kUnavailable,
+             error.message + "; the request may have been applied in whole or in part"};
+  }
+  co_return make_error_response(error);
+}
+
+// An administrator's command is exempt, because it may itself end the caller's access.
+Task<HttpResponse> add_final_authorization(const Route& route, std::function<Status()> check_credentials,
+                                           Task<HttpResponse> handler) {
+  if (!check_credentials || (route.role == Role::kAdmin && route.method != "GET")) {
+    return handler;
+  }
+  return withhold_unless_authorized(std::move(check_credentials), route.role == Role::kWrite,
+                                    std::move(handler));
+}
+
 Task<> forward_response(Task<HttpResponse> handler, HttpResponder respond) {
   respond(co_await std::move(handler));
 }
@@ -86,6 +112,12 @@ Task<HttpResponse> run_on_executor(TaskExecutor executor, Task<HttpResponse> han
 }  // namespace
 
 Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request) {
+  // The request may have waited in a queue.
+  if (const auto& check_credentials = request.caller.check_credentials) {
+    if (const Status status = check_credentials(); !status) {
+      return make_ready_task(make_error_response(status.error()));
+    }
+  }
   if (const auto* coroutine = std::get_if<ApiCoroutine>(&handler)) {
     return (*coroutine)(std::move(request));
   }
@@ -145,6 +177,7 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   }
   const auto& [route, limiter] = *match->entry;
   std::shared_ptr<AuditRecord> audit = match->caller.audit;
+  std::function<Status()> check_credentials = match->caller.check_credentials;
   const size_t query_start = http_request.target.find('?');
   std::string query_string =
       query_start == std::string::npos ? "" : http_request.target.substr(query_start + 1);
@@ -153,12 +186,15 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   if (route.priority == RoutePriority::kLatencyCritical &&
       request.http.body.size() <= kMaxInlineFilterBytes) {
     return add_auditing(std::move(audit), route.audit_durability,
-                        run_api_handler(route.handler, std::move(request)));
+                        add_final_authorization(route, std::move(check_credentials),
+                                                run_api_handler(route.handler, std::move(request))));
   }
   TaskExecutor executor = limiter->make_executor(request);
-  return run_on_executor(std::move(executor),
-                         add_auditing(std::move(audit), route.audit_durability,
-                                      limiter->run_handler(route.handler, std::move(request))));
+  return run_on_executor(
+      std::move(executor),
+      add_auditing(std::move(audit), route.audit_durability,
+                   add_final_authorization(route, std::move(check_credentials),
+                                           limiter->run_handler(route.handler, std::move(request)))));
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

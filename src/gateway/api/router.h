@@ -27,8 +27,14 @@ struct Caller {
   std::string mandatory_filter;
   // The request's line in the audit log, to which a handler may add fields. Null without access control.
   std::shared_ptr<AuditRecord> audit;
-  // Those of all keys. Null without access control, and for a route that needs only the role read.
+  // Those of all keys. Null without access control, and unless the route has the role write.
   std::shared_ptr<const WallExclusions> wall_exclusions;
+  // The keys can change while a request runs. Both checks are thread-safe, may be null, and fail with
+  // kUnavailable without a key lease. The first fails with kUnauthenticated once the caller has lost its
+  // access.
+  std::function<Status()> check_credentials;
+  // Fails with kConflict once a wall exists that wall_exclusions lacks.
+  std::function<Status()> check_walls;
 
   // Versions count all writes to a shard, those of hidden passages too.
   bool may_see_versions() const { return mandatory_filter.empty(); }

@@ -90,7 +90,7 @@ Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::func
     co_return reply ? Status() : tl::unexpected(reply.error());
   }
   // The release need not precede the reply: the client's next request waits for it in the queue.
-  write_to_shard(state_->context, kLockShard, std::move(release), std::nullopt, OverloadPolicy::kWait,
+  write_to_shard(state_->context, kLockShard, std::move(release), ClientConnection(), OverloadPolicy::kWait,
                  [](const Result<proto::WriteResponse>&) {});
   co_return status;
 }
@@ -126,7 +126,7 @@ void DocumentLock::set_replaced_fields(proto::ReplacedFields fields) {
 Task<Status> DocumentLock::commit_state(const ApiRequest& request, proto::ChangeStateUpdate update) {
   proto::WriteBatch renewal = state_->make_batch(proto::DocumentLockChange::RENEW);
   *renewal.mutable_lock_change()->mutable_state_update() = std::move(update);
-  const ClientConnection connection = request.http.connection;
+  const ClientConnection connection = make_client_connection(request);
   const Result<bool> is_held = co_await state_->commit_change(std::move(renewal), connection);
   co_return is_held.and_then([](bool value) -> Status {
     return value ? Status() : make_error(ErrorCode::kPreconditionFailed, "the document lock has expired");
@@ -135,7 +135,7 @@ Task<Status> DocumentLock::commit_state(const ApiRequest& request, proto::Change
 
 Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {
   const TimePoint deadline = Clock::now() + kWriteTimeout;
-  const ClientConnection connection = request.http.connection;
+  const ClientConnection connection = make_client_connection(request);
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
     proto::WriteBatch batch = state_->make_batch(proto::DocumentLockChange::REQUEST);
     const Result<bool> is_held = co_await state_->commit_change(std::move(batch), connection);

@@ -67,7 +67,9 @@ Task<Result<proto::WriteResponse>> FilterChange::commit_batch(ShardId shard, pro
   if (lock != nullptr) {
     lock->add_fencing_token(batch);
   }
-  return commit_to_shard(context_, shard, std::move(batch), request_.http.connection);
+  ClientConnection connection = make_client_connection(request_);
+  connection.check_walls = nullptr;  // An update keeps the fields that it does not name.
+  return commit_to_shard(context_, shard, std::move(batch), std::move(connection));
 }
 
 Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<Task<Status>()>& work) {

@@ -14,7 +14,7 @@ constexpr size_t kMaxConcurrentShardCount = 64;
 // Writes each shard's batches one after another, while a worker witnesses the next. Runs on the cluster loop.
 class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
  public:
-  BulkWrite(const GatewayContext& context, BulkPlan plan, std::weak_ptr<const Stream> connection,
+  BulkWrite(const GatewayContext& context, BulkPlan plan, ClientConnection connection,
             Callback<void(BulkResult)> on_result)
       : context_(context),
         connection_(std::move(connection)),
@@ -129,7 +129,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
   }
 
   const GatewayContext& context_;
-  const std::weak_ptr<const Stream> connection_;
+  const ClientConnection connection_;
   std::vector<LineError> errors_;
   std::vector<ShardStream> streams_;  // Indexed by shard.
   Callback<void(BulkResult)> on_result_;
@@ -140,7 +140,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
 
 }  // namespace
 
-void write_bulk(const GatewayContext& context, BulkPlan plan, std::weak_ptr<const Stream> client_connection,
+void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection client_connection,
                 Callback<void(BulkResult)> on_result) {
   auto write = std::make_shared<BulkWrite>(context, std::move(plan), std::move(client_connection),
                                            std::move(on_result));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/write/bulk_plan.h"
+#include "gateway/write/shard_write.h"
 
 namespace driftless {
 
@@ -12,7 +13,7 @@ struct BulkResult {
 };
 
 // Thread-safe. on_result runs on a worker. See write_to_shard for client_connection.
-void write_bulk(const GatewayContext& context, BulkPlan plan, std::weak_ptr<const Stream> client_connection,
+void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection client_connection,
                 Callback<void(BulkResult)> on_result);
 
 // Returns `"acknowledged":...,"errors":[...]`.

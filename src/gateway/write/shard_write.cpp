@@ -92,7 +92,7 @@ class ShardWrite {
         co_return reply;
       }
       cause = std::move(reply.error());
-      if (!is_retryable(cause.code) || has_client_left()) {
+      if (!is_retryable(cause.code) || has_lost_access_ || has_client_left()) {
         break;
       }
       if (Clock::now() + backoff >= deadline_) {
@@ -136,6 +136,11 @@ class ShardWrite {
       context_.write_client.send(address, *ticket);
       co_return make_error(ErrorCode::kUnavailable,
                            "the timeout has passed, or the client has closed its connection");
+    }
+    if (const Status access = check_access(); !access) {
+      context_.write_client.send(address, *ticket);
+      has_lost_access_ = access.error().code != ErrorCode::kUnavailable;
+      co_return make_error(ErrorCode::kUnavailable, "{}", access.error().message);
     }
     *request_.mutable_ticket() = *ticket;
     request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
@@ -205,11 +210,19 @@ class ShardWrite {
            code != ErrorCode::kForbidden && code != ErrorCode::kPreconditionFailed;
   }
 
+  Status check_access() const {
+    if (client_connection_.check_credentials) {
+      DRIFTLESS_RETURN_IF_ERROR(client_connection_.check_credentials());
+    }
+    const bool has_put = !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete);
+    return has_put && client_connection_.check_walls ? client_connection_.check_walls() : Status();
+  }
+
   bool has_client_left() const {
-    if (!client_connection_) {
+    if (!client_connection_.stream) {
       return false;
     }
-    const std::shared_ptr<const Stream> connection = client_connection_->lock();
+    const std::shared_ptr<const Stream> connection = client_connection_.stream->lock();
     return !connection || connection->has_peer_closed();
   }
 
@@ -221,6 +234,7 @@ class ShardWrite {
   proto::WriteRequest request_;
   milliseconds ticket_hold_ = kMinTicketHold;
   bool is_outcome_unknown_ = false;
+  bool has_lost_access_ = false;
 };
 
 Task<> run_write(ShardWrite write, Callback<void(Result<proto::WriteResponse>)> on_result) {
@@ -228,6 +242,16 @@ Task<> run_write(ShardWrite write, Callback<void(Result<proto::WriteResponse>)> 
 }
 
 }  // namespace
+
+ClientConnection make_client_connection(const ApiRequest& request) {
+  ClientConnection connection;
+  connection.stream = request.http.connection;
+  connection.check_credentials = request.caller.check_credentials;
+  if (find_header(request.http.headers, kWallRemovalHeader) != "allow") {
+    connection.check_walls = request.caller.check_walls;
+  }
+  return connection;
+}
 
 void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch) {
   if (!witness_batch(context, batch)) {
@@ -255,7 +279,7 @@ Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context
 
 Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
                             proto::WriteBatch barrier) {
-  const ClientConnection connection = request.http.connection;
+  const ClientConnection connection = make_client_connection(request);
   const auto reply = co_await commit_to_shard(context, shard, std::move(barrier), connection);
   co_return reply ? Status() : tl::unexpected(reply.error());
 }

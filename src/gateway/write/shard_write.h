@@ -10,8 +10,20 @@ namespace driftless {
 
 enum class OverloadPolicy { kRefuse, kWait };
 
-// The connection whose close abandons a write. Unset for a write that the gateway makes on its own behalf.
-using ClientConnection = std::optional<std::weak_ptr<const Stream>>;
+// The client on whose behalf a write is sent. All fields are unset for a write of the gateway itself.
+struct ClientConnection {
+  ClientConnection() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  ClientConnection(std::weak_ptr<const Stream> client_stream) : stream(std::move(client_stream)) {}
+
+  // Its close abandons the write.
+  std::optional<std::weak_ptr<const Stream>> stream;
+  // As in Caller. A failure abandons the write too, unless a later attempt passes.
+  std::function<Status()> check_credentials;
+  std::function<Status()> check_walls;  // For a batch with a put.
+};
+
+ClientConnection make_client_connection(const ApiRequest& request);
 
 // Witnesses and compresses a large batch ahead of write_to_shard. Call it on a worker.
 void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch);

@@ -50,7 +50,7 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
   controller_server_.register_method<proto::KeyTableRequest, proto::KeyTableUpdate>(
       [](const proto::KeyTableRequest&, Responder<proto::KeyTableUpdate> respond) {
         proto::KeyTableUpdate update;
-        update.set_is_verified(true);
+        update.mutable_period()->set_is_verified(true);
         respond(update);
       });
   controller_address_ = controller_server_.listen("127.0.0.1:0").value();

@@ -29,21 +29,22 @@ class KeyReplicaTest : public testing::Test {
 
   void restart_replica(std::string_view cluster_id = "cluster") {
     replica.emplace(directory.get_path(), [this](const proto::KeyTableRequest& request, auto on_reply) {
-      for (const proto::ApiKey& key : request.known_keys()) {
-        if (controller_table.lacks_change(key)) {
-          store_key(key);
-        }
+      if (request.has_known_records()) {
+        controller_table.merge_update(request.known_records());
       }
-      on_reply(controller_table.collect_update(request.base_revision()));
+      const proto::KeyTableUpdate reply =
+          controller_table.collect_page(request.base_revision(), request.is_large_transfer());
+      max_message_bytes = std::max({max_message_bytes, request.ByteSizeLong(), reply.ByteSizeLong()});
+      on_reply(reply);
     });
     ASSERT_TRUE(replica->load(cluster_id));
   }
 
   void synchronize_replica() {
-    bool is_synchronized = false;
-    replica->synchronize([&](const Status& status) { is_synchronized = status.has_value(); });
-    ASSERT_TRUE(is_synchronized);
-    ASSERT_EQ(replica->get_summary().revision(), controller_table.get_revision());
+    replica->mark_stale();
+    replica->synchronize_if_stale();
+    ASSERT_EQ(replica->read_table(std::mem_fn(&KeyTable::get_digest)), controller_table.get_digest());
+    ASSERT_EQ(replica->get_revision(), controller_table.get_revision());
   }
 
   bool is_accepted(std::string_view secret) const {
@@ -53,6 +54,7 @@ class KeyReplicaTest : public testing::Test {
   TemporaryDirectory directory;
   KeyTable controller_table;
   uint64_t last_revision = 0;
+  size_t max_message_bytes = 0;
   std::optional<KeyReplica> replica;
 };
 
@@ -90,6 +92,22 @@ TEST_F(KeyReplicaTest, answers_no_poll_between_a_damaged_file_and_the_next_synch
   EXPECT_TRUE(is_poll_answered());
   restart_replica();
   EXPECT_TRUE(is_poll_answered());
+}
+
+TEST_F(KeyReplicaTest, transfers_a_large_table_in_pages_in_both_directions) {
+  restart_replica();
+  for (int index = 0; index < 40; ++index) {
+    proto::ApiKey key;
+    key.set_name(std::to_string(index));
+    key.set_is_revoked(true);
+    key.set_allow_filter(std::string(200'000, 'x'));
+    store_key(key);
+  }
+  synchronize_replica();
+  controller_table = {};
+  synchronize_replica();
+  EXPECT_EQ(controller_table.get_keys().size(), 40U);
+  EXPECT_LT(max_message_bytes, size_t{1} << 20);
 }
 
 TEST_F(KeyReplicaTest, ignores_file_of_another_cluster) {

@@ -34,6 +34,12 @@ TEST_F(WriteSequencerTest, logs_in_ticket_order_however_long_a_check_takes) {
   EXPECT_THAT(logged, ElementsAre(first, second));
 }
 
+TEST_F(WriteSequencerTest, refuses_a_ticket_after_its_claim_deadline) {
+  const TicketNumber number = sequencer.issue_ticket(kExpiryTime, kStartTime + kTicketLifetime);
+  EXPECT_FALSE(sequencer.claim_ticket(number, kStartTime + kTicketLifetime));
+  EXPECT_TRUE(sequencer.claim_ticket(number, kExpiryTime));
+}
+
 TEST_F(WriteSequencerTest, revokes_an_expired_ticket_that_a_later_write_waits_for) {
   ASSERT_TRUE(sequencer.claim_ticket(second));
   finish_write(second);

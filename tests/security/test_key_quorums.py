@@ -1,0 +1,174 @@
+"""An acknowledged change of the API keys holds on every gateway, whichever processes that gateway reaches.
+
+The two sides of a partition run one after the other here, so that neither gets a message of the other.
+"""
+
+import math
+import struct
+import time
+from pathlib import Path
+
+import pytest
+from support.keys import connect, create_admin_key, get_access_status, wait_for_access_status
+from support.preload import preload_library
+from support.recovery import (
+    NODES,
+    copy_disks,
+    kill_all_processes,
+    restore_disks,
+    restore_etcd_snapshot,
+    set_argument,
+)
+from support.waiting import wait_until
+
+LEASE_S = 3
+
+
+def create_clients(cluster):
+    """Return clients of the key root on gateway-0, and of the key former on gateway-1."""
+    admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    former = connect(cluster, create_admin_key(admin, "former"), gateway_index=1)
+    wait_for_access_status(former, 200)
+    return admin, former
+
+
+def revoke_former_key(admin):
+    wait_until(lambda: admin.send_request("DELETE", "/v1/keys/former").status == 200, "the key is revoked")
+
+
+def assert_access_stays_refused(client):
+    wait_until(lambda: get_access_status(client), "the gateway listens")
+    # Without a controller, a gateway takes 3 s to turn to the nodes.
+    for _ in range(60):
+        assert get_access_status(client) in (401, 503)
+        time.sleep(0.1)
+
+
+def wait_for_renewed_lease(client):
+    time.sleep(LEASE_S)
+    wait_for_access_status(client, 200)
+
+
+def test_revocation_holds_after_the_replicas_have_moved_to_other_nodes(start_cluster):
+    cluster = start_cluster(replicas=1)
+    for name in ("node-1", "node-2"):
+        cluster.run_command("nodes", "drain", name, "--wait")
+    admin, former = create_clients(cluster)
+    cluster.kill_processes("gateway-1")
+    for name in ("node-1", "node-2"):
+        admin.send_request("DELETE", f"/v1/drains/{name}").expect_json()
+    admin.send_request("PUT", "/v1/drains/node-0").expect_json()
+    wait_until(lambda: admin.get_cluster_state()["nodes"][0]["replica_count"] == 0, "node-0 is drained")
+    cluster.kill_processes("node-0")
+    revoke_former_key(admin)
+
+    kill_all_processes(cluster)
+    cluster.start_processes("node-0", "gateway-1")
+    assert_access_stays_refused(former)
+    cluster.start_processes("node-1", "node-2")
+    wait_for_access_status(former, 401)
+
+
+def test_revocation_holds_with_an_outdated_disk(start_cluster, tmp_path):
+    cluster = start_cluster()
+    admin, former = create_clients(cluster)
+    copy_disks(cluster, tmp_path, ["node-1"])
+    cluster.kill_processes("node-0", "gateway-1")
+    revoke_former_key(admin)
+
+    kill_all_processes(cluster)
+    restore_disks(cluster, tmp_path, ["node-1"])
+    cluster.start_processes("node-0", "node-1", "gateway-1")
+    assert_access_stays_refused(former)
+    cluster.start_processes("node-2")
+    wait_for_access_status(former, 401)
+
+
+def test_gateway_does_not_confirm_for_another_of_the_same_name(start_cluster):
+    cluster = start_cluster(controllers=1)
+    admin_secret = create_admin_key(cluster.client, "root")
+    cluster.kill_processes("gateway-1")
+    set_argument(cluster, "gateway-1", "--name", "gateway-0")
+    cluster.start_processes("gateway-1")
+    admin = connect(cluster, admin_secret, gateway_index=1)
+    wait_for_access_status(admin, 200)
+    successor = connect(cluster, create_admin_key(admin, "successor"), gateway_index=1)
+    successor.send_request("DELETE", "/v1/keys/root").expect_json()
+    assert get_access_status(connect(cluster, admin_secret)) in (401, 503)
+
+
+def test_gateway_that_missed_a_revocation_does_not_verify_a_restored_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(controllers=1)
+    cluster.kill_processes("gateway-1")
+    # The calls to gateway-1 reach another process, so none waits in its sockets during the pause.
+    set_argument(cluster, "gateway-1", "--advertise", cluster.get_process("node-0")["address"])
+    cluster.start_processes("gateway-1")
+    admin, former = create_clients(cluster)
+    copy_disks(cluster, tmp_path, ["etcd-0", "controller-0"])
+    cluster.pause_processes("gateway-1")
+    revoke_former_key(admin)
+
+    cluster.kill_processes(*NODES, "gateway-0", "controller-0", "etcd-0")
+    restore_etcd_snapshot(cluster, tmp_path / "etcd-0")
+    restore_disks(cluster, tmp_path, ["controller-0"])
+    cluster.start_processes("etcd-0", "controller-0")
+    cluster.resume_processes("gateway-1")
+    assert_access_stays_refused(former)
+    cluster.start_processes(*NODES)
+    wait_for_access_status(former, 401)
+
+
+BOTH_CLOCKS_STOP = pytest.mark.xfail(
+    strict=True, reason="a gateway cannot notice a pause that no clock shows"
+)
+
+
+@pytest.mark.parametrize("does_wall_clock_stop", [False, pytest.param(True, marks=BOTH_CLOCKS_STOP)])
+def test_lease_ends_while_the_monotonic_clock_is_stopped(
+    start_cluster, tmp_path, monkeypatch, does_wall_clock_stop
+):
+    cluster = start_cluster()
+    cluster.kill_processes("gateway-1")
+    set_argument(cluster, "gateway-1", "--advertise", cluster.get_process("node-0")["address"])
+    lag_path = tmp_path / "lag"
+    lag_path.write_bytes(struct.pack("qq", 0, 0))
+    with monkeypatch.context() as patch:
+        preload_library(patch, Path(__file__).with_name("stopped_clock.c"), tmp_path)
+        patch.setenv("CLOCK_LAG_FILE", str(lag_path))
+        cluster.start_processes("gateway-1")
+    admin, former = create_clients(cluster)
+
+    pause_time = time.monotonic()
+    cluster.pause_processes("gateway-1")
+    revoke_former_key(admin)
+    cluster.kill_processes(*cluster.list_names("node", "controller"))
+    lag_s = math.ceil(time.monotonic() - pause_time)
+    with lag_path.open("r+b") as file:
+        file.write(struct.pack("qq", lag_s, lag_s if does_wall_clock_stop else 0))
+    cluster.resume_processes("gateway-1")
+    assert get_access_status(former) == 503
+
+
+def test_half_of_the_nodes_renew_the_lease_of_a_restarted_gateway(start_cluster):
+    cluster = start_cluster(nodes=4)
+    _, former = create_clients(cluster)
+    cluster.kill_processes(*cluster.list_names("controller", "etcd"), "node-0", "node-1", "gateway-1")
+    cluster.start_processes("gateway-1")
+    wait_for_renewed_lease(former)
+
+
+def test_node_that_restarts_without_a_controller_counts_again(start_cluster):
+    cluster = start_cluster()
+    admin, _ = create_clients(cluster)
+    cluster.kill_processes(*cluster.list_names("controller", "etcd"), "node-0")
+    cluster.start_processes("node-0")
+
+    def has_lease_without_second_node():
+        time.sleep(LEASE_S)
+        cluster.pause_processes("node-1")
+        time.sleep(LEASE_S + 0.5)
+        status = get_access_status(admin)
+        cluster.resume_processes("node-1")
+        return status == 200
+
+    wait_until(has_lease_without_second_node, "node-0 and node-2 renew the lease")
