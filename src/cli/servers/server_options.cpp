@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/servers/directory_lock.h"
+#include "cli/servers/log_sink.h"
 #include "common/concurrency/event_loop.h"
 #include "common/metrics.h"
 #include "http/server.h"
@@ -89,8 +90,9 @@ Status check_exposure(const ServerOptions& options, std::string_view flag, const
 }
 
 Status prepare_server(ServerOptions& options) {
+  block_termination_signals();  // Before the first thread starts.
+  spdlog::default_logger()->sinks() = {create_log_sink()};
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
-  spdlog::flush_on(spdlog::level::info);
   DRIFTLESS_RETURN_IF_ERROR(check_name(options.name));
   for (const std::string& address : options.controller_addresses) {
     DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--controllers", address));
@@ -109,7 +111,6 @@ Status prepare_server(ServerOptions& options) {
     options.certificates.add_tls_directory(
         options.tls_directory, split_address(options.advertised_address).value_or(HostAndPort()).host);
   }
-  block_termination_signals();
 
   // The timeout lets a predecessor that was just killed finish exiting.
   static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));
