@@ -1,6 +1,7 @@
 #include "index/shard_index.h"
 
 #include "common/concurrency/mutex.h"
+#include "common/passages/document_attributes.h"
 #include "index/cells/cell_retriever.h"
 #include "index/dense/dense_retriever.h"
 
@@ -244,8 +245,9 @@ bool ShardIndex::has_cleared_codes() const {
 }
 
 void ShardIndex::put(const IndexRow& row) {
-  PreparedRow prepared{row.id, row.values, row.vector,
-                       std::make_shared<const RowAttributes>(extract_attributes(row.metadata))};
+  PreparedRow prepared{
+      row.id, row.values, row.vector,
+      std::make_shared<const RowAttributes>(extract_passage_attributes(row.id, row.metadata))};
   put_rows({&prepared, 1});
 }
 
@@ -288,7 +290,7 @@ std::optional<RowValues> ShardIndex::find(std::string_view id) const {
 }
 
 bool ShardIndex::holds_row(const IndexRow& row) const {
-  const RowAttributes attributes = extract_attributes(row.metadata);
+  const RowAttributes attributes = extract_passage_attributes(row.id, row.metadata);
   const MutexLock lock(state_->mutex);
   const std::optional<RowStore::StoredRow> stored =
       state_->rows.find_intact_row(row.id, row.values, attributes);

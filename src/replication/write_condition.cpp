@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/json.h"
+#include "common/passages/document_attributes.h"
 
 namespace driftless {
 namespace {
@@ -57,10 +58,10 @@ bool omits_wall_field(const proto::Mutation& mutation, const BatchFilters& filte
   });
 }
 
-bool is_accessible(const BatchFilters& filters, const CurrentPassage& current) {
+bool is_accessible(const BatchFilters& filters, std::string_view id, const CurrentPassage& current) {
   return filters.access_filter.conditions.empty()
              ? filters.released_access_filter.matches(current.metadata)
-             : filters.access_filter.matches(extract_attributes(current.metadata));
+             : filters.access_filter.matches(extract_passage_attributes(id, current.metadata));
 }
 
 Result<BatchFilters> parse_released_filters(const proto::WriteBatch& batch, ValueRules rules) {
@@ -97,7 +98,7 @@ Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
 std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,
                                         const std::optional<CurrentPassage>& current) {
   const proto::WriteCondition& condition = mutation.condition();
-  const bool is_visible = current && is_accessible(filters, *current);
+  const bool is_visible = current && is_accessible(filters, mutation.id(), *current);
   const auto matches = [&](const proto::PassageMatcher& matcher) {
     return is_visible && matches_passage(matcher, *current);
   };

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
@@ -109,6 +110,20 @@ def test_reused_key_applies_a_request_with_other_content(cluster):
         check_document(cluster, "reused", clauses)
 
 
+@pytest.mark.parametrize("path", ["/v1/passages/sorted%230", "/v1/bulk", "/v1/documents", "/v1/update"])
+def test_repetition_may_serialize_its_content_differently(cluster, path):
+    metadata = {"state": "sign\u00e9", "client": "acme"}
+    body = {"id": "sorted" if path == "/v1/documents" else "sorted#0", "text": "First.", "metadata": metadata}
+    if path == "/v1/update":
+        body = {"set": metadata, "filter": {"document": "sorted"}}
+    later_lines = [{"id": "sorted", "delete": True}, make_document("sorted", ["Later."])]
+    for text in (json.dumps(body), json.dumps(body, sort_keys=True, ensure_ascii=False, separators=",:")):
+        write_documents(cluster, *later_lines)
+        method = "PUT" if "passages" in path else "POST"
+        cluster.client.send_request(method, path, text.encode(), {"Idempotency-Key": path}).expect_json()
+    check_document(cluster, "sorted", ["Later."])
+
+
 def test_finished_update_and_delete_return_their_first_counts(cluster):
     document = make_document("counted", make_clauses(5), only_here=1)
     write_documents(cluster, document)
@@ -130,7 +145,7 @@ def test_finished_update_and_delete_return_their_first_counts(cluster):
 @pytest.mark.parametrize("has_same_key", [True, False])
 def test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it(cluster, has_same_key):
     document_id, request = interrupt_amendment(cluster, {"state": "signed"}, {"tier": 2})
-    assert "write or delete it again" in read_document(cluster, document_id).expect_error(409)
+    assert "write or delete it again" in read_document(cluster, document_id).expect_error(503)
     if not has_same_key:
         request.arguments[-1].clear()
     assert request.send().expect_json()["errors"] == []
@@ -149,7 +164,7 @@ def test_cancelled_amendment_is_not_continued(cluster):
     for response in (send_cancellation(cluster, request), request.send()):
         assert [error["status"] for error in response.expect_json()["errors"]] == [409]
     assert get_text(cluster, document_id, LAST_INDEX) == OLD_CLAUSES[LAST_INDEX]
-    read_document(cluster, document_id).expect_error(409)
+    read_document(cluster, document_id).expect_error(503)
 
 
 def test_cancellation_leaves_a_partly_applied_update_to_its_repetition(cluster):
@@ -166,6 +181,14 @@ def test_cancellation_leaves_a_partly_applied_update_to_its_repetition(cluster):
 
     request = wait_until(try_interruption, "an update is interrupted")
     assert request.send().expect_json() == {"updated_count": len(OLD_CLAUSES)}
+
+
+def test_field_of_a_failed_amendment_does_not_spread(cluster):
+    document_id, _ = interrupt_amendment(cluster, {"office": "paris"})
+    original = make_document(document_id, ["Original."], note=None)
+    assert "metadata.office" in write_documents(cluster, original)["errors"][0]["message"]
+    assert write_documents(cluster, original | {"office": None})["errors"] == []
+    assert cluster.client.count_passages({"office": "paris"}) == 0
 
 
 def test_completed_amendment_keeps_later_writes_of_single_passages(cluster):
@@ -187,7 +210,7 @@ def test_completed_amendment_keeps_later_writes_of_single_passages(cluster):
 def test_completed_amendment_keeps_a_later_update(cluster):
     document_id, request = interrupt_amendment(cluster, {"client": "public", "state": "signed", "tier": 2})
     change_by_filter(cluster, "/v1/update", document_id, set={"client": "globex"}, remove=["tier"])
-    read_document(cluster, document_id).expect_error(409)
+    read_document(cluster, document_id).expect_error(503)
     assert request.send().expect_json()["errors"] == []
     counts = count_new_passages(cluster, document_id, client="globex", state="signed", tier={"exists": False})
     assert counts == (len(NEW_CLAUSES),) * 2

@@ -175,3 +175,12 @@ def test_update_command(cluster):
     assert cluster.run_command(*arguments).stdout == "1 passages updated\n"
     metadata = cluster.client.get_passage("command")["metadata"]
     assert metadata == {"test": "command", "signed": "2024-03-01", "readers": ["ann", "bob"]}
+
+
+def test_update_may_set_the_field_of_its_range_to_an_unreadable_date(start_cluster):
+    client = start_cluster(shards=1).client
+    client.load_passages(
+        [{"id": index, "text": "A clause.", "review": "2024-03-01"} for index in range(5000)]
+    )
+    body = {"filter": {"review": {"lte": "2024-12-31"}}, "set": {"review": "Q1 2026"}}
+    assert client.send_request("POST", "/v1/update", body).expect_json() == {"updated_count": 5000}

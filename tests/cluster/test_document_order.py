@@ -147,6 +147,8 @@ def test_amendment_drops_no_field_that_a_concurrent_put_adds(start_cluster, is_s
         status = write.result().status
     assert status in ((200, 503) if metadata else (200,))
     assert cluster.client.count_passages({"client": "acme"}) == len(metadata)
+    cluster.client.send_request("GET", "/v1/document?id=lease&limit=1").expect_json()
+    assert cluster.client.count_passages(contains=["Vendor"]) >= len(LONG_CLAUSES) - 1
     if status == 503:
         assert [error["status"] for error in write_documents(cluster, LONG_DOCUMENT)["errors"]] == [409]
         write_documents(cluster, LONG_DOCUMENT | metadata)

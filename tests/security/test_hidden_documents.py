@@ -47,3 +47,21 @@ def test_repeated_put_returns_its_first_result_after_the_document_is_hidden(secu
     write_document(secured.admin, "moved", office="london")
     assert walled.send_request(*arguments).expect_json() == reply
     assert walled.get_passage("moved#1") is None
+
+
+def test_wall_on_document_tests_the_stored_field(secured):
+    secured.admin.put_passage("part#1", "A clause.", {"document": "secret", "test": "stored"})
+    secured.admin.put_passage("part#2", "A clause.", {"test": "stored"})
+    for index, (wall, expected_ids) in enumerate(
+        [
+            ({"deny": {"document": "secret"}}, ["part#2"]),
+            ({"allow": {"document": "secret"}}, ["part#1"]),
+            ({"allow": {"document": "part"}}, []),
+            ({"allow": {"document": {"exists": True}}}, ["part#1"]),
+            ({"allow": {"document": {"exists": False}}}, ["part#2"]),
+        ]
+    ):
+        reader = secured.connect(secured.create_key(f"document-wall-{index}", **wall))
+        for search_filter in ({"test": "stored"}, {"document": "part"}):
+            assert [passage["id"] for passage in reader.list_passages(search_filter)] == expected_ids
+        assert [each for each in ("part#1", "part#2") if reader.get_passage(each)] == expected_ids

@@ -8,6 +8,7 @@
 #include "common/json.h"
 #include "common/passages/attribute_layout.h"
 #include "common/passages/date_order.h"
+#include "common/passages/document_attributes.h"
 #include "common/passages/unicode.h"
 
 namespace driftless {
@@ -160,6 +161,7 @@ std::string encode_field(std::string_view name) {
 }
 
 std::optional<std::string> make_value_key(std::string_view attribute) {
+  attribute.remove_prefix(attribute.front() == kDocumentIdPrefix ? 1 : 0);
   const auto type = static_cast<AttributeType>(attribute.front());
   if (type != AttributeType::kNumber && type != AttributeType::kTime &&
       type != AttributeType::kAmbiguousTime && !is_text_attribute(attribute)) {

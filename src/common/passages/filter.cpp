@@ -5,6 +5,7 @@
 
 #include "common/json.h"
 #include "common/limits.h"
+#include "common/passages/document_attributes.h"
 #include "common/passages/equality.h"
 #include "common/passages/range.h"
 #include "common/types.h"
@@ -77,6 +78,8 @@ class FilterBuilder {
                           abbreviate_json(object));
       }
       for (const auto& [field, operand] : object.get_object()) {
+        is_wall_condition_ =
+            !is_from_client_ && is_json_object(operand) && find_wall_rules(operand.get_object());
         DRIFTLESS_RETURN_IF_ERROR(add_conditions(field, operand));
         if (is_from_client_ && requirement_count_ + exclusions_.size() > kMaxFilterConditionCount) {
           return make_error(ErrorCode::kInvalidArgument,
@@ -184,16 +187,20 @@ class FilterBuilder {
 
   void add_exclusion(std::string_view field, Intervals excluded, TextMatch match = TextMatch::kCanonical) {
     if (!excluded.empty()) {
-      std::ranges::move(excluded, std::back_inserter(exclusions_[find_equal_fields(field, match)]));
+      const AttributeInterval fields = find_equal_fields(field, match);
+      std::ranges::move(add_document_intervals(fields, std::move(excluded), is_wall_condition_),
+                        std::back_inserter(exclusions_[fields]));
     }
   }
 
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
   void add_requirement(std::string_view field, Intervals accepted, TextMatch match = TextMatch::kCanonical,
                        Intervals undecided = {}) {
-    Condition added{.fields = find_equal_fields(field, match),
-                    .intervals = merge_intervals(std::move(accepted)),
-                    .undecided_intervals = merge_intervals(std::move(undecided))};
+    const AttributeInterval fields = find_equal_fields(field, match);
+    Condition added{
+        .fields = fields,
+        .intervals = merge_intervals(add_document_intervals(fields, std::move(accepted), is_wall_condition_)),
+        .undecided_intervals = merge_intervals(std::move(undecided))};
     std::vector<Condition>& requirements = requirements_[added.fields];
     if (std::ranges::none_of(requirements,
                              [&](const Condition& other) { return is_redundant(added, other); })) {
@@ -214,6 +221,7 @@ class FilterBuilder {
   }
 
   bool is_from_client_;
+  bool is_wall_condition_ = false;  // Of the one that is being added.
   size_t value_count_ = 0;
   size_t requirement_count_ = 0;
   // Both by Condition::fields.

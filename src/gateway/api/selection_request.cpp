@@ -10,6 +10,7 @@
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/filter_change.h"
 #include "gateway/selection/change_guard.h"
+#include "gateway/write/content_digest.h"
 
 namespace driftless {
 namespace {
@@ -103,7 +104,8 @@ Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& 
   const Result<WriteOrigin> origin = parse_write_origin(request);
   DRIFTLESS_RETURN_IF_ERROR(origin);
   // No body is valid for both an update and a delete.
-  selection->change_id = selection->is_dry_run ? "" : compute_change_id(*origin, "filter", request.http.body);
+  selection->change_id =
+      selection->is_dry_run ? "" : compute_change_id(*origin, "filter", canonicalize_json(request.http.body));
   return selection;
 }
 

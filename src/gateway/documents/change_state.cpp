@@ -14,12 +14,12 @@ uint64_t hash_field_name(std::string_view name) {
   return hash_bytes(normalize_text(name));
 }
 
-std::string compute_change_id(const WriteOrigin& origin, std::string_view route, std::string_view body) {
+std::string compute_change_id(const WriteOrigin& origin, std::string_view route, std::string_view content) {
   // No header value or key name contains a line feed.
   return origin.idempotency_key.empty()
              ? ""
              : derive_change_id(
-                   compute_sha256(body),
+                   compute_sha256(content),
                    fmt::format("{}\n{}\n{}\n{}", route, origin.caller.key_name, origin.idempotency_key,
                                fmt::join(origin.date_order_lines, "\n")));
 }

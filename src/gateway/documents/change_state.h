@@ -15,9 +15,9 @@ inline constexpr uint64_t kTextFieldHash = 0;
 // The name of a metadata field in proto::ReplacedFields.
 uint64_t hash_field_name(std::string_view name);
 
-// Returns the same ID for requests with the same idempotency key, API key, route, date order and body.
+// Returns the same ID for requests with the same idempotency key, API key, route, date order and content.
 // Returns an empty string if the request has no idempotency key.
-std::string compute_change_id(const WriteOrigin& origin, std::string_view route, std::string_view body);
+std::string compute_change_id(const WriteOrigin& origin, std::string_view route, std::string_view content);
 // Returns the ID of a part of a change, or an empty string if change_id is empty.
 std::string derive_change_id(std::string_view change_id, std::string_view part);
 inline std::string derive_progress_id(std::string_view change_id) {

@@ -22,7 +22,7 @@ struct DocumentChange {
   MetadataSet metadata;
   // The last line that is accepted for this document, if any. It decides the texts.
   const DocumentLine* line = nullptr;
-  absl::flat_hash_set<uint64_t> kept_indexes;  // The passages that a repetition neither writes nor deletes.
+  absl::flat_hash_set<uint64_t> kept_indexes;  // The passages that are neither written nor deleted.
 };
 
 // Each passage stores its document's metadata. So that a small request cannot fill a disk, the passages of a

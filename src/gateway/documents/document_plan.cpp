@@ -3,6 +3,7 @@
 #include "common/json.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/splitting/document_splitter.h"
+#include "gateway/write/content_digest.h"
 
 namespace driftless {
 namespace {
@@ -37,6 +38,18 @@ Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules&
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   return DocumentPlan{std::move(groups), std::move(*errors)};
+}
+
+std::string compute_plan_digest(const DocumentPlan& plan) {
+  std::string digest;
+  for (const DocumentGroup& group : plan.groups) {
+    std::ignore = visit_buffer_lines(group.text, [&](const InputLine& input) {
+      extend_digest(digest, fmt::format("{} {} {}", group.first_line_number, input.number,
+                                        canonicalize_json(input.text)));
+      return Status();
+    });
+  }
+  return digest;
 }
 
 std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const DateOrderRules& date_order) {

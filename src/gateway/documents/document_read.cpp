@@ -100,6 +100,10 @@ Task<Result<PassagePage>> read_document(const GatewayContext& context, const Api
                            status.error().message);
     }
   }
+  // A client that repeats the read gets the document once the writer has repeated the write.
+  if (!page && page.error().code == ErrorCode::kConflict) {
+    page.error().code = ErrorCode::kUnavailable;
+  }
   if (!page) {
     co_return page;
   }

@@ -63,7 +63,8 @@ class GroupWrite {
     }
     lock_.set_progress_id(derive_progress_id(change_id_));
     const std::function<Task<Status>()> write = [this] { return replace_documents(); };
-    co_return co_await lock_.run_locked(state_.request, write);
+    const Status status = co_await lock_.run_locked(state_.request, write);
+    co_return status ? put_conflict_ : status;
   }
 
  private:
@@ -223,10 +224,14 @@ class GroupWrite {
         }
       }
     }
+    remove_kept_passages(passages);
+    return passages;
+  }
+
+  void remove_kept_passages(std::vector<PassageReference>& passages) const {
     std::erase_if(passages, [this](const PassageReference& passage) {
       return changes_[passage.document_index].kept_indexes.contains(passage.passage_index);
     });
-    return passages;
   }
 
   std::string get_passage_id(PassageReference passage) const {
@@ -299,11 +304,28 @@ class GroupWrite {
     if (conflicts->empty()) {
       co_return Status();
     }
-    co_return co_await read_edited_passages(*conflicts, result.errors.front().error);
+    const Status status = co_await read_edited_passages(*conflicts, result.errors.front().error);
+    remove_kept_passages(passages);
+    co_return status;
   }
 
-  // Updates the stored versions of the conflicts. Fails if writing one of them would drop a field. Fails with
-  // `rejection` if none has changed, which means that the lock is revoked or a passage is hidden.
+  // The document is completed as if the put had come later. That is no success, because the put may have
+  // required the old version.
+  void keep_edited_passage(size_t document_index, uint64_t passage_index) {
+    changes_[document_index].kept_indexes.insert(passage_index);
+    put_conflict_ =
+        make_error(ErrorCode::kConflict,
+                   "another request has changed the metadata of the passage \"{}\", which keeps that edit",
+                   get_passage_id({document_index, passage_index}));
+    for (LineResult& result : results_) {
+      if (result == document_index) {
+        result = tl::unexpected(put_conflict_.error());
+      }
+    }
+  }
+
+  // Updates the stored versions of the conflicts. Keeps those in which a write would change a field. Fails
+  // with `rejection` if none has changed, which means that the lock is revoked or a passage is hidden.
   Task<Status> read_edited_passages(std::span<const PassageReference> conflicts, const Error& rejection) {
     absl::flat_hash_map<std::pair<size_t, uint64_t>, Version> versions;
     for (const PassageReference& passage : conflicts) {
@@ -317,9 +339,7 @@ class GroupWrite {
       }
       found->second = passage.version();
       if (!keeps_unnamed_fields(changes_[passage.document_index()], metadata)) {
-        return make_error(ErrorCode::kConflict,
-                          "another request has changed the metadata of the document \"{}\"",
-                          ids_[passage.document_index()]);
+        keep_edited_passage(passage.document_index(), passage.passage_index());
       }
       return {};
     };
@@ -366,6 +386,7 @@ class GroupWrite {
   std::vector<DocumentChange> changes_{ids_.size()};  // Parallel to ids_.
   std::vector<LineResult> results_;                   // Parallel to lines_.
   std::vector<Version> last_versions_ = std::vector<Version>(context_.topology_source.get_shard_count());
+  Status put_conflict_;
   DocumentLock lock_{context_, locked_ids_};
 };
 
@@ -403,8 +424,11 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   }
   std::string change_id;
   Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
-    change_id = compute_change_id(*origin, "documents", body);
-    return plan_documents(body, origin->date_order);
+    Result<DocumentPlan> result = plan_documents(body, origin->date_order);
+    if (result && !origin->idempotency_key.empty()) {
+      change_id = compute_change_id(*origin, "documents", compute_plan_digest(*result));
+    }
+    return result;
   });
   Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
   if (!plan || !mandatory_filter) {

@@ -1,5 +1,6 @@
 #include "gateway/documents/metadata_update.h"
 
+#include "common/passages/document_attributes.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/target_traversal.h"
 #include "gateway/routing/replica_call.h"
@@ -206,7 +207,7 @@ class MetadataUpdate {
         context_, condition_filter.size(), [&] { return parse_filter_text(condition_filter); });
     co_return filter.map([&](const Filter& condition) {
       std::erase_if(passages, [&](const proto::StoredPassage& passage) {
-        return !condition.matches(extract_attributes(passage.metadata()));
+        return !condition.matches(extract_passage_attributes(passage.id(), passage.metadata()));
       });
       return std::move(passages);
     });

@@ -88,7 +88,7 @@ class TargetTraversal {
     std::vector<PassagePage> listings(request_ == nullptr ? 1 : 2);
     for (PassagePage& listing : listings) {
       Result<PassagePage> result =
-          co_await list_passage_ids(context_, targets_.get_filter().text, after_id, page_size_);
+          co_await list_passage_ids(context_, targets_.get_listing_filter(), after_id, page_size_);
       if (!result) {
         co_return tl::unexpected(result.error());
       }
@@ -185,9 +185,8 @@ class TargetTraversal {
     co_return status;
   }
 
-  // Reads the documents by their IDs, since a put may have removed the field `document` from a passage.
   Task<Status> visit_named_group(std::span<const std::string> document_ids, DocumentLock* lock) {
-    const TargetFilter& filter = targets_.get_named_document_filter();
+    const TargetFilter& filter = targets_.get_filter();
     PassagesByShard passages(shard_count_);
     const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
       const DocumentPageVisitor add_matches = [&](const proto::DocumentResponse& page) -> Task<Status> {
@@ -219,7 +218,7 @@ class TargetTraversal {
     Status status;
     while (status && after_id < end_id) {
       const Result<PassagePage> listing =
-          co_await list_passage_ids(context_, targets_.get_filter().text, after_id, limit);
+          co_await list_passage_ids(context_, targets_.get_listing_filter(), after_id, limit);
       if (!listing) {
         co_return tl::unexpected(listing.error());
       }

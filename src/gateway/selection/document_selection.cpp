@@ -1,5 +1,8 @@
 #include "gateway/selection/document_selection.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include "common/passages/document_attributes.h"
 #include "common/passages/document_id.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
@@ -52,15 +55,17 @@ Task<Status> visit_document_passages(const GatewayContext& context, ShardId shar
 std::vector<proto::SelectedPassage> select_matches(const proto::DocumentResponse& page,
                                                    std::span<const std::string> document_ids,
                                                    const Filter& filter) {
-  std::vector<bool> is_match;  // By metadata index.
-  for (const std::string& metadata : page.metadata()) {
-    is_match.push_back(filter.matches(extract_attributes(metadata)));
-  }
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, bool> is_match;  // By document and metadata index.
   std::vector<proto::SelectedPassage> matches;
   for (const proto::DocumentPassage& passage : page.passages()) {
-    if (is_match[passage.metadata_index()]) {
-      matches.emplace_back().set_id(
-          format_passage_id({document_ids[passage.document_index()], passage.passage_index()}));
+    std::string id = format_passage_id({document_ids[passage.document_index()], passage.passage_index()});
+    const auto [entry, is_new] = is_match.try_emplace({passage.document_index(), passage.metadata_index()});
+    if (is_new) {
+      entry->second = filter.matches(
+          extract_passage_attributes(id, page.metadata(static_cast<int>(passage.metadata_index()))));
+    }
+    if (entry->second) {
+      matches.emplace_back().set_id(std::move(id));
       matches.back().set_version(passage.version());
     }
   }

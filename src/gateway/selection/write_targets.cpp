@@ -2,22 +2,17 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "gateway/selection/document_selection.h"
 #include "gateway/selection/passage_listing.h"
-#include "gateway/selection/shard_selection.h"
 
 namespace driftless {
 namespace {
 
 namespace json = boost::json;
 
-// Removes the first condition that requires `document` to equal some values, and returns these as IDs.
-std::vector<std::string> extract_document_ids(json::value& filter) {
-  const std::span objects = filter.is_array()
-                                ? std::span(filter.get_array().data(), filter.get_array().size())
-                                : std::span(&filter, 1);
-  for (json::value& object : objects) {
-    json::value* operand = object.as_object().if_contains(kDocumentField);
+// Returns, as IDs, the values of the first condition that requires `document` to equal some.
+std::vector<std::string> extract_document_ids(const json::value& filter) {
+  for (const json::value& object : view_elements(filter)) {
+    const json::value* operand = object.as_object().if_contains(kDocumentField);
     const bool has_operators = operand != nullptr && is_json_object(*operand);
     const json::value* values = has_operators ? operand->get_object().if_contains("any_of") : operand;
     if (values == nullptr) {
@@ -27,16 +22,21 @@ std::vector<std::string> extract_document_ids(json::value& filter) {
     for (const json::value& value : view_elements(*values)) {
       ids.push_back(value.is_string() ? std::string(value.get_string()) : format_json(value));
     }
-    if (has_operators && operand->get_object().size() > 1) {
-      operand->get_object().erase("any_of");
-    } else {
-      object.get_object().erase(kDocumentField);
-    }
     std::ranges::sort(ids);
     ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
     return ids;
   }
   return {};
+}
+
+void add_skip_operators(json::value& filter) {
+  for (json::value& object : filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1)) {
+    for (json::key_value_pair& condition : object.as_object()) {
+      if (is_json_object(condition.value())) {
+        condition.value().get_object()[kSkipOperator] = true;
+      }
+    }
+  }
 }
 
 Result<TargetFilter> parse_target_filter(const std::string& requested_filter,
@@ -58,14 +58,11 @@ Result<WriteTargets> WriteTargets::create(const GatewayContext& context, const s
   Result<json::value> requested = parse_json(requested_filter.empty() ? "{}" : requested_filter);
   DRIFTLESS_RETURN_IF_ERROR(requested);
   targets.document_ids_ = extract_document_ids(*requested);
-  if (targets.document_ids_.empty()) {
-    return targets;
+  targets.listing_filter_ = targets.filter_.text;
+  if (targets.can_be_undecided()) {
+    add_skip_operators(*requested);
+    targets.listing_filter_ = combine_filters(format_json(*requested), mandatory_filter);
   }
-  const Result<std::string> remaining_text = serialize_filter(*requested);
-  DRIFTLESS_RETURN_IF_ERROR(remaining_text);
-  Result<TargetFilter> remaining_filter = parse_target_filter(*remaining_text, mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(remaining_filter);
-  targets.named_document_filter_ = std::move(*remaining_filter);
   return targets;
 }
 
@@ -76,25 +73,7 @@ bool WriteTargets::can_be_undecided() const {
 }
 
 Task<Result<uint64_t>> WriteTargets::count_targets() const {
-  const Result<uint64_t> match_count = co_await count_passages(context_, filter_.text);
-  if (!match_count) {
-    co_return match_count;
-  }
-  uint64_t target_count = *match_count;
-  const DocumentPageVisitor count_page = [&](const proto::DocumentResponse& page) -> Task<Status> {
-    const size_t page_count = co_await run_sized_work(context_, page.ByteSizeLong(), [&] {
-      // The matches of filter_ are a subset, and are in match_count.
-      return select_matches(page, document_ids_, named_document_filter_.parsed).size() -
-             select_matches(page, document_ids_, filter_.parsed).size();
-    });
-    target_count += page_count;
-    co_return Status();
-  };
-  const ShardVisitor count_shard = [&](ShardId shard) {
-    return visit_document_passages(context_, shard, document_ids_, count_page);
-  };
-  const Status status = co_await visit_shards(context_, kMaxConcurrentReadCount, count_shard);
-  co_return status.map([&] { return target_count; });
+  return count_passages(context_, filter_.text);
 }
 
 }  // namespace driftless

@@ -12,8 +12,7 @@ struct TargetFilter {
   Filter parsed;
 };
 
-// A passage is a target if it matches the filter. Where the filter requires `document` to equal an ID, a
-// passage ID#N counts as meeting that condition, since a put may have replaced its metadata.
+// A passage is a target if it matches the filter.
 class WriteTargets {
  public:
   // The filters have the form of serialize_filter's. The context must have a topology, and outlive the
@@ -26,8 +25,9 @@ class WriteTargets {
   const TargetFilter& get_filter() const { return filter_; }
   // The IDs that the filter requires `document` to equal, if any, in ascending order.
   std::span<const std::string> get_document_ids() const { return document_ids_; }
-  // For the passages of those documents: the filter without that condition.
-  const TargetFilter& get_named_document_filter() const { return named_document_filter_; }
+  // Has the matches of get_filter(), but does not fail on an undecided value, which the change itself may
+  // write.
+  const std::string& get_listing_filter() const { return listing_filter_; }
   // Whether a stored value can make the filter invalid. count_targets() finds out before any change.
   bool can_be_undecided() const;
   Task<Result<uint64_t>> count_targets() const;
@@ -38,7 +38,7 @@ class WriteTargets {
   const GatewayContext& context_;
   TargetFilter filter_;
   std::vector<std::string> document_ids_;
-  TargetFilter named_document_filter_;
+  std::string listing_filter_;
 };
 
 }  // namespace driftless

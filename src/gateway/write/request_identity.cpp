@@ -4,12 +4,10 @@
 #include <map>
 
 #include "common/hash.h"
+#include "gateway/write/content_digest.h"
 
 namespace driftless {
 namespace {
-
-// Keeps the IDs of this release apart from the earlier ones, some of which cover only a part of a request.
-constexpr std::string_view kRequestIdPrefix = "passages ";
 
 uint64_t hash_line(const ReleasedLine& line, std::string_view metadata, std::string_view condition,
                    uint64_t seed) {
@@ -58,7 +56,7 @@ Result<RequestIdentity> RequestIdentity::create(const WriteOrigin& origin, uint3
   identity.released_date_order_ = std::move(*date_order);
   identity.released_date_order_.value_rules = ValueRules::kVersion3;
   for (const std::string& line : origin.date_order_lines) {
-    identity.request_hash_ = hash_bytes(line, identity.request_hash_);
+    extend_digest(identity.request_digest_, line);
   }
   identity.shard_count_ = shard_count;
   for (size_t release = 0; release < kReleaseCount; ++release) {
@@ -83,7 +81,7 @@ std::optional<IdentifiedLine> RequestIdentity::add_bulk_line(const InputLine& in
 
 void RequestIdentity::add_passage_request(const ApiRequest& request, const proto::WriteCondition& condition) {
   const std::string& id = request.path_parameter;
-  request_hash_ = hash_bytes(id, request_hash_);
+  extend_digest(request_digest_, id);
   add_line({.text = request.http.body},
            request.http.method == "DELETE" ? ReleasedLine{id}
                                            : parse_released_line(request.http.body, id, released_date_order_),
@@ -95,8 +93,13 @@ void RequestIdentity::add_line(const InputLine& input, const std::optional<Relea
   const std::optional<std::string> refused;
   // 5c69bda kept every value as it was sent, so its form differs from the line only in JSON syntax.
   const std::optional<std::string>& sent_metadata = line ? line->metadata[kRelease5c69bda] : refused;
-  request_hash_ = line && sent_metadata ? hash_line(*line, *sent_metadata, condition, request_hash_)
-                                        : hash_bytes(input.text, request_hash_);
+  if (line && sent_metadata) {
+    extend_digest(request_digest_,
+                  fmt::format("{} {} {} {}{}{}{}", line->id.size(), line->text.size(), condition.size(),
+                              line->id, line->text, condition, canonicalize_json(*sent_metadata)));
+  } else {
+    extend_digest(request_digest_, fmt::format("invalid {}", input.text));
+  }
   LinePositions& positions = lines_.emplace_back(
       LinePositions{input.number, line ? compute_shard(line->id, shard_count_) : ShardId{}});
   for (size_t release = 0; release < kReleaseCount; ++release) {
@@ -122,17 +125,16 @@ void RequestIdentity::add_line(const InputLine& input, const std::optional<Relea
   }
 }
 
-std::string RequestIdentity::compute_request_id(std::string_view prefix, size_t batch_index,
-                                                uint64_t hash) const {
+std::string RequestIdentity::compute_request_id(size_t batch_index, std::string_view content) const {
   const std::string& key_name = origin_.caller.key_name;
-  return compute_sha256(fmt::format("{}{} {} {} {}{}", prefix, batch_index, hash, key_name.size(), key_name,
+  return compute_sha256(fmt::format("{} {} {} {}{}", batch_index, content, key_name.size(), key_name,
                                     origin_.idempotency_key))
       .substr(0, kRequestIdBytes);
 }
 
 void RequestIdentity::set_request_ids(proto::WriteBatch& batch, size_t batch_index,
                                       std::span<const uint64_t> line_numbers) const {
-  batch.set_request_id(compute_request_id(kRequestIdPrefix, batch_index, request_hash_));
+  batch.set_request_id(compute_request_id(batch_index, encode_hex(request_digest_)));
   batch.set_request_id_covers_content(true);
   if (origin_.is_cancellation) {
     std::ranges::for_each(*batch.mutable_mutations(), cancel_mutation);
@@ -159,7 +161,7 @@ void RequestIdentity::set_request_ids(proto::WriteBatch& batch, size_t batch_ind
     }
   }
   for (auto& [key, earlier] : earlier_batches) {
-    earlier.set_request_id(compute_request_id("", key.first, key.second));
+    earlier.set_request_id(compute_request_id(key.first, std::to_string(key.second)));
     *batch.add_earlier_batches() = std::move(earlier);
   }
 }

@@ -70,12 +70,12 @@ class RequestIdentity {
   explicit RequestIdentity(const WriteOrigin& origin) : origin_(origin) {}
 
   void add_line(const InputLine& input, const std::optional<ReleasedLine>& line, std::string_view condition);
-  std::string compute_request_id(std::string_view prefix, size_t batch_index, uint64_t hash) const;
+  std::string compute_request_id(size_t batch_index, std::string_view content) const;
 
   const WriteOrigin& origin_;
   DateOrderRules released_date_order_;
   uint32_t shard_count_ = 0;
-  uint64_t request_hash_ = 0;
+  std::string request_digest_;
   std::array<ReleasedPlan, kReleaseCount> plans_;
   std::vector<LinePositions> lines_;  // Ascending.
 };

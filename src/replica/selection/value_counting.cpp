@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "common/passages/value_tally.h"
 #include "index/attributes/field_reader.h"
 #include "index/store/segment.h"
@@ -61,7 +62,7 @@ class ValueCounter {
       versions.push_back(version);
     }
     return visit_stored_passages(store, versions, [&](size_t index, const proto::StoredPassage& passage) {
-      absl::flat_hash_map<std::string, std::string> spellings = list_spellings(passage.metadata());
+      absl::flat_hash_map<std::string, std::string> spellings = list_spellings(passage);
       for (const uint32_t group : groups_by_version.at(versions[index])) {
         tally_.get_group(group).value = std::move(spellings[tally_.get_group_keys()[group]]);
         tally_.get_group(group).spelling_id = passage.id();
@@ -103,9 +104,12 @@ class ValueCounter {
   }
 
   // Returns the JSON of each value of the group field, by its key.
-  absl::flat_hash_map<std::string, std::string> list_spellings(std::string_view metadata) const {
+  absl::flat_hash_map<std::string, std::string> list_spellings(const proto::StoredPassage& passage) const {
     absl::flat_hash_map<std::string, std::string> spellings;
-    const boost::json::value fields = parse_json(metadata).value_or(boost::json::object());
+    boost::json::value fields = parse_json(passage.metadata()).value_or(boost::json::object());
+    if (const std::optional<PassageLocation> location = parse_passage_id(passage.id())) {
+      fields.as_object()[kDocumentField] = location->document_id;
+    }
     for (const auto& [name, values] : fields.as_object()) {
       if (encode_field(name) != group_field_) {
         continue;

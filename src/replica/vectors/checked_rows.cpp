@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "common/metrics.h"
+#include "common/passages/document_attributes.h"
 
 namespace driftless {
 namespace {
@@ -43,15 +44,17 @@ CheckedRows check_and_write_rows(ReplicaContext& replica, SpaceId space, std::sp
 std::optional<AttributeBatch> extract_row_attributes(CheckedRows& rows) {
   std::vector<RowAttributesPointer> attributes;
   attributes.reserve(rows.size());
-  const std::string* previous_metadata = nullptr;
+  const PassageRecord* previous = nullptr;
   for (CheckedRow& checked : rows) {
     if (checked.matches_digest) {
-      const std::string& metadata = checked.row->record->metadata;
-      checked.attributes = previous_metadata != nullptr && *previous_metadata == metadata
-                               ? attributes.back()
-                               : std::make_shared<const RowAttributes>(extract_attributes(metadata));
+      const PassageRecord& record = *checked.row->record;
+      checked.attributes =
+          previous != nullptr && previous->metadata == record.metadata &&
+                  have_same_document(previous->id, record.id)
+              ? attributes.back()
+              : std::make_shared<const RowAttributes>(extract_passage_attributes(record.id, record.metadata));
       attributes.push_back(checked.attributes);
-      previous_metadata = &metadata;
+      previous = &record;
     }
   }
   return AttributeBatch::build_if_suitable(attributes);

@@ -1,0 +1,26 @@
+# Bug 2.11: a failed amendment left a mixture that was read as the contract
+
+**Found by** independent testers of the clients, of the core and of recorded histories (models).
+
+**How it showed.**
+
+1. After a gateway's crash, a document read returned clauses of two versions with status 200.
+2. If the request had two lines for the document that named different fields, each repetition refused both.
+3. The expiry of a dead gateway's lock made an amendment of another document fail halfway.
+
+**Causes.** Nothing recorded that a write had begun. Each line saw the passages differ in the field that only the other named. A lock was revoked
+together with all lower fencing tokens.
+
+**Fix.**
+
+1. Shard 0 lists a document as unfinished from before its first mutation until after its last. A read that finds it there waits for the document's
+   lock, and gets a 503 if it is still listed. It was a 409 at first, but clients repeat a 503, and so outlast a write that is being repeated too.
+2. Stored metadata that equals the result of the request's lines does not count as a difference.
+3. A revocation names the owners that it exempts. Log entries of earlier releases keep the old rule.
+
+**Cost.** A document read asks shard 0 twice more, and waits for a running write of its document. See [bug 1.3](bug-1-03-repeated-changes.md) for
+writes. Searches, lists and backups still see the passages of a mixture, and a mixture that an earlier release left, or that a backup holds, is not
+listed. Making an amendment atomic would need a commit across shards in every search.
+
+**Test.** `test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it` in `tests/api/test_repeated_changes.py`, and
+`tests/unit/replication/document_locks_test.cpp`.
