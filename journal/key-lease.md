@@ -1,5 +1,7 @@
 # Leases on the API keys
 
+This is the first design. [Bug 3.3](bug-3-03-revoked-key-keeps-working.md) led to the present one.
+
 ## Problem
 
 Three scripts showed that the scheme in [access-control.md](access-control.md) failed open.

@@ -171,7 +171,7 @@ def test_keys_stay_out_of_an_etcd_without_their_cluster(start_cluster, tmp_path,
     create_admin_key(cluster.client, "root")
     if has_other_cluster:
         other_cluster = start_cluster(controllers=1)
-        create_admin_key(other_cluster.client, "other")
+        create_admin_key(connect(other_cluster, create_admin_key(other_cluster.client, "a")), "b")
         copy_disks(other_cluster, tmp_path, ["etcd-0"])
     else:
         (tmp_path / "etcd-0").mkdir(mode=0o700)
@@ -180,4 +180,5 @@ def test_keys_stay_out_of_an_etcd_without_their_cluster(start_cluster, tmp_path,
     cluster.start_processes("etcd-0")
     wait_until(lambda: "but etcd holds" in cluster.read_log("controller-0"), "the controller refuses etcd")
     time.sleep(3)  # Members call a controller for this long after its last heartbeat reply.
-    assert list_stored_key_names(cluster) == (["/driftless/keys/other"] if has_other_cluster else [])
+    expected_names = ["/driftless/keys/a", "/driftless/keys/b"] if has_other_cluster else []
+    assert list_stored_key_names(cluster) == expected_names

@@ -172,3 +172,15 @@ def test_node_that_restarts_without_a_controller_counts_again(start_cluster):
         return status == 200
 
     wait_until(has_lease_without_second_node, "node-0 and node-2 renew the lease")
+
+
+def test_revocation_succeeds_once_most_nodes_are_declared_lost(start_cluster):
+    cluster = start_cluster()
+    secret = create_admin_key(cluster.client, "root")
+    admin = connect(cluster, secret)
+    former = connect(cluster, create_admin_key(admin, "former"), gateway_index=1)
+    cluster.kill_processes("node-1", "node-2")
+    command = ("nodes", "remove", "node-1", "node-2", "--lost", "--api-key", secret)
+    wait_until(lambda: cluster.run_command(*command, check=False).returncode == 0, "the nodes are lost")
+    revoke_former_key(admin)
+    wait_for_access_status(former, 401)
