@@ -10,6 +10,7 @@ from selenium.webdriver.support.select import Select
 from support.browser import (
     add_filter,
     click_element,
+    press_button,
     read_texts,
     run_search,
     search_until,
@@ -17,6 +18,7 @@ from support.browser import (
     sign_in,
     wait_for_count,
     wait_for_text,
+    wait_for_texts,
 )
 from support.secured import SecuredCluster
 from support.waiting import wait_until
@@ -60,18 +62,6 @@ def page(request, browser, secured):
     yield browser
     assert browser.current_url.startswith("https:")
     assert browser.execute_script("return document.documentElement.scrollWidth") <= request.param
-
-
-def wait_for_texts(page, selector, expected_texts):
-    wait_until(
-        lambda: [" ".join(text.split()) for text in read_texts(page, selector)] == expected_texts,
-        f"{selector} shows {expected_texts}",
-        timeout_s=30,
-    )
-
-
-def press_button(page, label):
-    page.find_element(By.XPATH, f"//button[normalize-space() = '{label}']").send_keys(Keys.ENTER)
 
 
 def is_focus_in(page, selector):

@@ -64,3 +64,15 @@ def add_filter(browser, field, operator, value):
     controls[0].send_keys(field)
     Select(controls[1]).select_by_visible_text(operator)
     controls[2].send_keys(value)
+
+
+def wait_for_texts(page, selector, expected_texts):
+    wait_until(
+        lambda: [" ".join(text.split()) for text in read_texts(page, selector)] == expected_texts,
+        f"{selector} shows {expected_texts}",
+        timeout_s=30,
+    )
+
+
+def press_button(page, label):
+    page.find_element(By.XPATH, f"//button[normalize-space() = '{label}']").send_keys(Keys.ENTER)

@@ -10,16 +10,22 @@ const KEY_PADDING_PATTERN = /^[\s\p{Cf}\p{Quotation_Mark}`]+|[\s\p{Cf}\p{Quotati
 const storedKey = sessionStorage.getItem(KEY_STORAGE_NAME) ?? "";
 export const hasApiKey = KEY_PATTERN.test(storedKey);
 
-// Returns false for text that cannot be a key. Discards the previous key's searches and what it has fetched.
-export function signIn(pastedText) {
+export const UNKNOWN_KEY_MESSAGE = "The API key is unknown or revoked.";
+
+// Returns a message if the key is refused. Otherwise it discards the previous key's searches and what it has fetched.
+export async function signIn(pastedText) {
   const key = pastedText.replace(KEY_PADDING_PATTERN, "");
   if (!KEY_PATTERN.test(key)) {
-    return false;
+    return "That is not an API key: a key has only ASCII characters, and starts with dl_.";
+  }
+  // The reload would give a shared link's search to the key, and a mistyped key would lose it.
+  if (await requestText("v1/cluster", undefined, REQUEST_TIMEOUT_MS, key).then(() => false, ({ status }) => status === 401)) {
+    return UNKNOWN_KEY_MESSAGE;
   }
   sessionStorage.clear();
   sessionStorage.setItem(KEY_STORAGE_NAME, key);
   location.reload();
-  return true;
+  return "";
 }
 
 export function signOut() {
@@ -38,13 +44,13 @@ function readErrorMessage(status, text) {
 }
 
 // Returns the response's body, or throws an Error with a message for the user and the HTTP status, if any.
-export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS) {
+export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS, key = hasApiKey && storedKey) {
   let response, text;
   try {
     response = await fetch(path, {
       method: body ? "POST" : "GET",
       body: body && JSON.stringify(body),
-      headers: { "Content-Type": "application/json", ...(hasApiKey && { Authorization: `Bearer ${storedKey}` }) },
+      headers: { "Content-Type": "application/json", ...(key && { Authorization: `Bearer ${key}` }) },
       cache: "no-store",
       signal: AbortSignal.timeout(timeoutMs),
     });
@@ -53,6 +59,9 @@ export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS) {
     const isTimeout = error.name === "TimeoutError";
     throw new Error(`the gateway ${isTimeout ? `has not answered in ${timeoutMs / 1000} s` : "cannot be reached"}`);
   }
+  if (response.status === 401 && key === sessionStorage.getItem(KEY_STORAGE_NAME)) {
+    sessionStorage.clear();
+  }
   if (!response.ok || response.headers.get("Content-Type")?.startsWith("text/html")) {
     throw Object.assign(new Error(readErrorMessage(response.status, text)), { status: response.status });
   }
@@ -60,6 +69,9 @@ export async function requestText(path, body, timeoutMs = REQUEST_TIMEOUT_MS) {
 }
 
 export const requestJson = async (path) => JSON.parse(await requestText(path));
+
+// Returns null for a passage or document that is deleted or hidden.
+export const requestOptionalJson = (path) => requestJson(path).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
 
 // Keeps each number as its source text, because a JavaScript number would round 9007199254740993.
 export const parseExactJson = (text) =>

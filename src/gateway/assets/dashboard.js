@@ -1,5 +1,5 @@
 // Polls the gateway and updates the panels.
-import { hasApiKey, requestJson, signIn, signOut } from "./api.js";
+import { hasApiKey, requestJson, signIn, signOut, UNKNOWN_KEY_MESSAGE } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { getElement } from "./elements.js";
 import { renderIncidents } from "./incidents.js";
@@ -50,13 +50,11 @@ async function pollForever(update) {
   }
 }
 
-getElement("key-form").addEventListener("submit", (event) => {
+getElement("key-form").addEventListener("submit", async (event) => {
   event.preventDefault();
-  if (!signIn(getElement("api-key").value)) {
-    getElement("key-message").textContent = "That is not an API key: a key has only ASCII characters, and starts with dl_.";
-  }
+  getElement("key-message").textContent = await signIn(getElement("api-key").value);
 });
-getElement("key-message").textContent = hasApiKey ? "The API key is unknown or revoked." : "This cluster needs an API key.";
+getElement("key-message").textContent = hasApiKey ? UNKNOWN_KEY_MESSAGE : "This cluster needs an API key.";
 getElement("sign-out").hidden = !hasApiKey;
 getElement("sign-out").addEventListener("click", signOut);
 // The back-forward cache would bring back the hits and the key of a user who has signed out.

@@ -53,6 +53,8 @@ function renderOffer({ row, field, groups, message }) {
   panel.hidden = false;
 }
 
+const hasOfferFor = (request) => JSON.stringify(request) === JSON.stringify(currentOffer?.request);
+
 async function offerFieldValues(row) {
   const field = unquoteInput(row.children.field.value);
   if (field === "") {
@@ -60,7 +62,7 @@ async function offerFieldValues(row) {
     return;
   }
   const request = buildCountRequest(field);
-  if (currentOffer?.row === row && JSON.stringify(request) === JSON.stringify(currentOffer.request)) {
+  if (currentOffer?.row === row && hasOfferFor(request)) {
     renderOffer(currentOffer);
     return;
   }
@@ -83,5 +85,12 @@ function handleFilterEvent({ type, target }) {
   }
 }
 
+function hideOutdatedOffer() {
+  if (currentOffer !== null && !hasOfferFor(buildCountRequest(unquoteInput(currentOffer.row.children.field.value)))) {
+    hideFieldValues();
+  }
+}
+
+["change", "input"].forEach((type) => form.addEventListener(type, hideOutdatedOffer));
 ["change", "focusin", "input"].forEach((type) => getElement("filters").addEventListener(type, handleFilterEvent));
 ["submit", "filter-removed"].forEach((type) => form.addEventListener(type, hideFieldValues));

@@ -42,18 +42,23 @@ function createMetadata(metadata) {
   const button = createElement("button", { className: "link all-metadata" });
   function renderFields(isComplete) {
     const [maxFieldCount, maxValueCount] = isComplete ? [Infinity, Infinity] : [MAX_LISTED_FIELD_COUNT, MAX_LISTED_VALUE_COUNT];
+    fields.classList.toggle("complete", isComplete);
     fields.replaceChildren(...entries.slice(0, maxFieldCount).map((entry) => createField(entry, maxValueCount)));
     Object.assign(button, { ariaExpanded: String(isComplete), textContent: isComplete ? "Less metadata" : "All metadata" });
   }
   renderFields(false);
   button.addEventListener("click", () => renderFields(button.ariaExpanded === "false"));
   const isShortened = entries.length > MAX_LISTED_FIELD_COUNT || entries.some(([, value]) => [value].flat().length > MAX_LISTED_VALUE_COUNT);
-  return isShortened ? [fields, " · ", button] : [fields];
+  const control = createElement("span", { hidden: !isShortened }, " · ", button);
+  // Whether the style sheet cuts a name or value depends on the window's width.
+  const observer = new ResizeObserver((changes) => (control.hidden &&= changes.every(({ target }) => target.scrollWidth <= target.clientWidth)));
+  fields.querySelectorAll(".value, .field-name").forEach((element) => observer.observe(element));
+  return [fields, control];
 }
 
 export function createHitRow({ id, score, text, metadata, copy_count: copyCount }, isQueryWord) {
   const textElement = createText(text, isQueryWord, "hit-text");
-  const neighbors = createNeighbors(id, isQueryWord);
+  const neighbors = createNeighbors({ id, text }, isQueryWord);
   const copies = copyCount > 1 ? ` · ${formatCount(copyCount)} copies` : "";
   return createElement(
     "li",

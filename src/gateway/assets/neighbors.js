@@ -1,26 +1,48 @@
 // The passages before and after a hit in its document.
-import { requestJson } from "./api.js";
+import { requestOptionalJson } from "./api.js";
 import { createElement } from "./elements.js";
 import { createText } from "./passage_text.js";
 
 const PASSAGE_ID_PATTERN = /^(?<documentId>.+)#(?<index>0|[1-9]\d*)$/s;
 const PASSAGES_PER_CLICK = 3;
+const MAX_PAGE_PASSAGE_COUNT = 1000;
 
 const getIndex = (passage) => Number(passage.id.match(PASSAGE_ID_PATTERN).groups.index);
 
-// Returns the page from start on. A document may lack some, if they were deleted or are behind a wall.
-async function fetchPage(documentId, start, limit) {
-  try {
-    return await requestJson(`v1/document?id=${encodeURIComponent(documentId)}&start=${start}&limit=${limit}`);
-  } catch (error) {
-    if (error.status === 404) {
-      return { passages: [], next_start: null };
-    }
-    throw error;
+export const getDocumentId = ({ id }) => id.match(PASSAGE_ID_PATTERN)?.groups.documentId ?? id;
+
+// Returns up to limit passages from start on. A document may lack some, if they were deleted or are behind a wall.
+async function fetchRange(documentId, start, limit) {
+  const passages = [];
+  while (start !== null && passages.length < limit) {
+    const pageLimit = Math.min(limit - passages.length, MAX_PAGE_PASSAGE_COUNT);
+    const page = await requestOptionalJson(`v1/document?id=${encodeURIComponent(documentId)}&start=${start}&limit=${pageLimit}`);
+    passages.push(...(page?.passages ?? []));
+    start = page?.next_start ?? null;
   }
+  return { passages, isEnd: start === null };
 }
 
-// One direction from a hit. fetchMore(count) returns the next passages in document order, and whether they are the last.
+// Returns extendRange(earlierCount, laterCount), which resolves to the new passages and whether an end is reached.
+// It reads those on display again, and resolves to null if they have changed, so that two versions never appear as one.
+function createRangeReader(hit) {
+  let [start, shown, lastCall] = [getIndex(hit), [hit], Promise.resolve()];
+  async function extendRange(earlierCount, laterCount) {
+    const newStart = Math.max(0, start - earlierCount);
+    const { passages, isEnd } = await fetchRange(getDocumentId(hit), newStart, start - newStart + shown.length + laterCount);
+    const earlier = passages.filter((passage) => getIndex(passage) < start);
+    const rest = passages.slice(earlier.length);
+    if (shown.some(({ id, text }, index) => rest[index]?.id !== id || rest[index].text !== text)) {
+      return null;
+    }
+    const later = rest.slice(shown.length, shown.length + laterCount);
+    [start, shown] = [newStart, [...earlier, ...shown, ...later]];
+    return earlierCount > 0 ? { found: earlier, isLast: start === 0 } : { found: later, isLast: isEnd };
+  }
+  return (...counts) => (lastCall = Promise.allSettled([lastCall]).then(() => extendRange(...counts)));
+}
+
+// One direction from a hit. fetchMore(count) extends the range in that direction.
 function createSide({ label, endLabel, fetchMore, insertPassages }) {
   const passages = createElement("div", { className: "neighbors" });
   const button = createElement("button", { className: "link" }, label);
@@ -31,7 +53,12 @@ function createSide({ label, endLabel, fetchMore, insertPassages }) {
     }
     button.ariaDisabled = "true";
     try {
-      const [found, isLast] = await fetchMore(count);
+      const extension = await fetchMore(count);
+      if (extension === null) {
+        button.textContent = "The document has changed. Search again";
+        return;
+      }
+      const { found, isLast } = extension;
       insertPassages(passages, found);
       Object.assign(button, { ariaDisabled: String(isLast), textContent: isLast ? endLabel : label });
     } catch (error) {
@@ -44,35 +71,24 @@ function createSide({ label, endLabel, fetchMore, insertPassages }) {
 
 // Returns the elements for above and below the hit's text, and the button that shows them. Returns null if the hit is
 // no part of a document.
-export function createNeighbors(id, isQueryWord) {
-  const location = id.match(PASSAGE_ID_PATTERN)?.groups;
-  if (!location) {
+export function createNeighbors(hit, isQueryWord) {
+  if (!PASSAGE_ID_PATTERN.test(hit.id)) {
     return null;
   }
   const createNeighbor = (passage) =>
     createElement("div", { className: "neighbor" }, createElement("small", {}, `#${getIndex(passage)}`), createText(passage.text, isQueryWord));
-  let [begin, end] = [Number(location.index), Number(location.index) + 1];
+  const extendRange = createRangeReader(hit);
   const earlier = createSide({
     label: "Show earlier passages",
     endLabel: "Start of the document",
     insertPassages: (container, found) => container.prepend(...found.map(createNeighbor)),
-    fetchMore: async (count) => {
-      const start = Math.max(0, begin - count);
-      const found = start < begin ? (await fetchPage(location.documentId, start, begin - start)).passages : [];
-      const previousBegin = begin;
-      begin = start;
-      return [found.filter((passage) => getIndex(passage) < previousBegin), start === 0];
-    },
+    fetchMore: (count) => extendRange(count, 0),
   });
   const later = createSide({
     label: "Show later passages",
     endLabel: "End of the document",
     insertPassages: (container, found) => container.append(...found.map(createNeighbor)),
-    fetchMore: async (count) => {
-      const page = await fetchPage(location.documentId, end, count);
-      end = page.next_start;
-      return [page.passages, end === null];
-    },
+    fetchMore: (count) => extendRange(0, count),
   });
   const above = createElement("div", { hidden: true }, earlier.button, earlier.passages);
   const below = createElement("div", { hidden: true }, later.passages, later.button);

@@ -1,21 +1,46 @@
 // Reads the search box: "a phrase" has to occur, and -word or -"a phrase" must not.
 
-// A sign or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
-const CONDITION_PATTERN = /(?<=^|\s)(?:(?<sign>-?)["“„«](?<phrase>[^"“”„«»]*)["“”»]|-(?<word>[\p{L}\p{N}]\S*))/gu;
+// A dash or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
+const CONDITION_START_PATTERN = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}]\S*))/gu;
+const SINGLE_MARKS = "'‘’‚‛‹›＇";
+const ONLY_OPENING_MARKS = "“„«「『";
 const WORD_PATTERN = /[\p{L}\p{N}]/u;
+
+// Returns the index of the mark that closes the quotation at openIndex, or -1. Languages and word processors use most
+// marks in both directions, so a mark's position decides whether it opens an inner quotation, or is an apostrophe.
+function findClosingMark(text, openIndex) {
+  const isSingle = SINGLE_MARKS.includes(text[openIndex]);
+  let [depth, closeIndex] = [1, -1];
+  for (const { 0: mark, index } of text.matchAll(/\p{Quotation_Mark}/gu)) {
+    if (depth === 0 || index <= openIndex || SINGLE_MARKS.includes(mark) !== isSingle) {
+      continue;
+    }
+    const precedesWord = /^[\p{L}\p{N}]/u.test(text.slice(index + 1));
+    const canOpen = index === openIndex + 1 || /[\s\p{Ps}]/u.test(text[index - 1]) || (mark === text[openIndex] && ONLY_OPENING_MARKS.includes(mark));
+    if (precedesWord && canOpen) {
+      depth += 1;
+    } else if (!precedesWord || !isSingle) {
+      [depth, closeIndex] = [depth - 1, index];
+    }
+  }
+  return closeIndex;
+}
 
 // Returns the fields query, contains and excludes of POST /v1/search. A required phrase stays in the query.
 export function parseQuery(text) {
   const [contains, excludes] = [[], []];
-  const query = text.replace(CONDITION_PATTERN, (source, sign, phrase, word) => {
-    if (!WORD_PATTERN.test(phrase ?? word)) {
-      return source;
+  let [query, parsedLength] = ["", 0];
+  for (const { 0: source, index, groups } of text.matchAll(CONDITION_START_PATTERN)) {
+    const startEnd = index + source.length;
+    const closeIndex = groups.mark ? findClosingMark(text, startEnd - 1) : -1;
+    const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : groups.dash && groups.word;
+    if (index >= parsedLength && WORD_PATTERN.test(phrase ?? "")) {
+      (groups.dash ? excludes : contains).push(phrase);
+      query += text.slice(parsedLength, index) + (groups.dash ? "" : phrase);
+      parsedLength = Math.max(startEnd, closeIndex + 1);
     }
-    const isRequired = sign === "";
-    (isRequired ? contains : excludes).push(phrase ?? word);
-    return isRequired ? phrase : "";
-  });
-  return { query, contains, excludes };
+  }
+  return { query: query + text.slice(parsedLength), contains, excludes };
 }
 
 export function describeTextConditions({ contains, excludes }) {

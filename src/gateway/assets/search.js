@@ -1,8 +1,9 @@
 // Runs the search of the current history entry, and shows its pages.
-import { parseExactJson, requestText } from "./api.js";
+import { parseExactJson, requestOptionalJson, requestText } from "./api.js";
 import { createElement, getElement } from "./elements.js";
 import { hideFieldValues } from "./field_values.js";
 import { createHitRow } from "./hits.js";
+import { getDocumentId } from "./neighbors.js";
 import { createWordMatcher } from "./passage_text.js";
 import { describeTextConditions } from "./query_syntax.js";
 import { buildRequest, fillForm, quoteInput, readForm } from "./search_form.js";
@@ -23,33 +24,52 @@ function parseAnswer(text) {
   return answer;
 }
 
-function renderStatus(className, textContent) {
-  Object.assign(getElement("search-status"), { className, textContent });
+function describeExcludedShards({ exclusionReasons, shardCount }) {
+  const listed = [...exclusionReasons].slice(0, MAX_LISTED_SHARD_COUNT).map(([shard, reason]) => `${shard} (${reason})`);
+  const unlistedCount = exclusionReasons.size - listed.length;
+  return (
+    `Partial answer: ${shardCount - exclusionReasons.size} of ${shardCount} shards were searched, so better matches may exist. ` +
+    `Left out: ${listed.join(", ")}${unlistedCount > 0 ? ` and ${unlistedCount} more` : ""}.`
+  );
 }
 
-function renderAnswerStatus({ partial, shards, took_ms: tookMs }) {
-  const prefix = getElement("hits").hasChildNodes() || shards.searched === 0 ? "" : "No results. ";
-  if (!partial) {
-    renderStatus("full", `${prefix}Full answer from all ${shards.total} shards in ${tookMs.toFixed(1)} ms.`);
-    return;
+// The warning of a partial list is a part of every status, for as long as the list is on display.
+function renderStatus(className, text) {
+  const textContent = currentSearch?.isPartial ? `${text} ${describeExcludedShards(currentSearch)}`.trim() : text;
+  Object.assign(getElement("search-status"), { className: currentSearch?.isPartial ? "partial" : className, textContent });
+}
+
+function renderAnswerStatus({ isPartial, exclusionReasons, shardCount, tookMs }) {
+  const sentences = getElement("hits").hasChildNodes() || exclusionReasons.size === shardCount ? [] : ["No results."];
+  if (!isPartial) {
+    sentences.push(`Full answer from all ${shardCount} shards in ${tookMs.toFixed(1)} ms.`);
   }
-  const listed = shards.excluded.slice(0, MAX_LISTED_SHARD_COUNT).map(({ shard, reason }) => `${shard} (${reason})`);
-  const unlistedCount = shards.excluded.length - listed.length;
-  renderStatus(
-    "partial",
-    `${prefix}Partial answer: ${shards.searched} of ${shards.total} shards were searched, so better matches may exist. ` +
-      `Left out: ${listed.join(", ")}${unlistedCount > 0 ? ` and ${unlistedCount} more` : ""}.`,
-  );
+  renderStatus("full", sentences.join(" "));
+}
+
+// Throws if newHits could show a document in another version than the earlier hits do.
+async function checkDocumentsUnchanged(earlierHits, newHits) {
+  const documentIds = new Set(newHits.map(getDocumentId));
+  for (const { id, text } of earlierHits.filter((hit) => documentIds.has(getDocumentId(hit)))) {
+    if ((await requestOptionalJson(`v1/passage?id=${encodeURIComponent(id)}`))?.text !== text) {
+      throw new Error(`${id} has changed, so search again`);
+    }
+  }
 }
 
 async function fetchHits(search) {
   const k = search.request.rerank ? RERANKED_HIT_COUNT : PAGE_HIT_COUNT;
   const answer = parseAnswer(await requestText("v1/search", { ...search.request, k, cursor: search.cursor }));
+  await checkDocumentsUnchanged(search.fetchedHits, answer.hits);
+  search.fetchedHits.push(...answer.hits);
   search.pendingHits = answer.hits;
   search.cursor = answer.next_cursor;
   search.isAtRerankLimit = search.request.rerank && answer.hits.length === k;
+  search.shardCount = answer.shards.total;
+  search.tookMs = answer.took_ms;
   // Later pages do not bring back what a partial page has left out.
-  search.answer = search.answer?.partial ? search.answer : answer;
+  search.isPartial ||= answer.partial;
+  answer.shards.excluded.forEach(({ shard, reason }) => search.exclusionReasons.set(shard, search.exclusionReasons.get(shard) ?? reason));
 }
 
 const isFormEdited = () => currentSearch !== null && String(readForm()) !== currentSearch.formState;
@@ -87,7 +107,7 @@ function renderPage(search) {
     getElement("field-names").replaceChildren(...[...search.fieldNames].map((name) => createElement("option", { value: quoteInput(name) })));
   }
   renderNotes(search);
-  renderAnswerStatus(search.answer);
+  renderAnswerStatus(search);
 }
 
 async function showNextPage() {
@@ -103,7 +123,7 @@ async function showNextPage() {
     search.isFetching = false;
   }
   if (search === currentSearch && error) {
-    renderStatus("error", `The search failed: ${error.status === 409 ? "the model has changed, so search again" : error.message}`);
+    renderStatus("error", `The search failed: ${error.status === 409 ? "the model has changed, so search again" : error.message}.`);
   } else if (search === currentSearch) {
     renderPage(search);
   }
@@ -137,7 +157,7 @@ function runSearch(parameters) {
     return;
   }
   const isQueryWord = createWordMatcher(request.query);
-  currentSearch = { request, isQueryWord, formState: String(readForm()), pendingHits: [], fieldNames: new Set() };
+  currentSearch = { request, isQueryWord, formState: String(readForm()), fetchedHits: [], pendingHits: [], exclusionReasons: new Map(), fieldNames: new Set() };
   Object.assign(getElement("search-link"), { hidden: false, href: formatSearchLink() });
   showNextPage();
 }
@@ -148,20 +168,26 @@ function runSavedSearch() {
   runSearch(parameters);
 }
 
+// Filling the form again would replace the filter row that has the keyboard focus.
+function runFormSearch() {
+  saveSearch(readForm());
+  runSearch(readForm());
+}
+
 const form = getElement("search-form");
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  // Filling the form again would replace the filter row that has the keyboard focus.
-  saveSearch(readForm());
-  runSearch(readForm());
+  runFormSearch();
 });
 ["input", "change"].forEach((type) => form.addEventListener(type, renderMoreButton));
 form.addEventListener("filter-removed", () => {
   renderMoreButton();
-  if (isFormEdited() && form.checkValidity()) {
-    form.requestSubmit();
+  if (isFormEdited()) {
+    runFormSearch();
   }
 });
 getElement("more-hits").addEventListener("click", showNextPage);
+// The link is for copying. Following it would put the search in the browser's saved history.
+getElement("search-link").addEventListener("click", (event) => event.preventDefault());
 addEventListener("popstate", runSavedSearch);
 runSavedSearch();

@@ -41,8 +41,12 @@ function updateCollapseField() {
   input.hidden = input.disabled = getElement("collapse").value !== "field";
 }
 
+// A filter row counts only once it is complete.
 export function readForm() {
-  return new URLSearchParams([...new FormData(form)].filter(([, value]) => value !== ""));
+  const rows = [...getElement("filters").children];
+  const isInUse = (control) => !control.disabled && (control.type !== "checkbox" || control.checked) && control.name && control.value;
+  const isInIncompleteRow = ({ parentElement }) => rows.includes(parentElement) && readFilterRow(parentElement).includes("");
+  return new URLSearchParams([...form.elements].filter((control) => isInUse(control) && !isInIncompleteRow(control)).map(({ name, value }) => [name, value]));
 }
 
 export function fillForm(parameters) {
