@@ -109,22 +109,35 @@ def test_redirected_link_does_not_overwrite_the_document_of_its_old_target(works
         load(link, client=client)
 
 
-def test_document_without_a_source_is_amended_but_not_relabeled(workspace):
-    workspace.write_document("nda.txt", "Version 1.", client="acme")
-    workspace.write_file("acme/nda.txt", "Version 2.")
-    workspace.write_file("globex/nda.txt", "Binds globex.")
+def test_document_without_a_source_takes_that_of_an_unchanged_file(workspace):
+    # Another release may have split the text differently.
+    for index, text in enumerate(CONTRACT.split(" shall ", 1)):
+        workspace.admin.put_passage(
+            f"nda.txt#{index}", "shall " * index + text, {"document": "nda.txt", "client": "acme"}
+        )
+    for client in ("acme", "globex"):
+        workspace.write_file(f"{client}/nda.txt", CONTRACT)
     for metadata in ({"client": "globex"}, {"matter": "9"}):
         assert "--amend" in workspace.expect_refusal("nda.txt", directory="globex", **metadata)
     workspace.load_files("nda.txt", directory="acme", client="acme")
+    workspace.expect_refusal("nda.txt", directory="globex")
+    workspace.write_file("acme/nda.txt", "Version 2.")
+    workspace.load_files("nda.txt", directory="acme")
     assert workspace.list_texts("acme") == ["Version 2."]
-    workspace.expect_refusal("nda.txt", directory="globex")
 
 
-@pytest.mark.xfail(strict=True, reason="this load cannot be told from an amendment of a released document")
-def test_document_without_a_source_survives_another_file_without_metadata(workspace):
-    workspace.write_document("nda.txt", "Binds acme.", client="acme")
-    workspace.write_file("globex/nda.txt", "Binds globex.")
-    workspace.expect_refusal("nda.txt", directory="globex")
+@pytest.mark.parametrize(
+    "text",
+    ["Binds globex.", AMENDED_CONTRACT, "\n\n".join(make_clauses(5, "Acme"))],
+    ids=["other", "template", "shorter"],
+)
+def test_document_without_a_source_needs_the_amend_flag_for_another_text(workspace, text):
+    workspace.write_document("nda.txt", CONTRACT, client="acme")
+    workspace.write_file("nda.txt", text)
+    for metadata in ({}, {"client": "acme"}):
+        assert "--amend" in workspace.expect_refusal("nda.txt", **metadata)
+    workspace.load_files("nda.txt", "--amend")
+    assert "\n\n".join(workspace.list_texts("acme")) == text
 
 
 def test_link_to_a_file_does_not_relabel_its_target(workspace):

@@ -113,7 +113,10 @@ def test_released_documents_can_be_amended_and_deleted(released_directory, expec
         for path in ("plain.txt", "./dotted.txt"):
             (released_directory / path).write_text(f"Amendment of {path}")
         arguments = ["--documents", "plain.txt", "./dotted.txt", "--api-key", secrets["admin"]]
-        cluster.run_command("load", *arguments, cwd=released_directory)
+        stored_texts = list_texts(client)
+        refusal = cluster.run_command("load", *arguments, cwd=released_directory, check=False)
+        assert "--amend" in refusal.stderr and list_texts(client) == stored_texts
+        cluster.run_command("load", *arguments, "--amend", cwd=released_directory)
         amended_texts = list_texts(client, {"client": "Vandelay"})
         assert sorted(amended_texts.values()) == ["Amendment of ./dotted.txt", "Amendment of plain.txt"]
         assert list_texts(client) == other_texts | amended_texts

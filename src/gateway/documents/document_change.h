@@ -20,6 +20,7 @@ struct DocumentChange {
   absl::flat_hash_map<uint64_t, Version> stored_versions;  // By the N of each stored passage ID#N.
   // The distinct metadata of the passages. After a line that is not a delete, it has one element.
   MetadataSet metadata;
+  std::string text_digest;  // Of the stored passages, if read_text_digests has set it.
   // The last line that is accepted for this document, if any. It decides the texts.
   const DocumentLine* line = nullptr;
   absl::flat_hash_set<uint64_t> kept_indexes;  // The passages that are neither written nor deleted.

@@ -6,6 +6,7 @@
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/group_repetition.h"
 #include "gateway/documents/stored_copies.h"
+#include "gateway/documents/text_digests.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
@@ -111,6 +112,10 @@ class GroupWrite {
   Task<Status> begin_change() {
     const StoredPassageVisitor add_passage = std::bind_front(&GroupWrite::add_stored_passage, this);
     if (const Status status = co_await visit_stored_passages(add_passage); !status) {
+      co_return status;
+    }
+    if (const Status status = co_await read_text_digests(context_, lines_, ids_, changes_, state_.rules);
+        !status) {
       co_return status;
     }
     std::optional<proto::ReplacedFields> replaced_fields;

@@ -3,6 +3,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_source.h"
+#include "gateway/documents/text_digests.h"
 
 namespace driftless {
 namespace {
@@ -96,7 +97,7 @@ struct IdentityCheck {
     return {};
   }
 
-  Status check_same_file(const DocumentChange& target) const {
+  Status check_same_file(const DocumentLine& line, const DocumentChange& target) const {
     if (source.empty() || rules.allows_source_change || has_source(target, source)) {
       return {};
     }
@@ -104,15 +105,23 @@ struct IdentityCheck {
       if (!find_document_source(metadata).empty()) {
         return make_other_file_error("was loaded from another file");
       }
-      // Without a source, only an absolute ID identifies the file.
+    }
+    if (!needs_text_digest(line, id, target, rules)) {
+      return {};
+    }
+    for (const std::string& metadata : target.metadata) {
       std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
       for (const auto& [field, value] : named_fields) {
-        if (!id.starts_with('/') && stored_fields[field] != value) {
+        if (stored_fields[field] != value) {
           return make_other_file_error(
               fmt::format("does not record its file, and this one would change its metadata.{}",
                           abbreviate_text(get_field_name(field), 80)));
         }
       }
+    }
+    if (compute_text_digest(line.texts) !=
+        (target.line == nullptr ? target.text_digest : compute_text_digest(target.line->texts))) {
+      return make_other_file_error("does not record its file, and this one would change its text");
     }
     return {};
   }
@@ -152,6 +161,14 @@ std::string get_line_source(const DocumentLine& line) {
   return line.possible_duplicates.empty() ? "" : find_document_source(line.metadata);
 }
 
+bool needs_text_digest(const DocumentLine& line, std::string_view id, const DocumentChange& target,
+                       const DocumentRules& rules) {
+  const std::string source = get_line_source(line);
+  // An absolute ID identifies the file.
+  return !source.empty() && !rules.allows_source_change && !id.starts_with('/') && has_source(target, "") &&
+         !has_source(target, source);
+}
+
 size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
                          std::span<const DocumentChange> changes) {
   const std::string source = get_line_source(line);
@@ -187,7 +204,7 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
       DRIFTLESS_RETURN_IF_ERROR(check.check_possible_duplicate(duplicate_id, metadata));
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(check.check_same_file(changes[target_index]));
+  DRIFTLESS_RETURN_IF_ERROR(check.check_same_file(line, changes[target_index]));
 
   const auto stored_version = std::ranges::find(line.stored_copies, id, &StoredCopy::id);
   const size_t kept_text_count =

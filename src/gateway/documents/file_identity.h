@@ -9,6 +9,10 @@ namespace driftless {
 // Returns the source of the file that line stores, or an empty string if it does not come from a file.
 std::string get_line_source(const DocumentLine& line);
 
+// Whether only its text can show that line comes from the file of the document that it amends.
+bool needs_text_digest(const DocumentLine& line, std::string_view id, const DocumentChange& target,
+                       const DocumentRules& rules);
+
 // In both functions, ids and changes are as for apply_document_line.
 
 // Returns the index in ids of the document that line changes.
