@@ -298,7 +298,7 @@ class GroupWrite {
     }
     state_.has_sent_mutations = true;
     const BulkResult result = co_await await_callback<BulkResult>([&](auto on_done) {
-      write_bulk(context_, std::move(*plan), state_.request.http.connection, std::move(on_done));
+      write_bulk(context_, std::move(*plan), make_client_connection(state_.request), std::move(on_done));
     });
     const Result<std::vector<PassageReference>> conflicts = record_result(phase, passages, result);
     if (!conflicts) {
