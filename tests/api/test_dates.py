@@ -116,7 +116,6 @@ def test_a_rewritten_value_stays_behind_its_wall(start_cluster):
         assert [passage["id"] for passage in reader.list_passages()] == ["matter-1"]
 
 
-@pytest.mark.xfail(strict=True, reason="Only a search applies the order to its filter")
 def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
     client = Client(cluster.urls[0], headers={"Date-Order": "filed=dmy"})
     client.load_passages(make_passages("filed", ["01/03/2024", "03/01/2024"]))

@@ -81,6 +81,10 @@ Result<Selection> parse_selection(const ApiRequest& request, std::initializer_li
       request.caller.audit->add_json(field, format_json(value));
     }
   }
+  const Result<DateOrderRules> date_order =
+      parse_date_order(join_header_values(request.http.headers, kDateOrderHeader));
+  DRIFTLESS_RETURN_IF_ERROR(date_order);
+  selection.requested_filter = apply_date_order_to_filter(std::move(selection.requested_filter), *date_order);
   selection.filter = attach_text_conditions(
       text_conditions, combine_filters(selection.requested_filter, request.caller.mandatory_filter));
   if (request.caller.audit) {
