@@ -18,3 +18,15 @@ outcome was unknown. The controller measured a request's age from the time at wh
 **Cost.** A creation that cannot be confirmed takes 8 s or more to fail.
 
 **Tests.** The first three of `tests/security/test_key_changes.py`.
+
+## The temporary key of a restore
+
+**Found by** an independent tester of the tools (a model). After an interrupted `restore`, its temporary admin key stayed active, so the last admin
+key with a known secret could be revoked.
+
+**Cause.** Only the process that had created the temporary key knew what it was.
+
+**Fix.** Such a key is recognized by its name, `restore-` and 24 hexadecimal digits. It does not count as the last admin key, and every later run of
+`restore` revokes it. The 8 digits of earlier releases could be a date in an operator's own key name, so the operator has to revoke those keys.
+
+**Test.** `test_temporary_key_of_a_killed_restore_is_no_last_admin_key_and_is_revoked` in `tests/backup/test_unfinished_restore.py`.

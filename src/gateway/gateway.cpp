@@ -69,6 +69,7 @@ Gateway::Gateway(GatewayOptions options)
   add_search_routes(router_, context_, search_service_);
   add_passage_routes(router_, context_);
   add_export_routes(router_, context_);
+  add_restore_routes(router_, context_);
   add_bulk_routes(router_, context_);
   add_selection_routes(router_, context_);
   add_document_routes(router_, context_);

@@ -1,4 +1,4 @@
-// Serves ExportRequest, from which backups are made.
+// Serves the requests from which backups are made.
 #pragma once
 
 #include "proto/backup.pb.h"
@@ -15,7 +15,10 @@ class ExportService {
   void stop() { export_pool_.stop(); }
 
  private:
-  void submit_export(ReplicaDataPointer data, Version after_version,
+  void handle_export(const proto::ExportRequest& request, Responder<proto::ExportResponse> respond);
+  void handle_state_request(const proto::ShardStateRequest& request,
+                            Responder<proto::ShardStateResponse> respond);
+  void submit_export(ReplicaDataPointer data, const proto::ExportRequest& request,
                      Responder<proto::ExportResponse> respond);
 
   ReplicaHost& host_;

@@ -141,7 +141,7 @@ void PassageService::submit_fenced_read(ShardId shard, Responder<Response> respo
       return;
     }
     submit_read<Response>(std::move(respond), [data = std::move(*data), read = std::move(read)]() mutable {
-      return data->access_store(read);
+      return data->check_restore_finished().and_then([&] { return data->access_store(read); });
     });
   });
 }

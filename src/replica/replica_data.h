@@ -6,6 +6,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "replica/vectors/vector_replica.h"
+#include "replication/restore_state.h"
 #include "storage/shard_store.h"
 
 namespace driftless {
@@ -25,6 +26,13 @@ class ReplicaData {
     }
     return make_error(ErrorCode::kUnavailable, "the replica of shard {} is being deleted or replaced",
                       to_underlying(store->get_shard()));
+  }
+
+  // Fails while the shard holds only a part of a backup. Every read of a client starts with it.
+  [[nodiscard]] Status check_restore_finished() const {
+    return has_unfinished_restore(store->get_state())
+               ? make_error(ErrorCode::kUnavailable, "{}", kUnfinishedRestoreMessage)
+               : Status();
   }
 
   // Call it between setting is_discarded and deleting the store's rows.

@@ -14,6 +14,9 @@ namespace json = boost::json;
 
 constexpr size_t kMaxKeyNameBytes = 128;
 constexpr size_t kMaxKeyDefinitionBytes = size_t{256} << 10;
+constexpr std::string_view kTemporaryKeyPrefix = "restore-";
+// Too many for a name that an operator chose, such as one with a date.
+constexpr size_t kTemporaryKeyDigitCount = 24;
 constexpr std::array<std::string_view, 4> kRoleNames{"none", "read", "write", "admin"};
 
 Status parse_name(const json::value& value, proto::ApiKey& key) {
@@ -48,8 +51,14 @@ json::object make_deny_filter(json::object deny) {
   return deny;
 }
 
+using FilterParser = Result<Filter> (*)(const json::value&);
+
+Result<Filter> parse_filter_without_limits(const json::value& value) {
+  return parse_filter_text(format_json(value));
+}
+
 // Refuses whatever would hide nothing.
-Status parse_deny(const json::value& value, proto::ApiKey& key) {
+Status parse_deny(const json::value& value, FilterParser parse_wall, proto::ApiKey& key) {
   if (!is_json_object(value)) {
     return make_error(ErrorCode::kInvalidArgument, "deny must be an object, got {}", abbreviate_json(value));
   }
@@ -60,24 +69,26 @@ Status parse_deny(const json::value& value, proto::ApiKey& key) {
                         abbreviate_text(field, 80), abbreviate_json(values));
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(parse_filter(make_deny_filter(value.get_object())));
+  DRIFTLESS_RETURN_IF_ERROR(parse_wall(make_deny_filter(value.get_object())));
   key.set_deny_filter(value.get_object().empty() ? "" : format_json(value));
   return {};
 }
 
-Status parse_allow(const json::value& value, proto::ApiKey& key) {
+Status parse_allow(const json::value& value, FilterParser parse_wall, proto::ApiKey& key) {
   if (view_elements(value).empty() || !std::ranges::all_of(view_elements(value), is_json_object)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "allow must be an object or a non-empty list of objects, got {}",
                       abbreviate_json(value));
   }
-  return serialize_filter(value).map([&](const std::string& text) {
+  return parse_wall(value).map([&](const Filter& filter) {
+    const std::string text = filter.conditions.empty() ? "" : format_json(value);
     key.set_allow_filter(text);
     key.set_value_rules(text.empty() ? 0 : to_underlying(ValueRules::kCurrent));
   });
 }
 
-Status parse_field(std::string_view field, const json::value& value, proto::ApiKey& key) {
+Status parse_field(std::string_view field, const json::value& value, FilterParser parse_wall,
+                   proto::ApiKey& key) {
   if (field == "name") {
     return parse_name(value, key);
   }
@@ -85,7 +96,7 @@ Status parse_field(std::string_view field, const json::value& value, proto::ApiK
     return parse_role(value, key);
   }
   if (field == "allow" || field == "deny") {
-    return value.is_null() ? Status() : (field == "allow" ? parse_allow : parse_deny)(value, key);
+    return value.is_null() ? Status() : (field == "allow" ? parse_allow : parse_deny)(value, parse_wall, key);
   }
   // Ignoring a misspelled "deny" would create a key without its wall.
   return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected name, role, allow or deny",
@@ -94,6 +105,24 @@ Status parse_field(std::string_view field, const json::value& value, proto::ApiK
 
 json::value parse_optional_filter(const std::string& text) {
   return text.empty() ? json::value() : parse_json(text).value();
+}
+
+Result<proto::ApiKey> parse_key(const json::value& document, FilterParser parse_wall) {
+  const json::object* fields = document.if_object();
+  if (fields == nullptr || !fields->contains("name") || !fields->contains("role")) {
+    return make_error(ErrorCode::kInvalidArgument, "a key must be an object with name and role, got {}",
+                      abbreviate_json(document));
+  }
+  proto::ApiKey key;
+  key.set_format_version(kApiKeyFormatVersion);
+  for (const auto& [field, value] : *fields) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, parse_wall, key));
+  }
+  if (key.role() == proto::KEY_ROLE_ADMIN && !build_mandatory_filter(key).empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an admin key cannot have allow or deny, since it can create other keys");
+  }
+  return key;
 }
 
 }  // namespace
@@ -109,21 +138,22 @@ Result<proto::ApiKey> parse_key_definition(std::string_view body) {
   }
   const auto document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
-  const json::object* fields = document->if_object();
-  if (fields == nullptr || !fields->contains("name") || !fields->contains("role")) {
-    return make_error(ErrorCode::kInvalidArgument, "a key must be an object with name and role, got {}",
-                      abbreviate_json(*document));
-  }
-  proto::ApiKey key;
-  key.set_format_version(kApiKeyFormatVersion);
-  for (const auto& [field, value] : *fields) {
-    DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, key));
-  }
-  if (key.role() == proto::KEY_ROLE_ADMIN && !build_mandatory_filter(key).empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "an admin key cannot have allow or deny, since it can create other keys");
-  }
-  return key;
+  return parse_key(*document, parse_filter);
+}
+
+Result<proto::ApiKey> parse_exported_key(const json::value& definition) {
+  return parse_key(definition, parse_filter_without_limits);
+}
+
+std::string generate_temporary_key_name() {
+  return std::string(kTemporaryKeyPrefix) + encode_hex(generate_random_bytes(kTemporaryKeyDigitCount / 2));
+}
+
+bool is_temporary_key(const proto::ApiKey& key) {
+  const std::string& name = key.name();
+  return key.role() == proto::KEY_ROLE_ADMIN && name.starts_with(kTemporaryKeyPrefix) &&
+         name.size() == kTemporaryKeyPrefix.size() + kTemporaryKeyDigitCount &&
+         name.find_first_not_of("0123456789abcdef", kTemporaryKeyPrefix.size()) == std::string::npos;
 }
 
 json::object format_key(const proto::ApiKey& key) {

@@ -23,6 +23,12 @@ std::string generate_key_secret();
 
 // Parses {"name", "role", "allow", "deny"}. The result has no secret and no revision.
 [[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body);
+// The same without the limits on size, values and conditions, for a key that some release has accepted.
+[[nodiscard]] Result<proto::ApiKey> parse_exported_key(const boost::json::value& definition);
+
+// `restore` creates such an admin key for itself. Its secret is lost when that process ends.
+std::string generate_temporary_key_name();
+bool is_temporary_key(const proto::ApiKey& key);
 
 // Returns the same fields and "revoked", but nothing about the secret.
 boost::json::object format_key(const proto::ApiKey& key);

@@ -45,7 +45,7 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_r
   fields.erase("value_rules");
   fields.erase("secret_sha256");
   fields.erase("revoked");
-  return parse_key_definition(format_json(*document)).map([&](proto::ApiKey key) {
+  return parse_exported_key(*document).map([&](proto::ApiKey key) {
     key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
     key.set_is_revoked(is_revoked.get_bool());
     key.set_value_rules(key.allow_filter().empty() ? 0 : to_underlying(rules));

@@ -89,7 +89,8 @@ Result<std::vector<proto::ApiKey>> KeyTable::plan_change(const proto::KeyTableRe
     }
   }
   if (std::ranges::none_of(keys_by_secret_hash, [](const auto& entry) {
-        return entry.second->role() == proto::KEY_ROLE_ADMIN && !entry.second->is_revoked();
+        return entry.second->role() == proto::KEY_ROLE_ADMIN && !entry.second->is_revoked() &&
+               !is_temporary_key(*entry.second);
       })) {
     return make_error(ErrorCode::kConflict, "the cluster would have no admin key: create one first");
   }

@@ -284,3 +284,18 @@ def test_repetition_reports_no_success_if_a_later_write_has_copied_what_it_had_t
     for status in (503, 409, 409):
         assert "send a request with a new key" in request.send().expect_error(status)
     assert cluster.client.count_passages(matter_filter | {"client": "acme"}) == 1
+
+
+def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=3)
+    document_id, _ = interrupt_amendment(source, {})
+    source.run_command("backup", tmp_path)
+    target.run_command("restore", tmp_path)
+    assert "write or delete it again" in read_document(target, document_id).expect_error(409)
+    assert (
+        write_documents(
+            target, {"id": document_id, "delete": True}, make_document(document_id, make_clauses(2))
+        )["errors"]
+        == []
+    )
+    assert len(read_document(target, document_id).expect_json()["passages"]) == 2

@@ -123,7 +123,10 @@ class Maintenance:
         for path in sorted(directory.glob("passages-*.jsonl.gz")):
             for passage in map(json.loads, gzip.decompress(path.read_bytes()).splitlines()):
                 shard = compute_shard(passage["id"], settings.shard_count)
-                shards[shard][passage["id"]] = compact_passage(passage, settings.text_indexes)
+                if passage.get("delete"):
+                    del shards[shard][passage["id"]]
+                else:
+                    shards[shard][passage["id"]] = compact_passage(passage, settings.text_indexes)
         for shard, passages in enumerate(shards):
             self._write_record("export", start, shard=shard, passages=list(passages.values()))
         shutil.rmtree(directory)

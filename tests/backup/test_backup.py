@@ -96,21 +96,24 @@ def test_restore_switches_an_empty_cluster_to_the_model_of_the_backup(
     source, backup_directory, start_cluster, sample_passages, model_path
 ):
     target = start_cluster(model=None)
-    assert "space upgrade" in target.run_command("restore", backup_directory, "--merge", check=False).stderr
     target.run_command("restore", backup_directory)
     assert target.client.get_cluster_state()["space"] == get_model_space(model_path)
     check_same_answers(source, target, sample_passages)
 
 
-def test_restore_needs_merge_for_a_cluster_with_passages(backup_directory, start_cluster):
-    target = start_cluster()
+def test_restore_refuses_a_cluster_with_passages(backup_directory, start_cluster):
+    target = start_cluster(model=None)
+    space = target.client.get_cluster_state()["space"]
     target.client.put_passage("edited", "newer text")
     target.client.put_passage("other", "other text")
-    result = target.run_command("restore", backup_directory, check=False)
-    assert result.returncode == 1 and "--merge" in result.stderr
-    assert target.client.get_passage("edited")["text"] == "newer text"
+    for flags in ([], ["--merge"]):
+        result = target.run_command("restore", backup_directory, *flags, check=False)
+        assert result.returncode == 1 and "not empty" in result.stderr and "driftless load" in result.stderr
+        assert target.client.get_passage("edited")["text"] == "newer text"
+        assert target.client.count_passages() == 2
+        assert target.client.get_cluster_state()["space"] == space
 
-    target.run_command("restore", backup_directory, "--merge")
+    target.run_command("load", "--date-order", "keep", *sorted(backup_directory.glob("passages-*.jsonl.gz")))
     assert target.client.get_passage("edited")["text"] == "second text"
     assert target.client.get_passage("other") is not None
 
@@ -133,7 +136,7 @@ DAMAGES = [
     ("manifest.json", lambda path: path.unlink(), "not a complete backup"),
     ("manifest.json", lambda path: path.write_text("[]"), "wrong type"),
     ("manifest.json", lambda path: edit_manifest(path, passage_files=[]), "checksum does not match"),
-    ("manifest.json", lambda path: edit_manifest(path, format_version=3), "format_version is 3"),
+    ("manifest.json", lambda path: edit_manifest(path, format_version=4), "format_version is 4"),
 ]
 
 
@@ -176,6 +179,7 @@ def test_empty_cluster_has_a_restorable_backup(start_cluster, tmp_path):
         ("shard=-1", "from 0 to 3"),
         ("shard=0&after=x", "after is"),
         ("shard=0&after=18446744073709551615", "after is"),
+        ("shard=0&after=5&last=4", "last is"),
         ("shard=0&cursor=1", "unknown parameter"),
     ],
 )

@@ -1,6 +1,8 @@
 """A backup holds the API keys, and a restore installs them before any passage."""
 
 import hashlib
+import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -54,7 +56,7 @@ def test_restore_never_opens_the_passages(source, start_cluster, flags):
     with ThreadPoolExecutor() as executor:
         restore = executor.submit(target.run_command, "restore", source.directory, *flags)
         while not restore.done():
-            target.get_client(1).send_request("GET", "/v1/passages/hidden").expect_error(401, 404)
+            target.get_client(1).send_request("GET", "/v1/passages/hidden").expect_error(401, 404, 503)
     assert "203 API keys restored" in restore.result().stdout
     assert connect(target, "ann").get_passage("visible") and not connect(target, "ann").get_passage("hidden")
     connect(target, "former").send_request("GET", "/v1/passages/visible").expect_error(401)
@@ -90,3 +92,50 @@ def test_restore_undoes_no_key_or_revocation_of_the_target(source, start_cluster
 )
 def test_bad_import_is_refused(source, keys, status, expected_text):
     assert expected_text in import_keys(connect(source.cluster, "root"), keys).expect_error(status)
+
+
+def make_largest_definition():
+    definition = {
+        "name": "ann",
+        "role": "read",
+        "deny": {"client": [f"client-{index:020}" for index in range(8700)]},
+    }
+    text = json.dumps(definition, separators=(",", ":"))
+    return text.replace('"]', "x" * ((256 << 10) - len(text)) + '"]').encode()
+
+
+def test_key_at_the_size_limit_is_restored(start_cluster, tmp_path):
+    cluster, target = start_cluster(shards=1), start_cluster(shards=1)
+    import_keys(cluster.client, [make_key("root", "admin")]).expect_json()
+    key = connect(cluster, "root").send_request("POST", "/v1/keys", make_largest_definition()).expect_json()
+    cluster.run_command("backup", tmp_path, "--api-key", "root")
+    target.run_command("restore", tmp_path)
+    assert connect(target, key["secret"]).count_passages() == 0
+
+
+def copy_backup_with_keys(source_directory, directory, keys):
+    shutil.copytree(source_directory, directory)
+    content = encode_json_lines(keys)
+    (directory / "api-keys.ndjson").write_bytes(content)
+    manifest = json.loads((directory / "manifest.json").read_text())
+    manifest["keys"] |= {"size_bytes": len(content), "sha256": hashlib.sha256(content).hexdigest()}
+    del manifest["sha256"]
+    manifest["sha256"] = hashlib.sha256(json.dumps(manifest, separators=(",", ":")).encode()).hexdigest()
+    (directory / "manifest.json").write_text(json.dumps(manifest))
+    return directory
+
+
+def test_restore_skips_only_an_invalid_key_and_only_on_request(source, start_cluster, tmp_path):
+    # Release 41f7d39 had no limit on the number of denied fields.
+    wall = {f"field{index}": "x" for index in range(70)} | {"client": "acme"}
+    keys = [make_key("root", "admin"), make_key("wide", deny=wall), make_key("invalid", deny={"client": []})]
+    directory = copy_backup_with_keys(source.directory, tmp_path / "backup", keys)
+    target = start_cluster(shards=1)
+    for flags in (["--verify-only"], []):
+        result = target.run_command("restore", directory, *flags, check=False)
+        assert result.returncode == 1 and "1 API keys cannot be restored" in result.stderr
+    assert target.client.count_passages() == 0
+    target.run_command("restore", directory, "--skip-invalid")
+    assert connect(target, "wide").get_passage("visible") and not connect(target, "wide").get_passage(
+        "hidden"
+    )

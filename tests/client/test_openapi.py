@@ -87,12 +87,15 @@ def api(cluster):
     return DescribedApi(cluster.client)
 
 
-def test_every_operation_replies_as_described(api, cluster, other_model_path):
+def test_every_operation_replies_as_described(api, cluster, other_model_path, start_cluster):
     call_passage_operations(api)
     call_drift_operations(api, cluster)
     call_admin_operations(api, cluster, other_model_path)
     call_key_operations(api)
-    assert api.succeeded_ids == set(api.operations)
+    empty_api = DescribedApi(start_cluster(shards=1).client)
+    empty_api.call_operation("beginRestore")
+    empty_api.call_operation("finishRestore", b"")
+    assert api.succeeded_ids | empty_api.succeeded_ids == set(api.operations)
 
 
 def call_passage_operations(api):
@@ -140,8 +143,8 @@ def call_drift_operations(api, cluster):
 
 
 def call_admin_operations(api, cluster, other_model_path):
-    api.call_operation("exportPassages")
-    api.call_operation("exportModel")
+    for operation_id in ("exportPassages", "exportIds", "exportState", "exportDocuments", "exportModel"):
+        api.call_operation(operation_id)
     api.call_operation("getErasure", id=api.call_operation("startErasure")["id"])
 
     for operation_id in ("startDrain", "endDrain", "startDrain"):

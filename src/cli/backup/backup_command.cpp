@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/backup/export_client.h"
+#include "cli/backup/changed_documents.h"
 #include "cli/backup/key_backup.h"
 #include "cli/backup/passage_writer.h"
 #include "cli/client/progress_bar.h"
@@ -44,57 +44,92 @@ double estimate_passage_count(GatewayClient& client) {
 }
 
 // Takes pages from several shards in rotation, so that a restore also writes to several shards at a time.
-Status export_passages(GatewayClient& client, const BackupOptions& options, uint32_t shard_count,
-                       ProgressBar& progress, BackupManifest& manifest) {
-  const double expected_count = estimate_passage_count(client);
-  PassageWriter writer(options.directory);
+Result<std::vector<PageRange>> export_pages(const ExportClient& client, uint32_t concurrency,
+                                            size_t shard_count, PassageWriter& writer,
+                                            Callback<void(uint64_t line_count)> on_page) {
+  std::vector<PageRange> ranges;
   std::deque<std::future<Result<ExportPage>>> pages;
-  const auto request_page = [&](ExportCursor cursor) {
-    pages.push_back(std::async(std::launch::async, fetch_page, std::ref(client), std::move(cursor)));
+  const auto request_page = [&](const ExportCursor& cursor) {
+    pages.push_back(std::async(std::launch::async, &ExportClient::fetch_page, &client, cursor));
   };
   uint32_t started_count = 0;
   while (started_count < shard_count || !pages.empty()) {
-    while (started_count < shard_count && pages.size() < options.concurrency) {
+    while (started_count < shard_count && pages.size() < concurrency) {
       request_page({.shard = ShardId{started_count++}});
     }
     Result<ExportPage> page = pages.front().get();
     pages.pop_front();
     DRIFTLESS_RETURN_IF_ERROR(page);
-    if (page->next) {
-      request_page(*page->next);
+    Version last_version = std::numeric_limits<Version>::max();
+    if (const std::optional<ExportCursor>& next = page->next) {
+      last_version = next->after_version;
+      request_page(*next);
     }
-    manifest.line_count += std::ranges::count(page->lines, '\n');
-    progress.update(manifest.line_count, std::min(1.0, manifest.line_count / expected_count));
+    if (const uint64_t line_count = std::ranges::count(page->lines, '\n'); line_count != 0) {
+      ranges.push_back({page->cursor.shard, page->cursor.after_version, last_version, line_count});
+      on_page(line_count);
+    }
     DRIFTLESS_RETURN_IF_ERROR(writer.add_page(std::move(page->lines)));
   }
+  return ranges;
+}
+
+Status save_passages(const ExportClient& client, const BackupOptions& options, double expected_count,
+                     ProgressBar& progress, BackupManifest& manifest) {
+  Result<WriteActivity> start = client.fetch_write_activity();
+  DRIFTLESS_RETURN_IF_ERROR(start);
+  PassageWriter writer(options.directory);
+  auto pages = export_pages(
+      client, options.concurrency, start->last_versions.size(), writer, [&](uint64_t line_count) {
+        manifest.line_count += line_count;
+        progress.update(manifest.line_count, std::min(1.0, manifest.line_count / expected_count));
+      });
+  DRIFTLESS_RETURN_IF_ERROR(pages);
+  Result<WriteActivity> end = client.fetch_write_activity();
+  DRIFTLESS_RETURN_IF_ERROR(end);
+
+  PassageExport exported{std::move(*start), std::move(*end), std::move(*pages)};
+  const Result<std::vector<BackupFile>> page_files = writer.finish();
+  DRIFTLESS_RETURN_IF_ERROR(page_files);
+  for (const BackupFile& file : *page_files) {
+    exported.files.push_back(options.directory / file.name);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(export_changed_documents(client, exported, writer, manifest));
   return writer.finish().map(
       [&](std::vector<BackupFile> files) { manifest.passage_files = std::move(files); });
 }
 
-Status save_keys(GatewayClient& client, const fs::path& directory, BackupManifest& manifest) {
-  return export_keys(client)
+Status save_keys(const ExportClient& client, const std::string& start_lines, const fs::path& directory,
+                 BackupManifest& manifest) {
+  return client.fetch_key_lines()
+      .and_then([&](const std::string& end_lines) { return select_backup_keys(start_lines, end_lines); })
       .and_then(
           [&](const std::string& lines) { return write_backup_file(directory, "api-keys.ndjson", lines); })
       .map([&](BackupFile file) { manifest.keys = std::move(file); });
 }
 
-Status create_backup(GatewayClient& client, const BackupOptions& options) {
+Status save_model(const ExportClient& client, const fs::path& directory, BackupManifest& manifest) {
+  const Result<ModelBundlePointer> model = client.fetch_model();
+  DRIFTLESS_RETURN_IF_ERROR(model);
+  manifest.space = format_space_id((*model)->get_space());
+  return write_backup_file(directory, "model.bin", (*model)->get_bytes()).map([&](BackupFile file) {
+    manifest.model = std::move(file);
+  });
+}
+
+Status create_backup(GatewayClient& gateway, const BackupOptions& options) {
   ProgressBar progress("passages");
   BackupManifest manifest{.start_time = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))};
-  const Result<ExportSettings> settings = fetch_export_settings(client);
-  DRIFTLESS_RETURN_IF_ERROR(settings);
+  const Result<ExportClient> client = ExportClient::connect(gateway);
+  DRIFTLESS_RETURN_IF_ERROR(client);
+  const Result<std::string> start_key_lines = client->fetch_key_lines();
+  DRIFTLESS_RETURN_IF_ERROR(start_key_lines);
   DRIFTLESS_RETURN_IF_ERROR(create_empty_directory(options.directory));
-  const Result<BackupFile> model_file =
-      write_backup_file(options.directory, "model.bin", settings->model->get_bytes());
-  DRIFTLESS_RETURN_IF_ERROR(model_file);
-  manifest.model = *model_file;
-  manifest.space = format_space_id(settings->model->get_space());
 
-  // The keys come last, so that they are at least as new as every passage that they protect.
   const Status exported =
-      export_passages(client, options, settings->shard_count, progress, manifest).and_then([&] {
-        return save_keys(client, options.directory, manifest);
-      });
+      save_passages(*client, options, estimate_passage_count(gateway), progress, manifest)
+          .and_then([&] { return save_keys(*client, *start_key_lines, options.directory, manifest); })
+          .and_then([&] { return save_model(*client, options.directory, manifest); });
   progress.clear();
   if (!exported) {
     return make_error(exported.error().code, "the backup in {} is incomplete: {}", options.directory.string(),

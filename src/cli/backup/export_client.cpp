@@ -3,53 +3,127 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/backup_headers.h"
 #include "common/hash.h"
+#include "common/json.h"
+#include "common/passages/line_reader.h"
 
 namespace driftless {
+namespace {
 
-Result<ExportSettings> fetch_export_settings(GatewayClient& client) {
-  Result<HttpResponse> response = client.send_with_retries({.target = "/v1/export/model"});
-  DRIFTLESS_RETURN_IF_ERROR(response);
-  const std::string_view header = find_header(response->headers, "Driftless-Shard-Count");
-  uint32_t shard_count = 0;
-  std::from_chars(header.data(), header.data() + header.size(), shard_count);
-  if (shard_count == 0) {
-    return make_error(ErrorCode::kUnavailable, "Driftless-Shard-Count is \"{}\": expected a positive integer",
-                      header);
-  }
-  return ModelBundle::parse(std::move(response->body)).map([shard_count](ModelBundlePointer model) {
-    return ExportSettings{std::move(model), shard_count};
+namespace json = boost::json;
+
+// The length of proto::UnfinishedDocument::id_digest.
+constexpr size_t kIdDigestBytes = 16;
+
+std::optional<uint64_t> find_integer_header(const HttpResponse& response, std::string_view name) {
+  const std::string_view text = find_header(response.headers, name);
+  uint64_t value = 0;
+  return std::from_chars(text.data(), text.data() + text.size(), value).ec == std::errc()
+             ? std::optional(value)
+             : std::nullopt;
+}
+
+Result<json::value> parse_body(const HttpResponse& response) {
+  return parse_json(response.body);
+}
+
+}  // namespace
+
+bool WriteActivity::has_open_write(std::string_view document_id) const {
+  return locked_id_hashes.contains(hash_bytes(document_id)) ||
+         unfinished_id_digests.contains(encode_hex(compute_sha256(document_id).substr(0, kIdDigestBytes)));
+}
+
+Result<ExportClient> ExportClient::connect(GatewayClient& client) {
+  return client.send_with_retries({.target = "/v1/export/state"}).map([&](const HttpResponse& response) {
+    return ExportClient(client, find_header(response.headers, kClusterIdHeader));
   });
 }
 
-Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor) {
-  Result<HttpResponse> response =
-      client.send_with_retries({.target = fmt::format("/v1/export/passages?shard={}&after={}",
-                                                      to_underlying(cursor.shard), cursor.after)});
+Result<HttpResponse> ExportClient::send_request(const HttpRequest& request) const {
+  Result<HttpResponse> response = client_->send_with_retries(request);
   DRIFTLESS_RETURN_IF_ERROR(response);
-  ExportPage page{.lines = std::move(response->body)};
-  const std::string_view expected_digest = find_header(response->headers, "Driftless-Page-Digest");
-  if (const std::string digest = fmt::format("{:016x}", hash_bytes(page.lines)); digest != expected_digest) {
-    return make_error(ErrorCode::kCorruption,
-                      "a page of shard {} has digest {}, but Driftless-Page-Digest is \"{}\"",
-                      to_underlying(cursor.shard), digest, expected_digest);
+  const std::string_view expected_digest = find_header(response->headers, kPageDigestHeader);
+  if (const std::string digest = format_page_digest(hash_bytes(response->body)); digest != expected_digest) {
+    return make_error(ErrorCode::kCorruption, "the reply to {} has digest {}, but {} is \"{}\"",
+                      request.target, digest, kPageDigestHeader, expected_digest);
   }
+  if (const std::string_view cluster_id = find_header(response->headers, kClusterIdHeader);
+      cluster_id != cluster_id_) {
+    return make_error(ErrorCode::kClusterMismatch,
+                      "the URL leads to another cluster than at the start: expected cluster ID {}, got {}",
+                      cluster_id_, cluster_id);
+  }
+  return response;
+}
+
+Result<WriteActivity> ExportClient::fetch_write_activity() const {
+  return send_request({.target = "/v1/export/state"}).and_then(parse_body).map([](const json::value& state) {
+    return WriteActivity{json::value_to<std::vector<Version>>(state.at("last_versions")),
+                         json::value_to<std::set<uint64_t>>(state.at("locked_id_hashes")),
+                         json::value_to<std::set<std::string>>(state.at("unfinished_id_digests"))};
+  });
+}
+
+Result<ModelBundlePointer> ExportClient::fetch_model() const {
+  return send_request({.target = "/v1/export/model"}).and_then([](HttpResponse response) {
+    return ModelBundle::parse(std::move(response.body));
+  });
+}
+
+Result<std::string> ExportClient::fetch_key_lines() const {
+  return send_request({.target = "/v1/export/keys"}).map([](HttpResponse response) {
+    return std::move(response.body);
+  });
+}
+
+Result<ExportPage> ExportClient::fetch_page(const ExportCursor& cursor) const {
+  Result<HttpResponse> response =
+      send_request({.target = fmt::format("/v1/export/passages?shard={}&after={}",
+                                          to_underlying(cursor.shard), cursor.after_version)});
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  ExportPage page{.cursor = cursor, .lines = std::move(response->body)};
   const uint64_t line_count = cursor.line_count + std::ranges::count(page.lines, '\n');
-  if (const std::string_view after = find_header(response->headers, "Driftless-Next-Cursor");
-      !after.empty()) {
-    page.next = ExportCursor{cursor.shard, std::string(after), line_count};
+  if (const std::optional<Version> version = find_integer_header(*response, kNextCursorHeader)) {
+    page.next = ExportCursor{cursor.shard, *version, line_count};
     return page;
   }
   // A passage that was edited or deleted during the export adds a line without adding to the count.
-  const std::string_view header = find_header(response->headers, "Driftless-Passage-Count");
-  uint64_t passage_count = 0;
-  if (std::from_chars(header.data(), header.data() + header.size(), passage_count).ec != std::errc() ||
-      line_count < passage_count) {
-    return make_error(ErrorCode::kCorruption,
-                      "shard {} ended after {} lines, but Driftless-Passage-Count is \"{}\"",
-                      to_underlying(cursor.shard), line_count, header);
+  const std::optional<uint64_t> passage_count = find_integer_header(*response, kPassageCountHeader);
+  if (!passage_count || line_count < *passage_count) {
+    return make_error(ErrorCode::kCorruption, "shard {} ended after {} lines, but {} is \"{}\"",
+                      to_underlying(cursor.shard), line_count, kPassageCountHeader,
+                      find_header(response->headers, kPassageCountHeader));
   }
   return page;
+}
+
+Result<std::set<std::string>> ExportClient::fetch_live_ids(ShardId shard, Version after_version,
+                                                           Version last_version) const {
+  std::set<std::string> ids;
+  while (after_version < last_version) {
+    const Result<HttpResponse> response =
+        send_request({.target = fmt::format("/v1/export/ids?shard={}&after={}&last={}", to_underlying(shard),
+                                            after_version, last_version)});
+    DRIFTLESS_RETURN_IF_ERROR(response);
+    DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(response->body, [&](const InputLine& line) {
+      return parse_json(line.text).map([&](const json::value& id) { ids.emplace(id.as_string()); });
+    }));
+    after_version = find_integer_header(*response, kNextCursorHeader).value_or(last_version);
+  }
+  return ids;
+}
+
+Result<DocumentPage> ExportClient::fetch_documents(std::span<const std::string> document_ids) const {
+  const json::array ids(document_ids.begin(), document_ids.end());
+  return send_request({"POST", "/v1/export/documents", format_json(ids)})
+      .and_then(parse_body)
+      .map([](const json::value& page) {
+        return DocumentPage{json::value_to<size_t>(page.at("document_count")),
+                            json::value_to<std::string>(page.at("lines")),
+                            json::value_to<std::vector<std::string>>(page.at("unfinished_documents"))};
+      });
 }
 
 }  // namespace driftless

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "cli/client/client_options.h"
 #include "embedding/model/model_bundle.h"
@@ -11,25 +14,62 @@ namespace driftless {
 
 struct ExportCursor {
   ShardId shard{};
-  std::string after = "0";
+  Version after_version = 0;
   uint64_t line_count = 0;  // Of the shard's earlier pages.
 };
 
 struct ExportPage {
+  ExportCursor cursor;
   std::string lines;
   // Unset on the shard's last page.
   std::optional<ExportCursor> next;
 };
 
-struct ExportSettings {
-  ModelBundlePointer model;  // Of the space that queries run in.
-  uint32_t shard_count = 0;
+// The reply of GET /v1/export/state.
+struct WriteActivity {
+  std::vector<Version> last_versions;  // By shard.
+  std::set<uint64_t> locked_id_hashes;
+  std::set<std::string> unfinished_id_digests;
+
+  bool has_open_writes() const { return !locked_id_hashes.empty() || !unfinished_id_digests.empty(); }
+  // Whether a write of the document was running or had failed.
+  bool has_open_write(std::string_view document_id) const;
 };
 
-// Unlike the cluster state, this needs no controller.
-[[nodiscard]] Result<ExportSettings> fetch_export_settings(GatewayClient& client);
-// Fails with kCorruption if the page is damaged, or if it is the last one and the shard has more passages
-// than its pages had lines.
-[[nodiscard]] Result<ExportPage> fetch_page(GatewayClient& client, const ExportCursor& cursor);
+struct DocumentPage {
+  size_t document_count = 0;
+  std::string lines;
+  std::vector<std::string> unfinished_documents;  // As in BackupManifest.
+};
+
+// Every call fails if its reply is damaged, or comes from another cluster than the first. None needs a
+// controller. Thread-safe.
+class ExportClient {
+ public:
+  // client must outlive the result.
+  [[nodiscard]] static Result<ExportClient> connect(GatewayClient& client);
+
+  [[nodiscard]] Result<WriteActivity> fetch_write_activity() const;
+  // Of the space that queries run in.
+  [[nodiscard]] Result<ModelBundlePointer> fetch_model() const;
+  [[nodiscard]] Result<std::string> fetch_key_lines() const;
+  // Fails with kCorruption if the page is the last one, and the shard has more passages than its pages had
+  // lines.
+  [[nodiscard]] Result<ExportPage> fetch_page(const ExportCursor& cursor) const;
+  // Returns the IDs of the live passages with a version above after_version and up to last_version.
+  [[nodiscard]] Result<std::set<std::string>> fetch_live_ids(ShardId shard, Version after_version,
+                                                             Version last_version) const;
+  // Returns one whole version of each document in a non-empty prefix of document_ids.
+  [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids) const;
+
+ private:
+  ExportClient(GatewayClient& client, std::string_view cluster_id)
+      : client_(&client), cluster_id_(cluster_id) {}
+
+  Result<HttpResponse> send_request(const HttpRequest& request) const;
+
+  GatewayClient* client_;
+  std::string cluster_id_;
+};
 
 }  // namespace driftless

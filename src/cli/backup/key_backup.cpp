@@ -4,6 +4,8 @@
 #include <set>
 
 #include "common/hash.h"
+#include "common/json.h"
+#include "common/passages/line_reader.h"
 #include "security/api_key.h"
 #include "security/key_export.h"
 #include "security/key_table.h"
@@ -12,7 +14,7 @@ namespace driftless {
 namespace {
 
 bool is_active_admin(const proto::ApiKey& key) {
-  return key.role() == proto::KEY_ROLE_ADMIN && !key.is_revoked();
+  return key.role() == proto::KEY_ROLE_ADMIN && !key.is_revoked() && !is_temporary_key(key);
 }
 
 // Imports and removes as many of the first keys as one request may hold.
@@ -30,8 +32,19 @@ Status import_batch(GatewayClient& client, std::deque<proto::ApiKey>& keys) {
   return {};
 }
 
+Result<ParsedKeys> fetch_installed_keys(GatewayClient& client) {
+  return client.send_with_retries({.target = "/v1/export/keys"}).map([](const HttpResponse& response) {
+    return parse_key_lines(response.body);
+  });
+}
+
+Status revoke_key(GatewayClient& client, const std::string& name) {
+  DRIFTLESS_RETURN_IF_ERROR(client.send_with_retries({"DELETE", "/v1/keys/" + name}));
+  return {};
+}
+
 Status report_name_conflicts(GatewayClient& client, const proto::KeyList& list) {
-  const auto installed = export_keys(client).map(parse_key_lines);
+  const auto installed = fetch_installed_keys(client);
   DRIFTLESS_RETURN_IF_ERROR(installed);
   std::set<std::string> secret_hashes;
   for (const proto::ApiKey& key : installed->list.keys()) {
@@ -52,10 +65,29 @@ Status report_name_conflicts(GatewayClient& client, const proto::KeyList& list) 
 
 }  // namespace
 
-Result<std::string> export_keys(GatewayClient& client) {
-  return client.send_with_retries({.target = "/v1/export/keys"}).map([](HttpResponse response) {
-    return std::move(response.body);
-  });
+Result<std::string> select_backup_keys(std::string_view start_lines, std::string_view end_lines) {
+  std::set<std::string> start_names;
+  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(start_lines, [&](const InputLine& line) {
+    return parse_json(line.text).map(
+        [&](const boost::json::value& key) { start_names.emplace(key.at("name").as_string()); });
+  }));
+  std::string lines;
+  bool has_admin_key = false;
+  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(end_lines, [&](const InputLine& line) {
+    return parse_json(line.text).map([&](const boost::json::value& key) {
+      if (const std::string name(key.at("name").as_string()); !start_names.contains(name)) {
+        fmt::print(stderr, "API key {} is not saved: it was created during the backup\n", name);
+        return;
+      }
+      has_admin_key |= key.at("role") == "admin" && !key.at("revoked").as_bool();
+      lines.append(line.text).push_back('\n');
+    });
+  }));
+  if (!end_lines.empty() && !has_admin_key) {
+    return make_error(ErrorCode::kConflict,
+                      "all valid admin keys were created during the backup: take another");
+  }
+  return lines;
 }
 
 Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
@@ -93,7 +125,7 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
     proto::ApiKey temporary_key;
     if (!is_own_key(keys.front())) {
       secret = generate_key_secret();
-      temporary_key.set_name("restore-" + encode_hex(generate_random_bytes(4)));
+      temporary_key.set_name(generate_temporary_key_name());
       temporary_key.set_role(proto::KEY_ROLE_ADMIN);
       temporary_key.set_secret_sha256(compute_sha256(secret));
       keys.push_front(temporary_key);
@@ -109,11 +141,15 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
   return report_name_conflicts(*client_, list);
 }
 
-Status KeyInstaller::revoke_temporary_key() {
-  if (!temporary_key_name_.empty()) {
-    DRIFTLESS_RETURN_IF_ERROR(client_->send_with_retries({"DELETE", "/v1/keys/" + temporary_key_name_}));
+Status KeyInstaller::revoke_temporary_keys() {
+  const Result<ParsedKeys> installed = fetch_installed_keys(*client_);
+  DRIFTLESS_RETURN_IF_ERROR(installed);
+  for (const proto::ApiKey& key : installed->list.keys()) {
+    if (is_temporary_key(key) && !key.is_revoked() && key.name() != temporary_key_name_) {
+      DRIFTLESS_RETURN_IF_ERROR(revoke_key(*client_, key.name()));
+    }
   }
-  return {};
+  return temporary_key_name_.empty() ? Status() : revoke_key(*client_, temporary_key_name_);
 }
 
 }  // namespace driftless

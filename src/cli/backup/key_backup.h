@@ -6,8 +6,12 @@
 
 namespace driftless {
 
-// Returns the lines of GET /v1/export/keys.
-[[nodiscard]] Result<std::string> export_keys(GatewayClient& client);
+// The arguments are the lines of GET /v1/export/keys from before and after the export of the passages.
+// Returns the earlier keys with the later revocations: a new key's wall may rest on an update that the export
+// lacks, and the export may hold a passage that was written after a revocation. Fails if that leaves no admin
+// key.
+[[nodiscard]] Result<std::string> select_backup_keys(std::string_view start_lines,
+                                                     std::string_view end_lines);
 
 // A client that stays an administrator while it turns on the access control of the cluster.
 class KeyInstaller {
@@ -21,7 +25,8 @@ class KeyInstaller {
   // After success, no gateway serves without these keys. In an open cluster it adds a temporary admin key,
   // unless options.api_key is one of the admin keys.
   [[nodiscard]] Status install_keys(const proto::KeyList& list);
-  [[nodiscard]] Status revoke_temporary_key();
+  // Also revokes those of interrupted restores. The client may have lost its access afterwards.
+  [[nodiscard]] Status revoke_temporary_keys();
 
  private:
   Status use_secret(const std::string& secret);

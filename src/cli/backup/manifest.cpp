@@ -31,10 +31,10 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
   Result<json::value> document = parse_json(text);
   DRIFTLESS_RETURN_IF_ERROR(document);
   json::object& fields = document->as_object();
-  const bool has_keys = fields.at("format_version") == kBackupFormatVersion;
-  if (!has_keys && fields.at("format_version") != 1) {
-    return make_error(ErrorCode::kInvalidArgument, "format_version is {}, but this release reads 1 and {}",
-                      abbreviate_json(fields.at("format_version")), kBackupFormatVersion);
+  const json::value version = fields.at("format_version");
+  if (version != 1 && version != 2 && version != kBackupFormatVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "format_version is {}, but this release reads 1 to {}",
+                      abbreviate_json(version), kBackupFormatVersion);
   }
   const json::value checksum = fields.at(kChecksumField);
   fields.stable_erase(kChecksumField);
@@ -44,8 +44,13 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
   BackupManifest manifest{.start_time = json::value_to<std::string>(fields.at("start_time")),
                           .space = json::value_to<std::string>(fields.at("space")),
                           .line_count = json::value_to<uint64_t>(fields.at("line_count")),
-                          .model = parse_file(fields.at("model"))};
-  if (has_keys) {
+                          .model = parse_file(fields.at("model")),
+                          .backup_id = hash_bytes(checksum.as_string().subview()) | 1};
+  if (version == kBackupFormatVersion) {
+    manifest.unfinished_documents =
+        json::value_to<std::vector<std::string>>(fields.at("unfinished_documents"));
+  }
+  if (version != 1) {
     manifest.keys = parse_file(fields.at("keys"));
   }
   for (const json::value& file : fields.at("passage_files").as_array()) {
@@ -94,7 +99,8 @@ Status write_manifest(const std::filesystem::path& directory, const BackupManife
                       {"line_count", manifest.line_count},
                       {"model", format_file(manifest.model)},
                       {"keys", format_file(manifest.keys.value())},
-                      {"passage_files", std::move(passage_files)}};
+                      {"passage_files", std::move(passage_files)},
+                      {"unfinished_documents", json::value_from(manifest.unfinished_documents)}};
   const std::string checksum = compute_checksum(json::serialize(fields));
   fields[kChecksumField] = checksum;
   return write_file_atomically(directory / kManifestName, json::serialize(fields) + '\n');

@@ -10,7 +10,7 @@
 
 namespace driftless {
 
-inline constexpr uint32_t kBackupFormatVersion = 2;
+inline constexpr uint32_t kBackupFormatVersion = 3;
 
 struct BackupFile {
   std::string name;
@@ -28,6 +28,11 @@ struct BackupManifest {
   std::optional<BackupFile> keys;
   // In the order of loading: a later line for one ID replaces an earlier one.
   std::vector<BackupFile> passage_files;
+  // For each document whose last write had failed, a proto::UnfinishedDocument in Base64. Empty before
+  // format 3.
+  std::vector<std::string> unfinished_documents;
+  // Derived from the manifest's checksum, and never zero. Set by verify_backup.
+  uint64_t backup_id = 0;
 };
 
 // Writes the file durably.

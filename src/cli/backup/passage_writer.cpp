@@ -60,7 +60,7 @@ Result<std::vector<BackupFile>> PassageWriter::finish() {
   if (!open_file_content_.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(write_open_file());
   }
-  return std::move(files_);
+  return files_;
 }
 
 }  // namespace driftless

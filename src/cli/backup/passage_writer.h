@@ -21,7 +21,7 @@ class PassageWriter {
 
   // lines must end with a line terminator, or be empty.
   [[nodiscard]] Status add_page(std::string lines);
-  // Returns the files, once they are durable.
+  // Returns all files so far, once they are durable. A further page begins a new file.
   [[nodiscard]] Result<std::vector<BackupFile>> finish();
 
  private:

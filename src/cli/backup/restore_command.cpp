@@ -1,14 +1,18 @@
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/admin/space_commands.h"
-#include "cli/backup/export_client.h"
 #include "cli/backup/key_backup.h"
 #include "cli/backup/manifest.h"
 #include "cli/commands.h"
 #include "cli/passages/load_files.h"
+#include "common/backup_headers.h"
 #include "common/files/file.h"
 #include "common/json.h"
+#include "common/random_id.h"
 #include "embedding/model/model_contents.h"
+#include "security/api_key.h"
 #include "security/key_export.h"
 
 namespace driftless {
@@ -19,49 +23,23 @@ struct RestoreOptions {
   std::filesystem::path directory;
   bool is_verification_only = false;
   bool is_merge = false;
+  bool skips_invalid_lines = false;
 };
-
-// Reads each shard, because the passage count in the cluster state may lag.
-Status check_cluster_is_empty(GatewayClient& client) {
-  const Result<uint32_t> shard_count = fetch_shard_count(client);
-  DRIFTLESS_RETURN_IF_ERROR(shard_count);
-  for (uint32_t shard_index = 0; shard_index < *shard_count; ++shard_index) {
-    const Result<ExportPage> page = fetch_page(client, {.shard = ShardId{shard_index}});
-    DRIFTLESS_RETURN_IF_ERROR(page);
-    if (!page->lines.empty()) {
-      return make_error(ErrorCode::kConflict,
-                        "the cluster is not empty. To finish an interrupted restore, or to overwrite the "
-                        "passages that the backup also has, add --merge");
-    }
-  }
-  return {};
-}
 
 Status restore_model(GatewayClient& client, const RestoreOptions& options, const BackupManifest& manifest) {
   const Result<boost::json::object> state = client.request_json({.target = "/v1/cluster"});
   DRIFTLESS_RETURN_IF_ERROR(state);
-  const std::string_view space = state->at("space").as_string();
-  if (space == manifest.space) {
+  if (state->at("space").as_string() == manifest.space) {
     return {};
   }
-  const std::filesystem::path model_path = options.directory / manifest.model.name;
-  // A merge must not change the answers for the passages that the cluster already has.
-  if (options.is_merge) {
-    return make_error(ErrorCode::kSpaceMismatch,
-                      "the cluster is in space {}, but the backup is in space {}. First run: driftless space "
-                      "upgrade --wait --model {}",
-                      space, manifest.space, model_path.string());
-  }
-  return read_file(model_path).and_then([&](std::string bundle_bytes) {
+  return read_file(options.directory / manifest.model.name).and_then([&](std::string bundle_bytes) {
     return upgrade_space(client, std::move(bundle_bytes), /*should_wait=*/true);
   });
 }
 
-Status restore_keys(KeyInstaller& installer, const RestoreOptions& options, const BackupManifest& manifest) {
+Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupManifest& manifest) {
   if (!manifest.keys) {
-    fmt::print("a backup of format 1 holds no API keys{}\n",
-               installer.is_cluster_open() ? ", and this cluster needs none" : "");
-    return {};
+    return proto::KeyList();
   }
   // The backups of value rules 2 and 3 have one format, but only the latter can hold a model of format 3.
   const Result<uint32_t> model_format =
@@ -76,37 +54,94 @@ Status restore_keys(KeyInstaller& installer, const RestoreOptions& options, cons
                                           *model_format < 3 ? ValueRules::kVersion2 : ValueRules::kVersion3);
       });
   DRIFTLESS_RETURN_IF_ERROR(keys);
-  // An earlier release accepted walls that this one refuses. They must not block the passages.
   for (const Error& error : keys->errors) {
-    fmt::print(stderr, "not restored from {}: {}\n", manifest.keys->name, make_printable(error.message));
+    fmt::print(stderr, "{}: {}\n", manifest.keys->name, make_printable(error.message));
   }
-  return installer.install_keys(keys->list);
+  if (!keys->errors.empty() && !options.skips_invalid_lines) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} API keys cannot be restored: add --skip-invalid to leave them out",
+                      keys->errors.size());
+  }
+  proto::KeyList list = keys->list;
+  for (proto::ApiKey& key : *list.mutable_keys()) {
+    key.set_is_revoked(key.is_revoked() || is_temporary_key(key));
+  }
+  return list;
+}
+
+Status restore_passages(GatewayClient& client, const RestoreOptions& options, const BackupManifest& manifest,
+                        uint64_t attempt_id) {
+  LoadOptions load_options{.date_order = "keep"};
+  // A later line of the backup may stem from an update that removed a field.
+  load_options.may_remove_walls = true;
+  load_options.skips_invalid_lines = options.skips_invalid_lines;
+  load_options.extra_headers.emplace_back(kRestoreAttemptHeader, std::to_string(attempt_id));
+  for (const BackupFile& file : manifest.passage_files) {
+    load_options.files.push_back(options.directory / file.name);
+  }
+  return load_files(client, load_options);
+}
+
+// Returns whether the restore has already finished.
+Result<bool> begin_attempt(GatewayClient& client, const RestoreOptions& options,
+                           const BackupManifest& manifest, uint64_t attempt_id) {
+  // A wrong URL fails here at once.
+  DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
+  return client
+      .send_with_retries({"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}",
+                                              manifest.backup_id, attempt_id, options.is_merge)})
+      .and_then([](const HttpResponse& response) { return parse_json(response.body); })
+      .map([](const boost::json::value& reply) { return reply.at("finished").as_bool(); })
+      .map_error([&](Error error) {
+        if (error.code == ErrorCode::kUnauthenticated && options.is_merge) {
+          error.message +=
+              ". If the API keys are already restored, pass an admin key of the backup as --api-key";
+        }
+        return error;
+      });
+}
+
+Status run_attempt(KeyInstaller& installer, const RestoreOptions& options, const BackupManifest& manifest,
+                   const proto::KeyList& keys, uint64_t attempt_id) {
+  DRIFTLESS_RETURN_IF_ERROR(restore_model(installer.get_client(), options, manifest));
+  if (!manifest.keys) {
+    fmt::print("a backup of format 1 holds no API keys{}\n",
+               installer.is_cluster_open() ? ", and this cluster needs none" : "");
+  }
+  DRIFTLESS_RETURN_IF_ERROR(installer.install_keys(keys));
+  DRIFTLESS_RETURN_IF_ERROR(restore_passages(installer.get_client(), options, manifest, attempt_id));
+  DRIFTLESS_RETURN_IF_ERROR(installer.get_client().send_with_retries(
+      {"POST", fmt::format("/v1/restore/finish?attempt={}", attempt_id),
+       fmt::to_string(fmt::join(manifest.unfinished_documents, "\n"))}));
+  return {};
 }
 
 Status restore_backup(const RestoreOptions& options) {
   const Result<BackupManifest> manifest = verify_backup(options.directory);
   DRIFTLESS_RETURN_IF_ERROR(manifest);
+  const Result<proto::KeyList> keys = read_keys(options, *manifest);
+  DRIFTLESS_RETURN_IF_ERROR(keys);
   fmt::print("verified the backup of {}: {} passages in space {}\n", make_printable(manifest->start_time),
              manifest->line_count, make_printable(manifest->space));
   if (options.is_verification_only) {
     return {};
   }
+  const uint64_t attempt_id = generate_random_id();
   Result<KeyInstaller> installer = KeyInstaller::connect(options.client);
   DRIFTLESS_RETURN_IF_ERROR(installer);
-  if (!options.is_merge) {
-    DRIFTLESS_RETURN_IF_ERROR(check_cluster_is_empty(installer->get_client()));
+  const Result<bool> is_finished = begin_attempt(installer->get_client(), options, *manifest, attempt_id);
+  DRIFTLESS_RETURN_IF_ERROR(is_finished);
+  if (*is_finished) {
+    fmt::print("the restore of this backup has already finished, so nothing is written\n");
+    return installer->revoke_temporary_keys();
   }
-  DRIFTLESS_RETURN_IF_ERROR(restore_model(installer->get_client(), options, *manifest));
-  DRIFTLESS_RETURN_IF_ERROR(restore_keys(*installer, options, *manifest));
-  LoadOptions load_options{.date_order = "keep"};
-  // A later line of the backup may stem from an update that removed a field.
-  load_options.may_remove_walls = true;
-  for (const BackupFile& file : manifest->passage_files) {
-    load_options.files.push_back(options.directory / file.name);
+  const Status restored = run_attempt(*installer, options, *manifest, *keys, attempt_id);
+  Status revoked = installer->revoke_temporary_keys();
+  if (!restored) {
+    return make_error(restored.error().code, "the restore has not finished, so run it again with --merge: {}",
+                      restored.error().message);
   }
-  const Status loaded = load_files(installer->get_client(), load_options);
-  const Status revoked = installer->revoke_temporary_key();
-  return loaded ? revoked : loaded;
+  return revoked;
 }
 
 }  // namespace
@@ -119,7 +154,9 @@ void add_restore_command(CLI::App& app) {
       ->check(CLI::ExistingDirectory);
   command->add_flag("--verify-only", options->is_verification_only, "Check the checksums; needs no cluster");
   command->add_flag("--merge", options->is_merge,
-                    "Accept a cluster with passages, and overwrite those that the backup also has");
+                    "Resume an interrupted restore of this backup; write nothing if it has finished");
+  command->add_flag("--skip-invalid", options->skips_invalid_lines,
+                    "Leave out the API keys and passages that this release refuses, instead of failing");
   add_client_options(*command, options->client);
   command->callback([options] { exit_on_error(restore_backup(*options)); });
 }

@@ -40,16 +40,21 @@ Status check_file_format(std::string_view file, std::string_view line, uint64_t 
   return {};
 }
 
+HttpHeaders make_request_headers(const LoadOptions& options) {
+  HttpHeaders headers{{std::string(kDateOrderHeader), options.date_order},
+                      {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"},
+                      {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}};
+  std::ranges::copy(options.extra_headers, std::back_inserter(headers));
+  return headers;
+}
+
 class FileLoader {
  public:
   FileLoader(GatewayClient& client, const LoadOptions& options)
       : options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
-        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk",
-                {{std::string(kDateOrderHeader), options.date_order},
-                 {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"},
-                 {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}},
+        sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
                 options.concurrency, std::bind_front(&FileLoader::report_rejection, this)) {
     for (const std::string& file : options.files) {
       total_bytes_ += get_file_size(file);
@@ -79,7 +84,7 @@ class FileLoader {
                options_.has_documents ? fmt::format("{} passages, ", sender_.get_passage_count()) : "",
                sender_.get_passage_count() / seconds);
     DRIFTLESS_RETURN_IF_ERROR(status_);
-    if (acknowledged_count != submitted_count_) {
+    if (acknowledged_count + (options_.skips_invalid_lines ? invalid_count_ : 0) != submitted_count_) {
       return make_error(ErrorCode::kInvalidArgument, "{} of {} {} were rejected", rejected_count_,
                         submitted_count_, unit_);
     }
@@ -97,6 +102,7 @@ class FileLoader {
       const BulkSender::LineLocation location{file, line.number};
       const auto parsed = parse_passage_line(line.text, syntax);
       if (!parsed) {
+        ++invalid_count_;
         report_rejection(location, parsed.error().message);
         return has_valid_line ? Status()
                               : check_file_format(file, line.text, submitted_count_ - previous_count);
@@ -168,6 +174,7 @@ class FileLoader {
   uint64_t completed_bytes_ = 0;
   uint64_t submitted_count_ = 0;
   uint64_t rejected_count_ = 0;
+  uint64_t invalid_count_ = 0;  // The rejected lines that were not sent.
 };
 
 Status run_load(GatewayClient& client, LoadOptions options,

@@ -14,6 +14,8 @@ struct LoadOptions {
   std::vector<std::string> ignored_fields;
   std::string date_order;  // The input of parse_date_order().
   bool may_remove_walls = false;
+  bool skips_invalid_lines = false;  // A line that cannot be parsed then does not fail the load.
+  HttpHeaders extra_headers;
   bool has_documents = false;
   bool allows_source_change = false;   // See kSourceChangeHeader.
   std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.

@@ -1,6 +1,8 @@
 #include <algorithm>
 
+#include "common/backup_headers.h"
 #include "gateway/api/entity_tags.h"
+#include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/documents/hidden_documents.h"
 #include "gateway/selection/change_audit.h"
@@ -27,13 +29,31 @@ Status audit_lines(const ApiRequest& request, std::span<const AuditedLine> lines
   return {};
 }
 
+Result<BulkPlan> add_restore_attempt(const ApiRequest& request, BulkPlan plan) {
+  const std::string_view text = find_header(request.http.headers, kRestoreAttemptHeader);
+  if (text.empty()) {
+    return plan;
+  }
+  const Result<uint64_t> attempt_id =
+      parse_integer_parameter(kRestoreAttemptHeader, text, 1, std::numeric_limits<uint64_t>::max());
+  DRIFTLESS_RETURN_IF_ERROR(attempt_id);
+  for (std::vector<BulkBatch>& batches : plan.batches) {
+    for (BulkBatch& planned : batches) {
+      planned.batch.set_restore_attempt_id(*attempt_id);
+    }
+  }
+  return plan;
+}
+
 Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& request) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
   DRIFTLESS_RETURN_IF_ERROR(refuse_write_condition(request));
-  return parse_write_origin(request).and_then([&](const WriteOrigin& origin) {
-    return plan_bulk(request.http.body, (*topology)->shards.size(), origin);
-  });
+  return parse_write_origin(request)
+      .and_then([&](const WriteOrigin& origin) {
+        return plan_bulk(request.http.body, (*topology)->shards.size(), origin);
+      })
+      .and_then(std::bind_front(add_restore_attempt, std::cref(request)));
 }
 
 Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request) {
@@ -53,7 +73,7 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
         return fmt::format("{{{}}}", format_bulk_fields(result));
       })));
     };
-    write_bulk(context, std::move(*plan), request.http.connection, std::move(send_result));
+    write_bulk(context, std::move(*plan), make_client_connection(request), std::move(send_result));
   });
 }
 

@@ -1,15 +1,26 @@
 // The reads from which `driftless backup` is made.
+#include <absl/strings/escaping.h>
+
 #include <limits>
 
-#include "common/text.h"
+#include "common/json.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
-#include "proto/backup.pb.h"
+#include "gateway/backup/document_export.h"
+#include "gateway/backup/export_response.h"
+#include "gateway/backup/shard_states.h"
+#include "gateway/documents/document_lock.h"
+#include "replication/restore_state.h"
 
 namespace driftless {
 namespace {
 
+namespace json = boost::json;
+
 constexpr std::chrono::seconds kPageTimeout{5};
+constexpr Version kMaxCursor = std::numeric_limits<int64_t>::max();
+
+using ExportHandler = Task<HttpResponse> (*)(const GatewayContext&, const ApiRequest&, const Topology&);
 
 Result<TopologyPointer> authorize_export(const GatewayContext& context, const ApiRequest& request) {
   if (!request.caller.mandatory_filter.empty()) {
@@ -19,21 +30,27 @@ Result<TopologyPointer> authorize_export(const GatewayContext& context, const Ap
 }
 
 Result<proto::ExportRequest> parse_export_request(const std::string& query_string, size_t shard_count) {
-  const Result<QueryParameters> parameters = parse_query_parameters(query_string, {"shard", "after"});
+  const Result<QueryParameters> parameters = parse_query_parameters(query_string, {"shard", "after", "last"});
   DRIFTLESS_RETURN_IF_ERROR(parameters);
   if (!parameters->contains("shard")) {
     return make_error(ErrorCode::kInvalidArgument, "shard is missing: expected shard=N[&after=CURSOR]");
   }
   proto::ExportRequest request;
+  request.set_last_version(std::numeric_limits<Version>::max() - 1);
   for (const auto& [name, text] : *parameters) {
-    const auto value = parse_integer_parameter(
-        name, text, 0, name == "shard" ? shard_count - 1 : std::numeric_limits<int64_t>::max());
+    const auto value = parse_integer_parameter(name, text, 0, name == "shard" ? shard_count - 1 : kMaxCursor);
     DRIFTLESS_RETURN_IF_ERROR(value);
     if (name == "shard") {
       request.set_shard(*value);
-    } else {
+    } else if (name == "after") {
       request.set_after_version(*value);
+    } else {
+      request.set_last_version(*value);
     }
+  }
+  if (request.last_version() < request.after_version()) {
+    return make_error(ErrorCode::kInvalidArgument, "last is {}: expected at least after={}",
+                      request.last_version(), request.after_version());
   }
   return request;
 }
@@ -59,84 +76,151 @@ std::vector<std::string> list_export_sources(const ClusterView& view, ShardId sh
   return addresses;
 }
 
-struct PageExport {
-  RpcClient& client;
-  proto::ExportRequest request;
-  std::vector<std::string> addresses;
-  HttpResponder respond;
-};
-
-void request_page(std::unique_ptr<PageExport> state, size_t address_index, const Error& last_error) {
-  if (address_index == state->addresses.size()) {
-    state->respond(make_error_response(
-        {last_error.code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
-         fmt::format("no replica exported shard {}: {}", state->request.shard(), last_error.message)}));
-    return;
+Task<Result<proto::ExportResponse>> request_page(const GatewayContext& context, const ClusterView& view,
+                                                 const proto::ExportRequest& request) {
+  Error error{ErrorCode::kUnavailable, "none is known"};
+  for (const std::string& address : list_export_sources(view, ShardId{request.shard()})) {
+    auto page = co_await await_callback<Result<proto::ExportResponse>>([&](auto on_reply) {
+      context.write_client.call<proto::ExportResponse>(address, request, kPageTimeout, std::move(on_reply));
+    });
+    if (page && page->digest() == hash_bytes(page->lines())) {
+      co_return page;
+    }
+    error = page ? Error{ErrorCode::kCorruption, "the page does not match its digest"} : page.error();
   }
-  RpcClient& client = state->client;
-  const std::string address = state->addresses[address_index];
-  const proto::ExportRequest request = state->request;
-  client.call<proto::ExportResponse>(
-      address, request, kPageTimeout,
-      [state = std::move(state), address_index](Result<proto::ExportResponse> page) mutable {
-        if (!page) {
-          request_page(std::move(state), address_index + 1, page.error());
-          return;
-        }
-        HttpResponse response{.body = std::move(*page->mutable_lines()),
-                              .content_type = "application/x-ndjson",
-                              .headers = {{"Driftless-Page-Digest", fmt::format("{:016x}", page->digest())}}};
-        if (page->next_after_version() != 0) {
-          response.headers.emplace_back("Driftless-Next-Cursor", std::to_string(page->next_after_version()));
-        } else {
-          response.headers.emplace_back("Driftless-Passage-Count", std::to_string(page->passage_count()));
-        }
-        state->respond(std::move(response));
-      });
+  co_return make_error(
+      error.code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
+      "no replica exported shard {}: {}", request.shard(), error.message);
 }
 
-void handle_passage_export(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {
-  const Result<TopologyPointer> topology = authorize_export(context, request);
-  const Result<proto::ExportRequest> export_request = topology.and_then([&](const TopologyPointer& current) {
-    return parse_export_request(request.query_string, current->shards.size());
-  });
+template <bool kListsOnlyIds>
+Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRequest& request,
+                                      const Topology& topology) {
+  Result<proto::ExportRequest> export_request =
+      parse_export_request(request.query_string, topology.shards.size());
   if (!export_request) {
-    respond(make_error_response(export_request.error()));
-    return;
+    co_return make_error_response(export_request.error());
   }
-  request_page(
-      std::make_unique<PageExport>(PageExport{
-          context.write_client, *export_request,
-          list_export_sources(*(*topology)->view, ShardId{export_request->shard()}), std::move(respond)}),
-      0, {ErrorCode::kUnavailable, "none is known"});
+  export_request->set_lists_only_ids(kListsOnlyIds);
+  Result<proto::ExportResponse> page = co_await request_page(context, *topology.view, *export_request);
+  if (!page) {
+    co_return make_error_response(page.error());
+  }
+  HttpResponse response =
+      make_export_response(context, std::move(*page->mutable_lines()), "application/x-ndjson");
+  if (page->next_after_version() != 0) {
+    response.headers.emplace_back(kNextCursorHeader, std::to_string(page->next_after_version()));
+  } else {
+    response.headers.emplace_back(kPassageCountHeader, std::to_string(page->passage_count()));
+  }
+  co_return response;
 }
 
-void handle_model_export(const GatewayContext& context, const ApiRequest& request, HttpResponder respond) {
-  context.workers.submit(
-      [&context, topology = authorize_export(context, request), respond = std::move(respond)]() mutable {
-        const Result<ModelBundlePointer> bundle = topology.and_then([&](const TopologyPointer& current) {
-          return context.drift.load_model(current->view->settings.spaces().active());
-        });
-        if (!bundle) {
-          respond(make_error_response(bundle.error()));
-          return;
-        }
-        respond({.body = std::string((*bundle)->get_bytes()),
-                 .content_type = "application/octet-stream",
-                 .headers = {{"Driftless-Shard-Count", std::to_string((*topology)->shards.size())}}});
-      });
+Task<HttpResponse> handle_model_export(const GatewayContext& context, const ApiRequest& /*request*/,
+                                       const Topology& topology) {
+  const Result<proto::ModelReference> model = co_await find_active_model(context);
+  if (!model) {
+    co_return make_error_response(model.error());
+  }
+  HttpResponse response = co_await run_work(&context.workers, [&] {
+    const auto copy_bytes = [](const ModelBundlePointer& bundle) { return std::string(bundle->get_bytes()); };
+    return make_export_response(context, context.drift.load_model(*model).map(copy_bytes),
+                                "application/octet-stream");
+  });
+  response.headers.emplace_back("Driftless-Shard-Count", std::to_string(topology.shards.size()));
+  co_return response;
+}
+
+std::string format_export_state(const ExportState& state) {
+  return format_json(json::object{{"last_versions", json::value_from(state.last_versions)},
+                                  {"locked_id_hashes", json::value_from(state.locked_id_hashes)},
+                                  {"unfinished_id_digests", json::value_from(state.unfinished_id_digests)}});
+}
+
+// The shards would refuse the export too, but with an error that a client retries.
+Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards) {
+  if (std::ranges::any_of(shards, has_unfinished_restore, &proto::ShardStateResponse::state)) {
+    return make_error(ErrorCode::kConflict, "{}", kUnfinishedRestoreMessage);
+  }
+  return {};
+}
+
+Task<HttpResponse> handle_state_export(const GatewayContext& context, const ApiRequest& /*request*/,
+                                       const Topology& /*topology*/) {
+  const auto shards = co_await read_shard_states(context);
+  if (const Status status = shards.and_then(check_no_unfinished_restore); !status) {
+    co_return make_error_response(status.error());
+  }
+  const Result<ExportState> state = co_await read_export_state(context);
+  co_return make_export_response(context, state.map(format_export_state), "application/json");
+}
+
+Result<std::vector<std::string>> parse_document_ids(std::string_view body) {
+  const Result<json::value> list = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(list);
+  const json::array* elements = list->if_array();
+  if (elements == nullptr || elements->empty() || elements->size() > kMaxLockedDocumentCount ||
+      !std::ranges::all_of(*elements, &json::value::is_string)) {
+    return make_error(ErrorCode::kInvalidArgument, "the body must be a list of 1 to {} document IDs, got {}",
+                      kMaxLockedDocumentCount, abbreviate_json(*list));
+  }
+  return json::value_to<std::vector<std::string>>(*list);
+}
+
+std::string format_exported_documents(const ExportedDocuments& exported) {
+  json::array rows;
+  for (const proto::UnfinishedDocument& document : exported.unfinished_documents) {
+    rows.emplace_back(absl::Base64Escape(document.SerializeAsString()));
+  }
+  return format_json(json::object{{"document_count", exported.document_count},
+                                  {"lines", exported.lines},
+                                  {"unfinished_documents", std::move(rows)}});
+}
+
+Task<HttpResponse> handle_document_export(const GatewayContext& context, const ApiRequest& request,
+                                          const Topology& /*topology*/) {
+  const Result<std::vector<std::string>> ids = parse_document_ids(request.http.body);
+  if (!ids) {
+    co_return make_error_response(ids.error());
+  }
+  if (request.caller.audit) {
+    request.caller.audit->add_json("documents", format_json(json::value_from(*ids)));
+  }
+  const Result<ExportedDocuments> exported = co_await export_documents(context, request, *ids);
+  // The router repeats this check only after an administrator's GET.
+  if (const auto& check_credentials = request.caller.check_credentials) {
+    if (const Status status = check_credentials(); !status) {
+      co_return make_error_response(status.error());
+    }
+  }
+  co_return co_await run_work(&context.workers, [&] {
+    return make_export_response(context, exported.map(format_exported_documents), "application/json");
+  });
+}
+
+Task<HttpResponse> run_export(const GatewayContext& context, ExportHandler handler, ApiRequest request) {
+  const Result<TopologyPointer> topology = authorize_export(context, request);
+  if (!topology) {
+    co_return make_error_response(topology.error());
+  }
+  co_return co_await handler(context, request, **topology);
 }
 
 }  // namespace
 
 void add_export_routes(Router& router, const GatewayContext& context) {
-  router.add_route({.method = "GET",
-                    .path = "/v1/export/passages",
-                    .role = Role::kAdmin,
-                    .handler = std::bind_front(handle_passage_export, std::cref(context)),
-                    .has_query_parameters = true});
-  router.add_route(
-      {"GET", "/v1/export/model", Role::kAdmin, std::bind_front(handle_model_export, std::cref(context))});
+  const auto add_route = [&](Route route, ExportHandler handler) {
+    route.role = Role::kAdmin;
+    route.handler = std::bind_front(run_export, std::cref(context), handler);
+    router.add_route(std::move(route));
+  };
+  add_route({.method = "GET", .path = "/v1/export/passages", .has_query_parameters = true},
+            handle_page_export<false>);
+  add_route({.method = "GET", .path = "/v1/export/ids", .has_query_parameters = true},
+            handle_page_export<true>);
+  add_route({.method = "GET", .path = "/v1/export/model"}, handle_model_export);
+  add_route({.method = "GET", .path = "/v1/export/state"}, handle_state_export);
+  add_route({.method = "POST", .path = "/v1/export/documents"}, handle_document_export);
 }
 
 }  // namespace driftless

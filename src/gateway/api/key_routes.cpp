@@ -2,6 +2,7 @@
 #include "common/json.h"
 #include "gateway/access/key_change.h"
 #include "gateway/api/routes.h"
+#include "gateway/backup/export_response.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
 #include "security/key_export.h"
@@ -75,7 +76,8 @@ void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder re
   })));
 }
 
-void handle_export(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
+void handle_export(const GatewayContext& context, KeyCache& keys, const ApiRequest& /*request*/,
+                   HttpResponder respond) {
   const Result<std::string> lines = keys.read_table([](const KeyTable& table) {
     std::string text;
     for (const auto& [name, key] : table.get_keys()) {
@@ -83,8 +85,7 @@ void handle_export(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder 
     }
     return text;
   });
-  respond(lines ? HttpResponse{.body = *lines, .content_type = "application/x-ndjson"}
-                : make_error_response(lines.error()));
+  respond(make_export_response(context, lines, "application/x-ndjson"));
 }
 
 void handle_import(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
@@ -116,7 +117,8 @@ void add_key_routes(Router& router, const GatewayContext& context, KeyCache& key
   router.add_route({"GET", "/v1/keys", Role::kAdmin, std::bind_front(handle_list, std::ref(keys))});
   router.add_route({"DELETE", "/v1/keys/{name}", Role::kAdmin,
                     std::bind_front(handle_revoke, std::cref(context), std::ref(keys))});
-  router.add_route({"GET", "/v1/export/keys", Role::kAdmin, std::bind_front(handle_export, std::ref(keys))});
+  router.add_route({"GET", "/v1/export/keys", Role::kAdmin,
+                    std::bind_front(handle_export, std::cref(context), std::ref(keys))});
   router.add_route({"POST", "/v1/import/keys", Role::kAdmin,
                     std::bind_front(handle_import, std::cref(context), std::ref(keys)), kMaxKeyImportBytes});
 }

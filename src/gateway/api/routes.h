@@ -14,6 +14,7 @@ void add_search_routes(Router& router, const GatewayContext& context, SearchServ
 void add_passage_routes(Router& router, const GatewayContext& context);
 void add_erasure_routes(Router& router, const GatewayContext& context);
 void add_export_routes(Router& router, const GatewayContext& context);
+void add_restore_routes(Router& router, const GatewayContext& context);
 void add_bulk_routes(Router& router, const GatewayContext& context);
 void add_selection_routes(Router& router, const GatewayContext& context);
 void add_document_routes(Router& router, const GatewayContext& context);

@@ -61,6 +61,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   }
 
   void acquire_snapshot(FencedShard& shard, ReplicaDriver& driver) {
+    if (!driver.get_data()->check_restore_finished()) {
+      shard.snapshot = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+      return;
+    }
     shard.snapshot = driver.get_data()->vectors->acquire_snapshot(space_, context_->queries.size(),
                                                                   driver.get_visible_position());
     if (shard.snapshot) {

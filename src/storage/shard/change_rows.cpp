@@ -1,6 +1,7 @@
 #include "storage/shard/change_rows.h"
 
 #include "replication/write_condition.h"
+#include "storage/tables/row_cursor.h"
 
 namespace driftless {
 namespace {
@@ -42,7 +43,16 @@ Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
   proto::ChangeState state;
   state.set_last_version(shard_state->last_version());
   state.set_applied_position(shard_state->applied_position());
-  for (const std::string& id_digest : request.id_digests()) {
+  std::vector<std::string> id_digests(request.id_digests().begin(), request.id_digests().end());
+  if (request.includes_all_unfinished_documents()) {
+    const Key prefix(shard, StateRow::kUnfinishedDocument);
+    KeyScanner scanner(tables, Table::kState, snapshot);
+    DRIFTLESS_RETURN_IF_ERROR(scanner.visit_keys(prefix, prefix.get_prefix_end(), [&](std::string_view key) {
+      id_digests.emplace_back(key.substr(prefix.view().size()));
+      return true;
+    }));
+  }
+  for (const std::string& id_digest : id_digests) {
     DRIFTLESS_RETURN_IF_ERROR(read_state_row<proto::UnfinishedDocument>(
         tables, Key(shard, StateRow::kUnfinishedDocument).append(id_digest), snapshot,
         [&] { return state.add_unfinished_documents(); }));

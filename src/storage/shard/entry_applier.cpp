@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "replication/batch_compression.h"
 #include "replication/document_locks.h"
+#include "replication/restore_state.h"
 #include "storage/shard/change_rows.h"
 
 namespace driftless {
@@ -111,9 +112,9 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   const Result<std::string> result =
       apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
         const Result<BatchFilters> filters =
-            token_status->and_then([&] { return validate_write(write, state_); }).and_then([&] {
-              return parse_batch_filters(write);
-            });
+            token_status->and_then([&] { return validate_write(write, state_); })
+                .and_then([&] { return apply_restore_rules(write, state_); })
+                .and_then([&] { return parse_batch_filters(write); });
         if (!filters) {
           rejection = filters.error();
           return tl::unexpected(*rejection);

@@ -1,0 +1,131 @@
+#include "cli/backup/changed_documents.h"
+
+#include <map>
+
+#include "common/json.h"
+#include "common/passages/document_id.h"
+#include "common/passages/line_reader.h"
+
+namespace driftless {
+namespace {
+
+// Their writers wait while the gateway lists their passages.
+constexpr size_t kMaxRequestedDocumentCount = 100;
+
+// By document ID: the N of each exported passage ID#N.
+using ExportedIndexes = std::map<std::string, std::vector<uint64_t>, std::less<>>;
+
+using IdVisitor = std::function<Status(const std::string& passage_id)>;
+
+// It validates nothing else, because an earlier release may have stored what this one refuses.
+LineVisitor make_line_visitor(IdVisitor visit_id) {
+  return [visit_id = std::move(visit_id)](const InputLine& line) {
+    return parse_json(line.text).and_then([&](const boost::json::value& passage) {
+      return visit_id(std::string(passage.at("id").as_string()));
+    });
+  };
+}
+
+Status visit_exported_ids(const PassageExport& exported, const IdVisitor& visit_id) {
+  for (const std::filesystem::path& file : exported.files) {
+    DRIFTLESS_RETURN_IF_ERROR(visit_file_lines(file, make_line_visitor(visit_id)));
+  }
+  return {};
+}
+
+// Leaves the lists of indexes empty.
+Result<ExportedIndexes> find_changed_documents(const ExportClient& client, const PassageExport& exported) {
+  ExportedIndexes documents;
+  size_t page_index = 0;
+  uint64_t line_count = 0;                             // Of that page.
+  std::optional<std::set<std::string>> unchanged_ids;  // Of that page. Fetched on demand.
+  DRIFTLESS_RETURN_IF_ERROR(visit_exported_ids(exported, [&](const std::string& passage_id) -> Status {
+    if (++line_count > exported.pages.at(page_index).line_count) {
+      ++page_index;
+      line_count = 1;
+      unchanged_ids.reset();
+    }
+    const std::optional<PassageLocation> location = parse_passage_id(passage_id);
+    if (!location) {
+      return {};
+    }
+    const PageRange& page = exported.pages.at(page_index);
+    const Version start_version = exported.start.last_versions.at(to_underlying(page.shard));
+    if (!unchanged_ids && start_version != exported.end.last_versions.at(to_underlying(page.shard))) {
+      auto ids =
+          client.fetch_live_ids(page.shard, page.after_version, std::min(page.last_version, start_version));
+      DRIFTLESS_RETURN_IF_ERROR(ids);
+      unchanged_ids = std::move(*ids);
+    }
+    if ((unchanged_ids && !unchanged_ids->contains(passage_id)) ||
+        exported.start.has_open_write(location->document_id) ||
+        exported.end.has_open_write(location->document_id)) {
+      documents.try_emplace(std::string(location->document_id));
+    }
+    return {};
+  }));
+  return documents;
+}
+
+Status collect_exported_indexes(const PassageExport& exported, ExportedIndexes& documents) {
+  return visit_exported_ids(exported, [&](const std::string& passage_id) {
+    if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
+      if (const auto found = documents.find(location->document_id); found != documents.end()) {
+        found->second.push_back(location->index);
+      }
+    }
+    return Status();
+  });
+}
+
+// Exports and removes some of the first documents. Returns their lines.
+Result<std::string> export_leading_documents(const ExportClient& client, ExportedIndexes& documents,
+                                             BackupManifest& manifest) {
+  std::vector<std::string> document_ids;
+  for (auto entry = documents.begin();
+       entry != documents.end() && document_ids.size() < kMaxRequestedDocumentCount; ++entry) {
+    document_ids.push_back(entry->first);
+  }
+  Result<DocumentPage> page = client.fetch_documents(document_ids);
+  DRIFTLESS_RETURN_IF_ERROR(page);
+  document_ids.resize(page->document_count);
+  std::set<std::string> obsolete_ids;
+  for (const std::string& document_id : document_ids) {
+    for (const uint64_t index : documents.at(document_id)) {
+      obsolete_ids.insert(format_passage_id({document_id, index}));
+    }
+    documents.erase(document_id);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(
+      visit_buffer_lines(page->lines, make_line_visitor([&](const std::string& passage_id) {
+                           obsolete_ids.erase(passage_id);
+                           return Status();
+                         })));
+  for (const std::string& id : obsolete_ids) {
+    page->lines += format_json(boost::json::object{{"id", id}, {"delete", true}}) + '\n';
+  }
+  std::ranges::move(page->unfinished_documents, std::back_inserter(manifest.unfinished_documents));
+  return std::move(page->lines);
+}
+
+}  // namespace
+
+Status export_changed_documents(const ExportClient& client, const PassageExport& exported,
+                                PassageWriter& writer, BackupManifest& manifest) {
+  if (exported.start.last_versions == exported.end.last_versions && !exported.start.has_open_writes() &&
+      !exported.end.has_open_writes()) {
+    return {};
+  }
+  Result<ExportedIndexes> documents = find_changed_documents(client, exported);
+  DRIFTLESS_RETURN_IF_ERROR(documents);
+  DRIFTLESS_RETURN_IF_ERROR(documents->empty() ? Status() : collect_exported_indexes(exported, *documents));
+  while (!documents->empty()) {
+    Result<std::string> lines = export_leading_documents(client, *documents, manifest);
+    DRIFTLESS_RETURN_IF_ERROR(lines);
+    manifest.line_count += std::ranges::count(*lines, '\n');
+    DRIFTLESS_RETURN_IF_ERROR(writer.add_page(std::move(*lines)));
+  }
+  return {};
+}
+
+}  // namespace driftless

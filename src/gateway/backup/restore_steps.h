@@ -1,0 +1,24 @@
+// Begins and finishes a restore on all shards. See replication/restore_state.h. The context must have a
+// topology.
+#pragma once
+
+#include "gateway/write/shard_write.h"
+
+namespace driftless {
+
+struct RestoreAttempt {
+  uint64_t backup_id = 0;
+  uint64_t attempt_id = 0;
+  // Whether a finished restore of that backup is taken for this one.
+  bool is_resumption = false;
+};
+
+// Begins a restore in an empty cluster, or takes over the unfinished one of the same backup. Returns whether
+// the restore is finished. If not, all shards accept only this attempt's writes.
+Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
+                                 RestoreAttempt attempt);
+
+// Call it once all writes of the attempt are acknowledged.
+Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id);
+
+}  // namespace driftless

@@ -1,0 +1,17 @@
+// Reads what each shard has committed, without a controller. The context must have a topology.
+#pragma once
+
+#include <vector>
+
+#include "gateway/gateway_context.h"
+#include "proto/backup.pb.h"
+
+namespace driftless {
+
+// By shard.
+Task<Result<std::vector<proto::ShardStateResponse>>> read_shard_states(const GatewayContext& context);
+
+// Returns the model that queries run in. It asks the nodes, because the gateway may have missed an upgrade.
+Task<Result<proto::ModelReference>> find_active_model(const GatewayContext& context);
+
+}  // namespace driftless

@@ -1,0 +1,62 @@
+#include "replication/restore_state.h"
+
+namespace driftless {
+namespace {
+
+Status make_superseded_error() {
+  return make_error(ErrorCode::kPreconditionFailed,
+                    "another command has taken over the restore, or the URL leads to another cluster");
+}
+
+Status change_restore_state(const proto::RestoreState& change, proto::ShardState& state) {
+  if (change.stage() == proto::RestoreState::WRITING) {
+    DRIFTLESS_RETURN_IF_ERROR(check_restore_may_begin(change.restore_id(), state));
+    *state.mutable_restore() = change;
+  } else if (change.stage() == proto::RestoreState::FINISHED) {
+    if (state.restore().attempt_id() != change.attempt_id()) {
+      return make_superseded_error();
+    }
+    state.mutable_restore()->set_stage(proto::RestoreState::FINISHED);
+  } else if (has_unfinished_restore(state) && state.restore().restore_id() == change.restore_id() &&
+             state.passage_count() == 0) {
+    state.clear_restore();
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_restore_may_begin(uint64_t restore_id, const proto::ShardState& state) {
+  if (state.restore().restore_id() == restore_id) {
+    return has_unfinished_restore(state) ? Status() : make_superseded_error();
+  }
+  if (has_unfinished_restore(state)) {
+    return make_error(
+        ErrorCode::kPreconditionFailed,
+        "another restore has not finished: resume it with its own backup, or use a new cluster");
+  }
+  if (state.passage_count() != 0) {
+    return make_error(
+        ErrorCode::kPreconditionFailed,
+        "the cluster is not empty, and has no unfinished restore for --merge to resume. To overwrite its "
+        "passages with those of the backup, run: driftless load --date-order keep "
+        "DIRECTORY/passages-*.jsonl.gz");
+  }
+  return {};
+}
+
+Status apply_restore_rules(const proto::WriteBatch& write, proto::ShardState& state) {
+  if (write.has_restore_change()) {
+    return change_restore_state(write.restore_change(), state);
+  }
+  const uint64_t attempt_id = has_unfinished_restore(state) ? state.restore().attempt_id() : 0;
+  if (write.mutations().empty() || write.restore_attempt_id() == attempt_id) {
+    return {};
+  }
+  if (write.restore_attempt_id() != 0) {
+    return make_superseded_error();
+  }
+  return make_error(ErrorCode::kConflict, "{}", kUnfinishedRestoreMessage);
+}
+
+}  // namespace driftless

@@ -1,0 +1,178 @@
+"""A backup stays complete, and keeps its documents and walls, whatever changes while it runs."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from support.binary import get_model_space, run_driftless
+from support.client import Client, encode_json_lines
+from support.documents import check_document, make_clauses, make_document, write_documents
+from support.http_proxy import run_http_proxy
+from support.proxy import TcpProxy
+from support.waiting import wait_until
+
+
+def load_filler(cluster):
+    """Gives each of two shards at least two pages."""
+    cluster.client.load_passages(
+        [{"id": f"filler-{index}", "text": "clause " * 3000} for index in range(300)]
+    )
+
+
+def is_later_page(path):
+    return path.startswith("/v1/export/passages") and not path.endswith("after=0")
+
+
+def run_backup_around(cluster, directory, apply_change, *flags, **options):
+    """apply_change runs after the first page of shard 0, and before all other pages."""
+    pending_changes = [apply_change]
+
+    def select_url(path):
+        if is_later_page(path) and pending_changes:
+            pending_changes.pop()()
+        return cluster.urls[0]
+
+    with run_http_proxy(select_url) as url:
+        result = run_driftless("backup", directory, "--concurrency", 1, "--url", url, *flags, **options)
+    assert not pending_changes
+    return result
+
+
+def create_key(client, name, role, **fields):
+    return client.send_request("POST", "/v1/keys", {"name": name, "role": role} | fields).expect_json()[
+        "secret"
+    ]
+
+
+def connect(cluster, secret):
+    return Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+
+
+def test_documents_that_change_during_a_backup_are_restored_whole(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=3)
+    draft, signed = make_clauses(20, "Tenant"), make_clauses(40, "Lessee")
+    ids = ["shortened", "extended", "deleted", "updated", "unchanged"]
+    write_documents(source, *(make_document(document_id, draft) for document_id in ids))
+    load_filler(source)
+
+    def change_documents():
+        lines = [
+            make_document("shortened", signed[:3]),
+            make_document("extended", signed),
+            make_document("created", signed),
+        ]
+        write_documents(source, *lines, {"id": "deleted", "delete": True})
+        source.run_command("update", "--filter", "document=updated", "--set", "client=acme")
+
+    run_backup_around(source, tmp_path, change_documents)
+    target.run_command("restore", tmp_path)
+    expected_clauses = {
+        "shortened": signed[:3],
+        "extended": signed,
+        "created": signed,
+        "deleted": [],
+        "unchanged": draft,
+    }
+    for document_id, clauses in expected_clauses.items():
+        check_document(target, document_id, clauses)
+    check_document(target, "updated", draft, client="acme")
+
+
+def test_backup_beside_a_stream_of_amendments_has_whole_documents(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=3)
+    versions = [make_clauses(count, f"Party {count}") for count in (30, 4, 17)]
+    ids = [f"lease-{index}" for index in range(20)]
+    write_documents(source, *(make_document(document_id, versions[0]) for document_id in ids))
+    load_filler(source)
+    stop_event, replies = threading.Event(), []
+
+    def amend_documents():
+        client = source.get_client(1)
+        while not stop_event.is_set():
+            line = make_document(ids[len(replies) % len(ids)], versions[len(replies) % len(versions)])
+            replies.append(
+                client.send_request("POST", "/v1/documents", encode_json_lines([line])).expect_json()
+            )
+
+    with ThreadPoolExecutor() as executor:
+        amendments = executor.submit(amend_documents)
+        try:
+            wait_until(lambda: replies, "an amendment is acknowledged")
+            source.run_command("backup", tmp_path)
+        finally:
+            stop_event.set()
+    amendments.result()
+    target.run_command("restore", tmp_path)
+    for document_id in ids:
+        document = target.client.send_request("GET", f"/v1/document?id={document_id}").expect_json()
+        assert [passage["text"] for passage in document["passages"]] in versions
+
+
+def test_backup_fails_if_its_url_moves_to_another_cluster(start_cluster, tmp_path):
+    old, new = start_cluster(shards=2), start_cluster(shards=4)
+    load_filler(old)
+    load_filler(new)
+    conditions = [
+        is_later_page,
+        lambda path: path == "/v1/export/keys",
+        lambda path: path == "/v1/export/model",
+    ]
+    for index, condition in enumerate(conditions):
+        with run_http_proxy(lambda path, is_moved=condition: (new if is_moved(path) else old).urls[0]) as url:
+            result = run_driftless("backup", tmp_path / str(index), "--url", url, check=False)
+        assert result.returncode == 1 and "another cluster" in result.stderr
+        assert not (tmp_path / str(index) / "manifest.json").exists()
+
+
+def test_no_restored_key_sees_a_passage_that_it_never_could(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=1)
+    source.client.load_passages(
+        [{"id": f"merger-{index}", "text": "sale", "metadata": {"matter": "m7"}} for index in range(20)]
+    )
+    load_filler(source)
+    root_secret = create_key(source.client, "root", "admin")
+    admin = connect(source, root_secret)
+    secrets = [create_key(admin, "bob", "read")]
+
+    def change_keys():
+        source.run_command(
+            "update", "--filter", "matter=m7", "--set", "client=acme", "--api-key", root_secret
+        )
+        secrets.append(create_key(admin, "ann", "read", deny={"client": "acme"}))
+        admin.send_request("DELETE", "/v1/keys/bob").expect_json()
+
+    result = run_backup_around(source, tmp_path, change_keys, "--api-key", root_secret)
+    target.run_command("restore", tmp_path, "--api-key", root_secret)
+    assert [connect(target, secret).send_request("POST", "/v1/count", {}).status for secret in secrets] == [
+        401,
+        401,
+    ]
+    assert "ann is not saved" in result.stderr
+
+
+def test_backup_fails_if_the_first_key_is_created_meanwhile(start_cluster, tmp_path):
+    source = start_cluster(shards=2)
+    load_filler(source)
+    result = run_backup_around(
+        source, tmp_path, lambda: create_key(source.client, "root", "admin"), check=False
+    )
+    assert result.returncode == 1 and not (tmp_path / "manifest.json").exists()
+
+
+def test_backup_through_a_gateway_that_missed_an_upgrade_has_the_active_model(
+    start_cluster, other_model_path, tmp_path
+):
+    cluster = start_cluster(shards=2, controllers=1)
+    cluster.client.put_passage("lease", "The rent is due monthly.")
+    arguments = cluster.get_process("gateway-1")["argv"]
+    address_index = arguments.index("--controllers") + 1
+    with TcpProxy(arguments[address_index]) as proxy:
+        cluster.kill_processes("gateway-1")
+        arguments[address_index] = proxy.address
+        cluster.update_process("gateway-1", argv=arguments)
+        cluster.start_processes("gateway-1")
+        cluster.wait_for_full_answers()
+        proxy.pause()
+        cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+        run_driftless("backup", tmp_path, "--url", cluster.urls[1])
+    assert json.loads((tmp_path / "manifest.json").read_text())["space"] == get_model_space(other_model_path)

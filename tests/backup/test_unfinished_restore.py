@@ -1,0 +1,139 @@
+"""A cluster serves no client until its restore has finished, and resuming a restore undoes no write."""
+
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+import pytest
+from support.binary import BINARY
+from support.client import Client, encode_json_lines
+from support.http_proxy import run_http_proxy
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.xdist_group("unfinished_restore")
+
+PASSAGE_COUNT = 40
+
+
+@pytest.fixture(scope="module")
+def backups(start_module_cluster, tmp_path_factory):
+    cluster = start_module_cluster(shards=2)
+    cluster.client.load_passages(
+        [{"id": f"clause-{index}", "text": f"rent {index}"} for index in range(PASSAGE_COUNT)]
+    )
+    directory = tmp_path_factory.mktemp("backups")
+    cluster.run_command("backup", directory / "open")
+    secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    cluster.run_command("backup", directory / "secured", "--api-key", secret)
+    return SimpleNamespace(open=directory / "open", secured=directory / "secured", secret=secret)
+
+
+def kill_restore_before(cluster, directory, path_prefix):
+    has_arrived, is_killed = threading.Event(), threading.Event()
+
+    def select_url(path):
+        if not path.startswith(path_prefix):
+            return cluster.urls[0]
+        has_arrived.set()
+        is_killed.wait()
+        return None
+
+    with (
+        run_http_proxy(select_url) as url,
+        subprocess.Popen([BINARY, "restore", directory, "--url", url]) as process,
+    ):
+        try:
+            wait_until(
+                lambda: has_arrived.is_set() or process.poll() is not None, f"restore requests {path_prefix}"
+            )
+            assert has_arrived.is_set()
+        finally:
+            process.kill()
+            process.wait()
+            is_killed.set()
+
+
+def test_cluster_serves_nothing_until_the_restore_is_resumed(backups, start_cluster, tmp_path):
+    target = start_cluster(shards=3)
+    kill_restore_before(target, backups.open, "/v1/bulk")
+    target.stop_all()
+    target.start_all()
+    search = target.client.send_request("POST", "/v1/search", {"query": "rent", "allow_partial": False})
+    search.expect_error(503)
+    requests = [
+        ("POST", "/v1/count", {}),
+        ("POST", "/v1/list", {}),
+        ("GET", "/v1/passages/clause-0"),
+        ("GET", "/v1/document?id=lease"),
+        ("GET", "/v1/export/passages?shard=0"),
+        ("PUT", "/v1/passages/clause-0", {"text": "edited"}),
+        ("DELETE", "/v1/passages/clause-1"),
+        ("POST", "/v1/delete", {"filter": {"client": "acme"}}),
+        ("POST", "/v1/documents", {"id": "lease", "text": "rent"}),
+    ]
+    with ThreadPoolExecutor(len(requests)) as executor:
+        for response in executor.map(lambda request: Client(target.urls[1]).send_request(*request), requests):
+            assert "restore has not finished" in response.expect_error(503)
+    assert "restore has not finished" in target.run_command("backup", tmp_path, check=False).stderr
+    assert "another restore" in target.run_command("restore", backups.secured, "--merge", check=False).stderr
+
+    kill_restore_before(target, backups.open, "/v1/restore/finish")
+    target.run_command("restore", backups.open, "--merge")
+    target.wait_for_full_answers()
+    assert sorted(passage["text"] for passage in target.client.list_passages()) == sorted(
+        f"rent {index}" for index in range(PASSAGE_COUNT)
+    )
+
+
+def test_resuming_a_finished_restore_undoes_no_write(backups, start_cluster):
+    target = start_cluster(shards=3)
+    target.run_command("restore", backups.open)
+    target.client.delete_passage("clause-0")
+    target.client.put_passage("clause-1", "rent 1", {"client": "acme"})
+    result = target.run_command("restore", backups.open, "--merge")
+    assert target.client.get_passage("clause-0") is None
+    assert target.client.get_passage("clause-1")["metadata"] == {"client": "acme"}
+    assert "already finished" in result.stdout
+
+    target.client.load_passages([{"id": f"clause-{index}", "delete": True} for index in range(PASSAGE_COUNT)])
+    target.run_command("restore", backups.open)
+    assert target.client.count_passages() == PASSAGE_COUNT
+
+
+def test_interrupted_attempt_can_neither_write_nor_finish(start_cluster):
+    client = start_cluster(shards=2).client
+
+    def write_passage(attempt_id):
+        line = encode_json_lines([{"id": "clause", "text": f"attempt {attempt_id}"}])
+        headers = {"Driftless-Restore-Attempt": str(attempt_id)}
+        return client.send_request("POST", "/v1/bulk", line, headers).expect_json()["acknowledged"] == 1
+
+    for attempt_id in (1, 2):
+        client.send_request("POST", f"/v1/restore/begin?backup=7&attempt={attempt_id}").expect_json()
+    assert write_passage(2) and not write_passage(1)
+    client.send_request("POST", "/v1/restore/finish?attempt=1").expect_error(412)
+    client.send_request("POST", "/v1/restore/finish?attempt=2").expect_json()
+    assert client.get_passage("clause")["text"] == "attempt 2"
+    assert not write_passage(2)
+
+
+def test_temporary_key_of_a_killed_restore_is_no_last_admin_key_and_is_revoked(backups, start_cluster):
+    target = start_cluster(shards=1)
+    kill_restore_before(target, backups.secured, "/v1/bulk")
+    admin = Client(target.urls[0], headers={"Authorization": f"Bearer {backups.secret}"})
+    assert "no admin key" in admin.send_request("DELETE", "/v1/keys/root").expect_error(409)
+    assert "--api-key" in target.run_command("restore", backups.secured, "--merge", check=False).stderr
+    target.run_command("restore", backups.secured, "--merge", "--api-key", backups.secret)
+    keys = admin.send_request("GET", "/v1/keys").expect_json()["keys"]
+    assert len(keys) == 2 and [key["name"] for key in keys if not key["revoked"]] == ["root"]
+    assert admin.count_passages() == PASSAGE_COUNT
+
+
+def test_restore_whose_last_reply_was_lost_may_be_finished_again(start_cluster):
+    client = start_cluster(shards=2).client
+    client.send_request("POST", "/v1/restore/begin?backup=7&attempt=1").expect_json()
+    client.send_request("POST", "/v1/restore/finish?attempt=1").expect_json()
+    client.put_passage("clause", "later text")
+    client.send_request("POST", "/v1/restore/finish?attempt=1").expect_json()
+    assert client.get_passage("clause")["text"] == "later text"
