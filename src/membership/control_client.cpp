@@ -189,7 +189,11 @@ class ControlClient::State {
         options_.on_incident_stored(receipt.id(), receipt.revision());
       }
     }
-    return response.has_update() ? apply_update(response.update()) : Status();
+    DRIFTLESS_RETURN_IF_ERROR(response.has_update() ? apply_update(response.update()) : Status());
+    if (!response.is_view_withheld() && options_.on_current_view) {
+      options_.on_current_view(last_heartbeat_time_);
+    }
+    return {};
   }
 
   Status apply_update(const proto::ViewUpdate& update) {
@@ -341,8 +345,12 @@ bool ControlClient::is_connected() const {
   return state_->is_connected();
 }
 
-bool ControlClient::is_cluster_replaced() const {
-  return state_->is_cluster_replaced();
+Status ControlClient::check_cluster() const {
+  if (state_->is_cluster_replaced()) {
+    return make_error(ErrorCode::kClusterMismatch,
+                      "the controllers belong to another cluster than this gateway's data directory");
+  }
+  return {};
 }
 
 ViewStore& ControlClient::get_view_store() {

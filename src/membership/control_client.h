@@ -32,6 +32,8 @@ struct ControlClientOptions {
   Callback<void(const std::string& id, uint32_t revision) const> on_incident_stored;
   // Runs whenever is_connected() changes.
   Callback<void(bool is_connected) const> on_connection_change;
+  // Runs after any on_view, when a controller has confirmed the view in its reply to the heartbeat.
+  Callback<void(TimePoint heartbeat_time) const> on_current_view;
 };
 
 // Thread-safe. While no controller answers, the last view stays in force. A gateway that has none
@@ -52,8 +54,8 @@ class ControlClient {
   ClusterViewPointer get_view() const;
   // False before the first reply, and after three seconds without one.
   bool is_connected() const;
-  // Whether it is not connected, and a controller address belongs to another cluster.
-  bool is_cluster_replaced() const;
+  // Fails if it is not connected, and a controller address belongs to another cluster.
+  [[nodiscard]] Status check_cluster() const;
 
   ViewStore& get_view_store();
 

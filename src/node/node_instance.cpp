@@ -23,17 +23,19 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
                        .may_copy_vectors = options_.may_copy_vectors,
                        .credentials = options_.credentials,
                        .on_change = [this] { control_.request_heartbeat(); }}),
-      host_({.name = options_.name,
-             .data_directory = options_.data_directory,
-             .credentials = options_.credentials,
-             .thread_count = options_.scan.thread_count,
-             .replication = options_.replication,
-             .open_vectors = std::bind_front(&VectorManager::open_replica, &vector_manager_)},
-            loop_, control_.get_view_store(), is_database_corrupt,
-            {.on_failure = std::move(on_failure),
-             .request_heartbeat = [this] { control_.request_heartbeat(); },
-             .on_migrated_database =
-                 std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
+      host_(
+          {.name = options_.name,
+           .data_directory = options_.data_directory,
+           .credentials = options_.credentials,
+           .thread_count = options_.scan.thread_count,
+           .replication = options_.replication,
+           .open_vectors = std::bind_front(&VectorManager::open_replica, &vector_manager_),
+           .find_unconfirmed_pause = [this] { return pause_monitor_.find_unconfirmed_pause(Clock::now()); }},
+          loop_, control_.get_view_store(), is_database_corrupt,
+          {.on_failure = std::move(on_failure),
+           .request_heartbeat = [this] { control_.request_heartbeat(); },
+           .on_migrated_database =
+               std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
       write_service_(host_, loop_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
       text_workers_(host_, drift_, options_.scan.thread_count),
@@ -97,6 +99,10 @@ ControlClientOptions NodeInstance::make_control_options() {
       .on_connection_change =
           [this](bool is_connected) {
             loop_.post([this, is_connected] { host_.set_controller_connected(is_connected); });
+          },
+      .on_current_view =
+          [this](TimePoint heartbeat_time) {
+            loop_.post([this, heartbeat_time] { pause_monitor_.record_current_view(heartbeat_time); });
           },
   };
 }

@@ -28,6 +28,7 @@ class NodeInstance {
   void apply_view(const ClusterViewPointer& view, std::span<const ShardId> changed_shards);
 
   const NodeOptions options_;
+  PauseMonitor pause_monitor_;  // Used on the loop's thread.
   EventLoop loop_{"node-loop"};
   RpcServer server_;
   ControlClient control_;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "replica/vectors/vector_replica.h"
+#include "replication/pause_monitor.h"
 #include "replication/replica_options.h"
 #include "rpc/credentials.h"
 #include "storage/shard_store.h"
@@ -19,6 +20,8 @@ struct ReplicaHostOptions {
   ReplicaOptions replication;
   // Creates a replica's vector side, and starts its background work. Thread-safe.
   std::function<std::shared_ptr<VectorReplica>(std::shared_ptr<ShardStore>, VectorReplicaHooks)> open_vectors;
+  // See PauseMonitor. Runs on the loop's thread.
+  std::function<PauseId()> find_unconfirmed_pause;
 };
 
 }  // namespace driftless

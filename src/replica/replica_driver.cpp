@@ -91,6 +91,7 @@ void ReplicaDriver::perform_actions() {
     return;
   }
   propose_queued_writes();
+  replica_->set_unconfirmed_pause(environment_.options.find_unconfirmed_pause());
   ReplicaActions actions = replica_->take_actions();
   for (OutgoingMessage& message : actions.messages) {
     environment_.peers.enqueue(std::move(message));
@@ -103,6 +104,9 @@ void ReplicaDriver::perform_actions() {
   }
   if (actions.log_write) {
     write_log(std::move(*actions.log_write));
+  }
+  if (actions.published_position) {
+    write_published_position(*actions.published_position);
   }
   if (actions.log_trim) {
     environment_.storage->log_writer.submit(

@@ -108,6 +108,15 @@ void ReplicaDriver::write_log(LogSlice slice) {
       [this, self = shared_from_this()] { finish_storage_action([this] { replica_->on_log_written(); }); });
 }
 
+void ReplicaDriver::write_published_position(LogPosition position) {
+  ++storage_action_count_;
+  environment_.storage->log_writer.submit(
+      [log = log_, position] { return log->write_published_position(position); },
+      [this, self = shared_from_this()] {
+        finish_storage_action([this] { replica_->on_published_position_synced(); });
+      });
+}
+
 void ReplicaDriver::read_log(LogRange range) {
   run_storage_action(environment_.maintenance_pool, [this, log = log_, range] {
     return log->read_entries(range).map([this](LogSlice slice) -> Callback<void()> {

@@ -30,6 +30,10 @@ bool is_activated(const proto::ShardConfiguration& configuration) {
   return configuration.epoch() != 0 && configuration.activated().epoch() == configuration.epoch();
 }
 
+LogPoint get_activated_point(const proto::ShardConfiguration& configuration) {
+  return {Epoch{configuration.activated().epoch()}, LogPosition{configuration.activated().position()}};
+}
+
 bool admits_no_member(const MemberList& previous, const MemberList& next) {
   const auto count_voters = [](const MemberList& members) {
     return std::ranges::count_if(members, &proto::ShardMember::is_voter);

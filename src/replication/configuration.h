@@ -25,6 +25,9 @@ bool admits_no_member(const MemberList& previous, const MemberList& next);
 // Whether the current epoch is activated, so that writes commit.
 bool is_activated(const proto::ShardConfiguration& configuration);
 
+// Returns the no-op of the last activated epoch.
+LogPoint get_activated_point(const proto::ShardConfiguration& configuration);
+
 // Whether the current epoch's activation would only take members out of the in-sync set. Reads do not need
 // such an activation, and a recovery has more disks to choose from without it, so it waits for a write.
 bool is_eviction_pending(const proto::ShardConfiguration& configuration);

@@ -32,8 +32,7 @@ bool LogSurvey::is_serving(const std::string& node) const {
 }
 
 LogPoint LogSurvey::get_committed_point() const {
-  return std::max(evidence_.committed,
-                  LogPoint{Epoch{activated_.epoch()}, LogPosition{activated_.position()}});
+  return std::max(evidence_.committed, get_activated_point(current_));
 }
 
 bool LogSurvey::has_obsolete_log(const std::string& node) const {
@@ -83,8 +82,18 @@ std::optional<std::string> LogSurvey::find_forked_node() const {
       return node;
     }
   }
-  const std::string& node = current_.forked_node();
-  return node.empty() || find_report(node) != nullptr || is_lost(node) ? std::nullopt : std::optional(node);
+  std::vector<std::string> candidates{current_.forked_node()};
+  for (const proto::EpochStart& recovery : current_.recoveries()) {
+    if (is_dropped_by(evidence_.dropped_commit, recovery)) {
+      std::ranges::copy_if(recovery.absent_nodes(), std::back_inserter(candidates), [&](const auto& node) {
+        return find_member(current_.members(), node) != nullptr;
+      });
+    }
+  }
+  const auto found = std::ranges::find_if(candidates, [&](const std::string& node) {
+    return !node.empty() && find_report(node) == nullptr && !is_lost(node);
+  });
+  return found == candidates.end() ? std::nullopt : std::optional(*found);
 }
 
 std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<std::string>& in_sync_nodes,

@@ -31,7 +31,8 @@ class LogSurvey {
   // Returns the nodes outside the configuration whose logs only a later activation would supersede.
   std::vector<std::string> list_unassigned_logs() const;
 
-  // Returns a node with applied entries that a recovery dropped, also if it has stopped since.
+  // Returns a node with applied entries that a recovery dropped, also if it has stopped since, or else an
+  // absent member that may hold ShardEvidence::dropped_commit.
   std::optional<std::string> find_forked_node() const;
 
   // Returns the first of the restarted in-sync nodes with the most complete log, once they are a majority of

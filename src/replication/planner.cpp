@@ -40,8 +40,9 @@ enum class StallPolicy : uint8_t { kAvoid, kIgnore };
 // 3. The voters differ by at most one from those of the last activated epoch, and only once that
 //    activation is published (list_voter_sets), so that a read quorum of any earlier epoch includes a member
 //    that knows of it.
-// 4. That member is the incarnation in the read quorum, or has restarted from its disk (build_configuration).
-// Everything else is preference. Only the operator overrides rules 1, 3 and 4, by declaring disks lost.
+// 4. That member is the incarnation in the read quorum, or has restarted from its disk
+// (can_old_quorum_survive). Everything else is preference. Only the operator overrides rules 1, 3 and 4, by
+// declaring disks lost.
 class Planner {
  public:
   Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
@@ -83,7 +84,7 @@ class Planner {
     NodeList primaries = list_safe_primaries();
     std::erase_if(primaries, [&](const auto& node) { return lacks_committed_entries(node); });
     if (primaries.empty()) {
-      return {.reason = describe_missing_primary()};
+      return {.reason = describe_missing_primary() + describe_renamed_nodes()};
     }
     const auto voter_sets = list_voter_sets();
     for (const auto& primary : primaries) {
@@ -93,7 +94,7 @@ class Planner {
         }
       }
     }
-    return {.reason = describe_missing_majority()};
+    return {.reason = describe_missing_majority() + describe_renamed_nodes()};
   }
 
  private:
@@ -272,7 +273,7 @@ class Planner {
     return end.epoch == best_end.epoch && end.position + kRecoveryAdmissionLag >= best_end.position;
   }
 
-  // Returns the members that join primary in the in-sync set, or nothing if they would not be a majority.
+  // Returns the members that join primary in the in-sync set, or nothing if they would break rule 2 or 4.
   std::optional<NodeList> choose_in_sync_nodes(const std::string& primary, const NodeList& voters) const {
     // The current primary's view of the others says little about their links to another primary, unless its
     // own disk is stalled too: then they are merely as slow as it is, and a new epoch would not help.
@@ -307,16 +308,19 @@ class Planner {
     };
     std::stable_sort(reserve_nodes.begin(), reserve_nodes.end(),
                      [&](const auto& left, const auto& right) { return rank_node(left) > rank_node(right); });
-    for (size_t index = 0; index < reserve_nodes.size() && nodes.size() < majority; ++index) {
+    const auto is_sufficient = [&] {
+      return nodes.size() >= majority && !survey_.can_old_quorum_survive(nodes);
+    };
+    for (size_t index = 0; index < reserve_nodes.size() && !is_sufficient(); ++index) {
       nodes.push_back(reserve_nodes[index]);
     }
-    return nodes.size() >= majority ? std::optional(nodes) : std::nullopt;
+    return is_sufficient() ? std::optional(nodes) : std::nullopt;
   }
 
   std::optional<proto::ShardConfiguration> build_configuration(const std::string& primary,
                                                                const NodeList& voters) const {
     const auto in_sync_nodes = choose_in_sync_nodes(primary, voters);
-    if (!in_sync_nodes || survey_.can_old_quorum_survive(*in_sync_nodes)) {
+    if (!in_sync_nodes) {
       return std::nullopt;
     }
     NodeList nodes = voters;
@@ -392,17 +396,20 @@ class Planner {
     if (activated_.epoch() == 0) {
       return fmt::format("waiting for reports from a majority of [{}]", fmt::join(desired_nodes_, ", "));
     }
-    std::string reason = fmt::format(
+    return fmt::format(
         "no live replica is known to hold every acknowledged write: waiting for {} of [{}] to report, one of "
         "them with a log that reaches position {} of epoch {}",
         compute_majority(activated_.members()), fmt::join(list_serving_nodes(current_), ", "),
         survey_.get_committed_point().position, survey_.get_committed_point().epoch);
-    if (const NodeList nodes = survey_.list_unassigned_logs(); !nodes.empty()) {
-      reason +=
-          fmt::format("; the data directories of [{}] hold the shard: start each under its earlier --name",
-                      fmt::join(nodes, ", "));
-    }
-    return reason;
+  }
+
+  std::string describe_renamed_nodes() const {
+    const NodeList nodes = survey_.list_unassigned_logs();
+    return nodes.empty()
+               ? std::string()
+               : fmt::format(
+                     "; the data directories of [{}] hold the shard: start each under its earlier --name",
+                     fmt::join(nodes, ", "));
   }
 
   const proto::ShardConfiguration& current_;
@@ -435,6 +442,15 @@ proto::ShardConfiguration create_initial_configuration(ShardId shard, const std:
 ShardPlan plan_configuration(const proto::ShardConfiguration& current, const ReplicaReports& reports,
                              const std::vector<std::string>& desired_nodes, const ShardEvidence& evidence) {
   DRIFTLESS_CHECK(!desired_nodes.empty());
+  // After a restore of etcd, only the initial voters are asked whether the shard has ever been activated. So
+  // it moves only after their activation, unless a majority of them is lost.
+  const NodeList voters = list_voters(current.members());
+  const size_t lost_count =
+      std::ranges::count_if(voters, [&](const auto& node) { return contains(evidence.lost_nodes, node); });
+  if (current.activated().epoch() == 0 && voters != desired_nodes &&
+      (evidence.committed != LogPoint{} || lost_count <= voters.size() / 2)) {
+    return plan_configuration(current, reports, voters, evidence);
+  }
   ShardPlan plan = Planner(current, reports, desired_nodes, evidence, StallPolicy::kAvoid).plan();
   if (!plan.configuration && !plan.reason.empty()) {
     // If no majority is free of stalled members, a slow epoch is better than none.

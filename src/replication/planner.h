@@ -53,6 +53,8 @@ struct ShardEvidence {
   bool has_corrupt_member = false;
   // The greatest epoch that any process is known to have seen. A node ignores the earlier ones.
   Epoch max_known_epoch{};
+  // A committed entry that a recovery has dropped, which one of the nodes that were absent then may hold.
+  LogPoint dropped_commit;
 };
 
 // Returns epoch 1, which has no primary and makes the nodes create their replicas and report.

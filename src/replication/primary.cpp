@@ -28,10 +28,15 @@ Primary::Primary(const proto::ShardConfiguration& configuration, ReplicaLog& log
   }
 }
 
-void Primary::record_progress(Member& member, LogPosition durable_position, LogPosition applied_position) {
+void Primary::record_progress(Member& member, LogPosition durable_position, LogPosition applied_position,
+                              LogPosition synced_position) {
   member.silent_intervals = 0;
   if (durable_position > member.durable_position) {
     member.durable_position = durable_position;
+    member.log_wait_intervals = 0;
+  }
+  if (synced_position > member.synced_position) {
+    member.synced_position = synced_position;
     member.log_wait_intervals = 0;
   }
   if (applied_position > member.applied_position) {
@@ -56,8 +61,8 @@ void Primary::receive_response(const std::string& sender_node, const proto::Repl
     return;
   }
   const auto& response = message.append_response();
-  record_progress(*member, LogPosition{response.durable_position()},
-                  LogPosition{response.applied_position()});
+  record_progress(*member, LogPosition{response.durable_position()}, LogPosition{response.applied_position()},
+                  LogPosition{response.synced_position()});
   member->matched_position = std::max(member->matched_position, LogPosition{response.matched_position()});
   member->visible_position = std::max(member->visible_position, LogPosition{response.visible_position()});
   if (response.is_installing_snapshot() || member->is_installing_snapshot) {
@@ -87,17 +92,18 @@ void Primary::handle_rejection(Member& member, const proto::AppendRejection& rej
   }
 }
 
-void Primary::update_own_progress(LogPosition applied_position) {
+void Primary::update_own_progress(LogPosition applied_position, LogPosition synced_position) {
   for (auto& member : members_) {
     if (member.is_self) {
-      record_progress(member, log_.get_durable_position(), applied_position);
+      record_progress(member, log_.get_durable_position(), applied_position, synced_position);
     }
   }
 }
 
 void Primary::on_timer() {
   for (auto& member : members_) {
-    const bool is_log_due = member.durable_position < log_.get_last_position();
+    const bool is_log_due = member.durable_position < log_.get_last_position() ||
+                            member.synced_position < member.applied_position;
     const bool is_apply_due = member.applied_position < quorum_.get_published_position();
     const bool is_response_due =
         is_log_due || member.applied_position < quorum_.get_committed_position() ||
@@ -217,6 +223,10 @@ LogPosition Primary::compute_acknowledged_position(LogPosition own_visible_posit
     }
   }
   return position >= no_op_position_ ? position : LogPosition{};
+}
+
+LogPosition Primary::compute_synced_position() const {
+  return compute_in_sync_minimum(&Member::synced_position);
 }
 
 LogPosition Primary::compute_trimmable_position() const {

@@ -19,7 +19,7 @@ class Primary {
 
   // message must hold an AppendResponse of this epoch.
   void receive_response(const std::string& sender_node, const proto::ReplicationMessage& message);
-  void update_own_progress(LogPosition applied_position);
+  void update_own_progress(LogPosition applied_position, LogPosition synced_position);
   void on_timer();
   // Adds append requests, with only their receiver and body set.
   void collect_requests(ReplicaActions& actions);
@@ -33,6 +33,8 @@ class Primary {
   // Returns the position up to which the log is visible on every in-sync member, or zero until that includes
   // the no-op. Before, an evicted member may still confirm its reads.
   LogPosition compute_acknowledged_position(LogPosition own_visible_position) const;
+  // Returns the published position that is durable on every in-sync member.
+  LogPosition compute_synced_position() const;
   LogPosition compute_trimmable_position() const;
 
   void fill_report(proto::ReplicaReport& report) const;
@@ -50,6 +52,7 @@ class Primary {
     LogPosition matched_position{};
     LogPosition durable_position{};
     LogPosition applied_position{};
+    LogPosition synced_position{};
     LogPosition visible_position{};
     bool is_installing_snapshot = false;
 
@@ -72,7 +75,8 @@ class Primary {
     uint32_t apply_wait_intervals = 0;
   };
 
-  static void record_progress(Member& member, LogPosition durable_position, LogPosition applied_position);
+  static void record_progress(Member& member, LogPosition durable_position, LogPosition applied_position,
+                              LogPosition synced_position);
   static void restart_stream(Member& member, LogPosition position);
   void handle_rejection(Member& member, const proto::AppendRejection& rejection);
   void stream_entries(Member& member, ReplicaActions& actions);

@@ -104,7 +104,10 @@ void ReadQuorum::observe_message(const std::string& sender_node, const proto::Re
   raise_served_position(peer->served_position);
   raise_stable_position(LogPosition{message.stable_position()});
   if (message.has_fence_response()) {
-    peer->confirmed_fence = std::max(peer->confirmed_fence, message.fence_response().round());
+    if (message.fence_response().round() >= peer->confirmed_fence) {
+      peer->confirmed_fence = message.fence_response().round();
+      peer->is_after_pause = message.fence_response().is_after_pause();
+    }
     if (peer->confirmed_fence > confirmed_fence_) {
       std::rotate(peers_.begin(), peer, peer + 1);
     }
@@ -123,7 +126,25 @@ FenceId ReadQuorum::start_fence(FenceWidth width) {
   return started_fence_;
 }
 
+void ReadQuorum::set_unconfirmed_pause(PauseId pause) {
+  if (std::exchange(last_pause_, pause) != pause) {
+    last_fence_before_pause_ = pause == 0 ? std::nullopt : std::optional(sent_fence_);
+    confirm_fences();
+  }
+}
+
+bool ReadQuorum::is_pause_confirmed() const {
+  const auto has_answered = [&](const Peer& peer) { return peer.confirmed_fence > last_fence_before_pause_; };
+  return std::ranges::all_of(peers_, has_answered) || std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return has_answered(peer) && !peer.is_after_pause;
+         });
+}
+
 void ReadQuorum::confirm_fences() {
+  if (is_after_pause() && !is_pause_confirmed()) {
+    return;
+  }
+  last_fence_before_pause_.reset();
   const FenceId fence = compute_majority_value(&Peer::confirmed_fence, sent_fence_);
   if (fence <= confirmed_fence_) {
     return;
@@ -166,10 +187,14 @@ void ReadQuorum::collect_actions(LogPosition indexed_position, ReplicaActions& a
   // With a majority of three or more, a position learned from one peer needs a second round to be published.
   const bool has_position_to_publish =
       committed_position_ > std::max(published_position_, sent_committed_position_);
+  // Only the responses to a new round show what the peers know after the pause.
+  if (is_waiting_for_peers() && last_fence_before_pause_ == sent_fence_) {
+    started_fence_ = sent_fence_ + 1;
+  }
   if (started_fence_ > sent_fence_ ||
       (is_waiting_for_peers() && (is_retransmission_due_ || has_position_to_publish))) {
-    const bool asks_all_peers =
-        std::exchange(needs_all_peers_, false) || is_retransmission_due_ || has_position_to_publish;
+    const bool asks_all_peers = std::exchange(needs_all_peers_, false) || is_retransmission_due_ ||
+                                has_position_to_publish || is_after_pause();
     sent_fence_ = started_fence_;
     sent_committed_position_ = committed_position_;
     for (const auto& peer : peers_ | std::views::take(asks_all_peers ? peers_.size() : majority_ - 1)) {

@@ -7,9 +7,11 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "replication/pause_monitor.h"
 #include "replication/replica_actions.h"
 #include "replication/replica_options.h"
 #include "replication/types.h"
@@ -48,6 +50,11 @@ class ReadQuorum {
   // Takes the positions and the fence response of any message. It ignores other epochs and non-members.
   void observe_message(const std::string& sender_node, const proto::ReplicationMessage& message);
 
+  // Pass it PauseMonitor::find_unconfirmed_pause() before collecting actions. A majority that was paused may
+  // have been declared lost, so a fence then also needs a peer that was not paused, or all peers.
+  void set_unconfirmed_pause(PauseId pause);
+  bool is_after_pause() const { return last_fence_before_pause_.has_value(); }
+
   // Requires is_member().
   FenceId start_fence(FenceWidth width);
   void broadcast_fences();
@@ -62,6 +69,7 @@ class ReadQuorum {
     LogPosition committed_position{};
     LogPosition served_position{};
     FenceId confirmed_fence = 0;
+    bool is_after_pause = false;  // As of confirmed_fence.
   };
 
   // The fences up to id complete when position is applied.
@@ -76,6 +84,7 @@ class ReadQuorum {
   // Whether a fence lacks a majority, or a position is not published or not written back.
   bool is_waiting_for_peers() const;
   void raise_served_position(LogPosition position);
+  bool is_pause_confirmed() const;
   void confirm_fences();
   void fail_fences();
 
@@ -101,6 +110,8 @@ class ReadQuorum {
   FenceId unreported_failed_fence_ = 0;
   FenceId unreported_confirmed_fence_ = 0;
   std::deque<ConfirmedFence> confirmed_fences_;
+  PauseId last_pause_ = 0;
+  std::optional<FenceId> last_fence_before_pause_;
   // The committed position in the last requests.
   LogPosition sent_committed_position_{};
   bool is_retransmission_due_ = false;

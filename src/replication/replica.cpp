@@ -26,10 +26,13 @@ class Replica::State {
         log_(stored_state, options),
         quorum_(stored_state.applied_position, options),
         applied_position_(stored_state.applied_position),
-        indexed_position_(stored_state.applied_position) {
+        indexed_position_(stored_state.applied_position),
+        synced_position_(std::max(stored_state.applied_position, stored_state.published_position)),
+        initial_position_(synced_position_) {
     DRIFTLESS_CHECK(incarnation != 0);
     DRIFTLESS_CHECK(applied_position_ >= stored_state.trimmed.position &&
-                    applied_position_ <= log_.get_last_position());
+                    synced_position_ <= log_.get_last_position());
+    quorum_.raise_published_position(synced_position_);
   }
 
   void set_configuration(const proto::ShardConfiguration& configuration) {
@@ -129,6 +132,8 @@ class Replica::State {
 
   void write_back(LogPosition position) { quorum_.write_back(position); }
 
+  void set_unconfirmed_pause(PauseId pause) { quorum_.set_unconfirmed_pause(pause); }
+
   void on_log_written() { log_.on_written(); }
   void on_log_read(LogSlice slice) { log_.on_read(std::move(slice)); }
 
@@ -142,8 +147,13 @@ class Replica::State {
   void on_entries_indexed() {
     indexed_position_ = applied_position_;
     if (primary_) {
-      primary_->update_own_progress(indexed_position_);
+      primary_->update_own_progress(indexed_position_, synced_position_);
     }
+  }
+
+  void on_published_position_synced() {
+    DRIFTLESS_CHECK(syncing_position_.has_value());
+    synced_position_ = *std::exchange(syncing_position_, std::nullopt);
   }
 
   void on_snapshot_finished(LogPoint installed) {
@@ -160,10 +170,11 @@ class Replica::State {
     actions.min_scanned_position = std::max(admission_position_, quorum_.get_served_position());
     quorum_.raise_visibility_target(actions.min_scanned_position);
     if (primary_) {
-      primary_->update_own_progress(indexed_position_);
+      primary_->update_own_progress(indexed_position_, synced_position_);
       quorum_.raise_visibility_target(primary_->compute_indexed_position());
-      actions.acknowledged_position = primary_->compute_acknowledged_position(get_visible_position());
-      quorum_.raise_stable_position(actions.acknowledged_position);
+      const LogPosition stable_position = primary_->compute_acknowledged_position(get_visible_position());
+      quorum_.raise_stable_position(stable_position);
+      actions.acknowledged_position = std::min(stable_position, primary_->compute_synced_position());
       if (proposed_position_ <= actions.acknowledged_position) {
         proposed_position_.reset();
       }
@@ -172,7 +183,7 @@ class Replica::State {
       }
     }
     if (snapshot_phase_ == SnapshotPhase::kRequested && log_.is_storage_idle() && !applying_position_ &&
-        indexed_position_ == applied_position_) {
+        !syncing_position_ && indexed_position_ == applied_position_) {
       snapshot_phase_ = SnapshotPhase::kInstalling;
       reset_storage({});
       actions.snapshot_source = configuration_.primary();
@@ -186,6 +197,7 @@ class Replica::State {
     }
     if (snapshot_phase_ == SnapshotPhase::kNone) {
       collect_apply(actions);
+      collect_published_position(actions);
       log_.collect_actions(applied_position_, std::min(applied_position_, get_trimmable_position()), actions);
     }
     for (auto& outgoing : actions.messages) {
@@ -203,7 +215,7 @@ class Replica::State {
     report.set_epoch(configuration_.epoch());
     report.set_activated_epoch(configuration_.activated().epoch());
     report.set_is_activation_published(is_activation_published());
-    *report.mutable_applied() = encode_log_point(log_.get_point(applied_position_));
+    *report.mutable_applied() = encode_log_point(get_applied_point());
     report.set_has_waiting_write(has_waiting_write());
     for (proto::EpochStart& start :
          log_.list_epoch_starts(Epoch{configuration_.activated().epoch()}, kMaxReportedEpochCount)) {
@@ -245,8 +257,12 @@ class Replica::State {
     return std::min(indexed_position_, quorum_.get_visibility_target());
   }
 
+  LogPoint get_applied_point() const {
+    return log_.get_point(std::max(applied_position_, initial_position_));
+  }
+
   // Such a log may be the only copy of acknowledged writes, so it is neither replaced nor deleted.
-  bool has_forked_log() const { return is_forked(configuration_, log_.get_point(applied_position_)); }
+  bool has_forked_log() const { return is_forked(configuration_, get_applied_point()); }
 
   // Whether a majority held every applied entry of this log at an activation after the log's last entry. That
   // a configuration does not name this node proves nothing: the node may run under another name.
@@ -309,6 +325,8 @@ class Replica::State {
     quorum_.reset_positions(point.position);
     applied_position_ = point.position;
     indexed_position_ = point.position;
+    synced_position_ = point.position;
+    initial_position_ = point.position;
     if (secondary_) {
       secondary_.emplace(log_, quorum_);
       if (snapshot_phase_ == SnapshotPhase::kInstalling) {
@@ -324,7 +342,7 @@ class Replica::State {
   }
 
   void collect_append_response(ReplicaActions& actions) {
-    auto response = secondary_->take_response(indexed_position_, get_visible_position());
+    auto response = secondary_->take_response(synced_position_, indexed_position_, get_visible_position());
     if (!response) {
       return;
     }
@@ -346,6 +364,13 @@ class Replica::State {
     }
   }
 
+  void collect_published_position(ReplicaActions& actions) {
+    const LogPosition position = std::min(quorum_.get_published_position(), log_.get_durable_position());
+    if (!syncing_position_ && position > synced_position_) {
+      actions.published_position = syncing_position_ = position;
+    }
+  }
+
   void fill_header(OutgoingMessage& outgoing) const {
     auto& message = outgoing.message;
     message.set_shard(to_underlying(shard_));
@@ -357,6 +382,9 @@ class Replica::State {
     message.set_stable_position(to_underlying(quorum_.get_stable_position()));
     message.set_served_position(to_underlying(quorum_.get_served_position()));
     message.set_visibility_target(to_underlying(quorum_.get_visibility_target()));
+    if (message.has_fence_response()) {
+      message.mutable_fence_response()->set_is_after_pause(quorum_.is_after_pause());
+    }
     const auto peer = informed_peers_.find(outgoing.node);
     if (peer == informed_peers_.end() || peer->second != message.receiver_incarnation()) {
       *message.mutable_configuration() = configuration_;
@@ -402,7 +430,12 @@ class Replica::State {
   std::optional<LogPosition> applying_position_;
   // At most applied_position_.
   LogPosition indexed_position_;
-  // Its value when timer_interval_count_ was last a multiple of visibility_timeout_intervals.
+  // The published position that is durable, and the one whose write is in progress.
+  LogPosition synced_position_;
+  std::optional<LogPosition> syncing_position_;
+  // An earlier incarnation may have applied the log up to here.
+  LogPosition initial_position_;
+  // indexed_position_ when timer_interval_count_ was last a multiple of visibility_timeout_intervals.
   LogPosition sampled_indexed_position_{};
   uint64_t timer_interval_count_ = 0;
   // The no-op of an epoch since which this replica has been in sync, and none was admitted. No later write is
@@ -455,6 +488,10 @@ void Replica::write_back(LogPosition position) {
   state_->write_back(position);
 }
 
+void Replica::set_unconfirmed_pause(PauseId pause) {
+  state_->set_unconfirmed_pause(pause);
+}
+
 void Replica::on_log_written() {
   state_->on_log_written();
 }
@@ -473,6 +510,10 @@ void Replica::on_entries_applied() {
 
 void Replica::on_entries_indexed() {
   state_->on_entries_indexed();
+}
+
+void Replica::on_published_position_synced() {
+  state_->on_published_position_synced();
 }
 
 void Replica::on_snapshot_finished(LogPoint installed) {

@@ -7,6 +7,7 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "replication/pause_monitor.h"
 #include "replication/replica_actions.h"
 #include "replication/replica_options.h"
 #include "replication/types.h"
@@ -70,12 +71,16 @@ class Replica {
   // scans. If no majority responds, all fences fail.
   void write_back(LogPosition position);
 
+  // See ReadQuorum::set_unconfirmed_pause.
+  void set_unconfirmed_pause(PauseId pause);
+
   // Completions of the storage actions.
   void on_log_written();
   void on_log_read(LogSlice slice);
   void on_entries_applied();
   // Call it before the next on_entries_applied(). The next apply may start meanwhile.
   void on_entries_indexed();
+  void on_published_position_synced();
   // Deletes the entries up to position once they are applied. A member that still needs them gets a snapshot.
   void trim_log(LogPosition position);
   void on_snapshot_finished(LogPoint installed);

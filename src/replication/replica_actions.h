@@ -45,6 +45,10 @@ struct ReplicaActions {
   // on_entries_applied(), and once the index has the effects, on_entries_indexed().
   std::optional<LogSlice> apply;
 
+  // Store it as StoredReplicaState::published_position. After the fsync, call on_published_position_synced().
+  // Only acknowledgements wait for it.
+  std::optional<LogPosition> published_position;
+
   // In one atomic write, delete the entries up to and including this one, and store it as
   // StoredReplicaState::trimmed. It needs no fsync and no callback, but must not survive a crash that
   // the writes of earlier applies do not survive, and must precede the writes of later actions.
@@ -69,7 +73,8 @@ struct ReplicaActions {
   // Every valid scan that starts from now on, on any replica, sees the log up to here.
   LogPosition stable_position{};
 
-  // These two are for PendingWrites. The log is visible up to this position on every in-sync member.
+  // These two are for PendingWrites. On every in-sync member, the log is visible up to this position, and
+  // stored as published.
   LogPosition acknowledged_position{};
   bool has_lost_primary_role = false;
 

@@ -64,19 +64,21 @@ void Secondary::append_entries(proto::AppendRequest& request) {
   }
 }
 
-std::optional<proto::AppendResponse> Secondary::take_response(LogPosition applied_position,
+std::optional<proto::AppendResponse> Secondary::take_response(LogPosition synced_position,
+                                                              LogPosition applied_position,
                                                               LogPosition visible_position) {
   const LogPosition durable_position = std::min(matched_position_, log_.get_durable_position());
-  const bool has_advanced = durable_position > reported_durable_position_ ||
-                            applied_position > reported_applied_position_ ||
-                            visible_position > reported_visible_position_ ||
-                            quorum_.get_committed_position() > reported_committed_position_;
+  const bool has_advanced =
+      durable_position > reported_durable_position_ || applied_position > reported_applied_position_ ||
+      synced_position > reported_synced_position_ || visible_position > reported_visible_position_ ||
+      quorum_.get_committed_position() > reported_committed_position_;
   if (!is_response_due_ && !(has_advanced && matched_position_ > LogPosition{})) {
     return std::nullopt;
   }
   is_response_due_ = false;
   reported_durable_position_ = durable_position;
   reported_applied_position_ = applied_position;
+  reported_synced_position_ = synced_position;
   reported_visible_position_ = visible_position;
   reported_committed_position_ = quorum_.get_committed_position();
 
@@ -84,6 +86,7 @@ std::optional<proto::AppendResponse> Secondary::take_response(LogPosition applie
   response.set_matched_position(to_underlying(matched_position_));
   response.set_durable_position(to_underlying(durable_position));
   response.set_applied_position(to_underlying(applied_position));
+  response.set_synced_position(to_underlying(synced_position));
   response.set_visible_position(to_underlying(visible_position));
   if (rejection_) {
     *response.mutable_rejection() = *std::exchange(rejection_, std::nullopt);

@@ -19,7 +19,8 @@ class Secondary {
 
   void request_response() { is_response_due_ = true; }
   // Returns a response if one was requested, or if a position has advanced since the last one.
-  std::optional<proto::AppendResponse> take_response(LogPosition applied_position,
+  std::optional<proto::AppendResponse> take_response(LogPosition synced_position,
+                                                     LogPosition applied_position,
                                                      LogPosition visible_position);
 
   LogPosition get_trimmable_position() const { return trimmable_position_; }
@@ -40,6 +41,7 @@ class Secondary {
   // The values in the last response.
   LogPosition reported_durable_position_{};
   LogPosition reported_applied_position_{};
+  LogPosition reported_synced_position_{};
   LogPosition reported_visible_position_{};
   LogPosition reported_committed_position_{};
 };

@@ -58,6 +58,9 @@ struct StoredReplicaState {
   std::vector<LogEntrySummary> entries;
   // At least trimmed.position, and at most the end of the log.
   LogPosition applied_position{};
+  // At most the end of the log. A power loss can set applied_position back, so only this one tells an
+  // acknowledged entry from one that never committed.
+  LogPosition published_position{};
 };
 
 // The peers that a fence asks first. Any majority confirms it.

@@ -19,6 +19,12 @@ Result<StoredReplicaState> ShardLog::load_state() {
   std::deque<uint64_t> digests;
   DRIFTLESS_RETURN_IF_ERROR(visit_rows(
       {tables_, Table::kLog, Key(shard_)}, [&](std::string_view key, std::string_view value) -> Status {
+        if (decode_trailing_number(key) == 0) {
+          published_row_ = value;
+          return tables_.parse_row<proto::LogPoint>(value).map([&](const proto::LogPoint& point) {
+            state.published_position = LogPosition{point.position()};
+          });
+        }
         digests.push_back(summarize_row(key, value).digest);
         if (LogPosition{decode_trailing_number(key)} != state.trimmed.position + digests.size()) {
           return tables_.report_corruption(fmt::format("the log of shard {} lacks entry {}",
@@ -32,10 +38,13 @@ Result<StoredReplicaState> ShardLog::load_state() {
   const MutexLock lock(mutex_);
   trimmed_position_ = state.trimmed.position;
   digests_ = std::move(digests);
-  if (state.applied_position < trimmed_position_ || state.applied_position > get_last_position()) {
+  if (state.applied_position < trimmed_position_ ||
+      std::max(state.applied_position, state.published_position) > get_last_position()) {
     return tables_.report_corruption(
-        fmt::format("shard {} has applied_position={} outside its log: trimmed_position={}, last_position={}",
-                    to_underlying(shard_), state.applied_position, trimmed_position_, get_last_position()));
+        fmt::format("shard {} has applied_position={} or published_position={} outside its log: "
+                    "trimmed_position={}, last_position={}",
+                    to_underlying(shard_), state.applied_position, state.published_position,
+                    trimmed_position_, get_last_position()));
   }
   return state;
 }
@@ -54,6 +63,19 @@ Status ShardLog::write_entries(const LogSlice& slice) {
     digests_.push_back(batch.insert(Table::kLog, Key(shard_).append(get_last_position() + 1), value).digest);
   }
   lock.unlock();
+  return batch.write(WriteKind::kLogAppend);
+}
+
+Status ShardLog::write_published_position(LogPosition position) {
+  RowBatch batch(tables_);
+  const Key key = Key(shard_).append(LogPosition{});
+  const std::string previous_row =
+      std::exchange(published_row_, encode_log_point({.position = position}).SerializeAsString());
+  if (previous_row.empty()) {
+    batch.insert(Table::kLog, key, published_row_);
+  } else {
+    batch.replace(Table::kLog, key, previous_row, published_row_);
+  }
   return batch.write(WriteKind::kLogAppend);
 }
 

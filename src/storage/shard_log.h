@@ -25,6 +25,8 @@ class ShardLog {
 
   // Replaces all entries from slice.first_position onward.
   [[nodiscard]] Status write_entries(const LogSlice& slice);
+  // Durable after the next Database::sync_logs(), as the entries are.
+  [[nodiscard]] Status write_published_position(LogPosition position);
   // Deletes the entries up to and including last_trimmed.
   [[nodiscard]] Status trim_entries(LogPoint last_trimmed);
   [[nodiscard]] Result<LogSlice> read_entries(LogRange range) const;
@@ -43,6 +45,8 @@ class ShardLog {
   LogPosition trimmed_position_ GUARDED_BY(mutex_) = LogPosition{};
   // The RowSummary::digest of each entry after trimmed_position_.
   std::deque<uint64_t> digests_ GUARDED_BY(mutex_);
+  // The value of the row at position 0, which holds the published position. Empty if there is no such row.
+  std::string published_row_;
 };
 
 }  // namespace driftless

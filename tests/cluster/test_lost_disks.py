@@ -1,5 +1,6 @@
 """Lost and old disks, up to a majority of them, and a controller that misjudges the nodes."""
 
+import contextlib
 import shutil
 import signal
 import threading
@@ -16,10 +17,11 @@ from support.recovery import (
     restore_disks,
     run_unblock_command,
     search_all,
+    set_argument,
     wait_for_blocked_shards,
     write_passages,
 )
-from support.waiting import wait_until
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 
 @pytest.fixture
@@ -75,6 +77,68 @@ def test_two_old_disks_wait_a_while_for_the_third_if_no_gateway_knows_the_writes
 def test_two_old_disks_give_no_wrong_answer_if_every_other_disk_is_away(cluster, tmp_path):
     expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, cluster.list_names("gateway"))
     assert_shards_wait(cluster, expected_ids, "a log that reaches position")
+
+
+def test_late_gateway_stops_two_old_disks_that_lack_its_writes(cluster, tmp_path):
+    write_passages(cluster, "old")
+    cluster.kill_processes("controller-0")
+    copy_disks(cluster, tmp_path, NODES[:2])
+    write_passages(cluster, "new")
+    cluster.kill_processes(*NODES, "gateway-0", signal_number=signal.SIGTERM)
+    restore_disks(cluster, tmp_path, NODES[:2])
+    cluster.start_processes("controller-0", *NODES[:2])
+    cluster.wait_for_state(lambda state: all(shard["searchable"] for shard in state["shards"]), "recovery")
+    cluster.start_processes("gateway-0")
+    wait_for_blocked_shards(cluster, "blocked_reason", "node-2 holds acknowledged writes")
+
+
+@pytest.mark.parametrize(
+    "is_paused",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="a majority serves without a controller"
+            ),
+        ),
+    ],
+)
+def test_isolated_majority_that_was_declared_lost_gives_no_outdated_answer(cluster, is_paused):
+    with contextlib.ExitStack() as stack:
+
+        def create_proxy(name):
+            return stack.enter_context(TcpProxy(f"127.0.0.1:{cluster.get_process(name)['ports'][0]}"))
+
+        isolated_names = (*NODES[1:], "gateway-1")
+        proxies = {name: create_proxy(name) for name in ("controller-0", *NODES)}
+        cluster.kill_processes(*NODES, "gateway-1")
+        for name in isolated_names:
+            set_argument(cluster, name, "--controllers", proxies["controller-0"].address)
+        for name in NODES:
+            set_argument(cluster, name, "--advertise", proxies[name].address)
+        cluster.start_processes(*NODES, "gateway-1")
+        cluster.wait_until_verified()
+        write_passages(cluster, "old")
+        cluster.wait_until_verified()
+
+        paused_names = isolated_names if is_paused else ["gateway-1"]
+        cluster.pause_processes(*paused_names)
+        proxies["controller-0"].pause()
+        for name in NODES[1:]:
+            proxies[name].is_disconnected = True
+        wait_for_blocked_shards(cluster, "unblock_command", "node-1 node-2 --lost")
+        cluster.run_command("nodes", "remove", *NODES[1:], "--lost")
+        cluster.client.send_request("DELETE", "/v1/passages/old0").expect_json()
+        cluster.kill_processes("node-0")
+        for name in NODES[1:]:
+            proxies[name].is_disconnected = False
+        cluster.resume_processes(*paused_names)
+        deadline = time.monotonic() + (8 if is_paused else DEFAULT_TIMEOUT_S)
+        while time.monotonic() < deadline:
+            if cluster.get_client(1).send_request("GET", "/v1/passages/old0").status == 200:
+                pytest.fail("a deleted passage was served")
+            time.sleep(0.1)
 
 
 def test_both_branches_of_a_fork_keep_their_writes(cluster, tmp_path):

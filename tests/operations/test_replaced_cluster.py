@@ -1,7 +1,9 @@
 """A process of a replaced cluster cannot use the new cluster at the same addresses."""
 
 import shutil
+import signal
 
+from support.recovery import set_argument
 from support.waiting import wait_until
 
 
@@ -26,3 +28,19 @@ def test_gateway_of_a_replaced_cluster_neither_reads_nor_writes(start_cluster, t
     old_client.send_request("GET", "/v1/passages/a").expect_error(503)
     old_client.send_request("DELETE", "/v1/passages/a").expect_error(503)
     assert cluster.client.get_passage("a")["text"] == "governing law"
+
+
+def test_gateway_with_the_controllers_of_another_cluster_does_not_serve_its_old_one(start_cluster):
+    old_cluster, new_cluster = (start_cluster(shards=1, controllers=1) for _ in range(2))
+    old_cluster.client.put_passage("a", "governing law")
+    old_cluster.kill_processes("gateway-1", "controller-0", signal_number=signal.SIGTERM)
+    port = new_cluster.get_process("controller-0")["ports"][0]
+    set_argument(old_cluster, "gateway-1", "--controllers", f"127.0.0.1:{port}")
+    old_cluster.start_processes("gateway-1")
+    wait_until(
+        lambda: "stored routes" in old_cluster.read_log("gateway-1"), "the gateway has its stored routes"
+    )
+    for method in ("GET", "DELETE"):
+        assert "another cluster" in old_cluster.get_client(1).send_request(
+            method, "/v1/passages/a"
+        ).expect_error(503)

@@ -80,7 +80,7 @@ check_removal "recorded recoveries, which reveal a forked log"
 replace_text replication/replica.cpp 'is_unassigned_ && is_log_superseded()' 'is_unassigned_'
 check_removal "later activation before a replica is deleted"
 
-replace_text replication/planner.cpp ' || survey_.can_old_quorum_survive(*in_sync_nodes)' ''
+replace_text replication/planner.cpp ' && !survey_.can_old_quorum_survive(nodes)' ''
 check_removal "distrust of a process that started without the log"
 
 replace_text replication/deduplication.cpp 'if (request_id.empty())' 'if (true)'

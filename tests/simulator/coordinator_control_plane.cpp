@@ -37,6 +37,7 @@ struct Agent {
   size_t failure_count = 0;
   // Zero if no heartbeat is in flight.
   uint64_t awaited_sequence = 0;
+  SimulatedTime heartbeat_time{};
   bool is_heartbeat_requested = false;
 };
 
@@ -64,6 +65,7 @@ class CoordinatorControlPlane : public ControlPlane {
     }
     const proto::HeartbeatRequest request = build_heartbeat(node, agent, report);
     agent.awaited_sequence = request.sequence();
+    agent.heartbeat_time = cluster_.get_scheduler().get_time();
     const size_t index = agent.failure_count % names_.size();
     const auto finish = [this, node, incarnation = agent.incarnation,
                          sequence = request.sequence()](const Result<proto::HeartbeatResponse>& response) {
@@ -196,6 +198,9 @@ class CoordinatorControlPlane : public ControlPlane {
       for (const auto& assignment : response->update().assignments()) {
         node.receive_configuration(assignment.configuration());
       }
+    }
+    if (!response->needs_complete_report() && !response->is_view_withheld()) {
+      node.record_current_view(agent.heartbeat_time);
     }
     if (agent.is_heartbeat_requested || response->needs_complete_report()) {
       node.send_report();

@@ -47,6 +47,8 @@ TEST_F(Counterexample, membership_does_not_change_twice_behind_isolated_old_majo
   }
   for (const auto& node : {"a", "b"}) {
     get_node(node).resume_process();
+    // As if they had only been cut off. A majority that was paused waits for a controller.
+    get_node(node).record_current_view(cluster->get_scheduler().get_time());
   }
   // The old majority may serve, since nothing has been applied without it.
   EXPECT_TRUE(read_from("a"));

@@ -43,7 +43,9 @@ bool DiskImage::contains_point(LogPoint point) const {
 }
 
 StoredReplicaState DiskImage::describe_state() const {
-  StoredReplicaState state{.trimmed = trimmed, .applied_position = applied.point.position};
+  StoredReplicaState state{.trimmed = trimmed,
+                           .applied_position = applied.point.position,
+                           .published_position = published_position};
   for (const auto& entry : entries) {
     state.entries.push_back({Epoch{entry->epoch()}, entry->payload().size()});
   }

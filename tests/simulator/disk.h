@@ -38,6 +38,7 @@ struct DiskImage {
   LogPoint trimmed;
   std::deque<LogEntryPointer> entries;
   AppliedState applied;
+  LogPosition published_position{};
 
   LogPosition get_last_position() const { return trimmed.position + entries.size(); }
   const LogEntryPointer& get_entry(LogPosition position) const;

@@ -27,7 +27,7 @@ class LostDisk : public Scenario {
       ASSERT_TRUE(write_to("a", std::string(count, 'x')));
     }
     cluster->run_for(report_delay + milliseconds(50));
-    get_node("c").kill_process();
+    get_node("c").cut_power();
     cluster->get_control_plane().restart_controller(0);
     for (const auto& node : {"a", "b"}) {
       cluster->replace_disk(node, old_image);
@@ -115,6 +115,54 @@ TEST_F(LostDisk, forked_log_is_kept_after_any_number_of_recoveries) {
   get_node("c").start_process();
   expect_no_service();
   EXPECT_TRUE(get_image("c").applied.requests.contains("x"));
+}
+
+TEST_F(LostDisk, acknowledged_entry_counts_as_applied_after_a_power_loss) {
+  ASSERT_TRUE(write_to("a", "x"));
+  for (const auto& node : cluster->get_node_names()) {
+    Disk& disk = get_node(node).get_disk();
+    disk.replace_image(DiskImage(disk.get_durable_image()));
+    restart_node(node);
+    EXPECT_EQ(decode_log_point(get_node(node).get_replica()->get_report().applied()),
+              cluster->get_checker().get_applied_point());
+  }
+}
+
+TEST_F(LostDisk, resumed_majority_that_was_declared_lost_serves_nothing) {
+  for (const auto& node : {"b", "c"}) {
+    get_node(node).pause_process();
+    cluster->declare_lost(node);
+  }
+  cluster->isolate_nodes({"b", "c"});
+  wait_for_serving_nodes({"a"});
+  ASSERT_TRUE(write_to("a", "x"));
+  cluster->run_for(seconds(1));
+  get_node("b").resume_process();
+  get_node("c").resume_process();
+  EXPECT_FALSE(read_from("b"));
+  EXPECT_FALSE(read_from("c", seconds(2), ReadKind::kScan));
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, resumed_nodes_need_no_controller_if_one_was_not_paused_or_all_answer) {
+  for (const auto& node : cluster->get_node_names()) {
+    cluster->cut_controller_links(node);
+  }
+  const auto expect_read_after_pause = [&](const NodeList& nodes) {
+    for (const auto& node : nodes) {
+      get_node(node).pause_process();
+    }
+    cluster->run_for(seconds(3));
+    for (const auto& node : nodes) {
+      get_node(node).resume_process();
+    }
+    for (const auto& node : nodes) {
+      EXPECT_TRUE(read_from(node, milliseconds(30), ReadKind::kScan)) << node;
+    }
+  };
+  expect_read_after_pause({"a", "b", "c"});
+  get_node("a").kill_process();
+  expect_read_after_pause({"b"});
 }
 
 TEST_F(LostDisk, shorter_branch_is_kept_after_it_is_declared_lost) {

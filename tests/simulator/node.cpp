@@ -109,6 +109,7 @@ void Node::schedule_timer(uint64_t start_count, uint64_t timer_interval_count) {
       return;
     }
     run_task([=, this] {
+      process_->pauses.find_unconfirmed_pause(get_time_point());
       if (process_->replica) {
         process_->replica->on_timer();
         run_repair_step();
@@ -206,6 +207,10 @@ void Node::receive_configuration(const proto::ShardConfiguration& configuration)
 void Node::send_report() {
   cluster_.get_control_plane().send_heartbeat(
       name_, process_->replica ? std::optional(process_->replica->get_report()) : std::nullopt);
+}
+
+void Node::record_current_view(SimulatedTime heartbeat_time) {
+  process_->pauses.record_current_view(TimePoint(heartbeat_time));
 }
 
 void Node::send_message(OutgoingMessage outgoing) {
@@ -307,6 +312,7 @@ void Node::reply_to_read(LogPosition position, const CompletionCallback& callbac
 }
 
 void Node::perform_actions() {
+  process_->replica->set_unconfirmed_pause(process_->pauses.find_unconfirmed_pause(get_time_point()));
   ReplicaActions actions = process_->replica->take_actions();
   for (auto& outgoing : actions.messages) {
     send_message(std::move(outgoing));
@@ -348,6 +354,14 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
         disk_.sync_changes();
         process_->replica->on_log_written();
       });
+    });
+  }
+  if (actions.published_position) {
+    disk_.write_change(
+        [position = *actions.published_position](DiskImage& image) { image.published_position = position; });
+    schedule_replica_task(min_sync_delay_ + draw_disk_delay(), [this] {
+      disk_.sync_changes();
+      process_->replica->on_published_position_synced();
     });
   }
   if (actions.log_read) {

@@ -50,6 +50,7 @@ class Node {
   void submit_read(CompletionCallback callback, ReadKind kind = ReadKind::kLinearizable);
   void receive_configuration(const proto::ShardConfiguration& configuration);
   void send_report();
+  void record_current_view(SimulatedTime heartbeat_time);
   // Runs task in the current process, if there is one, once it is not paused.
   void run_task(std::function<void()> task);
 
@@ -61,6 +62,7 @@ class Node {
     // Zero without a replica.
     Incarnation incarnation = 0;
     Epoch logged_epoch{};
+    PauseMonitor pauses;
     PendingWrites writes;
     PendingReads reads;
     // As in the node, one batch is stored while the previous one is indexed.

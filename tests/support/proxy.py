@@ -15,7 +15,7 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
             while True:
                 source = select.select(list(peers), [], [])[0][0]
                 self.server.is_forwarding.wait()
-                if not (data := source.recv(65536)):
+                if self.server.is_disconnected or not (data := source.recv(65536)):
                     return
                 if source is upstream and loss_epoch != self.server.loss_epoch:
                     return
@@ -34,6 +34,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.address = "{}:{}".format(*self.server_address)
         self.is_forwarding = threading.Event()
         self.loss_epoch = self.silence_epoch = 0
+        self.is_disconnected = False  # While set, every connection closes instead of forwarding.
         self.resume()
 
     def __enter__(self):

@@ -84,6 +84,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
     }
   }
   if (is_warming_up_ || recovery_.has_lost_decisions()) {
+    response.set_is_view_withheld(true);
     return response;
   }
   prompted_members_.erase(sender.member.name());
@@ -115,14 +116,21 @@ void Coordinator::apply_known_decisions(const proto::HeartbeatRequest& request) 
     raise_epoch(number, Epoch{point.epoch()});
     if (number < model_.shards.size()) {
       raise_committed_point(ShardId{number}, decode_log_point(point));
+      if (ShardState& state = model_.shards[number];
+          state.record && is_forked(state.record->configuration(), decode_log_point(point))) {
+        state.dropped_commit = decode_log_point(point);
+        handle_shard_change(ShardId{number});
+      }
     }
   }
 }
 
 void Coordinator::raise_committed_point(ShardId shard, LogPoint point) {
-  if (LogPoint& committed = model_.get_shard(shard).committed; point > committed) {
-    committed = point;
-    has_unrecorded_commits_ = true;
+  ShardState& state = model_.get_shard(shard);
+  if (point > state.committed) {
+    state.committed = point;
+    // etcd already has the last activation, in the shard's record.
+    has_unrecorded_commits_ |= !state.record || point > get_activated_point(state.record->configuration());
   }
 }
 
@@ -251,9 +259,8 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       *update.add_routes() = state.route;
     }
     if (state.record && state.activation_version > base_version) {
-      const proto::ActivatedEpoch& activated = state.record->configuration().activated();
       (*update.mutable_commits())[state.route.shard()] =
-          encode_log_point({Epoch{activated.epoch()}, LogPosition{activated.position()}});
+          encode_log_point(get_activated_point(state.record->configuration()));
     }
   }
   return update;

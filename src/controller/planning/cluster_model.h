@@ -63,6 +63,8 @@ struct ShardState {
   std::vector<std::string> awaited_nodes;
   // The last entry that any member has reported as committed. The CommitRecord follows it.
   LogPoint committed;
+  // An entry that a member has reported as committed after a recovery had dropped it.
+  LogPoint dropped_commit;
   // Of the last activation, which every member learns.
   ViewVersion activation_version = 0;
   // The observed time since which the shard could restart from the replicas that have reported.

@@ -15,7 +15,8 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
   ShardEvidence evidence{
       .history = shard.is_activation_uncertain ? ActivationHistory::kUncertain : ActivationHistory::kComplete,
       .committed = shard.committed,
-      .max_known_epoch = shard.max_reported_epoch};
+      .max_known_epoch = shard.max_reported_epoch,
+      .dropped_commit = shard.dropped_commit};
   for (const std::string& node : shard.subscribers) {
     const MemberState& state = model.members.at(node);
     if (state.record && is_replica_lost(*state.record, shard.record->configuration())) {

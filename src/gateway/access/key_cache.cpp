@@ -27,6 +27,7 @@ Duration KeyCache::Timestamp::get_age() const {
 KeyCache::KeyCache(std::string own_name, EventLoop& loop, ControlClient& control_client,
                    RpcCredentials credentials)
     : own_name_(std::move(own_name)),
+      control_client_(control_client),
       loop_(loop),
       keys_(control_client.get_keys()),
       poller_(own_name_, loop, control_client, std::move(credentials)) {
@@ -57,6 +58,9 @@ void KeyCache::record_renewal(const Timestamp& start_time) {
 }
 
 Status KeyCache::check_lease() const {
+  // The nodes of the stored routes may still renew the lease, but for the keys and passages of another
+  // cluster.
+  DRIFTLESS_RETURN_IF_ERROR(control_client_.check_cluster());
   return get_lease_age() < kKeyLeaseDuration ? Status() : tl::unexpected(make_lease_error());
 }
 

@@ -62,6 +62,7 @@ class KeyCache {
   Task<> update_voters();
 
   const std::string own_name_;
+  const ControlClient& control_client_;
   EventLoop& loop_;
   KeyReplica& keys_;
   KeyPoller poller_;

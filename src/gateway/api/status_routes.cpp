@@ -52,10 +52,8 @@ void handle_liveness(const ApiRequest& /*request*/, HttpResponder respond) {
 
 void handle_readiness(const GatewayContext& context, const ControlClient& control_client,
                       const KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
-  if (control_client.is_cluster_replaced()) {
-    respond(make_error_response(
-        {ErrorCode::kClusterMismatch,
-         "the controllers belong to another cluster than this gateway's data directory"}));
+  if (const Status status = control_client.check_cluster(); !status) {
+    respond(make_error_response(status.error()));
     return;
   }
   respond(make_json_response(context.topology_source.get_topology().and_then(

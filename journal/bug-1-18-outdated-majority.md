@@ -1,0 +1,44 @@
+# Bug 1.18: an outdated majority gave full answers
+
+## Found by
+
+Both cases were documented exceptions. Independent testers of the operator's procedures and of recorded histories (models) reproduced
+them.
+
+## How it showed
+
+Two nodes restarted from old copies of their disks after writes that no controller had recorded. In the second case, two paused nodes were
+declared lost and resumed. Both gave full answers without acknowledged writes.
+
+## Cause
+
+Only a running controller recorded how far a shard had come, and a recovery began as soon as a majority had reported. A fence needed only
+a majority of the epoch that the reader knew.
+
+## Fix
+
+- A primary's acknowledgement names a committed entry. The gateway reports it in each heartbeat, and stores it in `view`.
+- A recovery waits for a heartbeat of each live gateway, and up to 5 s for each missing in-sync replica. The first choice was 10 s, which
+  made writes time out during an ordinary restart.
+- If a gateway reports a dropped entry later, the shard stops until the absent node returns or is declared lost.
+- A node notices a pause of over 1.5 s. Until a controller answers it, its fences need a peer that was not paused, or all in-sync peers.
+
+## Cost
+
+A restart of a shard with one dead machine takes 5 s longer. A gateway under writes rewrites `view` once a second. If a bare majority was
+paused, the third in-sync replica is unreachable and no controller runs, reads wait for one of them.
+
+## What stays open
+
+Take two runs. In the first, all processes crash, and one node and the gateways' disks never return. In the second, a write is
+acknowledged without a controller before that crash, and the two other disks are set back to before the write. Every running process has
+the same state in both. The first must recover without an operator, so the second does too, without the write. It stops when a process
+that knows of the write returns.
+
+Likewise, two running nodes that are cut off from the third and from the controllers receive the same messages whether or not they were
+declared lost. They must serve if they were not. A pause that stops the monotonic clock looks the same.
+
+## Tests
+
+`tests/cluster/test_lost_disks.py` has the fixed cases, and both open ones as expected failures. `tests/simulator/lost_disk_test.cpp` has
+the wait and the pauses.
