@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(driftless VERSION 0.1.0 LANGUAGES C CXX)
+project(driftless VERSION 0.2.0 LANGUAGES C CXX)
 
 option(DRIFTLESS_BUILD_TESTS "Build the tests and the micro-benchmarks" OFF)
 set(DRIFTLESS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")

@@ -3,8 +3,7 @@
 set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
 
 install(TARGETS driftless DESTINATION bin)
-install(FILES README.md CHANGELOG.md DESTINATION share/doc/driftless)
-install(DIRECTORY docs DESTINATION share/doc/driftless)
+install(CODE "set(manual_directory share/doc/driftless)" SCRIPT ${CMAKE_CURRENT_LIST_DIR}/install_manual.cmake)
 install(FILES ${packaging_directory}/prometheus/alerts.yml DESTINATION share/driftless)
 install(DIRECTORY ${packaging_directory}/config/ DESTINATION share/driftless/examples)
 install(FILES ${packaging_directory}/systemd/driftless.conf DESTINATION lib/sysusers.d)

@@ -32,7 +32,8 @@ copy_packaged_file "$(command -v etcd)" bin
 ldd "$binary" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ { print $3 }' | while read -r library; do
   copy_packaged_file "$library" lib
 done
-cp -r "$repository"/{README.md,CHANGELOG.md,docs,packaging/systemd/install-units.sh} "$root"
+cp "$repository/packaging/systemd/install-units.sh" "$root"
+cmake -DCMAKE_INSTALL_PREFIX="$root" -Dmanual_directory=. -P "$repository/cmake/install_manual.cmake"
 install -D -m 644 -t "$root/share/driftless" "$repository/packaging/prometheus/alerts.yml"
 install -D -m 644 -t "$root/share/driftless/examples" "$repository"/packaging/config/*
 install -D -m 644 -t "$root/lib/sysusers.d" "$repository/packaging/systemd/driftless.conf"

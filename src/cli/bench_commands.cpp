@@ -10,6 +10,7 @@
 #include "benchmark/corpus_writer.h"
 #include "cli/client/client_options.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 #include "common/files/file.h"
 #include "common/json.h"
 #include "embedding/model/model_builder.h"
@@ -39,9 +40,9 @@ Status print_corpus(const Corpus& corpus, const BenchArguments& arguments) {
   const Result<CorpusSummary> summary = write_corpus(corpus, selection, std::cout);
   DRIFTLESS_RETURN_IF_ERROR(summary);
   const auto divisor = static_cast<double>(std::max<uint64_t>(1, summary->passage_count));
-  fmt::print(stderr, "{} passages, {:.0f} bytes of text on average, {} exact duplicates ({:.4f}%)\n",
-             summary->passage_count, static_cast<double>(summary->text_bytes) / divisor,
-             summary->duplicate_count, 100 * static_cast<double>(summary->duplicate_count) / divisor);
+  print_diagnostic("{} passages, {:.0f} bytes of text on average, {} exact duplicates ({:.4f}%)\n",
+                   summary->passage_count, static_cast<double>(summary->text_bytes) / divisor,
+                   summary->duplicate_count, 100 * static_cast<double>(summary->duplicate_count) / divisor);
   return {};
 }
 
@@ -67,7 +68,7 @@ Status print_queries(const Corpus& corpus, const BenchArguments& arguments) {
 
 // Merges the search logs that standard input names, one path per line.
 Status merge_search_logs(std::deque<SearchRecord>& searches) {
-  fmt::print(stderr, "reading search logs\n");
+  print_diagnostic("reading search logs\n");
   for (std::string path; std::getline(std::cin, path);) {
     if (!path.empty()) {
       DRIFTLESS_RETURN_IF_ERROR(

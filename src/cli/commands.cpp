@@ -5,13 +5,14 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/argument_parsing.h"
+#include "cli/standard_streams.h"
 #include "common/text.h"
 
 namespace driftless {
 
 void exit_on_error(const Status& status) {
   if (!status) {
-    fmt::print(stderr, "error: {}\n", make_printable(status.error().message));
+    print_diagnostic("error: {}\n", make_printable(status.error().message));
     throw CLI::RuntimeError(1);
   }
 }
@@ -48,9 +49,15 @@ int run_command_line(int argc, char** argv) {
   try {
     parse_arguments(app, {argv + 1, argv + argc});
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    if (const int exit_code = app.exit(error); exit_code != 0) {
+      return exit_code;
+    }
   } catch (const std::exception& error) {  // From a library, such as a missing field in a JSON response.
-    fmt::print(stderr, "error: {}\n", error.what());
+    print_diagnostic("error: {}\n", error.what());
+    return 1;
+  }
+  if (const Status status = flush_standard_output(); !status) {
+    print_diagnostic("error: {}\n", status.error().message);
     return 1;
   }
   return 0;

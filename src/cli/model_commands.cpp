@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/passages/text_documents.h"
+#include "cli/standard_streams.h"
 #include "common/concurrency/parallel.h"
 #include "common/files/output_file.h"
 #include "common/hash.h"
@@ -65,7 +66,7 @@ Status print_description(FILE* stream, const ModelBundlePointer& model) {
 }
 
 void print_progress(std::string_view message) {
-  fmt::print(stderr, "{}\n", message);
+  print_diagnostic("{}\n", message);
 }
 
 Status save_model(const Result<ModelBundlePointer>& model, const std::filesystem::path& path) {

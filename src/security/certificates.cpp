@@ -121,11 +121,26 @@ Result<std::string> format_alternative_names(const std::vector<std::string>& hos
   return names;
 }
 
+// A mistyped authority directory would otherwise give a machine a certificate that no other one trusts.
+Status check_same_authority(const CertificateRequest& request) {
+  const fs::path trusted_path = request.output_directory / kAuthorityCertificateFile;
+  const Handle<X509> trusted = read_certificate(trusted_path);
+  const Handle<X509> issuer = read_certificate(request.authority_directory / kAuthorityCertificateFile);
+  if (trusted && (!issuer || X509_cmp(trusted.get(), issuer.get()) != 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is not the certificate of an authority in {}: correct --authority, or remove that "
+                      "file to change the authority",
+                      trusted_path.string(), request.authority_directory.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Status issue_certificate(const CertificateRequest& request) {
   const auto alternative_names = format_alternative_names(request.hosts);
   DRIFTLESS_RETURN_IF_ERROR(alternative_names);
+  DRIFTLESS_RETURN_IF_ERROR(check_same_authority(request));
   fs::create_directories(request.authority_directory);
   const auto authority = load_or_create_authority(request.authority_directory);
   DRIFTLESS_RETURN_IF_ERROR(authority);

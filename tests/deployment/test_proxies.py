@@ -128,6 +128,14 @@ def test_nginx_repeats_no_write(nginx, secured, gateway_links, tmp_path):
     check_writes_are_not_repeated(secured, gateway_links, tmp_path.name)
 
 
+@pytest.mark.xfail(strict=True, reason="nginx refuses a path above its root before it reads any setting")
+def test_nginx_forwards_an_id_with_parent_directories(nginx, secured):
+    secured.admin.put_passage("../../../x.txt#0", "A clause.")
+    assert (
+        connect_to_proxy(secured).send_request("GET", "/v1/passages/..%2F..%2F..%2Fx.txt%230").status == 200
+    )
+
+
 def test_nginx_moves_searches_away_from_a_dead_gateway(nginx, secured, gateway_links):
     client = connect_to_proxy(secured)
     gateway_links[0].lose_next_responses()

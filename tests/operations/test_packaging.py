@@ -121,6 +121,29 @@ def test_units_name_the_binary_under_any_prefix(tmp_path):
     check_units(tmp_path / "prefix/lib/systemd/system", tmp_path / "prefix/bin/driftless")
 
 
+def list_broken_links(manual_directory):
+    pages = [*manual_directory.glob("*.md"), *manual_directory.glob("docs/**/*.md")]
+    links = [
+        page.parent / link for page in pages for link in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
+    ]
+    assert links
+    return [link for link in links if not link.exists()]
+
+
+def test_packaged_manual_has_no_broken_link(package_root):
+    assert list_broken_links(package_root / "usr/share/doc/driftless") == []
+
+
+def test_all_parts_have_one_unreleased_version(package_root):
+    version = run_driftless("--version").stdout.strip()
+    assert version != "0.1.0"
+    assert f"Version: {version}\n" in (package_root / "var/lib/dpkg/status").read_text()
+    assert f'version = "{version}"' in (REPOSITORY / "clients/python/pyproject.toml").read_text()
+    assert (
+        json.loads((REPOSITORY / "src/gateway/assets/openapi.json").read_text())["info"]["version"] == version
+    )
+
+
 def test_release_archive_needs_only_glibc(tmp_path, monkeypatch):
     environment = os.environ | {"DRIFTLESS_BINARY": str(BINARY)}
     archive_path = run_program(REPOSITORY / "scripts/package-release.sh", tmp_path, env=environment).strip()
@@ -133,9 +156,26 @@ def test_release_archive_needs_only_glibc(tmp_path, monkeypatch):
     run_program("fakeroot", tmp_path / "install-units.sh", tmp_path / "root")
     check_units(tmp_path / "root/etc/systemd/system", tmp_path / "bin/driftless")
     assert "driftless:" in (tmp_path / "root/etc/passwd").read_text()
+    assert list_broken_links(tmp_path) == []
 
     monkeypatch.setattr(support.binary, "BINARY", tmp_path / "bin/driftless")
     monkeypatch.setenv("PATH", "")
     with Cluster(tmp_path / "cluster", nodes=1, etcd_members=1, node_threads=2) as cluster:
         cluster.client.put_passage("a", "governing law")
         assert cluster.client.search("law")["hits"][0]["id"] == "a"
+
+
+@pytest.mark.parametrize("directory_name", ["R&D", "a|b", "100%h $HOME"])
+def test_archive_units_name_the_binary_in_any_directory(tmp_path, directory_name):
+    run_program(
+        "cmake",
+        "--install",
+        BINARY.parent,
+        "--prefix",
+        "/opt/driftless",
+        env=os.environ | {"DESTDIR": str(tmp_path)},
+    )
+    prefix = (tmp_path / "opt/driftless").rename(tmp_path / directory_name)
+    run_program("cp", REPOSITORY / "packaging/systemd/install-units.sh", prefix)
+    run_program("fakeroot", prefix / "install-units.sh", tmp_path)
+    check_units(tmp_path / "etc/systemd/system", str(prefix / "bin/driftless").replace("%", "%%"))

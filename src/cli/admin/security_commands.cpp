@@ -3,6 +3,7 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 #include "common/json.h"
 #include "common/passages/filter.h"
 #include "security/certificates.h"
@@ -21,7 +22,7 @@ struct KeyOptions {
 
 void warn_of_unconfirmed_gateways(const json::object& response) {
   for (const json::value& name : response.at("unconfirmed_gateways").as_array()) {
-    fmt::print(stderr, "warning: {} has not confirmed the change\n", name.as_string().c_str());
+    print_diagnostic("warning: {} has not confirmed the change\n", name.as_string().c_str());
   }
 }
 
@@ -40,8 +41,8 @@ void warn_of_unmatched_denials(GatewayClient& client, const json::object& deny) 
       }
       if (count_passages({{field, json::object{{kDenyOperator, value}}}}).value_or(json::object()) ==
           *total_count) {
-        fmt::print(stderr, "warning: --deny {}={} matches no stored passage\n", make_printable(field),
-                   format_json(value));
+        print_diagnostic("warning: --deny {}={} matches no stored passage\n", make_printable(field),
+                         format_json(value));
       }
     }
   }
@@ -63,6 +64,10 @@ Status create_key(GatewayClient& client, const KeyOptions& options) {
     return tl::unexpected(parse_error_response(*response));
   }
   fmt::print("{}\n", body.at("secret").as_string().c_str());
+  if (const Status status = flush_standard_output(); !status) {
+    return make_error(status.error().code, "{}; the secret of the key {} is lost, so revoke it",
+                      status.error().message, options.name);
+  }
   if (response->status >= 400) {
     return make_error(ErrorCode::kUnavailable, "{}; keep the printed secret",
                       parse_error_response(*response).message);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "cli/standard_streams.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/line_reader.h"
@@ -55,8 +56,7 @@ Status report_name_conflicts(GatewayClient& client, const proto::KeyList& list) 
     if (secret_hashes.contains(key.secret_sha256())) {
       ++restored_count;
     } else {
-      fmt::print(stderr, "API key {} is not restored: the cluster has another key of that name\n",
-                 key.name());
+      print_diagnostic("API key {} is not restored: the cluster has another key of that name\n", key.name());
     }
   }
   fmt::print("{} API keys restored\n", restored_count);
@@ -76,7 +76,7 @@ Result<std::string> select_backup_keys(std::string_view start_lines, std::string
   DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(end_lines, [&](const InputLine& line) {
     return parse_json(line.text).map([&](const boost::json::value& key) {
       if (const std::string name(key.at("name").as_string()); !start_names.contains(name)) {
-        fmt::print(stderr, "API key {} is not saved: it was created during the backup\n", name);
+        print_diagnostic("API key {} is not saved: it was created during the backup\n", name);
         return;
       }
       has_admin_key |= key.at("role") == "admin" && !key.at("revoked").as_bool();

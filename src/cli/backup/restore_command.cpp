@@ -7,6 +7,7 @@
 #include "cli/backup/manifest.h"
 #include "cli/commands.h"
 #include "cli/passages/load_files.h"
+#include "cli/standard_streams.h"
 #include "common/backup_headers.h"
 #include "common/files/file.h"
 #include "common/json.h"
@@ -55,7 +56,7 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
       });
   DRIFTLESS_RETURN_IF_ERROR(keys);
   for (const Error& error : keys->errors) {
-    fmt::print(stderr, "{}: {}\n", manifest.keys->name, make_printable(error.message));
+    print_diagnostic("{}: {}\n", manifest.keys->name, make_printable(error.message));
   }
   if (!keys->errors.empty() && !options.skips_invalid_lines) {
     return make_error(ErrorCode::kInvalidArgument,

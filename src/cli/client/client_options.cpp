@@ -86,7 +86,7 @@ GatewayClient::~GatewayClient() {
 
 Result<HttpResponse> GatewayClient::send(HttpRequest request, Duration timeout) {
   auto response = http_client_->send_blocking(std::move(request), timeout);
-  if (response && response->status >= 400) {
+  if (response && response->status >= 300) {
     return tl::unexpected(parse_error_response(*response));
   }
   return response;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cli/standard_streams.h"
+
 namespace driftless {
 
 ProgressBar::ProgressBar(std::string_view unit) : unit_(unit), is_terminal_(isatty(STDERR_FILENO) != 0) {}
@@ -17,14 +19,14 @@ void ProgressBar::update(uint64_t count, double fraction) {
   constexpr size_t kWidth = 30;
   fraction = std::clamp(fraction, 0.0, 1.0);
   clear();
-  fmt::print(stderr, "[{:<{}}] {:3.0f}%  {} {}  {:.0f}/s{}",
-             std::string(static_cast<size_t>(fraction * kWidth), '#'), kWidth, 100 * fraction, count, unit_,
-             count / get_elapsed_seconds(), is_terminal_ ? "" : "\n");
+  print_diagnostic("[{:<{}}] {:3.0f}%  {} {}  {:.0f}/s{}",
+                   std::string(static_cast<size_t>(fraction * kWidth), '#'), kWidth, 100 * fraction, count,
+                   unit_, count / get_elapsed_seconds(), is_terminal_ ? "" : "\n");
 }
 
 void ProgressBar::clear() const {
   if (is_terminal_) {
-    fmt::print(stderr, "\r\x1b[K");
+    print_diagnostic("\r\x1b[K");
   }
 }
 

@@ -11,6 +11,7 @@
 #include "cli/local_cluster/layout.h"
 #include "cli/local_cluster/readiness.h"
 #include "cli/servers/directory_lock.h"
+#include "cli/standard_streams.h"
 #include "common/files/file.h"
 #include "drift/model_store.h"
 #include "embedding/model/model_builder.h"
@@ -159,7 +160,7 @@ Status apply_changed_arguments(const Manifest& previous, const Manifest& manifes
     if (process.role == "controller") {
       controllers.push_back(process.get_identity());
     } else {
-      fmt::print(stderr, "{} is running, and gets its new arguments at its next start\n", process.name);
+      print_diagnostic("{} is running, and gets its new arguments at its next start\n", process.name);
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(terminate_processes(controllers, kShutdownGracePeriod));
@@ -208,7 +209,7 @@ Status run_until_ready(Manifest& manifest, Duration timeout) {
                         condition, manifest.options.directory);
     }
     if (Clock::now() - progress_time > kProgressInterval) {
-      fmt::print(stderr, "waiting: {}\n", condition);
+      print_diagnostic("waiting: {}\n", condition);
       progress_time = Clock::now();
     }
     std::this_thread::sleep_for(kPollInterval);

@@ -7,6 +7,7 @@
 #include "cli/passages/load_files.h"
 #include "cli/passages/metadata_options.h"
 #include "cli/passages/text_documents.h"
+#include "cli/standard_streams.h"
 #include "common/files/input_file.h"
 #include "common/passages/document_source.h"
 #include "common/passages/line_reader.h"
@@ -162,7 +163,7 @@ class FileLoader {
 
   void print_message(std::string_view message) {
     progress_.clear();
-    fmt::print(stderr, "{}\n", make_printable(message));
+    print_diagnostic("{}\n", make_printable(message));
   }
 
   const LoadOptions& options_;

@@ -41,13 +41,13 @@ void print_answer(const json::object& answer) {
                make_printable(abbreviate_text(hit.at("text").as_string(), kExcerptBytes)));
   }
   const json::value& shards = answer.at("shards");
-  fmt::print("{} hits from {} of {} shards in {:.1f} ms, partial: {}\n", rank,
-             shards.at("searched").as_int64(), shards.at("total").as_int64(),
-             answer.at("took_ms").to_number<double>(), answer.at("partial").as_bool());
   for (const json::value& excluded : shards.at("excluded").as_array()) {
     fmt::print("shard {} is left out: {}\n", excluded.at("shard").as_int64(),
                excluded.at("reason").as_string().c_str());
   }
+  fmt::print("{} hits from {} of {} shards in {:.1f} ms, partial: {}\n", rank,
+             shards.at("searched").as_int64(), shards.at("total").as_int64(),
+             answer.at("took_ms").to_number<double>(), answer.at("partial").as_bool());
 }
 
 Status run_search(GatewayClient& client, const SearchOptions& options) {
@@ -67,11 +67,13 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
   }
   const auto response = client.send({"POST", "/v1/search", json::serialize(request)});
   DRIFTLESS_RETURN_IF_ERROR(response);
-  if (options.prints_json) {
-    fmt::print("{}\n", response->body);
-    return {};
-  }
-  return parse_json(response->body).map([](const json::value& answer) { print_answer(answer.as_object()); });
+  return parse_json(response->body).map([&](const json::value& answer) {
+    if (options.prints_json) {
+      fmt::print("{}\n", response->body);
+    } else {
+      print_answer(answer.as_object());
+    }
+  });
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/passages/metadata_options.h"
 #include "cli/passages/text_condition_options.h"
+#include "cli/standard_streams.h"
 #include "common/files/output_file.h"
 #include "common/limits.h"
 #include "common/passages/date_order.h"
@@ -108,15 +109,14 @@ Result<json::object> apply_change(GatewayClient& client, const HttpRequest& requ
 Status send_change(GatewayClient& client, const char* path, std::string_view participle,
                    const json::object& request, HttpHeaders headers = {}) {
   const HttpRequest http_request{"POST", path, format_json(request), std::move(headers)};
-  const Result<json::object> response = request.at("dry_run").as_bool()
-                                            ? client.request_json(http_request, kChangeTimeout)
-                                            : apply_change(client, http_request);
+  const Result<json::object> response = request.at("dry_run").as_bool() ? client.request_json(http_request)
+                                                                        : apply_change(client, http_request);
   DRIFTLESS_RETURN_IF_ERROR(response);
   fmt::print("{} passages {}{}\n", response->at(fmt::format("{}_count", participle)).as_int64(),
              response->contains("dry_run") ? "would be " : "", participle);
   if (const json::value* refusal = response->if_contains("refusal");
       refusal != nullptr && refusal->is_string()) {
-    fmt::print(stderr, "warning: this needs --confirm: {}\n", make_printable(refusal->get_string()));
+    print_diagnostic("warning: this needs --confirm: {}\n", make_printable(refusal->get_string()));
   }
   return {};
 }
@@ -146,8 +146,8 @@ Status print_count(const CountOptions& options, GatewayClient& client, json::obj
                            value.is_string() ? make_printable(value.get_string()) : format_json(value));
     }
     if (lines.empty() && response->at("count").as_int64() > 0) {
-      fmt::print(stderr, "warning: no counted passage has the --group-by field \"{}\"\n",
-                 make_printable(*options.group_field));
+      print_diagnostic("warning: no counted passage has the --group-by field \"{}\"\n",
+                       make_printable(*options.group_field));
     }
   }
   return write_output_file("-", [&](OutputWriter write_bytes) { return write_bytes(lines); });

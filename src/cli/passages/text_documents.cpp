@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "cli/standard_streams.h"
 #include "common/files/input_file.h"
 #include "common/json.h"
 #include "gateway/documents/splitting/document_splitter.h"
@@ -36,14 +37,13 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
       const std::string& file = entry->path().native();
       // A linked directory may be another client's, which must not get the metadata of this load.
       if (std::error_code ignored; entry->is_directory(ignored)) {
-        fmt::print(
-            stderr,
+        print_diagnostic(
             "warning: skipped {}, a symbolic link to a directory: pass it as an argument to read its files\n",
             make_printable(file));
       } else if (is_text_document(file)) {
         files.push_back(file);
       } else {
-        fmt::print(stderr, "warning: skipped {}, which is not .txt or .md\n", make_printable(file));
+        print_diagnostic("warning: skipped {}, which is not .txt or .md\n", make_printable(file));
       }
     }
     if (error || files.size() == first_index) {

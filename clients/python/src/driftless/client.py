@@ -3,6 +3,7 @@
 import ssl
 import time
 import uuid
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
 from typing import Any, TypeVar
@@ -72,6 +73,14 @@ def encode_conditions(conditions: Mapping[str, Condition | None]) -> dict[str, s
     return {name: str(tag) for name, tag in conditions.items() if tag is not Default.UNCONDITIONAL}
 
 
+def encode_header(parameter_name: str, value: str) -> str:
+    """Returns the text that http.client sends as value in UTF-8. An error omits value, which may be a secret."""
+    value = value.strip()
+    if any(character < " " and character != "\t" for character in value):
+        raise ValueError(f"{parameter_name} must not contain a line break or another control character")
+    return value.encode().decode("latin-1")
+
+
 class Client:
     """A thread-safe client of one cluster.
 
@@ -90,8 +99,8 @@ class Client:
         retry_timeout_s: float = 30.0,
         date_order: str | None = None,
     ) -> None:
-        headers = {} if api_key is None else {"Authorization": f"Bearer {api_key}"}
-        headers |= {} if date_order is None else {"Date-Order": date_order}
+        headers = {} if api_key is None else {"Authorization": f"Bearer {encode_header('api_key', api_key)}"}
+        headers |= {} if date_order is None else {"Date-Order": encode_header("date_order", date_order)}
         gateways = [Gateway(url, ssl_context, headers) for url in ([urls] if isinstance(urls, str) else urls)]
         if not gateways:
             raise ValueError("urls must name at least one gateway")
@@ -276,7 +285,7 @@ class Client:
 
         With dry_run, returns the number of matches and changes nothing. Without confirm, a filter that is
         a likely mistake raises RequestError: one that names an unknown field, has only negative conditions,
-        or misses another spelling of a value.
+        or misses another spelling of a value. A dry run issues a warning instead.
         """
         body = {"filter": filter, "dry_run": dry_run, "confirm": confirm}
         return int(self._send_change("/v1/delete", body, idempotency_key)["deleted_count"])
@@ -331,9 +340,13 @@ class Client:
     def _send_change(self, path: str, body: JsonObject, idempotency_key: str | None) -> JsonObject:
         """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""
         idempotency_key = None if body["dry_run"] else idempotency_key or str(uuid.uuid4())
-        return self._transport.send_request(
-            Request("POST", path, encode_json(body), idempotency_key, CHANGE_TIMEOUT_S)
+        timeout_s = SELECTION_TIMEOUT_S if body["dry_run"] else CHANGE_TIMEOUT_S
+        reply = self._transport.send_request(
+            Request("POST", path, encode_json(body), idempotency_key, timeout_s)
         )
+        if reply.get("refusal"):
+            warnings.warn(f"this needs confirm=True: {reply['refusal']}", stacklevel=3)
+        return reply
 
     def _send_write(
         self,

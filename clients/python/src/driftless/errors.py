@@ -6,6 +6,10 @@ from driftless.models import ExcludedShard, LineError, SearchAnswer
 class DriftlessError(Exception):
     """The base of all exceptions below."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Lets pickle bypass __init__, whose parameters differ from args. A process pool pickles exceptions."""
+        return Exception.__new__, (type(self), *self.args), self.__dict__
+
 
 class RequestError(DriftlessError):
     """The cluster rejected the request, and would do so again. A write was not applied."""

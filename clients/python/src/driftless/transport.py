@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import math
 import os
 import random
 import socket
@@ -17,6 +18,7 @@ from urllib.parse import urlsplit
 from driftless.errors import RequestError, UnavailableError, UnknownOutcomeError
 from driftless.json_codec import decode_json
 from driftless.models import JsonObject
+from driftless.tls import TlsConnection
 
 CONNECT_TIMEOUT_S = 3.0
 MIN_BACKOFF_S = 0.05
@@ -44,6 +46,16 @@ def abort_connection(connection: http.client.HTTPConnection) -> None:
         with contextlib.suppress(OSError):
             connection.sock.shutdown(socket.SHUT_RDWR)
     connection.close()
+
+
+def is_reusable(connection: http.client.HTTPConnection) -> bool:
+    """False if the peer has closed the idle connection. A write that is sent on it would have an unknown outcome."""
+    try:
+        connection.sock.setblocking(False)
+        connection.sock.recv(1, socket.MSG_PEEK)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 def is_retryable(status: int) -> bool:
@@ -150,13 +162,12 @@ class Gateway:
             return None
 
     def _acquire_connection(self) -> http.client.HTTPConnection:
-        connection = self._pop_idle_connection()
+        while (connection := self._pop_idle_connection()) is not None and not is_reusable(connection):
+            connection.close()
         if connection is None:
             host = self._address.netloc
             if self._address.scheme == "https":
-                connection = http.client.HTTPSConnection(
-                    host, timeout=CONNECT_TIMEOUT_S, context=self._ssl_context
-                )
+                connection = TlsConnection(host, CONNECT_TIMEOUT_S, self._ssl_context)
             else:
                 connection = http.client.HTTPConnection(host, timeout=CONNECT_TIMEOUT_S)
             connection.connect()
@@ -200,8 +211,11 @@ class Transport:
             gateway.close()
 
     def generate_attempts(self, request: Request) -> Iterator[Attempt]:
-        """Sends request once per iteration: to every gateway at least once, and on until the retry timeout."""
-        deadline = time.monotonic() + self._retry_timeout_s
+        """Sends request once per iteration: to every gateway at least once, and on until the retry timeout.
+
+        That timeout starts after the first round, which a silent gateway can make longer than the timeout itself.
+        """
+        deadline = math.inf
         backoff_s = MIN_BACKOFF_S
         first_index = self._current_index
         while True:
@@ -212,6 +226,7 @@ class Transport:
                     attempt = self._send_attempt(self._gateways[index], request)
                 yield attempt
                 delay_s = max(delay_s, attempt.retry_after_s)
+            deadline = min(deadline, time.monotonic() + self._retry_timeout_s)
             if time.monotonic() + delay_s > deadline:
                 return
             with self._abandon_on_interrupt(request):
