@@ -1,6 +1,12 @@
 #include "replication/deduplication.h"
 
+#include "common/hash.h"
+
 namespace driftless {
+
+uint64_t hash_identifier(std::string_view identifier) {
+  return hash_bytes(compute_sha256(identifier));
+}
 
 bool is_request_expired(const proto::RequestRecord& record, LogPosition applied_position) {
   return applied_position > LogPosition{record.position() + kRequestRetentionEntryCount};

@@ -28,6 +28,10 @@ class RequestStore {
   virtual void put_request(std::string_view request_id, const proto::RequestRecord& record) = 0;
 };
 
+// The hash of an ID or a field's name in the rows that describe a change. Unlike with hash_bytes, a collision
+// cannot be computed directly.
+uint64_t hash_identifier(std::string_view identifier);
+
 // Whether the store may delete record, at any later time, once applied_position is durably applied.
 bool is_request_expired(const proto::RequestRecord& record, LogPosition applied_position);
 

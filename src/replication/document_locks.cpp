@@ -1,6 +1,7 @@
 #include "replication/document_locks.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 namespace driftless {
@@ -59,6 +60,23 @@ std::set<uint64_t> list_blocking_owners(const proto::DocumentLockTable& table, u
     }
   }
   return owners;
+}
+
+// The locks that are held stay ahead of the others.
+void reverse_waiting_locks(proto::DocumentLockTable& table, uint64_t abandoned_owner) {
+  std::set<uint64_t> holders;
+  auto& locks = *table.mutable_locks();
+  for (auto lock = locks.begin(); lock != locks.end(); ++lock) {
+    if (std::none_of(locks.begin(), lock, std::bind_front(have_common_document, std::cref(*lock)))) {
+      holders.insert(lock->owner());
+    }
+  }
+  if (holders.contains(abandoned_owner)) {
+    std::reverse(std::stable_partition(
+                     locks.pointer_begin(), locks.pointer_end(),
+                     [&](const proto::DocumentLock* lock) { return holders.contains(lock->owner()); }),
+                 locks.pointer_end());
+  }
 }
 
 void revoke_expired_locks(proto::DocumentLockTable& table, const proto::DocumentLockChange& change,
@@ -124,6 +142,9 @@ std::optional<proto::FencingToken> apply_lock_change(proto::DocumentLockTable& t
     }
   }
   if (change.kind() == proto::DocumentLockChange::RELEASE) {
+    if (change.is_abandoned()) {
+      reverse_waiting_locks(table, change.owner());
+    }
     remove_locks(table, point.position,
                  [&](const proto::DocumentLock& lock) { return lock.owner() == change.owner(); });
     return std::nullopt;

@@ -6,6 +6,9 @@
 // batch carries a fencing token, and a new holder sends one to all shards before it reads or writes: from
 // then on they reject the revoked tokens. Time decides only how long a request waits, never what is applied.
 //
+// If the queue is so long that clients give up before they are served, each would use the lock without
+// finishing. A holder whose client has left therefore reverses the order of the waiting locks.
+//
 // The functions have no I/O or clock. Every replica calls them at the entry's log position.
 #pragma once
 

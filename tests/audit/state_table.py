@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from .dataset import compute_shard, find_document_id
-from .metadata import COLLAPSE_KEYS, EDITED_METADATA_INDEX, FILTERS, METADATA, is_inside_wall
+from .dataset import compute_shard
+from .metadata import COLLAPSE_KEYS, FILTERS, METADATA, is_inside_wall
 
 STATE_TYPE = [
     ("id", "i8"),
@@ -46,11 +46,11 @@ class StateTable:
         self.by_id = {name: states[name][order] for name, _ in STATE_TYPE}
         order = np.argsort(states["text"])
         self.by_text = {name: states[name][order] for name in ("text", "id", "metadata")}
-        self._document_groups = number_values(map(find_document_id, self.ids))
+        self._document_groups = number_values(each.rpartition("#")[0] or None for each in self.ids)
         self._groups = {field: number_values(map(key, METADATA)) for field, key in COLLAPSE_KEYS.items()}
 
     def get_groups(self, field, id_ranks, metadata_indexes):
         """Return equal integers for the states that collapse by field, and 0 for those that count singly."""
         if field == "document":
-            return self._document_groups[id_ranks] * (metadata_indexes != EDITED_METADATA_INDEX)
+            return self._document_groups[id_ranks]
         return self._groups[field][metadata_indexes]

@@ -6,12 +6,13 @@
 #include "common/passages/unicode.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
+#include "replication/deduplication.h"
 #include "replication/document_locks.h"
 
 namespace driftless {
 
 uint64_t hash_field_name(std::string_view name) {
-  return hash_bytes(normalize_text(name));
+  return hash_identifier(normalize_text(name));
 }
 
 std::string compute_change_id(const WriteOrigin& origin, std::string_view route, std::string_view content) {

@@ -4,6 +4,7 @@
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/shard_write.h"
 #include "replication/document_locks.h"
+#include "rpc/stream.h"
 
 namespace driftless {
 namespace {
@@ -83,6 +84,8 @@ Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::func
   }
   state_->is_released = true;
   proto::WriteBatch release = state_->make_batch(proto::DocumentLockChange::RELEASE);
+  const std::shared_ptr<const Stream> client = request.http.connection.lock();
+  release.mutable_lock_change()->set_is_abandoned(!client || client->has_peer_closed());
   if (status && final_state_) {
     *release.mutable_lock_change()->mutable_state_update() = std::move(*final_state_);
     const ClientConnection no_connection;  // The work is done, even if its client has left.
@@ -137,6 +140,7 @@ Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {
   const TimePoint deadline = Clock::now() + kWriteTimeout;
   const ClientConnection connection = make_client_connection(request);
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    const TimePoint next_poll_time = Clock::now() + interval;
     proto::WriteBatch batch = state_->make_batch(proto::DocumentLockChange::REQUEST);
     const Result<bool> is_held = co_await state_->commit_change(std::move(batch), connection);
     if (!is_held || *is_held) {
@@ -146,7 +150,7 @@ Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {
       co_return make_error(ErrorCode::kOverloaded, "other requests kept writing the documents for {} s",
                            kWriteTimeout.count());
     }
-    co_await sleep_for(interval);
+    co_await sleep_for(std::max(next_poll_time - Clock::now(), Duration::zero()));
   }
 }
 

@@ -79,7 +79,10 @@ class GroupWrite {
       std::function<Status(const proto::DocumentPassage&, const std::string& metadata)>;
 
   Task<Status> replace_documents() {
-    const Result<LockShardState> stored = co_await read_lock_shard(context_, locked_ids_, change_id_);
+    Result<LockShardState> stored;
+    if (!change_id_.empty()) {
+      stored = co_await read_lock_shard(context_, locked_ids_, change_id_);
+    }
     if (!stored) {
       co_return tl::unexpected(stored.error());
     }

@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "replication/deduplication.h"
 
 namespace driftless {
 namespace {
@@ -19,7 +20,7 @@ LineResult find_recorded_result(const DocumentLine& line, std::span<const std::s
       [&](const proto::LineOutcome& other) { return other.line_number() < line.line_number; });
   const bool is_recorded = outcome != record.lines().end() && outcome->line_number() == line.line_number;
   for (const std::string& id : line.ids) {
-    if (is_recorded && outcome->error_code() == 0 && hash_bytes(id) == outcome->id_hash()) {
+    if (is_recorded && outcome->error_code() == 0 && hash_identifier(id) == outcome->id_hash()) {
       return std::ranges::lower_bound(ids, id) - ids.begin();
     }
   }
@@ -140,7 +141,8 @@ std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange
 }
 
 bool GroupRepetition::is_applied(size_t document_index, uint64_t passage_index) const {
-  return applied_id_hashes_.contains(hash_bytes(format_passage_id({ids_[document_index], passage_index})));
+  return applied_id_hashes_.contains(
+      hash_identifier(format_passage_id({ids_[document_index], passage_index})));
 }
 
 // Such a put cannot count as later than the lines, because the shard would then have refused it.
@@ -230,7 +232,7 @@ void record_line_results(std::span<const DocumentLine> lines, std::span<const st
     proto::LineOutcome& outcome = *record.add_lines();
     outcome.set_line_number(lines[index].line_number);
     if (const LineResult& result = results[index]) {
-      outcome.set_id_hash(hash_bytes(ids[*result]));
+      outcome.set_id_hash(hash_identifier(ids[*result]));
     } else {
       outcome.set_error_code(to_underlying(result.error().code));
     }
@@ -271,7 +273,7 @@ uint64_t hash_metadata(std::string_view metadata) {
     append_json_string(text, field);
     text += value;
   }
-  return hash_bytes(compute_sha256(text));
+  return hash_identifier(text);
 }
 
 }  // namespace driftless

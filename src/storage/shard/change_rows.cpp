@@ -98,7 +98,7 @@ Status apply_state_update(const Tables& tables, ShardId shard, const proto::Chan
 std::vector<uint64_t> list_recorded_id_hashes(const proto::WriteBatch& write) {
   std::vector<uint64_t> id_hashes;
   for (int index = 0; write.records_id_hashes() && index < write.mutations_size(); ++index) {
-    id_hashes.push_back(hash_bytes(write.mutations(index).id()));
+    id_hashes.push_back(hash_identifier(write.mutations(index).id()));
   }
   return id_hashes;
 }

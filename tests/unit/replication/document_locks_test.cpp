@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 namespace driftless {
 namespace {
 
@@ -16,6 +18,7 @@ class DocumentLocksTest : public testing::Test {
     change.set_owner(owner);
     change.mutable_id_hashes()->Add(id_hashes.begin(), id_hashes.end());
     change.set_time_ms(time_ms_);
+    change.set_is_abandoned(is_abandoned_);
     change.set_revokes_by_owner(revokes_by_owner_);
     if (replaced_fields_) {
       *change.mutable_replaced_fields() = *replaced_fields_;
@@ -28,6 +31,7 @@ class DocumentLocksTest : public testing::Test {
   LogPoint point_{Epoch{1}, LogPosition{}};
   int64_t time_ms_ = 1'000'000;
   bool revokes_by_owner_ = true;
+  bool is_abandoned_ = false;
   std::optional<proto::ReplacedFields> replaced_fields_;
 };
 
@@ -104,6 +108,30 @@ TEST_F(DocumentLocksTest, reports_the_fields_that_an_owner_may_have_copied_since
   EXPECT_TRUE(may_have_copied_fields(table_, make_fields({6}), first_end));
   EXPECT_TRUE(may_have_copied_fields(table_, make_fields({7, 8}), first_end));
   EXPECT_FALSE(may_have_copied_fields(table_, make_fields({6}), last_end));
+}
+
+TEST_F(DocumentLocksTest, completes_writes_although_most_clients_give_up) {
+  // A request arrives in each step, needs the lock for 10 steps, and is abandoned after 30.
+  constexpr uint64_t kStepCount = 1000;
+  std::map<uint64_t, int> held_step_counts;  // By owner, which is the step of its arrival.
+  uint64_t completed_count = 0;
+  for (uint64_t step = 1; step <= kStepCount; ++step) {
+    held_step_counts[step] = 0;
+    std::erase_if(held_step_counts, [&](const auto& request) {
+      const uint64_t owner = request.first;
+      const bool is_held = apply_change(Change::REQUEST, owner, {10}).has_value();
+      EXPECT_TRUE(is_held || request.second == 0);
+      held_step_counts.at(owner) += is_held ? 1 : 0;
+      is_abandoned_ = request.second < 10;
+      if (is_abandoned_ && step < owner + 30) {
+        return false;
+      }
+      completed_count += is_abandoned_ ? 0 : 1;
+      apply_change(Change::RELEASE, owner);
+      return true;
+    });
+  }
+  EXPECT_GE(completed_count, kStepCount / 20);
 }
 
 TEST_F(DocumentLocksTest, restarts_the_timeouts_on_the_clock_of_a_new_primary) {
