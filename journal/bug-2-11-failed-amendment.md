@@ -19,7 +19,7 @@ together with all lower fencing tokens.
 3. A revocation names the owners that it exempts. Log entries of earlier releases keep the old rule.
 
 **Cost.** A document read asks shard 0 twice more, and waits for a running write of its document. See [bug 1.3](bug-1-03-repeated-changes.md) for
-writes. Searches, lists and backups still see the passages of a mixture, and a mixture that an earlier release left, or that a backup holds, is not
+writes. Searches, lists and backups still see the passages of a mixture, and a mixture that an earlier release left is not
 listed. Making an amendment atomic would need a commit across shards in every search.
 
 **Test.** `test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it` in `tests/api/test_repeated_changes.py`, and

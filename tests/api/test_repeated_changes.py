@@ -291,7 +291,7 @@ def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):
     document_id, _ = interrupt_amendment(source, {})
     source.run_command("backup", tmp_path)
     target.run_command("restore", tmp_path)
-    assert "write or delete it again" in read_document(target, document_id).expect_error(409)
+    assert "write or delete it again" in read_document(target, document_id).expect_error(503)
     assert (
         write_documents(
             target, {"id": document_id, "delete": True}, make_document(document_id, make_clauses(2))
