@@ -76,7 +76,7 @@ Result<std::vector<PageRange>> export_pages(const ExportClient& client, uint32_t
 
 Status save_passages(const ExportClient& client, const BackupOptions& options, double expected_count,
                      ProgressBar& progress, BackupManifest& manifest) {
-  Result<WriteActivity> start = client.fetch_write_activity();
+  Result<ClusterWriteState> start = client.fetch_write_state();
   DRIFTLESS_RETURN_IF_ERROR(start);
   PassageWriter writer(options.directory);
   auto pages = export_pages(
@@ -85,7 +85,7 @@ Status save_passages(const ExportClient& client, const BackupOptions& options, d
         progress.update(manifest.line_count, std::min(1.0, manifest.line_count / expected_count));
       });
   DRIFTLESS_RETURN_IF_ERROR(pages);
-  Result<WriteActivity> end = client.fetch_write_activity();
+  Result<ClusterWriteState> end = client.fetch_write_state();
   DRIFTLESS_RETURN_IF_ERROR(end);
 
   PassageExport exported{std::move(*start), std::move(*end), std::move(*pages)};

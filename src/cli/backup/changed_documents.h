@@ -16,8 +16,8 @@ struct PageRange {
 };
 
 struct PassageExport {
-  WriteActivity start;           // From before the first page.
-  WriteActivity end;             // From after the last page.
+  ClusterWriteState start;       // From before the first page.
+  ClusterWriteState end;         // From after the last page.
   std::vector<PageRange> pages;  // In the order of the files' lines.
   std::vector<std::filesystem::path> files;
 };

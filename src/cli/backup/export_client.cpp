@@ -30,7 +30,7 @@ Result<json::value> parse_body(const HttpResponse& response) {
 
 }  // namespace
 
-bool WriteActivity::has_open_write(std::string_view document_id) const {
+bool ClusterWriteState::has_open_write(std::string_view document_id) const {
   return locked_id_hashes.contains(hash_bytes(document_id)) ||
          unfinished_id_digests.contains(encode_hex(compute_sha256(document_id).substr(0, kIdDigestBytes)));
 }
@@ -58,11 +58,11 @@ Result<HttpResponse> ExportClient::send_request(const HttpRequest& request) cons
   return response;
 }
 
-Result<WriteActivity> ExportClient::fetch_write_activity() const {
+Result<ClusterWriteState> ExportClient::fetch_write_state() const {
   return send_request({.target = "/v1/export/state"}).and_then(parse_body).map([](const json::value& state) {
-    return WriteActivity{json::value_to<std::vector<Version>>(state.at("last_versions")),
-                         json::value_to<std::set<uint64_t>>(state.at("locked_id_hashes")),
-                         json::value_to<std::set<std::string>>(state.at("unfinished_id_digests"))};
+    return ClusterWriteState{json::value_to<std::vector<Version>>(state.at("last_versions")),
+                             json::value_to<std::set<uint64_t>>(state.at("locked_id_hashes")),
+                             json::value_to<std::set<std::string>>(state.at("unfinished_id_digests"))};
   });
 }
 

@@ -26,7 +26,7 @@ struct ExportPage {
 };
 
 // The reply of GET /v1/export/state.
-struct WriteActivity {
+struct ClusterWriteState {
   std::vector<Version> last_versions;  // By shard.
   std::set<uint64_t> locked_id_hashes;
   std::set<std::string> unfinished_id_digests;
@@ -49,7 +49,7 @@ class ExportClient {
   // client must outlive the result.
   [[nodiscard]] static Result<ExportClient> connect(GatewayClient& client);
 
-  [[nodiscard]] Result<WriteActivity> fetch_write_activity() const;
+  [[nodiscard]] Result<ClusterWriteState> fetch_write_state() const;
   // Of the space that queries run in.
   [[nodiscard]] Result<ModelBundlePointer> fetch_model() const;
   [[nodiscard]] Result<std::string> fetch_key_lines() const;

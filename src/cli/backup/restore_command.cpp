@@ -72,7 +72,7 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
 
 Status restore_passages(GatewayClient& client, const RestoreOptions& options, const BackupManifest& manifest,
                         uint64_t attempt_id) {
-  LoadOptions load_options{.date_order = "keep"};
+  FileLoadOptions load_options{.date_order = "keep"};
   // A later line of the backup may stem from an update that removed a field.
   load_options.may_remove_walls = true;
   load_options.skips_invalid_lines = options.skips_invalid_lines;

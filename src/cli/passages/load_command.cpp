@@ -41,7 +41,7 @@ Status check_file_format(std::string_view file, std::string_view line, uint64_t 
   return {};
 }
 
-HttpHeaders make_request_headers(const LoadOptions& options) {
+HttpHeaders make_request_headers(const FileLoadOptions& options) {
   HttpHeaders headers{{std::string(kDateOrderHeader), options.date_order},
                       {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"},
                       {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}};
@@ -51,7 +51,7 @@ HttpHeaders make_request_headers(const LoadOptions& options) {
 
 class FileLoader {
  public:
-  FileLoader(GatewayClient& client, const LoadOptions& options)
+  FileLoader(GatewayClient& client, const FileLoadOptions& options)
       : options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
@@ -166,7 +166,7 @@ class FileLoader {
     print_diagnostic("{}\n", make_printable(message));
   }
 
-  const LoadOptions& options_;
+  const FileLoadOptions& options_;
   const std::string unit_;
   ProgressBar progress_;
   BulkSender sender_;
@@ -178,7 +178,7 @@ class FileLoader {
   uint64_t invalid_count_ = 0;  // The rejected lines that were not sent.
 };
 
-Status run_load(GatewayClient& client, LoadOptions options,
+Status run_load(GatewayClient& client, FileLoadOptions options,
                 const std::vector<std::string>& metadata_expressions) {
   Result<std::vector<std::string>> files =
       options.has_documents ? expand_directories(options.files) : options.files;
@@ -203,14 +203,14 @@ Status run_load(GatewayClient& client, LoadOptions options,
 
 }  // namespace
 
-Status load_files(GatewayClient& client, const LoadOptions& options) {
+Status load_files(GatewayClient& client, const FileLoadOptions& options) {
   // A wrong URL fails here at once, instead of after the retries of the first bulk request.
   DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
   return FileLoader(client, options).load_all_files();
 }
 
 void add_load_command(CLI::App& app) {
-  auto options = std::make_shared<LoadOptions>();
+  auto options = std::make_shared<FileLoadOptions>();
   auto metadata_expressions = std::make_shared<std::vector<std::string>>();
   CLI::App* command = app.add_subcommand("load", "Write the passages or documents in files, plain or gzip");
   command

@@ -8,7 +8,7 @@
 
 namespace driftless {
 
-struct LoadOptions {
+struct FileLoadOptions {
   std::vector<std::string> files;
   size_t concurrency = 24;
   std::vector<std::string> ignored_fields;
@@ -22,6 +22,6 @@ struct LoadOptions {
 };
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.
-[[nodiscard]] Status load_files(GatewayClient& client, const LoadOptions& options);
+[[nodiscard]] Status load_files(GatewayClient& client, const FileLoadOptions& options);
 
 }  // namespace driftless
