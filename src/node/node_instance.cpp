@@ -110,6 +110,10 @@ ControlClientOptions NodeInstance::make_control_options() {
 proto::MemberReport NodeInstance::collect_report() {
   proto::MemberReport report;
   host_.collect_statuses(report);
+  for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+    const ReplicaDataPointer data = host_.find_data(ShardId{status.log().shard()});
+    status.set_has_unfinished_restore(data && !data->check_restore_finished());
+  }
   drift_.add_to_report(report);
   return report;
 }

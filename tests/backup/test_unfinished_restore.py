@@ -75,12 +75,16 @@ def test_cluster_serves_nothing_until_the_restore_is_resumed(backups, start_clus
     with ThreadPoolExecutor(len(requests)) as executor:
         for response in executor.map(lambda request: Client(target.urls[1]).send_request(*request), requests):
             assert "restore has not finished" in response.expect_error(503)
+    wait_until(
+        lambda: "restore has not finished" in target.run_command("status").stdout, "status names the restore"
+    )
     assert "restore has not finished" in target.run_command("backup", tmp_path, check=False).stderr
     assert "another restore" in target.run_command("restore", backups.secured, "--merge", check=False).stderr
 
     kill_restore_before(target, backups.open, "/v1/restore/finish")
     target.run_command("restore", backups.open, "--merge")
     target.wait_for_full_answers()
+    wait_until(lambda: "restore" not in target.run_command("status").stdout, "status names no restore")
     assert sorted(passage["text"] for passage in target.client.list_passages()) == sorted(
         f"rent {index}" for index in range(PASSAGE_COUNT)
     )

@@ -8,6 +8,7 @@
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_state.h"
 #include "replication/planner.h"
+#include "replication/restore_state.h"
 
 namespace driftless {
 namespace {
@@ -80,6 +81,10 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
           "blocked_reason",
           "its replicas hold different passages, and no majority of them agrees: start the missing "
           "replicas, or stop the node with the wrong data and move its database/ elsewhere");
+    }
+    if (status != nullptr && status->has_unfinished_restore() && replica.is_serving()) {
+      details.emplace("blocked_reason", kUnfinishedRestoreMessage);
+      details["searchable"] = false;
     }
     const proto::SpaceReport* report =
         status == nullptr
