@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMinRestartDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxRestartDelay = std::chrono::seconds(4);
+// This many consecutive failures to read a table count as a bad sector. They take at least 7 s. A fault of
+// the whole disk does not count, because it fails the reads of other files first.
+constexpr size_t kMaxReadFailureCount = 5;
 // An instance that ran for this long resets the delay.
 constexpr Duration kStableDuration = std::chrono::seconds(30);
 
@@ -62,6 +65,7 @@ void Node::supervise_instances() {
   prometheus::Counter& failure_counter =
       get_counter("node_storage_failures_total", "Storage failures that took this node's replicas out");
   Duration delay = kMinRestartDelay;
+  size_t read_failure_count = 0;
   MutexLock lock(mutex_);
   while (true) {
     const TimePoint start_time = Clock::now();
@@ -72,6 +76,7 @@ void Node::supervise_instances() {
     const Error failure = *failure_;
     delay = Clock::now() - start_time > kStableDuration ? kMinRestartDelay
                                                         : std::min(delay * 2, kMaxRestartDelay);
+    read_failure_count = is_table_read_error(failure) ? read_failure_count + 1 : 0;
     failure_counter.Increment();
     spdlog::error("taking all replicas out of service and retrying in {} ms: {}",
                   std::chrono::duration_cast<std::chrono::milliseconds>(delay).count(), failure.message);
@@ -84,7 +89,9 @@ void Node::supervise_instances() {
     }
     failure_.reset();
     lock.unlock();
-    if (const auto address = start_instance(failure.code == ErrorCode::kCorruption); !address) {
+    if (const auto address = start_instance(failure.code == ErrorCode::kCorruption ||
+                                            read_failure_count >= kMaxReadFailureCount);
+        !address) {
       report_failure(address.error());
     }
     lock.lock();

@@ -105,50 +105,51 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
 }
 
 void ReplicaHost::open_storage(bool should_quarantine) {
-  environment_.maintenance_pool.submit([this, should_quarantine,
-                                        cluster_id = environment_.view->settings.cluster_id()] {
-    // While it is set, corruption concerns one shard, and does not take the node out of service.
-    const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
-    const auto on_failure = [is_checking_shards, report = environment_.on_failure](const Error& error) {
-      if (!*is_checking_shards || error.code != ErrorCode::kCorruption) {
-        report(error);
-      }
-    };
-    auto database =
-        open_node_database(environment_.options, cluster_id, should_quarantine, {.on_failure = on_failure});
-    if (database && should_quarantine) {
-      copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
-    }
-    auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
-    if (!stored_shards) {
-      environment_.on_failure(stored_shards.error());
-      return;
-    }
-    if (const uint32_t value_rules = (*database)->get_previous_value_rules(); value_rules != 0) {
-      on_migrated_database_(value_rules);
-    }
-    *is_checking_shards = is_database_corrupt_;
-    auto damaged_shards =
-        is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
-    *is_checking_shards = false;
-    environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
-                            damaged_shards = std::move(damaged_shards)]() mutable {
-      damaged_shards_ = std::move(damaged_shards);
-      environment_.storage =
-          std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),
-                                        environment_.loop, environment_.options.credentials);
-      // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
-      // deleted.
-      for (const ShardId shard : shards) {
-        open_replica(shard);
-      }
-      for (const auto& [shard, assignment] : environment_.view->assignments) {
-        apply_assignment(shard);
-      }
-      environment_.loop.post_periodically(kReplicaTimerInterval, [this] { run_replica_timers(); });
-      environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
-    });
-  });
+  environment_.maintenance_pool.submit(
+      [this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
+        // While it is set, corruption concerns one shard, and does not take the node out of service.
+        const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
+        const auto on_failure = [is_checking_shards, report = environment_.on_failure](const Error& error) {
+          if (!*is_checking_shards || error.code != ErrorCode::kCorruption) {
+            report(error);
+          }
+        };
+        auto database =
+            open_node_database(environment_.options, cluster_id, should_quarantine,
+                               {.on_failure = on_failure, .may_skip_damaged_tables = is_database_corrupt_});
+        if (database && should_quarantine) {
+          copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
+        }
+        auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
+        if (!stored_shards) {
+          environment_.on_failure(stored_shards.error());
+          return;
+        }
+        if (const uint32_t value_rules = (*database)->get_previous_value_rules(); value_rules != 0) {
+          on_migrated_database_(value_rules);
+        }
+        *is_checking_shards = is_database_corrupt_;
+        auto damaged_shards =
+            is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
+        *is_checking_shards = false;
+        environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
+                                damaged_shards = std::move(damaged_shards)]() mutable {
+          damaged_shards_ = std::move(damaged_shards);
+          environment_.storage =
+              std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),
+                                            environment_.loop, environment_.options.credentials);
+          // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
+          // deleted.
+          for (const ShardId shard : shards) {
+            open_replica(shard);
+          }
+          for (const auto& [shard, assignment] : environment_.view->assignments) {
+            apply_assignment(shard);
+          }
+          environment_.loop.post_periodically(kReplicaTimerInterval, [this] { run_replica_timers(); });
+          environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+        });
+      });
 }
 
 void ReplicaHost::open_replica(ShardId shard) {

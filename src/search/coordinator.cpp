@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
 #include "search/scan_plan.h"
 
 namespace driftless {
@@ -193,8 +194,9 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   std::vector<ShardId> shards;
   for (size_t index = 0; index < text_count; ++index) {
     if (hits[index].text.empty()) {
-      texts.push_back(
-          {{shards.emplace_back(routes->find_shard(hits[index].id)), hits[index].version}, index});
+      texts.push_back({{shards.emplace_back(routes->find_shard(hits[index].id)), hits[index].version,
+                        hash_bytes(hits[index].id)},
+                       index});
     }
   }
   // An aggregator's fetch pays if the searches of a batch share it. A single missing text will probably not

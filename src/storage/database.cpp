@@ -251,6 +251,18 @@ Status Database::install_snapshot(ShardId shard, Callback<Result<proto::Snapshot
   return copied;
 }
 
+void Database::share_shard_files(ShardId shard, const Database& copy) const {
+  std::error_code error;  // A failure only leaves the space in use.
+  remove_all(get_vector_directory(*tables_, shard), error);
+  for (uint64_t pack_index = 0; !error; ++pack_index) {
+    const std::filesystem::path path = get_pack_path(*tables_, shard, pack_index);
+    const std::filesystem::path link_path = path.string() + ".tmp";
+    if (create_hard_link(get_pack_path(*copy.tables_, shard, pack_index), link_path, error); !error) {
+      rename(link_path, path, error);
+    }
+  }
+}
+
 Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk>()>& fetch_chunk) {
   DRIFTLESS_RETURN_IF_ERROR(write_snapshot_chunks(*tables_, shard, fetch_chunk));
   const Result<proto::ShardState> state = StoreReader(*tables_, shard).read_state();

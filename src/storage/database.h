@@ -54,6 +54,10 @@ class Database {
   // crash, the shard is empty. Its earlier store and log must not be written again.
   [[nodiscard]] Status install_snapshot(ShardId shard, Callback<Result<proto::SnapshotChunk>()> fetch_chunk);
 
+  // Frees the disk space of a shard that is closed here, and of which copy has just installed a snapshot with
+  // every text: deletes its vectors, and replaces its packs by hard links to those of copy.
+  void share_shard_files(ShardId shard, const Database& copy) const;
+
   // Increases whenever a shard is opened, replaced or removed.
   uint64_t get_shard_change_count() const { return shard_change_count_; }
 

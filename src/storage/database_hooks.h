@@ -10,8 +10,13 @@ namespace driftless {
 // Runs on any thread, for each kCorruption or kIoError. Only reopening the database clears an error.
 using FailureHandler = std::function<void(const Error&)>;
 
+// Whether error is an EIO from reading a table file.
+bool is_table_read_error(const Error& error);
+
 struct DatabaseHooks {
   FailureHandler on_failure = [](const Error& /*error*/) {};
+  // Lets the database open although a table file does not. Reads that need that file fail.
+  bool may_skip_damaged_tables = false;
 };
 
 }  // namespace driftless

@@ -17,7 +17,8 @@ Result<std::vector<PassageText>> decode_texts(std::span<const TextReference> ref
   std::vector<PassageText> texts(std::min<size_t>(references.size(), response.passages_size()));
   for (size_t index = 0; index < texts.size(); ++index) {
     proto::StoredPassage& passage = *response.mutable_passages(static_cast<int>(index));
-    if (passage.version() == references[index].version) {
+    if (passage.version() == references[index].version &&
+        hash_bytes(passage.id()) == references[index].id_hash) {
       texts[index] = {std::move(*passage.mutable_text()), std::move(*passage.mutable_metadata())};
     }
   }
@@ -136,7 +137,7 @@ void SearchDriver::execute_action(const UpdateScan& action) {
 
 void SearchDriver::execute_action(SendFetch action) {
   proto::FetchRequest request;
-  for (const auto& [shard, version] : action.references) {
+  for (const auto& [shard, version, id_hash] : action.references) {
     proto::PassageReference& reference = *request.add_passages();
     reference.set_shard(to_underlying(shard));
     reference.set_version(version);

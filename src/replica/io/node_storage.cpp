@@ -65,7 +65,8 @@ bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
 }
 
 bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_view node_name) {
-  return std::ranges::count(list_serving_nodes(assignment.configuration()), node_name) == 0;
+  return assignment.configuration().forked_node() != node_name &&
+         std::ranges::count(list_serving_nodes(assignment.configuration()), node_name) == 0;
 }
 
 std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards) {
@@ -101,7 +102,8 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
 
 void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cluster_id, Database& database,
                         const std::atomic<bool>& is_stopped) {
-  const auto source = Database::open(get_quarantine_path(options.data_directory), {});
+  const auto source =
+      Database::open(get_quarantine_path(options.data_directory), {.may_skip_damaged_tables = true});
   if (!source || !(*source)->claim_identity(cluster_id, options.name)) {
     return;
   }
@@ -109,11 +111,18 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
     if ((*source)->is_shard_disputed(shard).value_or(false)) {
       continue;
     }
-    const Status status = (*source)->open_shard(shard).and_then(
-        [&](const std::shared_ptr<ShardStore>& store) { return copy_shard(*store, database, is_stopped); });
+    bool has_all_texts = false;
+    const Status status =
+        (*source)->open_shard(shard).and_then([&](const std::shared_ptr<ShardStore>& store) {
+          return copy_shard(*store, database, is_stopped).map([&] {
+            has_all_texts = store->list_damaged_texts(0).empty();
+          });
+        });
     if (!status) {
       spdlog::error("shard {}: the replica is rebuilt from other nodes: {}", to_underlying(shard),
                     status.error().message);
+    } else if (has_all_texts) {
+      (*source)->share_shard_files(shard, database);
     }
   }
 }

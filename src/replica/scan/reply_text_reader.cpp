@@ -44,7 +44,8 @@ std::vector<QueryReply> ReplyTextReader::take_replies() {
 void ReplyTextReader::append_row(size_t target_index, std::string_view row) {
   Target& target = targets_[target_index];
   auto& [contents, free_bytes] = buffers_[target.reply_index];
-  if (row.size() <= free_bytes && passage_.ParseFromArray(row.data(), static_cast<int>(row.size()))) {
+  if (row.size() <= free_bytes && passage_.ParseFromArray(row.data(), static_cast<int>(row.size())) &&
+      passage_.id() == std::string_view(target.hit->id)) {
     free_bytes -= row.size();
     target.offset = contents->size();
     target.text_bytes = passage_.text().size();

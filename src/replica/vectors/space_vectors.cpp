@@ -318,6 +318,21 @@ void SpaceVectors::check_next_attribute_tables() {
   }
 }
 
+void SpaceVectors::check_row_count() {
+  const proto::ShardState state = replica_->store->get_state();
+  MutexLock lock(mutex_);
+  const bool is_comparable = tracker_.get_applied_position() == LogPosition{state.applied_position()};
+  const size_t row_count = index_.get_row_count();
+  lock.unlock();
+  if (is_comparable && row_count > state.passage_count()) {
+    // Not kCorruption, because the database is intact.
+    replica_->report_source_damage(
+        {ErrorCode::kIoError,
+         fmt::format("the index of shard {} is damaged in memory: row_count={}, passage_count={}",
+                     to_underlying(replica_->shard), row_count, state.passage_count())});
+  }
+}
+
 void SpaceVectors::discard_row(std::string_view id, Version version, Detector detector,
                                std::string_view subject) {
   is_index_changed_ |= index_.erase(id);

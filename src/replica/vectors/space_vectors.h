@@ -62,6 +62,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
 
   // Verifies some of the index's attribute tables, and queues the rows of damaged ones for repair.
   void check_next_attribute_tables();
+  // Rows are erased by ID, so one whose ID has changed in memory survives its repair and its passage's
+  // deletion. If the index has such a surplus row, the node loads its replicas again.
+  void check_row_count();
 
   void record_drift(const DriftEvidence& evidence);
   // A pending version has a wrong vector on disk. That is a new incident unless one is open.

@@ -19,6 +19,12 @@ Error convert_error(const rocksdb::Status& status) {
 
 }  // namespace
 
+// RocksDB passes on the system call and its error only as text.
+bool is_table_read_error(const Error& error) {
+  return error.message.find("While pread") != std::string::npos &&
+         error.message.find(".sst: " + std::system_category().message(EIO)) != std::string::npos;
+}
+
 Key& Key::append(uint64_t number) {
   boost::endian::native_to_big_inplace(number);
   bytes_.append(reinterpret_cast<const char*>(&number), sizeof(number));
@@ -64,7 +70,16 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
        .report_error = [self = tables.get()](
                            const rocksdb::Status& status) { std::ignore = self->check_status(status); }});
   options.env = tables->environment_.get();
-  const Status status = tables->check_status(open_database_directory(directory, options, tables->opened_));
+  rocksdb::Status open_status = open_database_directory(directory, options, tables->opened_);
+  const bool is_table_corrupt =
+      open_status.IsCorruption() && open_status.ToString().find(".sst") != std::string::npos;
+  if (hooks.may_skip_damaged_tables &&
+      (is_table_corrupt || is_table_read_error(convert_error(open_status)))) {
+    // The sync markers, the row summaries and FailStopFileSystem still catch what RocksDB then ignores.
+    options.paranoid_checks = false;
+    open_status = open_database_directory(directory, options, tables->opened_);
+  }
+  const Status status = tables->check_status(open_status);
   if (!status) {
     tables.reset();
     if (status.error().code == ErrorCode::kIoError) {

@@ -52,9 +52,15 @@ rocksdb::Status SparseFile::open_file() {
 }
 
 rocksdb::Status SparseFile::read_bytes(uint64_t offset, std::span<std::byte> bytes) const {
-  return pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)) < 0
-             ? make_system_error()
-             : rocksdb::Status::OK();
+  if (pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)) >= 0) {
+    return {};
+  }
+  const bool is_read_error = errno == EIO;
+  rocksdb::Status status = make_system_error();
+  if (is_read_error) {
+    on_read_error_();
+  }
+  return status;
 }
 
 rocksdb::Status SparseFile::write_bytes(uint64_t offset, std::span<const std::byte> bytes) {

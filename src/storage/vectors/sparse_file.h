@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -23,7 +24,10 @@ struct Extent {
 // Reads are thread-safe. Changes must come from one thread at a time.
 class SparseFile {
  public:
-  explicit SparseFile(std::filesystem::path path) : path_(std::move(path)) {}
+  // on_read_error runs when a read fails with EIO.
+  explicit SparseFile(
+      std::filesystem::path path, std::function<void()> on_read_error = [] {})
+      : path_(std::move(path)), on_read_error_(std::move(on_read_error)) {}
   SparseFile(const SparseFile&) = delete;
   SparseFile& operator=(const SparseFile&) = delete;
   ~SparseFile();
@@ -31,6 +35,7 @@ class SparseFile {
   // Call it first. Creates the file if it is missing.
   rocksdb::Status open_file();
   uint64_t get_size() const { return size_bytes_; }
+  const std::filesystem::path& get_path() const { return path_; }
 
   // Leaves the bytes beyond the end of the file as they are.
   rocksdb::Status read_bytes(uint64_t offset, std::span<std::byte> bytes) const;
@@ -52,6 +57,7 @@ class SparseFile {
   rocksdb::Status make_system_error() const;
 
   const std::filesystem::path path_;
+  const std::function<void()> on_read_error_;
   int descriptor_ = -1;
   std::atomic<uint64_t> size_bytes_ = 0;
   uint64_t writeback_offset_ = 0;  // The writeback of the appended bytes before it has been started.

@@ -173,6 +173,12 @@ rocksdb::Status VectorFile::sync_files() const {
   return status.ok() ? slots_.sync_file() : status;
 }
 
+void VectorFile::remove_files() const {
+  std::error_code ignored;  // The next failed read tries again.
+  remove(slots_.get_path(), ignored);
+  remove(data_.get_path(), ignored);
+}
+
 rocksdb::Status VectorFile::read_slots(VersionRange range, std::vector<Slot>& slots) const {
   slots.assign(range.end - range.begin, Slot{});
   rocksdb::Status status =

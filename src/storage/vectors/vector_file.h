@@ -20,7 +20,9 @@ namespace driftless {
 class VectorFile {
  public:
   VectorFile(SpaceId space, std::filesystem::path slot_path, std::filesystem::path data_path)
-      : space_(space), slots_(std::move(slot_path)), data_(std::move(data_path)) {}
+      : space_(space),
+        slots_(std::move(slot_path), [this] { remove_files(); }),
+        data_(std::move(data_path), [this] { remove_files(); }) {}
 
   // Call it first. Creates missing files. Clears the data that a crash has left without a slot, which no
   // erasure could find.
@@ -38,6 +40,8 @@ class VectorFile {
  private:
   struct Slot;
 
+  // A bad sector would fail the database at each opening. Without the files, the vectors are recomputed.
+  void remove_files() const;
   // A slot that points beyond the data is returned as an empty one.
   rocksdb::Status read_slots(VersionRange range, std::vector<Slot>& slots) const;
   // The versions of the batch ascend, with small gaps at most.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "index/selection.h"
+#include "index/store/segment.h"
 #include "unit/index/attribute_test_peer.h"
 #include "unit/repair/test_shard.h"
 
@@ -215,6 +216,18 @@ TEST(VectorReplica, background_scrub_repairs_metadata_that_changes_in_memory) {
     EXPECT_EQ(count_visible_rows(*snapshot, select_rows(*snapshot, filter, TimePoint::max()).value()),
               writes.size());
   }
+}
+
+TEST(VectorReplica, background_scrub_reports_an_id_that_changes_in_memory) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the flipped bit is a deliberate data race with the scrub";
+#endif
+  TestShard shard(1, std::chrono::milliseconds(10));
+  shard.load_passages(100);
+  ASSERT_TRUE(shard.wait_until_exact());
+  const auto snapshot = shard.get_node().replica->acquire_snapshot(get_reference_space()).value().index;
+  const_cast<char&>(snapshot->get_segments().at(0).segment->get_id(7).front()) ^= 1;
+  EXPECT_TRUE(wait_until([&] { return shard.get_node().is_source_damaged.load(); }));
 }
 
 TEST(VectorReplica, check_request_finds_only_a_damaged_vector) {

@@ -1,0 +1,58 @@
+"""A flipped bit in a node's index may fail a request, but must not change a full answer."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+PASSAGES = [
+    {"id": "lease-first", "text": "The tenant pays the rent monthly."},
+    {"id": "lease-second", "text": "The landlord repairs the roof."},
+]
+# Sanitizers reserve terabytes of shadow memory.
+MAX_MAPPING_BYTES = 1 << 30
+
+
+def flip_memory_bit(cluster, name, content):
+    """Flips a bit in the first byte of each occurrence of content in the process's writable memory."""
+    directory = Path(f"/proc/{cluster.get_process(name)['pid']}")
+    try:
+        (directory / "mem").open("rb").close()
+    except PermissionError:
+        pytest.skip("writing to a node's memory needs the permission to trace it")
+    flip_count = 0
+    cluster.pause_processes(name)
+    with open(directory / "mem", "r+b", buffering=0) as memory:
+        for bounds in re.findall(r"^(\w+)-(\w+) rw-p", (directory / "maps").read_text(), re.MULTILINE):
+            begin, end = (int(bound, 16) for bound in bounds)
+            if end - begin > MAX_MAPPING_BYTES:
+                continue
+            memory.seek(begin)
+            for match in re.finditer(re.escape(content), memory.read(end - begin)):
+                memory.seek(begin + match.start())
+                flip_count += memory.write(bytes([content[0] ^ 1]))
+    cluster.resume_processes(name)
+    if flip_count == 0:
+        raise LookupError(f"the memory of {name} does not contain {content}")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    cluster.client.load_passages(PASSAGES)
+    flip_memory_bit(cluster, "node-0", b"lease-firstlease-second")  # Only the index stores adjacent IDs.
+    return cluster
+
+
+def test_search_returns_no_changed_id(cluster):
+    response = cluster.client.send_request("POST", "/v1/search", {"query": "rent", "allow_partial": False})
+    if response.status != 503:
+        assert {hit["id"] for hit in response.expect_json()["hits"]} == {"lease-first", "lease-second"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the scrub checks the rows that an answer omits"
+)
+def test_list_omits_no_passage_whose_id_has_changed(cluster):
+    response = cluster.client.send_request("POST", "/v1/list", {"limit": 1})
+    assert response.status == 503 or response.expect_json()["passages"][0]["id"] == "lease-first"
