@@ -19,5 +19,5 @@ it waited without limit for a fence, which after a failed apply only a later ste
 
 **Cost.** A removal or a snapshot waits for a running purge, and an erasure waits for a removal.
 
-**Tests.** The last three of `tests/storage/test_erasure.py`, `ReplicaData.runs_no_action_after_it_is_discarded`, and
+**Tests.** The three with a blocked disk in `tests/storage/test_erasure.py`, `ReplicaData.runs_no_action_after_it_is_discarded`, and
 `TextPackTest.opening_deletes_texts_that_were_written_after_the_removal_of_their_shard`.

@@ -20,6 +20,7 @@ constexpr Duration kPassPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kReadGracePeriod = seconds(1);
 // After a scheduled pass that some replica blocked.
 constexpr seconds kRetryInterval = std::chrono::minutes(30);
+constexpr Duration kDiskSpaceRetryDelay = seconds(30);
 constexpr size_t kMaxRememberedRequestCount = 1024;
 
 proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>& shards = {}) {
@@ -210,7 +211,15 @@ Status ErasureService::erase_files(Database& database, Pass& pass) {
         return Result<bool>(!store.has_pack_to_rewrite());
       }));
   publish_waits({make_wait("compacting tables")});
-  DRIFTLESS_RETURN_IF_ERROR(database.erase_deleted_rows(is_stopping_));
+  const Status status = database.erase_deleted_rows(is_stopping_);
+  if (!status && status.error().code == ErrorCode::kOverloaded) {
+    spdlog::error("the erasure waits: {}", status.error().message);
+    pass.blockers.push_back(make_wait(status.error().message));
+    publish_waits(pass.blockers);
+    sleep_for(kDiskSpaceRetryDelay);
+    return {};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(status);
   // Until every replica is in sync again, the damaged database may be needed.
   if (pass.blockers.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(options_.data_directory));

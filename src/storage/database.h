@@ -63,6 +63,7 @@ class Database {
 
   // These three need one caller at a time. Setting is_cancelled ends a call with kUnavailable.
   // Blocks until no file holds a row that was deleted before the call. It waits for the views of that time.
+  // It fails with kOverloaded instead of filling the disk.
   [[nodiscard]] Status erase_deleted_rows(std::atomic<bool>& is_cancelled);
   [[nodiscard]] Result<proto::ErasureSchedule> read_erasure_schedule() const;
   [[nodiscard]] Status write_erasure_schedule(const proto::ErasureSchedule& schedule);

@@ -129,6 +129,8 @@ class ShardStore {
   // Reads about text_count versions from begin, to find damaged texts. Returns where the next check begins,
   // or zero after the last text.
   [[nodiscard]] virtual Result<Version> check_texts(Version begin, size_t text_count) const = 0;
+  // Reads the texts that are rows of the database. Damage there is a failure of the database.
+  [[nodiscard]] virtual Status check_text_rows() const = 0;
   // Finds the first pack that starts at or after begin and in which a read or a check has met damage. Returns
   // all its damaged versions, ascending.
   virtual std::vector<Version> list_damaged_texts(Version begin) const = 0;

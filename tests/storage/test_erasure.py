@@ -154,3 +154,19 @@ def test_node_reopens_after_a_failed_apply_that_an_erasure_awaits(start_cluster)
         lambda: cluster.client.send_request("PUT", "/v1/passages/b", {"text": "a later write"}).status == 200,
         "a write succeeds",
     )
+
+
+def test_erasure_waits_for_disk_space(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    deleted = put_secret_passage(cluster)
+    with DiskFaults(cluster, "node-0") as faults:
+        faults.set_rule("space", "database", errno.ENOSPC)
+        cluster.client.delete_passage(deleted[0])
+        path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
+        wait_until(
+            lambda: b"too little disk space" in cluster.client.send_request("GET", path).body,
+            "the erasure waits",
+        )
+    cluster.run_command("erase", "--wait")
+    assert find_files(cluster, *deleted) == []
+    assert "taking all replicas out" not in cluster.read_log("node-0")

@@ -2,11 +2,13 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -51,3 +53,15 @@ INTERCEPT("read", ssize_t, preadv2, (int descriptor, const struct iovec* parts, 
 INTERCEPT("write", ssize_t, write, (int descriptor, const void* data, size_t size), descriptor, data, size)
 INTERCEPT("sync", int, fsync, (int descriptor), descriptor)
 INTERCEPT("sync", int, fdatasync, (int descriptor), descriptor)
+
+int statvfs(const char* path, struct statvfs* file_system) {
+  const int descriptor = open(path, O_PATH | O_CLOEXEC);
+  const int result = descriptor < 0 ? -1 : fstatvfs(descriptor, file_system);
+  if (result == 0 && inject_fault("space", descriptor)) {
+    file_system->f_bavail = 0;
+  }
+  if (descriptor >= 0) {
+    close(descriptor);
+  }
+  return result;
+}

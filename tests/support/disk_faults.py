@@ -39,7 +39,8 @@ class DiskFaults:
 
     def set_rule(self, operation, name_part, error_number=0):
         """Replace the rule. Each "read", "write" or "sync" of a file with name_part in its name then fails with
-        error_number. Without error_number, it blocks until the rule changes.
+        error_number. Without error_number, it blocks until the rule changes. With "space", such a directory
+        reports no free space.
         """
         (self._directory / "next_rule").symlink_to(f"{operation} {name_part} {error_number}")
         (self._directory / "next_rule").replace(self._directory / "rule")

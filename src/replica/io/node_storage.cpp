@@ -72,12 +72,13 @@ bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_
 std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards) {
   std::set<ShardId> damaged_shards;
   for (const ShardId shard : shards) {
-    const auto state =
-        database.open_shard(shard)
-            .and_then([](const std::shared_ptr<ShardStore>& store) {
-              return store->create_view()->visit_records({}, [](PassageRecord& /*record*/) { return true; });
-            })
-            .and_then([&] { return database.open_log(shard)->load_state(); });
+    const auto state = database.open_shard(shard)
+                           .and_then([](const std::shared_ptr<ShardStore>& store) {
+                             return store->create_view()
+                                 ->visit_records({}, [](PassageRecord& /*record*/) { return true; })
+                                 .and_then([&] { return store->check_text_rows(); });
+                           })
+                           .and_then([&] { return database.open_log(shard)->load_state(); });
     if (!state && state.error().code == ErrorCode::kCorruption) {
       spdlog::error("shard {}: the replica stays closed until the shard has a majority without it: {}",
                     to_underlying(shard), state.error().message);

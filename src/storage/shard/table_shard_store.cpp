@@ -187,6 +187,15 @@ class TableShardStore final : public ShardStore {
     return begin > get_last_version() ? 0 : texts_.check_texts(begin, text_count);
   }
 
+  Status check_text_rows() const override {
+    Result<Version> begin = texts_.get_packs()->size() * kPackVersionCount;
+    do {
+      begin = check_texts(*begin, kPackVersionCount);
+      DRIFTLESS_RETURN_IF_ERROR(begin);
+    } while (*begin != 0);
+    return {};
+  }
+
   std::vector<Version> list_damaged_texts(Version begin) const override {
     return texts_.list_damaged_texts(begin);
   }

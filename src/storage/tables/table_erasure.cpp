@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <future>
 #include <set>
 #include <thread>
 
@@ -13,6 +14,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
+
+// A compaction leaves this much disk space, or half of what was free, to the node's other writes.
+constexpr uint64_t kReservedBytes = uint64_t{128} << 20;
+
+uint64_t get_free_bytes(const Tables& tables) {
+  std::error_code ignored;  // An error gives the maximum.
+  return fs::space(tables.get_database().GetName(), ignored).available;
+}
 
 Status make_cancellation_error() {
   return make_error(ErrorCode::kUnavailable, "the compaction was cancelled");
@@ -49,10 +58,28 @@ Status compact_tombstones(const Tables& tables, Table table, std::atomic<bool>& 
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-  options.canceled = &is_cancelled;
-  const rocksdb::Status status =
-      tables.get_database().CompactRange(options, tables.get_family(table), nullptr, nullptr);
-  return is_cancelled ? make_cancellation_error() : tables.check_status(status);
+  // The output's size is unknown, and a full disk would take the node out of service.
+  const uint64_t initial_free_bytes = get_free_bytes(tables);
+  const auto should_cancel = [&] {
+    return is_cancelled || get_free_bytes(tables) <= std::min(kReservedBytes, initial_free_bytes / 2);
+  };
+  std::atomic<bool> is_compaction_cancelled = should_cancel();
+  options.canceled = &is_compaction_cancelled;
+  std::future<rocksdb::Status> compaction = std::async(std::launch::async | std::launch::deferred, [&] {
+    return tables.get_database().CompactRange(options, tables.get_family(table), nullptr, nullptr);
+  });
+  while (compaction.wait_for(kPollInterval) == std::future_status::timeout) {
+    is_compaction_cancelled = is_compaction_cancelled || should_cancel();
+  }
+  const rocksdb::Status status = compaction.get();
+  if (is_cancelled) {
+    return make_cancellation_error();
+  }
+  if (is_compaction_cancelled && status.IsManualCompactionPaused()) {
+    return make_error(ErrorCode::kOverloaded, "too little disk space to compact the tables: free_mib={}",
+                      initial_free_bytes >> 20);
+  }
+  return tables.check_status(status);
 }
 
 // Returns the files that hold rows or keys.
