@@ -13,12 +13,13 @@
 #include <unistd.h>
 
 // Returns the error number of the rule, which is 0 for blocking, or -1 if the rule does not match.
+// No rule matches the standard streams, which the cluster redirects to a file named NAME.log.
 static int match_rule(const char* operation, int descriptor) {
   const char* rule_path = getenv("DISK_FAULT_RULE");
   char rule[256] = "", rule_operation[16], pattern[128], link[64], path[PATH_MAX] = "";
   int error_number = 0;
   snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
-  if (readlink(rule_path, rule, sizeof(rule) - 1) < 0 ||
+  if (descriptor <= STDERR_FILENO || readlink(rule_path, rule, sizeof(rule) - 1) < 0 ||
       sscanf(rule, "%15s %127s %d", rule_operation, pattern, &error_number) != 3 ||
       strcmp(operation, rule_operation) != 0 || readlink(link, path, sizeof(path) - 1) < 0 ||
       strstr(basename(path), pattern) == NULL) {
@@ -39,17 +40,20 @@ static int inject_fault(const char* operation, int descriptor) {
   return error_number > 0;
 }
 
-#define INTERCEPT(operation, type, name, parameters, ...)                          \
-  type name parameters {                                                           \
-    static type(*_Atomic original) parameters;                                     \
-    if (original == NULL) {                                                        \
-      original = dlsym(RTLD_NEXT, #name);                                          \
-    }                                                                              \
-    return inject_fault(operation, descriptor) ? -1 : original(__VA_ARGS__);       \
+#define INTERCEPT(operation, type, name, parameters, ...)                    \
+  type name parameters {                                                     \
+    static type(*_Atomic original) parameters;                               \
+    if (original == NULL) {                                                  \
+      original = dlsym(RTLD_NEXT, #name);                                    \
+    }                                                                        \
+    return inject_fault(operation, descriptor) ? -1 : original(__VA_ARGS__); \
   }
 
-INTERCEPT("read", ssize_t, pread, (int descriptor, void* data, size_t size, off_t offset), descriptor, data, size, offset)
-INTERCEPT("read", ssize_t, preadv2, (int descriptor, const struct iovec* parts, int count, off_t offset, int flags), descriptor, parts, count, offset, flags)
+INTERCEPT("read", ssize_t, pread, (int descriptor, void* data, size_t size, off_t offset), descriptor, data,
+          size, offset)
+INTERCEPT("read", ssize_t, preadv2,
+          (int descriptor, const struct iovec* parts, int count, off_t offset, int flags), descriptor, parts,
+          count, offset, flags)
 INTERCEPT("write", ssize_t, write, (int descriptor, const void* data, size_t size), descriptor, data, size)
 INTERCEPT("sync", int, fsync, (int descriptor), descriptor)
 INTERCEPT("sync", int, fdatasync, (int descriptor), descriptor)
