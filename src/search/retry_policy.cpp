@@ -45,7 +45,7 @@ std::vector<ShardId> RetryPolicy::select_hedged_shards(TimePoint now, Round& rou
   }
   std::vector<ShardId> shards;
   for (const ShardId shard : request.shards) {
-    const ShardState& state = round.coverage.get_state(shard);
+    const ShardSearchState& state = round.coverage.get_state(shard);
     const bool has_lost_hedge = state.request_count == 1 && !state.needs_request &&
                                 round.get_routes().get_route(shard).get_candidates(state.tried_replicas) != 0;
     if (state.is_open && (!request.is_hedged || has_lost_hedge)) {
@@ -85,7 +85,7 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
   std::vector<ShardCandidates> requests;
   for (const ShardId shard : round.coverage.list_watched_shards()) {
     const ShardRoute& route = round.get_routes().get_route(shard);
-    ShardState& state = round.coverage.get_state(shard);
+    ShardSearchState& state = round.coverage.get_state(shard);
     if (should_stop_waiting(now, round, shard)) {
       // The evidence has to outlast a node's return.
       state.unhealthy_replicas |= chooser_.find_replicas(now, round.get_routes(), shard, &PeerLoad::is_down);
@@ -136,7 +136,7 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardId shard
       lacks_healthy_majority(now, round, shard)) {
     return true;
   }
-  const ShardState& state = round.coverage.get_state(shard);
+  const ShardSearchState& state = round.coverage.get_state(shard);
   const bool is_slice = round.plan.job->slice.has_value();
   const ReplicaMask refusals =
       state.final_refusals | (is_slice || route.expected_exclusion ? state.transient_refusals : 0);
@@ -155,7 +155,7 @@ bool RetryPolicy::lacks_healthy_majority(TimePoint now, Round& round, ShardId sh
 
 void RetryPolicy::exclude_unserved_shards(TimePoint now, Round& round) {
   for (const ShardId shard : round.coverage.get_shards()) {
-    const ShardState& state = round.coverage.get_state(shard);
+    const ShardSearchState& state = round.coverage.get_state(shard);
     if (state.list_index) {
       continue;
     }

@@ -20,7 +20,7 @@ ReplicaMask ShardCoverage::get_replica_bit(PeerIndex peer, ShardId shard) const 
 
 void ShardCoverage::record_request(PeerIndex peer, std::span<const ShardId> shards) {
   for (const ShardId shard : shards) {
-    ShardState& state = get_state(shard);
+    ShardSearchState& state = get_state(shard);
     state.tried_replicas |= get_replica_bit(peer, shard);
     ++state.request_count;
     state.needs_request = state.needs_budget = false;
@@ -53,7 +53,7 @@ void ShardCoverage::record_failure(PeerIndex peer, std::span<const ShardId> shar
   for (const ShardId shard : shards) {
     record_refusal(peer, {shard, reason});
     if (!is_caused_by_load(reason)) {
-      ShardState& state = get_state(shard);
+      ShardSearchState& state = get_state(shard);
       state.final_refusals |= get_replica_bit(peer, shard);
       state.transient_refusals &= ~state.final_refusals;
     }
@@ -64,7 +64,7 @@ void ShardCoverage::record_failure(PeerIndex peer, std::span<const ShardId> shar
 void ShardCoverage::record_refusal(PeerIndex peer, ShardExclusion refusal) {
   const auto [shard, reason, has_drifted_majority] = refusal;
   const ShardRoute& route = routes_->get_route(shard);
-  ShardState& state = get_state(shard);
+  ShardSearchState& state = get_state(shard);
   state.needs_budget = !peer || reason == proto::EXCLUSION_OVERLOADED;
   // An aggregator speaks for all replicas. But it may be cut off from them or have outdated routes, so the
   // nodes are asked directly unless they are overloaded or drifted, or the controller agrees.
@@ -122,7 +122,7 @@ void ShardCoverage::end_request(std::span<const ShardId> shards) {
 }
 
 void ShardCoverage::watch_shard(ShardId shard) {
-  ShardState& state = get_state(shard);
+  ShardSearchState& state = get_state(shard);
   state.needs_request = state.is_open;
   if (state.is_open && !std::exchange(state.is_watched, true)) {
     watched_shards_.push_back(shard);
@@ -130,7 +130,7 @@ void ShardCoverage::watch_shard(ShardId shard) {
 }
 
 void ShardCoverage::defer_shard(ShardId shard, ReplicaMask skipped_replicas, proto::ExclusionReason reason) {
-  ShardState& state = get_state(shard);
+  ShardSearchState& state = get_state(shard);
   state.tried_replicas = state.final_refusals = state.unhealthy_replicas = skipped_replicas;
   state.reason = reason;
   watch_shard(shard);

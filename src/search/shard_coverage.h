@@ -11,7 +11,7 @@ namespace driftless {
 // The index of a node in the routes. Unset, it stands for an aggregator.
 using PeerIndex = std::optional<uint32_t>;
 
-struct ShardState {
+struct ShardSearchState {
   ReplicaMask tried_replicas = 0;
   ReplicaMask final_refusals = 0;      // For the replica's state, or by a failed connection.
   ReplicaMask transient_refusals = 0;  // Such a replica is asked again after a backoff.
@@ -38,7 +38,7 @@ class ShardCoverage {
   std::span<const ShardId> get_shards() const { return *shards_; }
   size_t get_open_count() const { return open_count_; }
   std::span<HitList> get_hit_lists() { return hit_lists_; }
-  ShardState& get_state(ShardId shard) { return states_[to_underlying(shard)]; }
+  ShardSearchState& get_state(ShardId shard) { return states_[to_underlying(shard)]; }
 
   void record_request(PeerIndex peer, std::span<const ShardId> shards);
   // Each of these two ends a request, and watches its open shards that are in no other.
@@ -64,7 +64,7 @@ class ShardCoverage {
   RouteTablePointer routes_;
   ShardList shards_;
   size_t open_count_;
-  std::vector<ShardState> states_;  // By shard number.
+  std::vector<ShardSearchState> states_;  // By shard number.
   std::vector<ShardId> watched_shards_;
   std::vector<HitList> hit_lists_;
   std::vector<size_t> served_counts_;  // The number of shards of each list.

@@ -71,14 +71,14 @@ TrainingPassage encode_passage(const TokenizerSettings& settings, std::string_vi
     passage.position_count += token.has_own_position();
   }
   passage.position_count = std::min<uint32_t>(passage.position_count, kMaxPassageLength);
-  std::erase_if(passage.headings, [&](const PositionRange& heading) {
+  std::erase_if(passage.headings, [&](const TokenPositionRange& heading) {
     return heading.end + kMinLengthAfterHeading > passage.position_count;
   });
   passage.occurrences = list_occurrences(analysis, positions, settings.vocabulary->get_keys().size());
   return passage;
 }
 
-PositionRange sample_query_range(const TrainingPassage& passage, SplitMix& generator) {
+TokenPositionRange sample_query_range(const TrainingPassage& passage, SplitMix& generator) {
   if (!passage.headings.empty() && generator.draw_boolean(kHeadingProbability)) {
     return passage.headings[generator.draw_index(passage.headings.size())];
   }
@@ -121,7 +121,7 @@ std::vector<uint32_t> TrainingCorpus::list_eligible_passages() const {
 void TrainingCorpus::sample_example(uint32_t passage_index, SplitMix& generator,
                                     TrainingExample& example) const {
   const TrainingPassage& passage = passages_[passage_index];
-  const PositionRange query = sample_query_range(passage, generator);
+  const TokenPositionRange query = sample_query_range(passage, generator);
   std::array<uint8_t, kMaxPassageLength> is_kept;
   std::generate_n(is_kept.begin(), passage.position_count,
                   [&] { return !generator.draw_boolean(kPassageDropout); });

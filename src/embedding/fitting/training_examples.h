@@ -11,7 +11,7 @@
 namespace driftless {
 
 // Positions count the tokens of a passage for which Token::has_own_position() holds.
-struct PositionRange {
+struct TokenPositionRange {
   uint32_t begin;
   uint32_t end;
 
@@ -28,7 +28,7 @@ struct RowOccurrence {
 struct TrainingPassage {
   std::vector<RowOccurrence> occurrences;  // Only of vocabulary rows.
   // Short sentences, which are mostly headings and quoted defined terms.
-  std::vector<PositionRange> headings;
+  std::vector<TokenPositionRange> headings;
   uint32_t position_count = 0;
 };
 
