@@ -37,8 +37,6 @@ def give_up_draft_branch(cluster, directory):
     cluster.start_processes("controller-0", *gateways, *NODES[:2])
     cluster.wait_for_full_answers()
     write_branch(cluster, "final")
-    for _ in range(10):  # Replicas compare their passages if their logs end at the same position.
-        cluster.client.delete_passage("absent")
     cluster.start_processes("node-2")
     wait_for_blocked_shards(cluster, "blocked_reason", "node-2 holds acknowledged writes")
     cluster.run_command("nodes", "remove", "node-2", "--lost")
@@ -89,3 +87,11 @@ def test_update_stores_no_text_of_a_forked_replica(start_cluster, tmp_path):
     assert wait_until(lambda: try_request(cluster.client, "/v1/count", body), "a count") == {
         "count": PASSAGE_COUNT
     }
+
+
+def test_comparison_of_passages_leaves_a_forked_replica_alone(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, controllers=1)
+    give_up_draft_branch(cluster, tmp_path)
+    time.sleep(6)  # A comparison without a result is repeated after 5 s.
+    assert "differ from those" not in cluster.read_log("node-2")
+    assert [path.name for path in cluster.get_data_directory("node-2").glob("database*")] == ["database"]
