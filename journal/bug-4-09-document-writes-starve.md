@@ -13,8 +13,10 @@ long timeouts.
 
 The record of unfinished documents ([bug 2.11](bug-2-11-failed-amendment.md)) had raised one write over these links from 0.42 s to 0.71 s. With
 the reversal alone, two clients then completed 0 amendments in one run and 11 in another. Two more changes followed: a request without an
-idempotency key does not look for a record, and the interval between two polls of the lock includes the time of the poll. In three runs, two clients
-then completed 23 amendments each time, and 40 clients 13, 14 and 14.
+idempotency key does not look for a record, and the interval between two polls of the lock includes the time of the poll. In five runs, two clients
+then completed 23 amendments each time, and 40 clients 13, 14, 14, 10 and 17. The `features` scenario passed with the seed and
+duration of the failed run, on four cores of a machine whose load average was between about 50 and 100. Its oracle had changed for
+[bug 2.5](bug-2-05-document-filter.md), and its workload had not.
 
 **Cost.** Under such a load, an old request may be overtaken until its 429. A write needs five commits in sequence, so a client whose timeout is
 shorter than that completes none, and the bound was three commits before.
