@@ -2,6 +2,7 @@
 
 import copy
 import pickle
+import statistics
 from decimal import Decimal
 
 import pytest
@@ -52,6 +53,15 @@ def test_long_decimal_survives_a_get_and_a_put(cluster, number):
             == client.count_passages({"rate": Decimal(number)})
             == 1
         )
+
+
+def test_mean_of_long_decimals_can_be_printed_and_written(cluster):
+    with Client(cluster.urls[0]) as client:
+        client.put_passage("share", "Rent.", {"share": Decimal("0.12345678901234567890123")})
+        share = client.get_passage("share").metadata["share"]
+        mean = statistics.mean([share, 0.5])
+        client.put_passage("share", "Rent.", {"share": mean})
+        assert client.get_passage("share").metadata["share"] == float(repr(mean)) == (share + 0.5) / 2
 
 
 def test_write_that_cannot_be_encoded_does_not_stop_the_others(cluster, monkeypatch):

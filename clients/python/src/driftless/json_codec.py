@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from datetime import date
 from decimal import Decimal
 from numbers import Integral
-from typing import Any
+from typing import Any, SupportsFloat
 
 from driftless.models import JsonObject
 
@@ -13,8 +13,9 @@ from driftless.models import JsonObject
 class ExactFloat(float):
     """A number that a float would round. It computes like that float, but is printed and sent unrounded."""
 
-    def __init__(self, text: str) -> None:
-        self._text = text
+    def __init__(self, value: str | SupportsFloat) -> None:
+        # The statistics module converts its result, such as a Fraction, to the type of its input.
+        self._text = value if isinstance(value, str) else repr(float(value))
 
     def __repr__(self) -> str:
         return self._text
