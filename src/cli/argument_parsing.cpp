@@ -1,10 +1,12 @@
 #include "cli/argument_parsing.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 namespace driftless {
@@ -55,6 +57,12 @@ void add_value_checks(CLI::App& command) {
   }
 }
 
+// True for "true", and for the words that CLI11 reads as false. Ignoring one of those inverts the flag.
+bool is_flag_value(const std::string& argument) {
+  constexpr std::array kValues{"true", "false", "f", "no", "n", "off", "disable", "0"};
+  return std::ranges::count(kValues, absl::AsciiStrToLower(argument)) != 0;
+}
+
 // Throws unless next_argument may follow the option `name`, which has no attached value.
 void check_next_argument(const CLI::App& command, const std::string& name, bool is_flag,
                          const std::string& next_argument) {
@@ -69,10 +77,10 @@ void check_next_argument(const CLI::App& command, const std::string& name, bool 
   const auto is_positional_list = [](const CLI::Option* option) {
     return option->get_positional() && option->get_allow_extra_args();
   };
-  if (is_flag && (next_argument == "true" || next_argument == "false") &&
-      !command.get_options(is_positional_list).empty()) {
+  if (is_flag && is_flag_value(next_argument) && !command.get_options(is_positional_list).empty()) {
     throw CLI::ArgumentMismatch(
-        fmt::format("{0} takes no separate value: write {0}={1}", name, next_argument));
+        fmt::format("{0} takes no separate value: write {0}={1}, or put {1} before {0} if it is a name", name,
+                    next_argument));
   }
 }
 

@@ -33,6 +33,9 @@ def stored_passages(cluster):
         ("cluster up --node-argument --tls", "--node-argument needs a value"),
         ("nodes remove node-9 --lost=", "--lost has an empty value"),
         ("nodes remove node-9 --lost false", "--lost=false"),
+        ("nodes remove node-9 --lost False", "--lost=False"),
+        ("nodes remove node-9 --lost 0", "--lost=0"),
+        ("load --documents --amend no lease.txt", "--amend=no"),
         ("list --limit 0x10", "decimal integer"),
         ("drift explain --shard=", "decimal integer"),
     ],
@@ -65,7 +68,9 @@ def test_lost_flag_with_the_value_false_declares_no_loss(start_cluster):
     cluster = start_cluster(shards=1)
     cluster.kill_processes("node-2")
     cluster.wait_for_state(lambda state: not all(node["alive"] for node in state["nodes"]), "node-2 is dead")
-    assert cluster.run_command("nodes", "remove", "node-2", "--lost=false", check=False).returncode != 0
+    for flags in ("--lost=false", "--lost no", "--lost never"):
+        result = cluster.run_command("nodes", "remove", "node-2", *flags.split(), check=False)
+        assert result.returncode != 0 and result.stdout == ""
     assert not any(node.get("lost") for node in cluster.client.get_cluster_state()["nodes"])
 
 

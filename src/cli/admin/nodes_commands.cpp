@@ -10,14 +10,30 @@ namespace {
 
 namespace json = boost::json;
 
+const json::value* find_node(const json::object& state, const std::string& name) {
+  const json::array& nodes = state.at("nodes").as_array();
+  const auto* node = std::ranges::find_if(
+      nodes, [&](const json::value& entry) { return entry.at("name").as_string() == name; });
+  return node == nodes.end() ? nullptr : node;
+}
+
+Status check_nodes_exist(GatewayClient& client, const std::vector<std::string>& names) {
+  return wait_for_state(client, [&](const json::object& state) -> Result<bool> {
+    for (const std::string& name : names) {
+      if (find_node(state, name) == nullptr) {
+        return make_error(ErrorCode::kNotFound, "no node has the name \"{}\"", name);
+      }
+    }
+    return true;
+  });
+}
+
 Status wait_for_drain(GatewayClient& client, const std::string& name) {
   ProgressBar progress("replicas moved");
   uint64_t initial_count = 0;
   const Status status = wait_for_state(client, [&](const json::object& state) -> Result<bool> {
-    const json::array& nodes = state.at("nodes").as_array();
-    const auto* node = std::ranges::find_if(
-        nodes, [&](const json::value& entry) { return entry.at("name").as_string() == name; });
-    if (node == nodes.end() || !node->at("draining").as_bool()) {
+    const json::value* node = find_node(state, name);
+    if (node == nullptr || !node->at("draining").as_bool()) {
       return make_error(ErrorCode::kConflict, "the drain of {} was cancelled", name);
     }
     const auto count = node->at("replica_count").to_number<uint64_t>();
@@ -56,6 +72,10 @@ void add_remove_subcommand(CLI::App& parent) {
   const CLI::Option* lost_flag = command.add_flag("--lost")->description(
       "Declare that their disks are gone for good: no shard waits for them, and their replicas are rebuilt");
   set_client_callback(command, [names, lost_flag](GatewayClient& client) -> Status {
+    // A removal cannot be undone, so a stray argument must fail before the first one.
+    if (names->size() > 1) {
+      DRIFTLESS_RETURN_IF_ERROR(check_nodes_exist(client, *names));
+    }
     for (const std::string& name : *names) {
       const std::string target =
           "/v1/nodes/" + encode_percent(name) + (lost_flag->as<bool>() ? "?lost=true" : "");
