@@ -100,6 +100,20 @@ def test_amend_flag_transfers_documents_to_a_moved_directory(workspace):
         assert workspace.list_texts("acme") == [text]
 
 
+@pytest.mark.parametrize("has_source", [True, False])
+def test_amend_flag_replaces_no_document_if_the_file_has_its_own(workspace, has_source):
+    for client in ("acme", "globex"):
+        workspace.write_file(f"{client}/nda.txt", f"Binds {client}.")
+    if has_source:
+        workspace.load_files(".", directory="acme", client="acme")
+    else:
+        workspace.write_document("./nda.txt", "Binds acme.", client="acme")
+    workspace.load_files("globex", client="globex")
+    for flags in (["--amend"], []):
+        message = workspace.expect_refusal(".", *flags, directory="globex", client="globex")
+        assert '"globex/nda.txt"' in message and "--amend" not in message
+
+
 def test_redirected_link_does_not_overwrite_the_document_of_its_old_target(workspace):
     link = workspace.directory / "current"
     for client, load in (("acme", workspace.load_files), ("globex", workspace.expect_refusal)):
@@ -212,6 +226,13 @@ def test_contracts_from_one_template_need_only_the_fields_of_walls(workspace):
     workspace.load_files("first", "second.txt")
     workspace.write_file("third.txt", f"{AMENDED_CONTRACT} Second party.")
     assert "metadata.matter" in workspace.expect_refusal("third.txt", client="globex")
+
+
+def test_renamed_version_needs_a_field_that_no_wall_uses_yet(workspace):
+    workspace.write_document("lease.txt", CONTRACT, party="acme", review="clear")
+    workspace.write_file("lease-v2.txt", AMENDED_CONTRACT)
+    assert "metadata.party" in workspace.expect_refusal("lease-v2.txt", review="open")
+    workspace.load_files("lease-v2.txt", party="acme", review="open")
 
 
 def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):

@@ -54,17 +54,18 @@ struct IdentityCheck {
     return stored_source.empty() || stored_source == source ? check_id_walls(duplicate_id) : Status();
   }
 
-  // Contracts from one template are partial copies of each other. Such a copy may lack a field, unless a wall
-  // uses that field, or the line has none of the stored fields.
-  Status check_copy(std::string_view copy_id, std::string_view metadata, bool is_partial) const {
+  // A line that shares only standard texts with a document is another contract from the same template. It may
+  // lack a field, unless a wall uses that field, or the line has none of the stored fields.
+  Status check_copy(std::string_view copy_id, std::string_view metadata, bool shares_only_template) const {
     // A refusal would tell the caller what a hidden document says.
     if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
       return {};
     }
     const std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
-    const bool may_lack_fields = is_partial && std::ranges::any_of(stored_fields, [&](const auto& member) {
-                                   return new_fields.contains(member.first);
-                                 });
+    const bool may_lack_fields =
+        shares_only_template && std::ranges::any_of(stored_fields, [&](const auto& member) {
+          return new_fields.contains(member.first);
+        });
     for (const auto& [field, value] : stored_fields) {
       if (!value.is_null() && !new_fields.contains(field) && (!may_lack_fields || is_wall_field(field))) {
         return make_missing_field_error("a copy of", copy_id, field);
@@ -126,6 +127,26 @@ struct IdentityCheck {
     return {};
   }
 
+  // Even --amend lets no file replace a document while another one is that file's own.
+  Status check_source_is_unused(const DocumentLine& line, std::span<const std::string> ids,
+                                std::span<const DocumentChange> changes) const {
+    for (const StoredCopy& copy : line.stored_copies) {
+      if (std::ranges::any_of(changes[find_id_index(ids, copy.id)].metadata,
+                              [&](const std::string& metadata) {
+                                return find_document_source(metadata) == source &&
+                                       check_metadata_visible(metadata, rules.mandatory_filter).has_value();
+                              })) {
+        return make_error(
+            ErrorCode::kConflict,
+            "this file is stored as the document \"{1}\", and would replace the document \"{0}\": "
+            "load it from the directory in which its path is \"{1}\", or delete \"{0}\" first if "
+            "that is the same contract",
+            id, copy.id);
+      }
+    }
+    return {};
+  }
+
   bool is_wall_field(const std::string& field) const {
     return rules.wall_exclusions && std::ranges::any_of(*rules.wall_exclusions, [&](const auto& exclusion) {
              return find_equal_fields(exclusion.first, TextMatch::kFolded).contains(field);
@@ -142,10 +163,11 @@ struct IdentityCheck {
   }
 
   Status make_other_file_error(std::string_view reason) const {
-    return make_error(ErrorCode::kConflict,
-                      "the document \"{}\" {}: if this is another contract, load it by another path, such as "
-                      "from its parent directory; if it is the same contract, pass --amend",
-                      id, reason);
+    return make_error(
+        ErrorCode::kConflict,
+        "the document \"{}\" {}: if this is another contract, load it from another directory, such "
+        "as its parent directory; if it is the same contract, pass --amend",
+        id, reason);
   }
 
   const std::string& id;
@@ -204,7 +226,12 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
       DRIFTLESS_RETURN_IF_ERROR(check.check_possible_duplicate(duplicate_id, metadata));
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(check.check_same_file(line, changes[target_index]));
+  const Status same_file_status = check.check_same_file(line, changes[target_index]);
+  if (!same_file_status ||
+      (rules.allows_source_change && is_amendment && !has_source(changes[target_index], check.source))) {
+    DRIFTLESS_RETURN_IF_ERROR(check.check_source_is_unused(line, ids, changes));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(same_file_status);
 
   const auto stored_version = std::ranges::find(line.stored_copies, id, &StoredCopy::id);
   const size_t kept_text_count =
@@ -215,7 +242,8 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
       continue;
     }
     for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {
-      DRIFTLESS_RETURN_IF_ERROR(check.check_copy(copy.id, metadata, is_amendment || !copy.is_whole));
+      DRIFTLESS_RETURN_IF_ERROR(
+          check.check_copy(copy.id, metadata, !copy.is_whole && copy.rare_text_count == 0));
     }
   }
   return {};
