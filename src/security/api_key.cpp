@@ -53,8 +53,9 @@ json::object make_deny_filter(json::object deny) {
 
 using FilterParser = Result<Filter> (*)(const json::value&);
 
+// Also accepts the bounds that only earlier value rules read. value is an object or a list of objects.
 Result<Filter> parse_filter_without_limits(const json::value& value) {
-  return parse_filter_text(format_json(value));
+  return parse_filter_text(format_json(mark_wall_conditions(value, ValueRules::kVersion3)));
 }
 
 // Refuses whatever would hide nothing.

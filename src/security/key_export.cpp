@@ -8,6 +8,7 @@
 
 #include "common/hash.h"
 #include "common/json.h"
+#include "common/passages/filter.h"
 #include "common/types.h"
 #include "security/api_key.h"
 
@@ -45,11 +46,11 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_r
   fields.erase("value_rules");
   fields.erase("secret_sha256");
   fields.erase("revoked");
-  return parse_exported_key(*document).map([&](proto::ApiKey key) {
+  return parse_exported_key(*document).and_then([&](proto::ApiKey key) {
     key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
     key.set_is_revoked(is_revoked.get_bool());
     key.set_value_rules(key.allow_filter().empty() ? 0 : to_underlying(rules));
-    return key;
+    return parse_filter_text(build_mandatory_filter(key)).map([&](const Filter&) { return key; });
   });
 }
 

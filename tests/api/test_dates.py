@@ -90,7 +90,8 @@ def test_every_line_of_the_date_order_header_counts(cluster):
     assert cluster.client.get_passage("headers")["metadata"] == metadata | {"issued": "2024-03-01"}
 
 
-def test_load_stores_the_output_of_list_unchanged(cluster, tmp_path):
+@pytest.mark.parametrize("flags", [[], ["--ignore-field=version"], ["--ignore-field=vector"]], ids=str)
+def test_load_stores_the_output_of_list_unchanged(cluster, tmp_path, flags):
     values = ["01/03/2024", "10/11/12"]
     cluster.client.send_bulk(make_passages("listed", values), KEEP).expect_json()
     path = tmp_path / "listed.jsonl"
@@ -98,7 +99,7 @@ def test_load_stores_the_output_of_list_unchanged(cluster, tmp_path):
         cluster.run_command("list", "--filter", "listed=01/03/2024", "--filter", "listed=10/11/12").stdout
     )
     cluster.client.delete_passage("listed-0")
-    cluster.run_command("load", path)
+    cluster.run_command("load", path, *flags)
     assert list_values(cluster, "listed", {"exists": True}) == values
     cluster.run_command("load", path, "--date-order", "listed=dmy")
     assert list_values(cluster, "listed", {"exists": True}) == ["2024-03-01", "2012-11-10"]
@@ -122,6 +123,7 @@ def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
     assert [hit["id"] for hit in client.search("payment", filter={"filed": "01/03/2024"})["hits"]] == [
         "filed-0"
     ]
+    assert client.count_passages({"filed": "01/03/2024"}) == 1
     deletion = {"filter": {"filed": {"exists": True, "none_of": "01/03/2024"}}, "confirm": True}
     client.send_request("POST", "/v1/delete", deletion).expect_json()
     assert list_values(cluster, "filed", {"exists": True}) == ["2024-03-01"]
@@ -135,6 +137,20 @@ def test_a_delete_is_refused_if_an_excluded_date_may_be_stored_otherwise(cluster
     cluster.client.put_passage("guarded", "Payment terms.", {"guarded": value})
     deletion = {"filter": {"guarded": {"exists": True, "none_of": operand}}}
     assert value in cluster.client.send_request("POST", "/v1/delete", deletion).expect_error(400)
+
+
+@pytest.mark.parametrize(
+    ("value", "condition"),
+    [("31.03.2024", "!=2024-03-31"), ("3/31/2024", "!=2024-03-31"), ("2024/3/1", "!=1 March 2024"),
+     ("20240301", "!=2024-03-01"), ("2024-03-01", "!=01/03/2024"), ("2024-03-01", "=01/03/2024")],
+)  # fmt: skip
+def test_any_spelling_is_neither_advised_nor_enough_for_another_date_format(cluster, value, condition):
+    cluster.client.put_passage("spelled", "Payment terms.", {"spelled": value, "group": "spelled"})
+    arguments = ["delete", "--filter", "group=spelled", "--filter", f"spelled{condition}"]
+    for flags in (["--any-spelling"], []):
+        result = cluster.run_command(*arguments, *flags, check=False)
+        assert result.returncode == 1 and value in result.stderr and "--any-spelling" not in result.stderr
+        assert cluster.client.get_passage("spelled")
 
 
 def test_a_delete_is_refused_if_one_of_two_conditions_misses_a_spelling(cluster):
@@ -168,6 +184,51 @@ def test_a_code_in_a_matter_number_is_no_month_or_weekday(cluster):
         "SAT-2024-01-01", "SUN-2024-01-01"]  # fmt: skip
     cluster.client.load_passages(make_passages("coded", matters))
     assert [list_values(cluster, "coded", matter) for matter in matters] == [[matter] for matter in matters]
+
+
+def test_a_code_before_a_space_is_no_month_or_weekday(cluster):
+    matters = ["GEN 12/2024", "ENE 12/2024", "2024 GEN 12", "2024 ENE 12", "12 GEN/2024", "12 ENE/2024",
+        "SAT 2024-01-12", "SUN 2024-01-12"]  # fmt: skip
+    dates = ["12 gen 2024", "12 janv. 2024", "enero 12, 2024", "FRI 2024-01-12"]
+    cluster.client.load_passages(make_passages("spaced", matters + dates))
+    assert [list_values(cluster, "spaced", matter) for matter in matters] == [[matter] for matter in matters]
+    assert sorted(list_values(cluster, "spaced", "2024-01-12")) == sorted(dates)
+
+
+@pytest.mark.parametrize("value", ["SAT-01-03-2024", "FRI/01/03/2024", "SUN 01/03/2024", "12-GEN-2024"])
+def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
+    body = {"text": "Payment terms.", "metadata": {"code": value}}
+    response = cluster.client.send_request("PUT", "/v1/passages/code", body, {"Date-Order": "dmy"})
+    assert "code=keep" in response.expect_error(400)
+    metadata = {"code": value, "heard": ["Fri 01/03/2024", "Freitag, 1.3.2024", "01-MAR-2024"]}
+    cluster.client.put_passage("code", "Payment terms.", metadata, {"Date-Order": "dmy,code=keep"})
+    assert cluster.client.get_passage("code")["metadata"] == {"code": value, "heard": ["2024-03-01"] * 3}
+
+
+@pytest.mark.parametrize(
+    ("value", "bounds"),
+    [("03.2024", {"lt": 2020}), ("20032024", {"gte": 2025}), ("20240320120000", {"gte": 2025}),
+     ("2024.03", {"gt": 2024}), ("20032024", {"lt": 20200101}), ("2024", {"lt": 20200101}),
+     ("202403", {"gte": 2025}), ("202403", {"lte": 2024}), ("20240320", {"gte": 2025})],
+    ids=str,
+)  # fmt: skip
+def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
+    cluster.client.put_passage("numeric", "Payment terms.", {"numeric": value})
+    deletion = {"filter": {"numeric": bounds}, "confirm": True}
+    assert '"numeric"' in cluster.client.send_request("POST", "/v1/delete", deletion).expect_error(400)
+    deletion = {"filter": {"numeric": bounds | {"skip_unreadable": True}}}
+    assert cluster.client.send_request("POST", "/v1/delete", deletion).expect_json()["deleted_count"] == 0
+
+
+def test_a_wall_with_a_year_bound_shows_no_date_of_another_year(start_cluster):
+    cluster = start_cluster(shards=1)
+    values = ["2025-05-01", "2025.05", "20250501", "20032024", "20240320", "202403", "2024.03"]
+    cluster.client.load_passages(make_passages("signed", values))
+    admin = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    flags = ("--role", "read", "--allow", "signed>2024", "--api-key", admin)
+    reader = cluster.run_command("key", "create", "reader", *flags).stdout.strip()
+    output = cluster.run_command("list", "--api-key", reader).stdout
+    assert [json.loads(line)["metadata"]["signed"] for line in output.splitlines()] == values[:3]
 
 
 def test_a_range_does_not_read_a_period_as_an_offset(cluster):
@@ -222,3 +283,18 @@ def test_a_single_year_bound_skips_no_date_of_six_digits(cluster):
     cluster.client.load_passages(make_passages("compact", ["240301"]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"compact": {"lte": 2024}}})
     assert response.status == 400 or response.expect_json()["count"] == 1
+
+
+@pytest.mark.xfail(strict=True, reason="With one year as the only bound, these values count as amounts")
+@pytest.mark.parametrize("value", ["240301", 20032024])
+def test_a_single_year_bound_matches_no_earlier_date_that_resembles_an_amount(cluster, value):
+    cluster.client.load_passages(make_passages("earlier", [value]))
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"earlier": {"gte": 2025}}})
+    assert response.status == 400 or response.expect_json()["count"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="Release 5c69bda skipped such a date, which could hide a contract")
+def test_a_released_range_request_succeeds_over_a_stored_ambiguous_date(cluster):
+    cluster.client.send_bulk(make_passages("released", ["01/03/2024"]), KEEP).expect_json()
+    body = {"filter": {"released": {"gte": "2020-01-01"}}}
+    assert cluster.client.send_request("POST", "/v1/count", body).status == 200

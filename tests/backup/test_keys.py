@@ -139,3 +139,17 @@ def test_restore_skips_only_an_invalid_key_and_only_on_request(source, start_clu
     assert connect(target, "wide").get_passage("visible") and not connect(target, "wide").get_passage(
         "hidden"
     )
+
+
+def test_released_key_keeps_a_bound_that_only_its_release_reads(start_cluster):
+    cluster = start_cluster(shards=1)
+    # The release read the bound as 2024-03-02 05:00 in UTC.
+    for passage_id, signed in (("earlier", "2024-03-02 04:59"), ("later", "2024-03-02 05:00")):
+        cluster.client.put_passage(passage_id, "merger terms", {"signed": signed})
+    allow = {"signed": {"gte": "2024-03-01 14:00-15:00"}}
+    import_keys(cluster.client, [make_key("root", "admin")]).expect_json()
+    admin = connect(cluster, "root")
+    import_keys(admin, [make_key("released", allow=allow, value_rules=3)]).expect_json()
+    assert [passage["id"] for passage in connect(cluster, "released").list_passages()] == ["later"]
+    import_keys(admin, [make_key("current", allow=allow, value_rules=4)]).expect_error(400)
+    import_keys(admin, [make_key("empty", allow={"signed": {}}, value_rules=3)]).expect_error(400)

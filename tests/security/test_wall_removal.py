@@ -127,6 +127,15 @@ def test_put_logs_no_long_list_of_walled_values(private_secured):
         send_put(secured, "stored", metadata).expect_json()
 
 
+@pytest.mark.xfail(
+    strict=True, reason="Beyond 8 KiB of walls on a field, each of its values counts as hidden"
+)
+def test_long_deny_list_refuses_no_put_that_exposes_nothing(private_secured):
+    private_secured.create_key("long-wall", deny={"client": [f"client-{index}" for index in range(2000)]})
+    private_secured.admin.put_passage("stored", TEXT, {"client": "globex"})
+    assert send_put(private_secured, "stored", {}).status == 200
+
+
 def test_possible_duplicate_behind_the_wall_is_refused(secured, tmp_path):
     (tmp_path / "contracts").mkdir()
     (tmp_path / "contracts/lease.txt").write_text(TEXT)

@@ -49,6 +49,19 @@ HttpHeaders make_request_headers(const FileLoadOptions& options) {
   return headers;
 }
 
+// Returns a line that the gateway parses with the same result.
+std::string format_parsed_line(const PassageLine& line) {
+  const Passage& passage = line.passage;
+  if (line.is_delete) {
+    return format_json(boost::json::object{{"id", passage.id}, {"delete", true}});
+  }
+  std::string text = format_passage_line(passage);
+  if (line.is_reply && !passage.metadata.empty()) {
+    text.insert(1, R"("version":null,)");
+  }
+  return text;
+}
+
 class FileLoader {
  public:
   FileLoader(GatewayClient& client, const FileLoadOptions& options)
@@ -113,11 +126,7 @@ class FileLoader {
       if (options_.ignored_fields.empty()) {
         return sender_.add_line({&passage.id, 1}, line.text, location);
       }
-      return sender_.add_line({&passage.id, 1},
-                              parsed->is_delete
-                                  ? format_json(boost::json::object{{"id", passage.id}, {"delete", true}})
-                                  : format_passage_line(passage),
-                              location);
+      return sender_.add_line({&passage.id, 1}, format_parsed_line(*parsed), location);
     });
   }
 

@@ -43,6 +43,12 @@ std::string format_day(chrono::year_month_day day) {
                      static_cast<unsigned>(day.day()));
 }
 
+// False if prefix, which skip_weekday() has skipped, names another weekday or may be a code.
+bool is_weekday_of(std::string_view prefix, chrono::year_month_day day) {
+  const std::optional<Timestamp> time = parse_timestamp(std::string(prefix) + format_day(day));
+  return time && !time->is_ambiguous;
+}
+
 // Returns nothing if text stays as it is. is_date_field means that the request names field with order.
 Result<std::optional<std::string>> rewrite_date(std::string_view field, std::string_view text,
                                                 DateOrder order, bool is_date_field, ValueRules rules) {
@@ -54,6 +60,7 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
   // A filter reads the folded text, in which all white space is alike.
   const std::string lowercase = is_current ? fold_text(text) : absl::AsciiStrToLower(std::string(text));
   std::string_view rest = is_current ? skip_weekday(lowercase) : lowercase;
+  const std::string_view weekday(lowercase.data(), rest.data());
   const std::optional<DateParts> parts = DateParts::consume_parts(rest);
   if (is_current && parts && parts->may_end_with_point()) {
     consume_any_of(rest, ".");
@@ -64,15 +71,17 @@ Result<std::optional<std::string>> rewrite_date(std::string_view field, std::str
                            [&](DateOrder other) { return parts->read_day(other).has_value(); })) {
     return std::nullopt;
   }
-  if (order != DateOrder::kUnspecified && !is_date_field && parts->has_only_short_numbers() &&
-      rules == ValueRules::kCurrent) {
+  const std::optional<chrono::year_month_day> day = parts->read_day(order);
+  if (order != DateOrder::kUnspecified && !is_date_field && is_current &&
+      (parts->has_only_short_numbers() || has_possible_code(lowercase) ||
+       (day && !weekday.empty() && !is_weekday_of(weekday, *day)))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "metadata.{0} is \"{1}\", which may be a date or an identifier: name the field in "
                       "`load --date-order` or the header {2}, as {0}={3} for a date or {0}=keep otherwise",
                       abbreviate_text(field, 80), text, kDateOrderHeader,
                       kOrderNames.at(to_underlying(order)));
   }
-  if (const auto day = parts->read_day(order)) {
+  if (day) {
     const bool keeps_spelling = absl::EndsWithIgnoreCase(std::string(text), std::string(rest));
     return format_day(*day).append(keeps_spelling ? text.substr(text.size() - rest.size()) : rest);
   }

@@ -130,8 +130,10 @@ class FilterBuilder {
     if (!range) {
       return {};
     }
+    skips_undecided |= wall_rules.has_value();
     add_requirement(field, range->list_accepted_attributes(), TextMatch::kCanonical,
-                    skips_undecided || wall_rules ? Intervals() : range->list_undecided_attributes());
+                    skips_undecided ? Intervals() : range->list_undecided_attributes());
+    add_exclusion(field, skips_undecided ? range->list_undecided_matches() : Intervals());
     add_exclusion(field, range->list_excluded_attributes(field));
     return count_values(1);
   }
@@ -235,7 +237,7 @@ void visit_conditions(json::value& filter,
   const std::span objects = filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1);
   for (json::value& object : objects) {
     for (json::key_value_pair& member : object.as_object()) {
-      if (!is_json_object(member.value())) {
+      if (!is_json_object(member.value()) || member.value().get_object().empty()) {
         member.value() = json::object{{"any_of", member.value()}};
       }
       visit(member.key(), member.value().get_object());

@@ -1,5 +1,7 @@
 #include "common/passages/month_names.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <array>
 
@@ -7,6 +9,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMinNameBytes = 3;
+constexpr size_t kMaxCodeBytes = 4;
 
 // English, German, French, Spanish, Italian, Portuguese and Dutch.
 constexpr std::array<std::array<std::string_view, 7>, 12> kMonthNames{{
@@ -33,6 +36,20 @@ constexpr auto kWeekdayNames = std::to_array<std::string_view>(
      "domenica", "segunda",  "terça",     "quarta",     "quinta",   "sexta",    "maandag",
      "dinsdag",  "woensdag", "donderdag", "vrijdag",    "zaterdag", "zondag"});
 
+// True for a full English name, its first three letters, and "sept".
+bool is_usual_english_month(std::string_view name) {
+  return name == "sept" || std::ranges::any_of(kMonthNames, [&](const auto& names) {
+           return name == names.front() || name == names.front().substr(0, kMinNameBytes);
+         });
+}
+
+// True for the texts around the month in "12 gen 2024" and "1. okt. 2024", as the other languages write it.
+bool is_between_day_and_year(std::string_view prefix, std::string_view suffix) {
+  const auto digit_count = std::ranges::count_if(prefix, absl::ascii_isdigit);
+  return digit_count >= 1 && digit_count <= 2 && (prefix.ends_with(' ') || prefix.ends_with('.')) &&
+         suffix.find_first_of(" .,") == 0;
+}
+
 }  // namespace
 
 std::optional<int> find_month(std::string_view name) {
@@ -58,10 +75,24 @@ bool is_english_month_prefix(std::string_view name) {
   return std::ranges::any_of(kMonthNames, [&](const auto& names) { return names.front().starts_with(name); });
 }
 
-bool is_usual_english_month(std::string_view name) {
-  return name == "sept" || std::ranges::any_of(kMonthNames, [&](const auto& names) {
-           return name == names.front() || name == names.front().substr(0, kMinNameBytes);
-         });
+bool has_possible_code(std::string_view date) {
+  if (date.find(':') != std::string_view::npos) {
+    return false;
+  }
+  const bool has_space = date.find(' ') != std::string_view::npos;
+  for (const char* end = date.begin(); end != date.end();) {
+    const char* begin = std::find_if(end, date.end(), absl::ascii_islower);
+    end = std::find_if_not(begin, date.end(), absl::ascii_islower);
+    const std::string_view word(begin, end);
+    if (word.size() < kMinNameBytes || is_usual_english_month(word)) {
+      continue;
+    }
+    if (!has_space || (word.size() <= kMaxCodeBytes && find_month(word) &&
+                       !is_between_day_and_year({date.begin(), begin}, {end, date.end()}))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace driftless

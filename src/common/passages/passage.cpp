@@ -130,17 +130,6 @@ bool is_api_output(const json::object& object) {
   return object.size() == field_count;
 }
 
-void drop_ignored_fields(json::object& object, std::span<const std::string> ignored_fields) {
-  // Without an ignored field, the other fields of a reply would count as metadata.
-  if (!ignored_fields.empty() && is_api_output(object)) {
-    object = json::object{
-        {"id", object.at("id")}, {"text", object.at("text")}, {"metadata", object.at("metadata")}};
-  }
-  for (const std::string& field : ignored_fields) {
-    object.erase(field);
-  }
-}
-
 bool is_metadata_value(const json::value& value) {
   return std::ranges::all_of(view_elements(value), is_json_scalar);
 }
@@ -179,7 +168,8 @@ Status append_extra_field(std::string& output, std::string_view field, const jso
   return {};
 }
 
-Result<std::string> extract_metadata(const json::object& object, const PassageSyntax& syntax) {
+// is_reply is the result of is_api_output() before any field was dropped from object.
+Result<std::string> extract_metadata(const json::object& object, const PassageSyntax& syntax, bool is_reply) {
   const json::value* nested = object.if_contains("metadata");
   const bool has_metadata = nested != nullptr && !nested->is_null();
   if (has_metadata && !is_json_object(*nested)) {
@@ -190,7 +180,7 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
   const json::object& metadata = has_metadata ? nested->get_object() : empty_metadata;
   // The values of a passage that the API returned were accepted as they are.
   std::optional<DateOrderRules> stored_date_order;
-  if (syntax.date_order.default_order == DateOrder::kUnspecified && is_api_output(object)) {
+  if (syntax.date_order.default_order == DateOrder::kUnspecified && is_reply) {
     stored_date_order.emplace(syntax.date_order).default_order = DateOrder::kKeep;
   }
   const DateOrderRules& date_order = stored_date_order ? *stored_date_order : syntax.date_order;
@@ -203,7 +193,7 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
     }
     DRIFTLESS_RETURN_IF_ERROR(append_member(output, field, value, date_order));
   }
-  if (!syntax.ignores_all_extra_fields && !is_api_output(object)) {
+  if (!syntax.ignores_all_extra_fields && !is_reply) {
     const std::array<std::string_view, 4> known_fields{get_id_field(object), "text", "metadata", "delete"};
     for (const json::key_value_pair& member : object) {
       const std::string_view field = member.key();
@@ -224,10 +214,11 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
   return output;
 }
 
-Result<Passage> extract_passage(std::string id, const json::object& object, const PassageSyntax& syntax) {
+Result<Passage> extract_passage(std::string id, const json::object& object, const PassageSyntax& syntax,
+                                bool is_reply) {
   auto text = extract_text(object, syntax.max_text_bytes);
   DRIFTLESS_RETURN_IF_ERROR(text);
-  auto metadata = extract_metadata(object, syntax);
+  auto metadata = extract_metadata(object, syntax, is_reply);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   return Passage{std::move(id), std::move(*text), std::move(*metadata)};
 }
@@ -258,7 +249,10 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
                       value.error().message);
   }
   json::object& object = value->get_object();
-  drop_ignored_fields(object, syntax.ignored_fields);
+  const bool is_reply = is_api_output(object);
+  for (const std::string& field : syntax.ignored_fields) {
+    object.erase(field);
+  }
   Result<PassageLine> parsed = extract_ids(object, syntax);
   DRIFTLESS_RETURN_IF_ERROR(parsed);
   if (const json::value* is_delete = object.if_contains("delete")) {
@@ -271,9 +265,10 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
       return parsed;
     }
   }
-  auto passage = extract_passage(std::move(parsed->passage.id), object, syntax);
+  auto passage = extract_passage(std::move(parsed->passage.id), object, syntax, is_reply);
   DRIFTLESS_RETURN_IF_ERROR(passage);
   parsed->passage = std::move(*passage);
+  parsed->is_reply = is_reply;
   return parsed;
 }
 
@@ -288,13 +283,13 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body, c
     return make_error(ErrorCode::kInvalidArgument, "id is {} in the body, but \"{}\" in the path",
                       abbreviate_json(object.at(get_id_field(object))), id);
   }
-  return extract_passage(std::string(id), object, syntax);
+  return extract_passage(std::string(id), object, syntax, is_api_output(object));
 }
 
 Result<std::string> serialize_metadata(const json::value& metadata, const DateOrderRules& date_order) {
   json::object line;
   line["metadata"] = metadata;
-  return extract_metadata(line, {.date_order = date_order});
+  return extract_metadata(line, {.date_order = date_order}, /*is_reply=*/false);
 }
 
 json::object parse_metadata(std::string_view metadata) {

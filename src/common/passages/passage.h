@@ -27,6 +27,8 @@ struct PassageLine {
   std::vector<std::string> listed_ids;
   // The documents of which this one may be a copy, the most likely first.
   std::vector<std::string> possible_duplicates;
+  // The line is a passage as the API returns it, whose values need no date order.
+  bool is_reply = false;
 };
 
 // Fields other than id, text, metadata and delete are extra. Unless ignored, they join the metadata or are

@@ -52,7 +52,11 @@ std::vector<AttributeInterval> subtract_interval(const std::vector<AttributeInte
 }  // namespace
 
 Status Range::apply_bound(std::string_view field, std::string_view name, const boost::json::value& operand) {
-  const Bound bound = parse_bound(operand);
+  Bound bound = parse_bound(operand);
+  // A released wall keeps a bound that only its release reads, such as "2024-03-01 14:00-15:00".
+  if (bound.attributes.empty() && rules_ < ValueRules::kCurrent) {
+    bound = parse_bound(operand, ValueRules::kVersion3);
+  }
   std::erase_if(intervals_, [&](const auto& entry) { return !bound.attributes.contains(entry.first); });
   if (intervals_.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -138,6 +142,7 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
   } else {
     if (intervals_.contains(AttributeType::kNumber)) {
       undecided = list_undecided_numbers();
+      std::ranges::move(list_undecided_matches(), std::back_inserter(undecided));
     } else {
       undecided = subtract_interval(list_numbers_outside_years(), {make_number_attribute(kFirstCompactDate),
                                                                    make_number_attribute(kCompactDateLimit)});
@@ -151,21 +156,37 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
 
 // The field may as well hold amounts, on which a range must not fail. The more the bounds resemble dates, the
 // less a value has to.
-std::vector<AttributeInterval> Range::list_undecided_numbers() const {
+void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
+                                      const std::vector<AttributeInterval>& numbers) const {
   const bool includes_weak_resemblance = !has_year_bound_ || recent_year_bound_count_ > 1;
+  for (const auto& [begin, end] : numbers) {
+    for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
+      if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {
+        attributes.push_back({make_number_like_date_attribute(resemblance, begin),
+                              make_number_like_date_attribute(resemblance, end)});
+      }
+    }
+  }
+}
+
+void Range::append_compact_dates(std::vector<AttributeInterval>& attributes,
+                                 const AttributeInterval& times) const {
+  attributes.push_back(change_type(times, AttributeType::kTimeInNumericString));
+  if (recent_year_bound_count_ > 0) {
+    attributes.push_back(change_type(times, AttributeType::kTimeInNumber));
+  }
+}
+
+std::vector<AttributeInterval> Range::list_undecided_numbers() const {
   const AttributeInterval& numbers = intervals_.at(AttributeType::kNumber);
   const AttributeInterval& times = intervals_.at(AttributeType::kTime);
   const AttributeInterval years = find_year_numbers(times, kFirstRecentYear, kLastRecentYear);
   std::vector<AttributeInterval> undecided;
   std::vector<AttributeInterval> candidates;
   if (has_year_bound_) {
-    // As a number, 20240301 is above every year. These are the values that differ from it as dates.
-    const AttributeInterval differing_times =
-        has_upper_bound_ ? times
-                         : AttributeInterval{find_all_attributes(AttributeType::kTime).begin, times.begin};
-    undecided.push_back(change_type(differing_times, AttributeType::kTimeInNumericString));
-    if (recent_year_bound_count_ > 0) {
-      undecided.push_back(change_type(differing_times, AttributeType::kTimeInNumber));
+    // As a number, 20240301 is above every year.
+    if (has_upper_bound_) {
+      append_compact_dates(undecided, times);
     }
     candidates = list_numbers_outside_years();
     candidates.push_back(years);
@@ -173,14 +194,32 @@ std::vector<AttributeInterval> Range::list_undecided_numbers() const {
     undecided = subtract_interval({years}, numbers);
     candidates = {find_all_attributes(AttributeType::kNumber)};
   }
-  for (const auto& [begin, end] : subtract_interval(candidates, numbers)) {
-    for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
-      if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {
-        undecided.push_back({make_number_like_date_attribute(resemblance, begin),
-                             make_number_like_date_attribute(resemblance, end)});
-      }
-    }
+  append_numbers_like_dates(undecided, subtract_interval(candidates, numbers));
+  return undecided;
+}
+
+std::vector<AttributeInterval> Range::list_undecided_matches() const {
+  if (!intervals_.contains(AttributeType::kNumber) || !intervals_.contains(AttributeType::kTime)) {
+    return {};
   }
+  const AttributeInterval& numbers = intervals_.at(AttributeType::kNumber);
+  const AttributeInterval& times = intervals_.at(AttributeType::kTime);
+  const AttributeInterval all_times = find_all_attributes(AttributeType::kTime);
+  const AttributeInterval years = find_year_numbers(times, kFirstRecentYear, kLastRecentYear);
+  const AttributeInterval all_years = find_year_numbers(all_times, kFirstRecentYear, kLastRecentYear);
+  if (years == all_years) {
+    return {};
+  }
+  std::vector<AttributeInterval> undecided;
+  if (!has_year_bound_) {
+    // As a number, every year is below 20200101.
+    undecided = subtract_interval(
+        {{std::max(numbers.begin, all_years.begin), std::min(numbers.end, all_years.end)}}, years);
+  } else if (!has_upper_bound_) {
+    append_compact_dates(undecided, {all_times.begin, times.begin});
+  }
+  // "2024.03" is decided if its year is in the range.
+  append_numbers_like_dates(undecided, subtract_interval({numbers}, years));
   return undecided;
 }
 

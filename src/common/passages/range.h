@@ -24,6 +24,9 @@ class Range {
   std::vector<AttributeInterval> list_accepted_attributes() const;
   // The values that may be dates, but that cannot be compared with the bounds.
   std::vector<AttributeInterval> list_undecided_attributes() const;
+  // Those of the undecided attributes whose value is inside the range as a number, but may be a date outside
+  // it. Such a value has an accepted attribute too.
+  std::vector<AttributeInterval> list_undecided_matches() const;
   // Under earlier rules, a passage does not match if field has one of these.
   std::vector<AttributeInterval> list_excluded_attributes(std::string_view field) const;
 
@@ -31,6 +34,11 @@ class Range {
   void narrow_intervals(std::string_view name, const Bound& bound);
   // For bounds that are numbers and dates: the numbers outside the range that may be dates inside it.
   std::vector<AttributeInterval> list_undecided_numbers() const;
+  // Appends the attributes of those numbers that resemble a date enough for these bounds.
+  void append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
+                                 const std::vector<AttributeInterval>& numbers) const;
+  // For a year bound: appends the attributes of the eight-digit numbers that are days in times.
+  void append_compact_dates(std::vector<AttributeInterval>& attributes, const AttributeInterval& times) const;
 
   ValueRules rules_;
   std::map<AttributeType, AttributeInterval> intervals_{

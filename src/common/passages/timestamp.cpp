@@ -35,6 +35,8 @@ class TimestampParser {
       return std::nullopt;
     }
     timestamp_.unix_seconds = day.time_since_epoch().count() * kSecondsPerDay;
+    // In "sat 2024-01-01", which is a Monday, the letters may be a code.
+    timestamp_.is_ambiguous |= !is_version_3_ && weekday_ && weekday_ != chrono::weekday(day);
     // In "2024-061 2", the last number may be part of an identifier.
     const bool is_time_certain =
         is_version_3_ || text_.find_first_not_of("0123456789 ,.-") != std::string_view::npos;
@@ -52,11 +54,12 @@ class TimestampParser {
   // Returns the rest of the text.
   std::string_view skip_weekday() {
     const std::string_view word = peek_word();
-    const bool is_english = word.size() >= kMinWeekdayNameLength &&
-                            std::ranges::any_of(kWeekdayNames, [&](std::string_view name) {
-                              return name[0] == word[0] && name.starts_with(word);
-                            });
-    if (is_english || (!is_version_3_ && is_foreign_weekday_name(word))) {
+    for (unsigned index = 0; index < kWeekdayNames.size() && word.size() >= kMinWeekdayNameLength; ++index) {
+      if (kWeekdayNames[index][0] == word[0] && kWeekdayNames[index].starts_with(word)) {
+        weekday_ = chrono::Monday + chrono::days(index);
+      }
+    }
+    if (weekday_ || (!is_version_3_ && is_foreign_weekday_name(word))) {
       text_.remove_prefix(word.size());
       skip_separators();
     }
@@ -310,25 +313,9 @@ class TimestampParser {
   std::string_view text_;
   bool is_version_3_;
   Timestamp timestamp_;
+  std::optional<chrono::weekday> weekday_;  // Set if the text starts with an English name.
   bool is_valid_ = true;
 };
-
-// True for "2024-gen-01" and "sat-2024-03-01". Without spaces, only a month's English name or its usual
-// abbreviation tells a date from an identifier with a code in it.
-bool has_possible_code(std::string_view text) {
-  if (text.find_first_of(" :") != std::string_view::npos) {
-    return false;
-  }
-  const auto is_letter = [](char byte) { return absl::ascii_islower(byte); };
-  for (const char* end = text.begin(); end != text.end();) {
-    const char* begin = std::find_if(end, text.end(), is_letter);
-    end = std::find_if_not(begin, text.end(), is_letter);
-    if (const std::string_view word(begin, end); word.size() > 2 && !is_usual_english_month(word)) {
-      return true;
-    }
-  }
-  return false;
-}
 
 // Returns "fri mar 1 2024 10:00:00" for "fri mar 1 10:00:00 2024", as ctime writes it.
 std::optional<std::string> move_year_before_time(std::string_view text) {
@@ -416,8 +403,11 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   const std::string_view fraction = consume_digits(text);
   const bool has_fraction = fraction.find_first_not_of('0') != std::string_view::npos;
   const bool has_date_length = integer.size() == 8 || integer.size() == 12 || integer.size() == 14;
+  const bool is_compact_month = integer.size() == 6 && fraction.empty() && !is_json_number &&
+                                is_recent_year(integer.substr(0, 4)) && integer.substr(4) >= "01" &&
+                                integer.substr(4) <= "12";
   if (has_fraction ? is_recent_year(integer) || (integer.size() <= 2 && is_recent_year(fraction))
-                   : has_date_length && is_compact_date(integer.substr(0, 8))) {
+                   : is_compact_month || (has_date_length && is_compact_date(integer.substr(0, 8)))) {
     return is_json_number ? DateResemblance::kWeak : DateResemblance::kStrong;
   }
   const bool has_century = integer.starts_with("19") || integer.starts_with("20");

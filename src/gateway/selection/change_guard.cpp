@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "common/json.h"
@@ -20,9 +21,18 @@ using Mistake = std::optional<std::string>;
 constexpr uint32_t kSampledPassageCount = 16;
 constexpr size_t kSampleMemoryBytes = size_t{16} << 20;
 
-// The operands of one field's exact comparisons.
+// Each operator with its negation.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 2> kEqualityOperators{
+    {{"any_of", "none_of"}, {kAnySpellingOperator, kDenyOperator}}};
+
+struct Requirement {
+  json::array operands;
+  std::string_view negated_operator;  // Matches the passages that the requirement leaves out.
+};
+
+// The operands of one field's equalities.
 struct FieldOperands {
-  std::vector<json::array> required;  // By condition, since different elements of a list may satisfy them.
+  std::vector<Requirement> required;  // By condition, since different elements of a list may satisfy them.
   json::array excluded;
 };
 
@@ -59,18 +69,21 @@ FilterOutline outline_filter(const std::string& text) {
     FieldOperands& operands = outline.fields[field];
     // A document's ID is no name: two spellings are two documents.
     if (field != kDocumentField) {
-      if (const json::value* values = operators.if_contains("none_of")) {
-        std::ranges::copy(view_elements(*values), std::back_inserter(operands.excluded));
-      }
-      if (const json::value* values = operators.if_contains("any_of")) {
-        if (std::erase(unchecked, parse_filter_text(format_json(make_condition(field, "any_of", *values)))
-                                      .value()
-                                      .conditions.at(0)) != 0) {
-          operands.required.emplace_back(view_elements(*values).begin(), view_elements(*values).end());
+      for (const auto& [name, negated_name] : kEqualityOperators) {
+        if (const json::value* values = operators.if_contains(negated_name)) {
+          std::ranges::copy(view_elements(*values), std::back_inserter(operands.excluded));
         }
-        any_spelling_filter.push_back(
-            make_condition(field, kAnySpellingOperator, add_date_rewritings(*values)));
-        operators.erase("any_of");
+        if (const json::value* values = operators.if_contains(name)) {
+          if (std::erase(unchecked, parse_filter_text(format_json(make_condition(field, name, *values)))
+                                        .value()
+                                        .conditions.at(0)) != 0) {
+            const auto elements = view_elements(*values);
+            operands.required.push_back({json::array(elements.begin(), elements.end()), negated_name});
+          }
+          any_spelling_filter.push_back(
+              make_condition(field, kAnySpellingOperator, add_date_rewritings(*values)));
+          operators.erase(name);
+        }
       }
     }
     // The other operators stay together, since the bounds and options of a range depend on each other.
@@ -111,12 +124,12 @@ std::vector<std::string> list_spellings(const PassagePage& page, const std::stri
 // Looks among the matches of `filter` for passages that have only other spellings of the operands.
 Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const std::string& filter,
                                            const std::string& field, const json::array& operands,
-                                           bool is_exclusion) {
+                                           std::string_view negated_operator, bool is_exclusion) {
   if (operands.empty()) {
     co_return Mistake();
   }
   // An exclusion protects passages from the change, so every doubt counts.
-  json::object operators{{"none_of", operands}};
+  json::object operators{{negated_operator, operands}};
   operators[is_exclusion ? kPossibleMatchOperator : kAnySpellingOperator] =
       is_exclusion ? operands : add_date_rewritings(operands);
   const std::string spelling_filter = format_json(json::object{{field, operators}});
@@ -127,13 +140,18 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
   if (!page || page->passages.empty()) {
     co_return page.map([](const PassagePage&) { return Mistake(); });
   }
-  const std::vector<std::string> spellings =
-      co_await run_work(&context.workers, [&] { return list_spellings(*page, spelling_filter); });
-  co_return fmt::format(
-      "filter.{} {} passages that spell its value differently, such as {}; list each spelling, or match all "
-      "with {} and {} (--any-spelling)",
-      abbreviate_text(field, 80), is_exclusion ? "does not exclude" : "leaves out",
-      fmt::join(spellings, ", "), kAnySpellingOperator, kDenyOperator);
+  co_return co_await run_work(&context.workers, [&] {
+    const std::string unfolded_filter =
+        combine_filters(spelling_filter, format_json(make_condition(field, kDenyOperator, operands)));
+    return fmt::format(
+        "filter.{} {} passages that spell its value differently, such as {}; list each spelling{}",
+        abbreviate_text(field, 80), is_exclusion ? "does not exclude" : "leaves out",
+        fmt::join(list_spellings(*page, spelling_filter), ", "),
+        list_spellings(*page, unfolded_filter).empty()
+            ? fmt::format(", or match all with {} and {} (--any-spelling)", kAnySpellingOperator,
+                          kDenyOperator)
+            : "");
+  });
 }
 
 Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const std::string& mandatory_filter,
@@ -156,15 +174,16 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
   const std::string any_spelling_filter = combine_filters(outline.any_spelling_filter, mandatory_filter);
   for (const auto& [field, operands] : outline.fields) {
     Result<Mistake> mistake = co_await find_unknown_field(context, mandatory_filter, field);
-    for (const json::array& required : operands.required) {
+    for (const Requirement& required : operands.required) {
       if (mistake && !*mistake) {
-        mistake = co_await find_other_spellings(context, any_spelling_filter, field, required,
+        mistake = co_await find_other_spellings(context, any_spelling_filter, field, required.operands,
+                                                required.negated_operator,
                                                 /*is_exclusion=*/false);
       }
     }
     if (mistake && !*mistake) {
-      mistake =
-          co_await find_other_spellings(context, filter, field, operands.excluded, /*is_exclusion=*/true);
+      mistake = co_await find_other_spellings(context, filter, field, operands.excluded, "none_of",
+                                              /*is_exclusion=*/true);
     }
     if (!mistake || *mistake) {
       co_return mistake;

@@ -143,6 +143,8 @@ TEST(FilterTest, reads_every_date_whose_day_and_month_are_certain) {
     EXPECT_FALSE(matches_value("gt", R"("1 Mar 2024")", date));
     EXPECT_TRUE(matches_value("any_of", date, date));
     EXPECT_TRUE(is_denied(R"("2024-03-01")", date));
+    // The guard of a delete or update uses this operator for the operands of none_of and none_of_folded.
+    EXPECT_TRUE(matches_value(kPossibleMatchOperator, R"("2024-03-01")", date));
   }
   for (const char* text :
        {R"("01/03/2024")", R"("2024/02/30")", R"("2024/03.01")", R"("2024/03")", R"("1 Ma 2024")",
