@@ -119,6 +119,11 @@ void ClusterView::add_known_decisions(const ClusterView* current_view,
   const bool is_complete = request.base_sequence() == 0;
   if (is_complete) {
     *request.mutable_known_spaces() = settings.spaces();
+    for (const auto& [name, member] : members) {
+      if (member.role() == proto::ROLE_NODE) {
+        *request.add_known_nodes() = member;
+      }
+    }
   }
   // A gateway also learns of commits from the primaries.
   if (is_complete || request.member().role() == proto::ROLE_GATEWAY) {

@@ -6,6 +6,7 @@ import pytest
 from support.binary import run_driftless
 from support.client import Client
 from support.corpus import generate_passages
+from support.erasure import assert_erasure_awaits
 from support.waiting import wait_until
 
 SECRET_WORD = "quillfeather"
@@ -117,3 +118,52 @@ def test_gateway_with_unreachable_rpc_address_does_not_delay_an_erasure(start_cl
             lambda: expected in cluster.client.get_cluster_state()["gateways"], "the gateway is listed"
         )
         assert "Erased" in cluster.run_command("erase", "--wait").stdout
+
+
+def test_incidents_leave_no_passage_in_etcd(drifted_cluster, passages):
+    cluster = drifted_cluster
+    cluster.client.inject_fault(kind="weights", shard=0, replica=1, magnitude=0.5, stored_fraction=1)
+    wait_until(
+        lambda: any(incident["damaged_vector_count"] > 50 for incident in list_incidents(cluster.client)),
+        "an incident reports the damaged vectors",
+    )
+    cluster.stop_all()
+    paths = [path for path in cluster.get_data_directory("etcd-0").rglob("*") if path.is_file()]
+    content = b"".join(path.read_bytes() for path in paths)
+    assert b'"examples"' in content
+    assert [
+        value for value in (SECRET_WORD, "secret-", passages[0]["text"][:40]) if value.encode() in content
+    ] == []
+
+
+@pytest.fixture
+def cluster_with_outdated_gateway(start_cluster, readable_model_path, tmp_path):
+    """gateway-1 is paused, and has missed an upgrade."""
+    cluster = start_cluster(shards=1, gateways=2, model=readable_model_path)
+    cluster.pause_processes("gateway-1")
+    run_driftless("model", "create", "--output", tmp_path / "new.model")
+    cluster.run_command("space", "upgrade", "--model", tmp_path / "new.model", "--wait")
+    yield cluster
+    cluster.resume_processes("gateway-1")
+
+
+def test_erasure_awaits_a_gateway_that_has_missed_the_upgrade(cluster_with_outdated_gateway):
+    cluster = cluster_with_outdated_gateway
+    assert_erasure_awaits(cluster, "gateway-1")
+    cluster.resume_processes("gateway-1")
+    cluster.run_command("erase", "--wait")
+    paths = list(cluster.get_data_directory("gateway-1").glob("models/*"))
+    assert paths and [path for path in paths if SECRET_WORD.encode() in path.read_bytes()] == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the cluster keeps no durable list of its gateways"
+)
+def test_erasure_awaits_a_gateway_that_the_controller_has_forgotten(cluster_with_outdated_gateway):
+    cluster = cluster_with_outdated_gateway
+    names = [name for name in cluster.list_names("node", "gateway", "controller") if name != "gateway-1"]
+    cluster.kill_processes(*names)
+    cluster.start_processes(*names)
+    cluster.wait_for_state(lambda state: state["active_controller"], "a controller is active")
+    wait_until(cluster.can_write_all_shards, "the shard accepts writes")
+    assert_erasure_awaits(cluster, "gateway-1")

@@ -271,6 +271,12 @@ Result<Decision> plan_node_removal(const ClusterModel& model, const std::string&
   }
   Decision decision{.log_lines = {fmt::format("{} is removed", node)}};
   *decision.deleted.emplace_back().mutable_node() = *(*state)->record;
+  constexpr int kMaxRemovedNodeCount = 1000;
+  proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
+  cluster.add_removed_nodes(node);
+  if (cluster.removed_nodes_size() > kMaxRemovedNodeCount) {
+    cluster.mutable_removed_nodes()->DeleteSubrange(0, 1);
+  }
   return decision;
 }
 

@@ -43,6 +43,16 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
       configurations_[ShardId{known.shard()}] = known;
     }
   }
+  // A view that is newer than the records also lists a node that has joined again since its removal.
+  const bool is_view_newer = std::ranges::any_of(
+      request.known_configurations(),
+      [&](const proto::ShardConfiguration& configuration) { return is_lost(configuration, model); });
+  for (const proto::Member& node : request.known_nodes()) {
+    if (!model.members.contains(node.name()) &&
+        (is_view_newer || std::ranges::count(model.cluster.removed_nodes(), node.name()) == 0)) {
+      node_addresses_[node.name()] = node.address();
+    }
+  }
   const proto::SpaceSettings& known = request.known_spaces();
   if (known.revision() > spaces_.value_or(model.cluster.spaces()).revision()) {
     spaces_ = known;
@@ -67,6 +77,14 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
         fmt::format("etcd was rolled back: recovered active space {} from the members",
                     format_space_id(SpaceId{spaces_->active().space()})));
   }
+  for (const auto& [name, address] : node_addresses_) {
+    if (decision.has_capacity() && !model.members.contains(name)) {
+      proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
+      record.set_name(name);
+      record.set_address(address);
+      decision.log_lines.push_back(fmt::format("etcd was rolled back: recovered {} from the members", name));
+    }
+  }
   for (const auto& [shard, configuration] : configurations_) {
     if (!decision.has_capacity()) {
       break;
@@ -90,6 +108,7 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
 
 void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   std::erase_if(configurations_, [&](const auto& entry) { return !is_lost(entry.second, model); });
+  std::erase_if(node_addresses_, [&](const auto& entry) { return model.members.contains(entry.first); });
   if (spaces_ && spaces_->revision() <= model.cluster.spaces().revision()) {
     spaces_.reset();
   }

@@ -16,6 +16,7 @@ namespace json = boost::json;
 
 constexpr std::chrono::seconds kNodeTimeout{2};
 constexpr size_t kErasureIdLength = 16;
+constexpr uint64_t kInitialSpaceRevision = 1;
 
 using NodeReplies = RepliesByName<proto::ErasureResponse>;
 
@@ -60,8 +61,7 @@ json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
   return waits;
 }
 
-// A stopped or unreachable gateway or controller does not delay an erasure. It holds no passage, and deletes
-// its retired models by itself when it learns the cluster's spaces.
+// A gateway or controller holds no passage, so an unreachable one delays an erasure only after an upgrade.
 Task<json::array> list_retired_model_waits(RpcClient& client, const ClusterView& view) {
   using Replies = RepliesByName<proto::RetiredModelResponse>;
   proto::RetiredModelRequest request;
@@ -69,16 +69,15 @@ Task<json::array> list_retired_model_waits(RpcClient& client, const ClusterView&
   request.add_used_digests(view.settings.spaces().target().bundle_digest());
   AddressesByName addresses;
   for (const auto& [name, member] : view.members) {
-    if (member.role() == proto::ROLE_NODE || member.is_alive()) {
-      addresses[name] = member.address();
-    }
+    addresses[name] = member.address();
   }
   const Replies replies = co_await await_callback<Replies>([&](Callback<void(Replies)> on_replies) {
     call_peers<proto::RetiredModelResponse>(client, addresses, request, kNodeTimeout, std::move(on_replies));
   });
+  const bool has_upgraded = view.settings.spaces().revision() > kInitialSpaceRevision;
   json::array waits;
   for (const auto& [name, reply] : replies) {
-    if (reply ? reply->file_count() > 0 : view.members.at(name).role() == proto::ROLE_NODE) {
+    if (reply ? reply->file_count() > 0 : has_upgraded || view.members.at(name).role() == proto::ROLE_NODE) {
       waits.push_back(
           {{"node", name},
            {"shards", json::array()},

@@ -54,7 +54,8 @@ class TextStore {
   // Adds the deletion of the texts to batch, which the caller writes before its next call. None may be in a
   // block.
   [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
-  // Selects for a rewrite every pack that has a purged text, or a superseded one in its dictionary.
+  // Selects for a rewrite every pack that has a purged or unreferenced text, or a superseded one in its
+  // dictionary.
   [[nodiscard]] Status schedule_erasure();
 
   // Writes the tail pack again if it lacks many rows.
@@ -78,6 +79,9 @@ class TextStore {
   // Writes batch, together with the deletion of the first block_count blocks.
   [[nodiscard]] Status remove_blocks(size_t block_count, RowBatch& batch);
   [[nodiscard]] Result<bool> is_live(Version version) const;
+  // Returns the packed versions that are neither live nor awaiting their purge. An older copy of a pack that
+  // an operator has put back has some that no row lists.
+  [[nodiscard]] Result<std::vector<Version>> list_unreferenced_versions() const;
   // False for null. May overlook a source that is superseded but not yet purged.
   [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary);
   [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,

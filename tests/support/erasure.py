@@ -1,0 +1,15 @@
+"""Checks of a running erasure."""
+
+from .waiting import wait_until
+
+
+def assert_erasure_awaits(cluster, name):
+    """Start an erasure, which must finish on every process except the one called name."""
+    path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
+
+    def list_awaited_names():
+        erasure = cluster.client.send_request("GET", path).expect_json()
+        assert not erasure["done"]
+        return [wait["node"] for wait in erasure["waiting_for"]]
+
+    wait_until(lambda: list_awaited_names() == [name], f"only {name} is awaited")
