@@ -13,12 +13,12 @@ groups:
           summary: "{{ $value }} shards have no verified replica or no live majority, so answers are partial."
           action: "Run `driftless status`. A repair needs only time. Start the nodes of unreachable replicas."
       - alert: DriftlessShardUnwritable
-        expr: max(driftless_cluster_shards{condition="unwritable"}) > 0
+        expr: max(driftless_cluster_shards{condition="unwritable"}) > 0 or max(driftless_gateway_unwritable_shards) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards cannot commit writes."
-          action: "Start the nodes that `driftless status` names. Do not delete their directories."
+          action: "Start the nodes that `driftless status` names. Do not delete their directories. If all nodes run, check that they reach each other, and that the gateways reach them."
       - alert: DriftlessNoActiveController
         expr: absent(driftless_controller_active == 1)
         for: 1m
@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot verify its API keys, and refuses requests."
           action: "Start the nodes that the gateway's /readyz names."
+      - alert: DriftlessAuditLogFailing
+        expr: driftless_gateway_audit_log_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or sync its audit log, and refuses requests."
+          action: "The gateway's /readyz names the cause. Collect and remove old audit files, or replace the disk."
       - alert: DriftlessCertificateExpiring
         expr: driftless_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

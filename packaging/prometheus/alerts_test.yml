@@ -57,3 +57,15 @@ tests:
       - {expr: 'count(ALERTS{alertname="DriftlessControllerUnstable"})', eval_time: 25m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="DriftlessControllerUnstable"})', eval_time: 36m, exp_samples: [{value: 1}]}
       - {expr: 'count(ALERTS{alertname="DriftlessControllerUnstable"})', eval_time: 55m, exp_samples: []}
+
+  - name: a gateway's failures fire although the controller sees none
+    interval: 1m
+    input_series:
+      - {series: 'driftless_cluster_shards{condition="unwritable"}', values: 0x10}
+      - {series: 'driftless_gateway_unwritable_shards{instance="a"}', values: 0x4 2x5}
+      - {series: 'driftless_gateway_audit_log_failing{instance="a"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"Driftless(ShardUnwritable|AuditLogFailing)"})', eval_time: 4m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname=~"Driftless(ShardUnwritable|AuditLogFailing)", alertstate="firing"})'
+        eval_time: 8m
+        exp_samples: [{value: 2}]

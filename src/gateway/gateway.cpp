@@ -33,7 +33,7 @@ std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<Even
 AccessOptions make_access_options(const GatewayOptions& options) {
   const auto address = split_address(options.http_address);
   return {.audit_directory = options.data_directory / "audit",
-          .uses_tls = options.credentials.tls != nullptr,
+          .uses_tls = options.http_tls != nullptr,
           .listens_on_loopback = address && is_loopback_host(address->host)};
 }
 
@@ -62,9 +62,11 @@ Gateway::Gateway(GatewayOptions options)
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials, options_.name),
       http_server_(select_http_loops(loops_), std::bind_front(&Router::dispatch_request, &router_),
-                   options_.http_tls, std::bind_front(&Router::check_head, &router_), &workers_) {
+                   options_.http_tls, std::bind_front(&Router::check_head, &router_), &workers_,
+                   std::bind_front(&Router::audit_refusal, &router_)) {
   cluster_loop_.post(lower_thread_priority);
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
+  router_.set_refusal_auditor(std::bind_front(&AccessControl::create_refusal_record, &access_control_));
   add_key_routes(router_, context_, key_cache_);
   add_search_routes(router_, context_, search_service_);
   add_passage_routes(router_, context_);
@@ -73,7 +75,7 @@ Gateway::Gateway(GatewayOptions options)
   add_bulk_routes(router_, context_);
   add_selection_routes(router_, context_);
   add_document_routes(router_, context_);
-  add_status_routes(router_, context_, control_client_, key_cache_);
+  add_status_routes(router_, context_, control_client_, access_control_);
   add_erasure_routes(router_, context_);
   add_fault_routes(router_, context_);
   add_asset_routes(router_);

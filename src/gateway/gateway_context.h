@@ -6,6 +6,7 @@
 #include "drift/drift_service.h"
 #include "gateway/limits/request_scope.h"
 #include "gateway/routing/topology_source.h"
+#include "gateway/write/write_failures.h"
 #include "rpc/client.h"
 
 namespace driftless {
@@ -30,6 +31,7 @@ struct GatewayContext {
   DriftService& drift;
   TopologySource& topology_source;
   ViewStore& view_store;
+  std::shared_ptr<WriteFailures> write_failures = std::make_shared<WriteFailures>();
 };
 
 // Texts up to this total size are embedded on an event loop, and larger ones by a worker.

@@ -82,9 +82,9 @@ struct HttpServer::State : HttpService {
 };
 
 HttpServer::HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls,
-                       HttpHeadCheck check_head, WorkQueue* body_workers)
+                       HttpHeadCheck check_head, WorkQueue* body_workers, HttpRefusalHandler refusal_handler)
     : state_(std::make_shared<State>(
-          State{{std::move(handler), std::move(check_head), body_workers,
+          State{{std::move(handler), std::move(check_head), std::move(refusal_handler), body_workers,
                  std::make_shared<MemoryBudget>("bodies of the requests", kRequestBudgetBytes),
                  std::make_shared<MemoryBudget>("responses", kResponseBudgetBytes)},
                 std::move(loops),

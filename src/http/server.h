@@ -21,6 +21,10 @@ using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;
 // Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal.
 using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest& head)>;
 
+// Runs instead of the handler for a request that the server or the head check has refused, and returns the
+// response to send. head may be incomplete, and is valid only during the call.
+using HttpRefusalHandler = std::function<Task<HttpResponse>(const HttpRequest& head, HttpResponse refusal)>;
+
 // Spreads connections over the loops, in proportion to how often each is listed. It answers 413 itself for a
 // body above its limit, which is at most kMaxRequestBodyBytes, and 429 when requests or responses exceed
 // their memory budget. It closes the connections of slow clients when a budget runs low, and idle ones when
@@ -29,7 +33,8 @@ class HttpServer {
  public:
   // body_workers decompress bodies and join large ones. If it is null, the connection's loop does.
   HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsContextPointer tls = nullptr,
-             HttpHeadCheck check_head = nullptr, WorkQueue* body_workers = nullptr);
+             HttpHeadCheck check_head = nullptr, WorkQueue* body_workers = nullptr,
+             HttpRefusalHandler refusal_handler = nullptr);
   ~HttpServer();
 
   // Binds "host:port" and returns the bound address. Port 0 selects a free port.

@@ -59,6 +59,9 @@ Task<void> HttpSession::serve_requests() {
       // The responses of one iteration of the loop are then sent in succession, which saves wake-ups and
       // cache misses.
       co_await yield_to_loop();
+    } else {
+      Task<HttpResponse> handler = run_refusal_handler(request, std::move(*response));
+      response = co_await std::move(handler);
     }
     request_memory_.resize(0);
     keeps_alive = parser.is_done() && parser.is_persistent();
@@ -157,6 +160,13 @@ Task<HttpResponse> HttpSession::run_handler(const HttpService& service, HttpRequ
     start_read();
   }
   return service.handler(std::move(request));
+}
+
+Task<HttpResponse> HttpSession::run_refusal_handler(const HttpRequest& head, HttpResponse refusal) {
+  enter_phase(Phase::kHandling);
+  const auto service = service_.lock();
+  return service && service->refusal_handler ? service->refusal_handler(head, std::move(refusal))
+                                             : make_ready_task(std::move(refusal));
 }
 
 Task<bool> HttpSession::send_response(HttpResponse response, bool omits_body, bool keeps_alive) {

@@ -16,6 +16,7 @@ namespace driftless {
 struct HttpService {
   HttpHandler handler;
   HttpHeadCheck check_head;
+  HttpRefusalHandler refusal_handler;
   WorkQueue* body_workers = nullptr;
   std::shared_ptr<MemoryBudget> request_budget;
   std::shared_ptr<MemoryBudget> response_budget;
@@ -46,6 +47,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
   std::optional<HttpResponse> accept_head(Parser& parser);
   Task<std::optional<HttpResponse>> finish_body(Parser& parser);
   Task<HttpResponse> run_handler(const HttpService& service, HttpRequest request);
+  Task<HttpResponse> run_refusal_handler(const HttpRequest& head, HttpResponse refusal);
   Task<bool> send_response(HttpResponse response, bool omits_body, bool keeps_alive);
   Task<bool> write_output(std::string_view head, std::string_view body);
   // Returns false at the end of the input.

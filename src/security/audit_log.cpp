@@ -3,82 +3,65 @@
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <array>
-#include <cstring>
-
-#include "common/files/file.h"
 #include "common/json.h"
+#include "common/metrics.h"
 
 namespace driftless {
 namespace {
 
 // Bounds the rate of the syncs that no caller waits for.
 constexpr Duration kSyncDelay = std::chrono::milliseconds(20);
-// A file that the operator has moved away is created again after this long.
-constexpr Duration kReopenInterval = std::chrono::seconds(1);
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(250);
+constexpr Duration kProbeInterval = std::chrono::seconds(1);
+
+// Beyond these sync lags, every line waits for its sync, the log is unhealthy, and new lines are refused.
+constexpr Duration kMaxAcknowledgedLag = std::chrono::seconds(1);
+constexpr Duration kMaxHealthyLag = std::chrono::seconds(3);
+constexpr Duration kMaxQueuedLag = std::chrono::seconds(10);
 
 // A repeated status read gets one line in each period. The count bounds the memory.
 constexpr Duration kStatusReadPeriod = std::chrono::minutes(10);
 constexpr size_t kMaxRecentLineCount = 16384;
 
-// Dashboards and monitoring poll these, and none returns a passage.
-bool is_status_read(const HttpRequest& request) {
-  constexpr size_t kMaxTargetBytes = 64;
-  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
-  return request.method == "GET" && request.target.size() <= kMaxTargetBytes &&
-         (path == "/v1/cluster" || path == "/v1/incidents" || path == "/metrics");
-}
-
-tl::unexpected<Error> make_file_error(std::string_view operation) {
-  return make_error(ErrorCode::kUnavailable, "the gateway cannot {} its audit log: {}", operation,
-                    std::strerror(errno));
-}
-
-// A full disk or a power loss can leave a part of a line, which would corrupt the next one.
-bool remove_incomplete_line(int descriptor) {
-  std::array<char, 4096> block;
-  const off_t size_bytes = lseek(descriptor, 0, SEEK_END);
-  off_t end = size_bytes;
-  for (size_t newline = std::string_view::npos; end > 0 && newline == std::string_view::npos;) {
-    const off_t begin = end - std::min<off_t>(end, block.size());
-    if (pread(descriptor, block.data(), end - begin, begin) != end - begin) {
-      return false;
-    }
-    newline = std::string_view(block.data(), end - begin).rfind('\n');
-    end = newline == std::string_view::npos ? begin : begin + static_cast<off_t>(newline) + 1;
-  }
-  return end == size_bytes || ftruncate(descriptor, end) == 0;
+Status make_stall_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "the gateway cannot sync its audit log: the disk does not respond");
 }
 
 }  // namespace
 
+AuditLog::AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {
+  prometheus::Gauge& failing_gauge =
+      get_gauge("gateway_audit_log_failing", "1 while the audit log cannot be written or synced");
+  timer_loop_.post_periodically(kExpiryInterval, [this, &failing_gauge] {
+    expire_waiters();
+    failing_gauge.Set(check_health() ? 0 : 1);
+  });
+  timer_loop_.post_periodically(kProbeInterval, [this] { probe_after_failure(); });
+}
+
 void AuditLog::stop() {
+  timer_loop_.stop();
+  write_loop_.stop();
   sync_loop_.stop();
+  write_lines();
   sync_files();
 }
 
-void AuditLog::append_line(std::string_view fields, AuditDurability durability,
+void AuditLog::append_line(std::string_view fields, AuditDurability durability, Duration timeout,
                            Callback<void(Status)> on_done) {
-  const std::string time = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
-  const std::string line = fmt::format("{{\"format_version\":1,\"time\":\"{}\"{}}}\n", time, fields);
-
   MutexLock lock(mutex_);
-  const Status status = write_line(time.substr(0, time.find('T')), line);
-  if (!status || durability == AuditDurability::kWritten) {
+  if (get_sync_lag() >= kMaxQueuedLag) {
     lock.unlock();
-    on_done(status);
+    on_done(make_stall_error());
     return;
   }
-  if (sync_callbacks_.empty()) {
-    sync_loop_.post([this] { sync_files(); });
-  }
-  sync_callbacks_.push_back(std::move(on_done));
+  enqueue_line(fields, durability, {Clock::now(), timeout, std::move(on_done)});
 }
 
 void AuditLog::append_line_unless_repeated(const std::string& fields, AuditDurability durability,
-                                           Callback<void(Status)> on_done) {
+                                           Duration timeout, Callback<void(Status)> on_done) {
   MutexLock lock(mutex_);
   if (const TimePoint now = Clock::now();
       now >= recent_fields_expiry_ || recent_fields_.size() >= kMaxRecentLineCount) {
@@ -91,91 +74,164 @@ void AuditLog::append_line_unless_repeated(const std::string& fields, AuditDurab
     on_done(Status());
     return;
   }
-  append_line(fields, durability, [this, fields, on_done = std::move(on_done)](Status status) mutable {
-    if (status) {
-      const MutexLock recent_lock(mutex_);
-      recent_fields_.insert(fields);
-    }
-    on_done(std::move(status));
-  });
+  append_line(fields, durability, timeout,
+              [this, fields, on_done = std::move(on_done)](Status status) mutable {
+                if (status) {
+                  const MutexLock recent_lock(mutex_);
+                  recent_fields_.insert(fields);
+                }
+                on_done(std::move(status));
+              });
 }
 
-Status AuditLog::open_file(const std::string& date) {
-  namespace fs = std::filesystem;
-  std::error_code ignored;  // fopen reports a missing directory.
-  fs::create_directories(directory_, ignored);
-  fs::permissions(directory_, fs::perms::owner_all, ignored);
-  FILE* file = std::fopen((directory_ / (date + ".jsonl")).c_str(), "a+be");
-  if (file == nullptr) {
-    return make_file_error("open");
-  }
-  file_.reset(file, std::fclose);
-  if (!remove_incomplete_line(fileno(file))) {
-    return make_file_error("repair");
-  }
-  file_date_ = date;
-  reopen_time_ = Clock::now() + kReopenInterval;
-  is_directory_unsynced_ = true;
-  return {};
+Status AuditLog::append_line_in_background(std::string_view fields) {
+  const MutexLock lock(mutex_);
+  enqueue_line(fields, AuditDurability::kWritten, {Clock::now()});
+  unwritten_lines_.back().is_acknowledged = true;
+  return last_status_;
 }
 
-Status AuditLog::write_line(const std::string& date, std::string_view line) {
-  if (date != file_date_ || Clock::now() >= reopen_time_) {
-    DRIFTLESS_RETURN_IF_ERROR(open_file(date));
+Status AuditLog::check_health() const {
+  const MutexLock lock(mutex_);
+  return get_sync_lag() >= kMaxHealthyLag ? make_stall_error() : last_status_;
+}
+
+void AuditLog::enqueue_line(std::string_view fields, AuditDurability durability, Waiter waiter) {
+  const std::string time = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
+  if (unwritten_lines_.empty()) {
+    write_loop_.post([this] { write_lines(); });
   }
-  const int descriptor = fileno(file_.get());
-  if (const ssize_t written_bytes = write(descriptor, line.data(), line.size());
-      written_bytes != std::ssize(line)) {
-    if (written_bytes > 0 && remove_incomplete_line(descriptor)) {
-      errno = ENOSPC;
+  waiters_.emplace(++line_count_, std::move(waiter));
+  unwritten_lines_.push_back({line_count_, time.substr(0, time.find('T')),
+                              fmt::format("{{\"format_version\":2,\"time\":\"{}\"{}}}\n", time, fields),
+                              durability});
+}
+
+Duration AuditLog::get_sync_lag() const {
+  return waiters_.empty() ? Duration::zero() : Clock::now() - waiters_.begin()->second.start_time;
+}
+
+void AuditLog::finish_lines(std::vector<Line> lines, const Status& status) {
+  Callbacks callbacks;
+  MutexLock lock(mutex_);
+  const bool was_healthy = std::exchange(last_status_, status).has_value();
+  for (Line& line : lines) {
+    if (auto waiter = waiters_.extract(line.number); waiter && waiter.mapped().on_done) {
+      callbacks.push_back(std::move(waiter.mapped().on_done));
     }
-    return make_file_error("write");
+    if (!status && line.is_acknowledged) {
+      failed_lines_.push_back(std::move(line));
+    }
   }
-  if (unsynced_files_.insert(file_).second) {
-    sync_loop_.post_after(kSyncDelay, [this] { sync_files(); });
+  lock.unlock();
+  for (Callback<void(Status)>& callback : callbacks) {
+    callback(status);
   }
+  if (was_healthy && !status) {
+    spdlog::error("{}", status.error().message);
+  }
+}
+
+void AuditLog::write_lines() {
+  MutexLock lock(mutex_);
+  std::vector<Line> lines = std::exchange(failed_lines_, {});
+  std::ranges::move(std::exchange(unwritten_lines_, {}), std::back_inserter(lines));
+  lock.unlock();
+  std::map<std::string, std::string> texts_by_date;
+  for (const Line& line : lines) {
+    texts_by_date[line.date] += line.text;
+  }
+  std::set<std::shared_ptr<AuditFile>> files;
+  for (const auto& [date, text] : texts_by_date) {
+    if (const Status status = write_text(date, text); !status) {
+      file_.reset();  // Opening it again removes an incomplete line.
+      finish_lines(std::move(lines), status);
+      return;
+    }
+    files.insert(file_);
+  }
+
+  Callbacks callbacks;
+  lock.lock();
+  const bool is_sync_current = last_status_ && get_sync_lag() < kMaxAcknowledgedLag;
+  const bool is_sync_scheduled = !unsynced_lines_.empty();
+  bool is_sync_awaited = false;
+  for (Line& line : lines) {
+    if (line.durability == AuditDurability::kSynced || !is_sync_current) {
+      is_sync_awaited = true;
+    } else if (const auto waiter = waiters_.find(line.number);
+               waiter != waiters_.end() && waiter->second.on_done) {
+      callbacks.push_back(std::exchange(waiter->second.on_done, nullptr));
+      line.is_acknowledged = true;
+    }
+    unsynced_lines_.push_back(std::move(line));
+  }
+  unsynced_files_.merge(files);
+  lock.unlock();
+  if (is_sync_awaited || !is_sync_scheduled) {
+    sync_loop_.post_after(is_sync_awaited ? Duration::zero() : kSyncDelay, [this] { sync_files(); });
+  }
+  for (Callback<void(Status)>& callback : callbacks) {
+    callback(Status());
+  }
+}
+
+Status AuditLog::write_text(const std::string& date, std::string_view text) {
+  const std::filesystem::path path = directory_ / (date + ".jsonl");
+  // Whoever has moved or removed the file during the write may have read it before the write.
+  do {
+    if (!file_ || !file_->has_path(path)) {
+      Result<std::shared_ptr<AuditFile>> file = AuditFile::open(path);
+      DRIFTLESS_RETURN_IF_ERROR(file);
+      file_ = std::move(*file);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(file_->append_lines(text));
+  } while (!file_->has_path(path));
   return {};
 }
 
 void AuditLog::sync_files() {
   MutexLock lock(mutex_);
   const auto files = std::exchange(unsynced_files_, {});
-  const bool is_directory_unsynced = std::exchange(is_directory_unsynced_, false);
-  auto callbacks = std::exchange(sync_callbacks_, {});
+  std::vector<Line> lines = std::exchange(unsynced_lines_, {});
   lock.unlock();
+  if (lines.empty()) {
+    return;
+  }
   Status status;
-  if (std::ranges::any_of(files, [](const auto& file) { return fdatasync(fileno(file.get())) != 0; }) ||
-      (is_directory_unsynced && (!sync_directory(directory_) || !sync_directory(directory_.parent_path())))) {
-    status = make_file_error("sync");
-    spdlog::error("{}", status.error().message);
+  for (const std::shared_ptr<AuditFile>& file : files) {
+    status = status.and_then([&] { return file->sync_lines(); });
   }
+  finish_lines(std::move(lines), status);
+}
+
+void AuditLog::expire_waiters() {
+  Callbacks callbacks;
+  MutexLock lock(mutex_);
+  const TimePoint now = Clock::now();
+  for (auto& [number, waiter] : waiters_) {
+    if (waiter.on_done && now - waiter.start_time >= waiter.timeout) {
+      callbacks.push_back(std::exchange(waiter.on_done, nullptr));
+    }
+  }
+  lock.unlock();
   for (Callback<void(Status)>& callback : callbacks) {
-    callback(status);
+    callback(make_stall_error());
   }
 }
 
-AuditRecord::AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request)
-    : log_(log), is_status_read_(is_status_read(request)) {
-  add_string("key", key_name);
-  add_string("method", request.method);
-  add_string("path", make_printable(request.target));
-}
-
-void AuditRecord::add_string(std::string_view name, std::string_view value) {
-  add_json(name, "");
-  append_json_string(fields_, value);
-}
-
-void AuditRecord::add_json(std::string_view name, std::string_view json) {
-  fields_.append(",\"").append(name).append("\":").append(json);
-}
-
-void AuditRecord::finish(int http_status, AuditDurability durability, Callback<void(Status)> on_done) {
-  add_json("status", std::to_string(http_status));
-  if (is_status_read_) {
-    log_.append_line_unless_repeated(fields_, durability, std::move(on_done));
-  } else {
-    log_.append_line(fields_, durability, std::move(on_done));
+// A load balancer sends no request to a gateway that is not ready, so only this line can end the failure.
+void AuditLog::probe_after_failure() {
+  const MutexLock lock(mutex_);
+  if (!waiters_.empty()) {
+    return;
+  }
+  if (!last_status_) {
+    std::string fields = R"json(,"key":"(gateway)","method":"","path":"","error":)json";
+    append_json_string(fields, last_status_.error().message);
+    enqueue_line(fields + R"(,"status":503)", AuditDurability::kSynced, {Clock::now()});
+  } else if (!failed_lines_.empty()) {
+    write_loop_.post([this] { write_lines(); });
   }
 }
 

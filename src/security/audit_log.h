@@ -1,77 +1,90 @@
-// The audit log: one JSON line per authenticated request, except for repeated reads of the cluster's status.
-// docs/security.md specifies it.
+// Makes the lines of the audit log durable. Its own threads access the disk, so a stalled disk blocks no
+// caller.
 #pragma once
 
-#include <cstdio>
-#include <filesystem>
-#include <memory>
+#include <map>
 #include <set>
-#include <string>
 #include <vector>
 
 #include "common/concurrency/event_loop.h"
 #include "common/concurrency/mutex.h"
-#include "http/message.h"
+#include "security/audit_file.h"
+#include "security/audit_record.h"
 
 namespace driftless {
-
-// When a line counts as appended.
-enum class AuditDurability : uint8_t {
-  kWritten,  // It survives a crash of the process. Its sync starts within 20 ms.
-  kSynced,   // It survives a power loss too. Concurrent lines share one sync.
-};
 
 // Appends to one file per UTC day. Thread-safe.
 class AuditLog {
  public:
-  explicit AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit AuditLog(std::filesystem::path directory);
   ~AuditLog() { stop(); }
 
-  // fields is a sequence of `,"name":value`. on_done runs once: with kWritten in this call, and otherwise on
-  // any thread.
-  void append_line(std::string_view fields, AuditDurability durability, Callback<void(Status)> on_done);
+  // fields is a sequence of `,"name":value`. on_done runs once, on any thread. After an error, the line may
+  // still reach the file.
+  void append_line(std::string_view fields, AuditDurability durability, Duration timeout,
+                   Callback<void(Status)> on_done);
   // Like append_line, but succeeds without a line if equal fields were appended a few minutes ago.
-  void append_line_unless_repeated(const std::string& fields, AuditDurability durability,
+  void append_line_unless_repeated(const std::string& fields, AuditDurability durability, Duration timeout,
                                    Callback<void(Status)> on_done);
+  // Repeats the line's write until it is synced. Returns the error of the last write or sync, after which the
+  // caller must add no more such lines.
+  [[nodiscard]] Status append_line_in_background(std::string_view fields);
+
+  // Fails while writes or syncs fail or stall. It recovers without a request.
+  [[nodiscard]] Status check_health() const;
   // Syncs the remaining lines. No line may follow.
   void stop();
 
  private:
-  [[nodiscard]] Status open_file(const std::string& date) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  [[nodiscard]] Status write_line(const std::string& date, std::string_view line)
+  // Only the thread that has taken a line from its queue uses it.
+  struct Line {
+    uint64_t number = 0;
+    std::string date;
+    std::string text;
+    AuditDurability durability = AuditDurability::kSynced;
+    bool is_acknowledged = false;  // Its caller has proceeded, so no failure may drop it.
+  };
+  struct Waiter {
+    TimePoint start_time;
+    Duration timeout{};
+    Callback<void(Status)> on_done;  // Null once it has run.
+  };
+  using Callbacks = std::vector<Callback<void(Status)>>;
+
+  void enqueue_line(std::string_view fields, AuditDurability durability, Waiter waiter)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns the age of the oldest line that awaits its sync.
+  Duration get_sync_lag() const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void finish_lines(std::vector<Line> lines, const Status& status);
+
+  // These run on write_loop_.
+  void write_lines();
+  [[nodiscard]] Status write_text(const std::string& date, std::string_view text);
+  // Runs on sync_loop_.
   void sync_files();
+  // These run on timer_loop_.
+  void expire_waiters();
+  void probe_after_failure();
 
   const std::filesystem::path directory_;
-  Mutex mutex_;
-  std::shared_ptr<FILE> file_ GUARDED_BY(mutex_);
-  std::string file_date_ GUARDED_BY(mutex_);
-  TimePoint reopen_time_ GUARDED_BY(mutex_);
+  std::shared_ptr<AuditFile> file_;  // Used by write_loop_ only.
+  mutable Mutex mutex_;
+  Status last_status_ GUARDED_BY(mutex_);
+  uint64_t line_count_ GUARDED_BY(mutex_) = 0;
+  // By line number, until the line is synced or has failed.
+  std::map<uint64_t, Waiter> waiters_ GUARDED_BY(mutex_);
+  std::vector<Line> unwritten_lines_ GUARDED_BY(mutex_);
+  // Acknowledged lines that the next write repeats, because the kernel may drop the data of a failed sync.
+  std::vector<Line> failed_lines_ GUARDED_BY(mutex_);
+  // What the next sync covers.
+  std::vector<Line> unsynced_lines_ GUARDED_BY(mutex_);
+  std::set<std::shared_ptr<AuditFile>> unsynced_files_ GUARDED_BY(mutex_);
   // The fields that append_line_unless_repeated has appended in the current period.
   std::set<std::string> recent_fields_ GUARDED_BY(mutex_);
   TimePoint recent_fields_expiry_ GUARDED_BY(mutex_);
-  // What the next sync covers.
-  std::set<std::shared_ptr<FILE>> unsynced_files_ GUARDED_BY(mutex_);
-  bool is_directory_unsynced_ GUARDED_BY(mutex_) = false;
-  std::vector<Callback<void(Status)>> sync_callbacks_ GUARDED_BY(mutex_);
+  EventLoop write_loop_{"audit-write"};
   EventLoop sync_loop_{"audit-sync"};
-};
-
-// The line of one request in progress. Used by one thread at a time.
-class AuditRecord {
- public:
-  AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request);
-
-  void add_string(std::string_view name, std::string_view value);
-  void add_json(std::string_view name, std::string_view json);
-
-  // Writes the line. After an error, withhold the response, so that nothing is disclosed without a record.
-  void finish(int http_status, AuditDurability durability, Callback<void(Status)> on_done);
-
- private:
-  AuditLog& log_;
-  std::string fields_;
-  bool is_status_read_;
+  EventLoop timer_loop_{"audit-timer"};
 };
 
 }  // namespace driftless

@@ -5,7 +5,7 @@
 
 namespace driftless {
 
-Status check_request_origin(const HttpRequest& request) {
+Status check_request_origin(const HttpRequest& request, bool allows_link) {
   const std::string_view origin = find_header(request.headers, "Origin");
   const std::string_view site = find_header(request.headers, "Sec-Fetch-Site");
   const size_t scheme_end = origin.find("://");
@@ -16,7 +16,7 @@ Status check_request_origin(const HttpRequest& request) {
                    : site == "same-origin" || site == "none";
   const bool is_link =
       request.method == "GET" && find_header(request.headers, "Sec-Fetch-Dest") == "document";
-  if (is_same_origin || is_link) {
+  if (is_same_origin || (allows_link && is_link)) {
     return {};
   }
   return make_error(ErrorCode::kForbidden,

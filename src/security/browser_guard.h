@@ -5,8 +5,8 @@
 
 namespace driftless {
 
-// Refuses a request that a page of another origin has caused. Following a link is allowed.
-[[nodiscard]] Status check_request_origin(const HttpRequest& request);
+// Refuses a request that a page of another origin has caused. allows_link exempts following a link.
+[[nodiscard]] Status check_request_origin(const HttpRequest& request, bool allows_link);
 
 // Refuses a Host header other than a loopback name. A foreign name that resolves to loopback (DNS rebinding)
 // would otherwise count as the same origin.

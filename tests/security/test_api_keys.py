@@ -1,11 +1,11 @@
 """Roles, revocation and the audit log."""
 
-import json
 import shutil
 import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from support.audit_log import read_audit_lines
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("api_keys")
@@ -26,12 +26,6 @@ REQUESTS_BY_ROLE = {
     ],
 }
 ROLES = list(REQUESTS_BY_ROLE)
-
-
-def read_audit_lines(secured, key_name):
-    paths = sorted((secured.cluster.get_data_directory("gateway-0") / "audit").iterdir())
-    lines = [json.loads(line) for path in paths for line in path.read_bytes().splitlines()]
-    return [line for line in lines if line["key"] == key_name]
 
 
 @pytest.mark.parametrize("secret", [None, "dl_wrong"])
@@ -90,7 +84,7 @@ def test_audit_log_records_key_query_space_and_ids(secured):
     query = 'audit\n{"key": "forged"}'
     answer = client.search(query)
     client.send_request("DELETE", "/v1/passages/a").expect_error(403)
-    search, refusal = read_audit_lines(secured, "audited")
+    search, refusal = read_audit_lines(secured.cluster, "audited")
     assert (search["query"], search["space"], search["status"]) == (query, answer["space"], 200)
     assert search["ids"] == [hit["id"] for hit in answer["hits"]] and search["ids"]
     assert (refusal["method"], refusal["path"], refusal["status"]) == ("DELETE", "/v1/passages/a", 403)
@@ -100,7 +94,9 @@ def test_audit_log_records_the_ids_of_a_bulk_request(secured):
     client = secured.connect(secured.create_key("loader", "write", deny={"client": "acme"}))
     walled_line = {"id": "walled", "text": "venue", "metadata": {"client": "acme"}}
     client.send_bulk([{"id": 'put "1"', "text": "venue"}, {"id": "old", "delete": True}, walled_line, {}])
-    (line,) = read_audit_lines(secured, "loader")
+    *intents, line = read_audit_lines(secured.cluster, "loader")
+    for field, expected_ids in [("intended_puts", ['put "1"']), ("intended_deletes", ["old"])]:
+        assert [passage_id for intent in intents for passage_id in intent[field]] == expected_ids
     assert line["ids"] == ['put "1"', "old", "walled"]
     assert (line["deleted_ids"], line["unacknowledged_ids"]) == (["old"], ["walled"])
 
@@ -109,7 +105,9 @@ def test_audit_file_is_created_again_after_its_removal(secured):
     client = secured.connect(secured.create_key("shipped"))
     for path in (secured.cluster.get_data_directory("gateway-0") / "audit").iterdir():
         path.unlink()
-    wait_until(lambda: client.search("audit") and read_audit_lines(secured, "shipped"), "a search is logged")
+    wait_until(
+        lambda: client.search("audit") and read_audit_lines(secured.cluster, "shipped"), "a search is logged"
+    )
 
 
 @pytest.mark.parametrize("tail", [b'{"format_version":1,"ti', bytes(9000)], ids=["prefix", "zeros"])
@@ -122,7 +120,10 @@ def test_incomplete_audit_line_does_not_corrupt_the_next(private_secured, tail):
         file.write(tail)
     cluster.start_all()
     private_secured.connect(secret).search("after")
-    assert [line["query"] for line in read_audit_lines(private_secured, "reader")] == ["before", "after"]
+    assert [line["query"] for line in read_audit_lines(private_secured.cluster, "reader")] == [
+        "before",
+        "after",
+    ]
 
 
 def test_answer_is_withheld_if_the_audit_log_cannot_be_written(private_secured):
@@ -141,10 +142,10 @@ def test_only_a_search_is_answered_before_its_audit_line_is_synced(private_secur
     for day in (today, today + timedelta(days=1)):
         (audit_directory / f"{day:%Y-%m-%d}.jsonl").symlink_to("/dev/null")  # It accepts writes, but no sync.
     client = private_secured.connect(private_secured.admin_secret, gateway_index=1)
-    for request in sum(REQUESTS_BY_ROLE.values(), []):
-        if request != SEARCH:
-            assert "cannot sync its audit log" in client.send_request(*request).expect_error(503)
     client.search("audit rights")
+    # The search comes last, because it is refused only after a sync has failed.
+    for request in reversed(sum(REQUESTS_BY_ROLE.values(), [])):
+        assert "cannot sync its audit log" in client.send_request(*request).expect_error(503)
 
 
 def test_keys_survive_a_restart_and_no_file_holds_a_secret(private_secured):

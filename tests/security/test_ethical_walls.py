@@ -296,7 +296,7 @@ def test_audit_log_spreads_a_large_bulk_write_over_bounded_lines(secured):
     client.send_bulk([{"id": passage_id, "delete": True} for passage_id in ids]).expect_json()
     paths = sorted(secured.cluster.get_data_directory("gateway-0").glob("audit/*.jsonl"))
     lines = [line for path in paths for line in path.read_bytes().splitlines() if b'"key":"loader"' in line]
-    records = [json.loads(line) for line in lines]
+    records = [record for record in map(json.loads, lines) if record["status"] != 100]
     assert max(map(len, lines)) < 2 << 20
     assert [record["status"] for record in records] == [102] * 4 + [200]
     for field, expected_ids in [("ids", ids), ("deleted_ids", ids), ("unacknowledged_ids", [])]:

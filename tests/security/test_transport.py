@@ -152,6 +152,18 @@ def test_loopback_cluster_refuses_foreign_pages(plain_cluster, headers):
     client.send_request("GET", "/v1/passages/forged").expect_error(404)
 
 
+def test_foreign_link_opens_only_the_dashboard(plain_cluster):
+    headers = {"Sec-Fetch-Site": "cross-site", "Sec-Fetch-Mode": "navigate", "Sec-Fetch-Dest": "document"}
+    assert plain_cluster.client.send_request("GET", "/", None, headers).status == 200
+    for path in (
+        "/v1/erasures/0123456789abcdef",
+        "/v1/export/passages?shard=0",
+        "/v1/passages/a",
+        "/metrics",
+    ):
+        plain_cluster.client.send_request("GET", path, None, headers).expect_error(403)
+
+
 @pytest.mark.parametrize("host", ["localhost:7700", "127.0.0.1", "[::1]:7700", "[::1]"])
 def test_loopback_cluster_accepts_its_own_page(plain_cluster, host):
     headers = {"Host": host, "Origin": f"http://{host}"}

@@ -19,7 +19,7 @@ Status wait_for_upgrade(GatewayClient& client, const json::value& target) {
     if (state.at("target_space") == target) {
       const json::value& upgrade = state.at("upgrade");
       progress.update(upgrade.at("ready_replica_count").to_number<uint64_t>(),
-                      upgrade.at("progress").to_number<double>());
+                      upgrade.at("progress").is_null() ? 0 : upgrade.at("progress").to_number<double>());
       return false;
     }
     if (state.at("space") != target) {

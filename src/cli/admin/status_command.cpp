@@ -95,6 +95,8 @@ void print_state(const json::object& state) {
     fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
     if (const json::value* reason = shard.as_object().if_contains("blocked_reason")) {
       fmt::print("       cannot commit writes: {}\n", format_text(*reason));
+    } else if (const json::value* failure = shard.as_object().if_contains("write_failure")) {
+      fmt::print("       this gateway's last write failed: {}\n", format_text(*failure));
     }
     if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
       fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));

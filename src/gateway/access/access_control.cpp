@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/string.hpp>
 
+#include "gateway/write/write_batch.h"
 #include "security/api_key.h"
 #include "security/browser_guard.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 static_assert(to_underlying(Role::kRead) == proto::KEY_ROLE_READ &&
               to_underlying(Role::kAdmin) == proto::KEY_ROLE_ADMIN);
+
+constexpr Duration kReadAuditTimeout = std::chrono::seconds(3);
 
 // Returns an empty view if the request has no bearer token.
 std::string_view find_bearer_token(const HttpRequest& request) {
@@ -92,8 +95,19 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
   return lookup->second;
 }
 
+std::shared_ptr<AuditRecord> AccessControl::create_refusal_record(const HttpRequest& request) {
+  const std::shared_ptr<const KeyGrant> grant = authenticate_request(request).value_or(nullptr);
+  return grant ? std::make_shared<AuditRecord>(audit_log_, grant->name, request, kReadAuditTimeout) : nullptr;
+}
+
+Status AccessControl::check_readiness() const {
+  DRIFTLESS_RETURN_IF_ERROR(keys_.read_table([](const KeyTable&) { return true; }));
+  return audit_log_.check_health();
+}
+
 Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role required_role) {
-  DRIFTLESS_RETURN_IF_ERROR(check_request_origin(request));
+  // Another site may link to the dashboard, but not to the API, where even a GET can start work.
+  DRIFTLESS_RETURN_IF_ERROR(check_request_origin(request, /*allows_link=*/required_role == Role::kNone));
   const auto authentication = authenticate_request(request);
   const bool has_foreign_host = !authentication && authentication.error().code == ErrorCode::kForbidden;
   if (required_role == Role::kNone && !has_foreign_host) {
@@ -106,13 +120,13 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
                ? Caller{}
                : Caller{.check_credentials = std::bind_front(check_key, std::cref(keys_), std::string())};
   }
-  auto audit = std::make_shared<AuditRecord>(audit_log_, grant->name, request);
   if (const auto role = static_cast<proto::KeyRole>(required_role); grant->role < role) {
-    auto error = make_error(ErrorCode::kForbidden, "API key {} has the role {}, but this request needs {}",
-                            grant->name, get_role_name(grant->role), get_role_name(role));
-    audit->finish(get_http_status(error.value().code), AuditDurability::kWritten, [](const Status&) {});
-    return error;
+    return make_error(ErrorCode::kForbidden, "API key {} has the role {}, but this request needs {}",
+                      grant->name, get_role_name(grant->role), get_role_name(role));
   }
+  auto audit = std::make_shared<AuditRecord>(
+      audit_log_, grant->name, request,
+      required_role == Role::kRead ? kReadAuditTimeout : Duration(kWriteTimeout));
   Caller caller{grant->name, grant->mandatory_filter, std::move(audit)};
   if (!find_bearer_token(request).empty()) {
     caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);

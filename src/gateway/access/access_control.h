@@ -24,6 +24,10 @@ class AccessControl {
 
   // The router's authorizer.
   [[nodiscard]] Result<Caller> authorize_request(const HttpRequest& request, Role required_role);
+  // The router's refusal auditor.
+  std::shared_ptr<AuditRecord> create_refusal_record(const HttpRequest& request);
+  // Fails while the keys are unverified, or the audit log takes no lines.
+  [[nodiscard]] Status check_readiness() const;
   // Completes the responses that wait for the audit log.
   void stop() { audit_log_.stop(); }
 

@@ -1,5 +1,7 @@
 // The reads from which `driftless backup` is made.
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <limits>
 
@@ -93,6 +95,18 @@ Task<Result<proto::ExportResponse>> request_page(const GatewayContext& context, 
       "no replica exported shard {}: {}", request.shard(), error.message);
 }
 
+// Each line is an ID as a JSON string, or the result of format_passage_line.
+void audit_exported_lines(const Caller& caller, const std::string& lines) {
+  if (!caller.audit) {
+    return;
+  }
+  std::vector<std::string> ids;
+  for (const absl::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+    ids.emplace_back(absl::StripPrefix(line.substr(0, line.find(R"(,"text":)")), R"({"id":)"));
+  }
+  caller.audit->add_json("ids", fmt::format("[{}]", fmt::join(ids, ",")));
+}
+
 template <bool kListsOnlyIds>
 Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRequest& request,
                                       const Topology& topology) {
@@ -106,6 +120,7 @@ Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRe
   if (!page) {
     co_return make_error_response(page.error());
   }
+  audit_exported_lines(request.caller, page->lines());
   HttpResponse response =
       make_export_response(context, std::move(*page->mutable_lines()), "application/x-ndjson");
   if (page->next_after_version() != 0) {
@@ -194,6 +209,9 @@ Task<HttpResponse> handle_document_export(const GatewayContext& context, const A
     }
   }
   co_return co_await run_work(&context.workers, [&] {
+    if (exported) {
+      audit_exported_lines(request.caller, exported->lines);
+    }
     return make_export_response(context, exported.map(format_exported_documents), "application/json");
   });
 }

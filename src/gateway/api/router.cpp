@@ -61,6 +61,10 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
 Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
                                           Task<HttpResponse> handler) {
   HttpResponse response = co_await std::move(handler);
+  // A message can name a stored passage, and quote its metadata.
+  if (response.status >= get_http_status(ErrorCode::kInvalidArgument)) {
+    audit->add_string("error", parse_error_response(response).message);
+  }
   const Status status = co_await await_callback<Status>(
       [&](auto on_done) { audit->finish(response.status, durability, std::move(on_done)); });
   co_return status ? std::move(response) : make_error_response(status.error());
@@ -70,6 +74,20 @@ Task<HttpResponse> add_auditing(std::shared_ptr<AuditRecord> audit, AuditDurabil
                                 Task<HttpResponse> handler) {
   return audit ? withhold_until_audited(std::move(audit), durability, std::move(handler))
                : std::move(handler);
+}
+
+bool is_admin_command(const Route& route) {
+  return route.role == Role::kAdmin && route.method != "GET";
+}
+
+// For the commands that change no passage. write_to_shard records the intent of all others.
+Task<HttpResponse> run_after_intent(std::shared_ptr<AuditRecord> audit, Task<HttpResponse> handler) {
+  const Status status =
+      co_await await_callback<Status>([&](auto on_done) { audit->record_intent("", std::move(on_done)); });
+  if (!status) {
+    co_return make_error_response(status.error());
+  }
+  co_return co_await std::move(handler);
 }
 
 // The handler may have read data that was written after the caller had lost its access.
@@ -91,7 +109,7 @@ Task<HttpResponse> withhold_unless_authorized(std::function<Status()> check_cred
 // An administrator's command is exempt, because it may itself end the caller's access.
 Task<HttpResponse> add_final_authorization(const Route& route, std::function<Status()> check_credentials,
                                            Task<HttpResponse> handler) {
-  if (!check_credentials || (route.role == Role::kAdmin && route.method != "GET")) {
+  if (!check_credentials || is_admin_command(route)) {
     return handler;
   }
   return withhold_unless_authorized(std::move(check_credentials), route.role == Role::kWrite,
@@ -140,6 +158,15 @@ void Router::set_authorizer(Authorizer authorizer) {
   authorizer_ = std::move(authorizer);
 }
 
+void Router::set_refusal_auditor(RefusalAuditor auditor) {
+  refusal_auditor_ = std::move(auditor);
+}
+
+Task<HttpResponse> Router::audit_refusal(const HttpRequest& head, HttpResponse refusal) const {
+  return add_auditing(refusal_auditor_ ? refusal_auditor_(head) : nullptr, AuditDurability::kWritten,
+                      make_ready_task(std::move(refusal)));
+}
+
 tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpRequest& request) const {
   const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
   std::set<std::string_view> allowed_methods;
@@ -173,7 +200,7 @@ tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) c
 Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   tl::expected<Match, HttpResponse> match = match_request(http_request);
   if (!match) {
-    return make_ready_task(std::move(match.error()));
+    return audit_refusal(http_request, std::move(match.error()));
   }
   const auto& [route, limiter] = *match->entry;
   std::shared_ptr<AuditRecord> audit = match->caller.audit;
@@ -190,11 +217,14 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
                                                 run_api_handler(route.handler, std::move(request))));
   }
   TaskExecutor executor = limiter->make_executor(request);
+  Task<HttpResponse> limited_handler = limiter->run_handler(route.handler, std::move(request));
+  Task<HttpResponse> handler = audit && is_admin_command(route)
+                                   ? run_after_intent(audit, std::move(limited_handler))
+                                   : std::move(limited_handler);
   return run_on_executor(
       std::move(executor),
       add_auditing(std::move(audit), route.audit_durability,
-                   add_final_authorization(route, std::move(check_credentials),
-                                           limiter->run_handler(route.handler, std::move(request)))));
+                   add_final_authorization(route, std::move(check_credentials), std::move(handler))));
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

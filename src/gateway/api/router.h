@@ -11,7 +11,7 @@
 #include "common/result.h"
 #include "http/server.h"
 #include "security/api_key.h"
-#include "security/audit_log.h"
+#include "security/audit_record.h"
 
 namespace driftless {
 
@@ -83,6 +83,9 @@ struct Route {
 // both before and after a body is read, since a key may be revoked during a long upload.
 using Authorizer = std::function<Result<Caller>(const HttpRequest&, Role required_role)>;
 
+// Returns the audit record of a refused request, or null unless its sender is authenticated.
+using RefusalAuditor = std::function<std::shared_ptr<AuditRecord>(const HttpRequest&)>;
+
 // Configure it before the server listens. After that, the const methods are thread-safe.
 class Router {
  public:
@@ -92,10 +95,12 @@ class Router {
   void add_route(Route route);
   // Without an authorizer, every request has an unrestricted caller.
   void set_authorizer(Authorizer authorizer);
+  void set_refusal_auditor(RefusalAuditor auditor);
 
-  // The server's HttpHeadCheck and HttpHandler.
+  // The server's HttpHeadCheck, HttpHandler and HttpRefusalHandler.
   tl::expected<size_t, HttpResponse> check_head(const HttpRequest& head) const;
   Task<HttpResponse> dispatch_request(HttpRequest request) const;
+  Task<HttpResponse> audit_refusal(const HttpRequest& head, HttpResponse refusal) const;
 
  private:
   struct Entry {
@@ -115,6 +120,7 @@ class Router {
   const GatewayContext& context_;
   std::vector<Entry> entries_;
   Authorizer authorizer_;
+  RefusalAuditor refusal_auditor_;
 };
 
 // Returns a 200 response with the JSON text, or the error response.

@@ -6,6 +6,7 @@
 
 namespace driftless {
 
+class AccessControl;
 class ControlClient;
 class KeyCache;
 class SearchService;
@@ -20,7 +21,7 @@ void add_selection_routes(Router& router, const GatewayContext& context);
 void add_document_routes(Router& router, const GatewayContext& context);
 // Cluster state, metrics and health probes.
 void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client,
-                       const KeyCache& keys);
+                       const AccessControl& access_control);
 void add_admin_routes(Router& router, ControlClient& control_client);
 void add_key_routes(Router& router, const GatewayContext& context, KeyCache& keys);
 void add_fault_routes(Router& router, const GatewayContext& context);

@@ -47,7 +47,8 @@ function renderProblems({ nodes, gateways, controllers, shards }) {
 
 function describeRunningUpgrade({ upgrade, space, target_space: targetSpace }) {
   const stageNumber = [...UPGRADE_STAGES.keys()].indexOf(upgrade.stage) + 1;
-  const progress = `${Math.floor(100 * upgrade.progress)}% embedded in space ${targetSpace ?? space}`;
+  const amount = upgrade.progress === null ? "Passages are being" : `${Math.floor(100 * upgrade.progress)}%`;
+  const progress = `${amount} embedded in space ${targetSpace ?? space}`;
   return [
     `Stage ${stageNumber} of ${UPGRADE_STAGES.size}, ${upgrade.stage}: ${UPGRADE_STAGES.get(upgrade.stage)}.`,
     upgrade.remaining_seconds ? `${progress}, about ${upgrade.remaining_seconds} s left.` : `${progress}.`,

@@ -6,7 +6,6 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxAuditLineBytes = size_t{1} << 20;
-constexpr int kHttpProcessing = 102;
 
 }  // namespace
 
@@ -20,12 +19,7 @@ Status ChangeAudit::record_id(std::string_view id) {
   if (ids_.size() < kMaxAuditLineBytes) {
     return {};
   }
-  AuditRecord record = *request_.caller.audit;
-  record.add_json(field_, fmt::format("[{}]", std::exchange(ids_, {})));
-  Status outcome;
-  record.finish(kHttpProcessing, AuditDurability::kWritten,
-                [&](Status status) { outcome = std::move(status); });
-  return outcome;
+  return request_.caller.audit->record_partial_list(field_, fmt::format("[{}]", std::exchange(ids_, {})));
 }
 
 void ChangeAudit::finish_audit() const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/concurrency/coroutine.h"
+#include "common/json.h"
 #include "membership/view_store.h"
 #include "replication/batch_compression.h"
 #include "rpc/stream.h"
@@ -41,6 +42,27 @@ Status refresh_digests(const GatewayContext& context, proto::WriteBatch& batch,
     context.drift.report_drift(SpaceId{space}, {Detector::kWriteWitness, "lost the arbitration of a write"});
   }
   return witness_batch(context, batch);
+}
+
+// False for the placeholder of a refused line, and for a cancellation.
+bool can_change_passage(const proto::Mutation& mutation) {
+  const proto::WriteCondition& condition = mutation.condition();
+  return !condition.has_if_match() ||
+         (condition.if_match().ByteSizeLong() != 0 && !condition.if_none_match().matches_any());
+}
+
+std::string format_intent_fields(const proto::WriteBatch& batch) {
+  std::string put_ids;
+  std::string delete_ids;
+  for (const proto::Mutation& mutation : batch.mutations()) {
+    if (!can_change_passage(mutation)) {
+      continue;
+    }
+    std::string& ids = mutation.is_delete() ? delete_ids : put_ids;
+    ids += ids.empty() ? "" : ",";
+    append_json_string(ids, mutation.id());
+  }
+  return fmt::format(R"(,"intended_puts":[{}],"intended_deletes":[{}])", put_ids, delete_ids);
 }
 
 // Returns an empty string while the shard has no primary.
@@ -83,12 +105,22 @@ class ShardWrite {
   }
 
   Task<Result<proto::WriteResponse>> commit_batch() {
+    // Once the batch is sent, it may be applied without this process ever learning of it.
+    if (client_connection_.audit && !request_.batch().mutations().empty()) {
+      const Status status = co_await await_callback<Status>([&](auto on_done) {
+        client_connection_.audit->record_intent(format_intent_fields(request_.batch()), std::move(on_done));
+      });
+      if (!status) {
+        co_return tl::unexpected(status.error());
+      }
+    }
     Error cause{request_.batch().spaces().empty() ? ErrorCode::kSpaceMismatch : ErrorCode::kUnavailable};
     for (milliseconds backoff = kMinRetryBackoff;; backoff = std::min(2 * backoff, kMaxRetryBackoff)) {
       Result<proto::WriteResponse> reply = co_await run_attempt(cause.code);
       if (reply) {
         context_.view_store.record_commit(
             shard_, {Epoch{reply->committed_epoch()}, LogPosition{reply->committed_position()}});
+        context_.write_failures->record_commit(shard_);
         co_return reply;
       }
       cause = std::move(reply.error());
@@ -99,6 +131,9 @@ class ShardWrite {
         cause = {cause.code == ErrorCode::kOverloaded ? cause.code : ErrorCode::kUnavailable,
                  fmt::format("shard {} did not acknowledge the write within {} s: {}", to_underlying(shard_),
                              kWriteTimeout.count(), cause.message)};
+        if (cause.code == ErrorCode::kUnavailable) {
+          context_.write_failures->record_timeout(context_.cluster_loop, shard_, cause.message);
+        }
         break;
       }
       context_.topology_source.request_refresh();
@@ -247,6 +282,7 @@ ClientConnection make_client_connection(const ApiRequest& request) {
   ClientConnection connection;
   connection.stream = request.http.connection;
   connection.check_credentials = request.caller.check_credentials;
+  connection.audit = request.caller.audit;
   if (find_header(request.http.headers, kWallRemovalHeader) != "allow") {
     connection.check_walls = request.caller.check_walls;
   }

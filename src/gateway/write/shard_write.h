@@ -12,15 +12,13 @@ enum class OverloadPolicy { kRefuse, kWait };
 
 // The client on whose behalf a write is sent. All fields are unset for a write of the gateway itself.
 struct ClientConnection {
-  ClientConnection() = default;
-  // NOLINTNEXTLINE(google-explicit-constructor)
-  ClientConnection(std::weak_ptr<const Stream> client_stream) : stream(std::move(client_stream)) {}
-
   // Its close abandons the write.
   std::optional<std::weak_ptr<const Stream>> stream;
   // As in Caller. A failure abandons the write too, unless a later attempt passes.
   std::function<Status()> check_credentials;
   std::function<Status()> check_walls;  // For a batch with a put.
+  // Gets the IDs of each batch before the batch is sent. Null without access control.
+  std::shared_ptr<const AuditRecord> audit;
 };
 
 ClientConnection make_client_connection(const ApiRequest& request);

@@ -1,0 +1,48 @@
+#include "gateway/write/write_failures.h"
+
+#include "common/metrics.h"
+
+namespace driftless {
+namespace {
+
+constexpr Duration kFailureLifetime = std::chrono::minutes(5);
+
+}  // namespace
+
+void WriteFailures::record_timeout(EventLoop& loop, ShardId shard, std::string message) {
+  const TimePoint time = Clock::now();
+  const MutexLock lock(mutex_);
+  failures_[shard] = {std::move(message), time};
+  publish_count(failures_.size());
+  loop.post_after(kFailureLifetime, [this, shard, time] {
+    const MutexLock expiry_lock(mutex_);
+    if (const auto failure = failures_.find(shard);
+        failure != failures_.end() && failure->second.time == time) {
+      failures_.erase(failure);
+      publish_count(failures_.size());
+    }
+  });
+}
+
+void WriteFailures::record_commit(ShardId shard) {
+  const MutexLock lock(mutex_);
+  if (failures_.erase(shard) > 0) {
+    publish_count(failures_.size());
+  }
+}
+
+std::map<ShardId, std::string> WriteFailures::list_messages() const {
+  const MutexLock lock(mutex_);
+  std::map<ShardId, std::string> messages;
+  for (const auto& [shard, failure] : failures_) {
+    messages[shard] = failure.message;
+  }
+  return messages;
+}
+
+void WriteFailures::publish_count(size_t shard_count) {
+  get_gauge("gateway_unwritable_shards", "Shards on which this gateway's last write timed out")
+      .Set(static_cast<double>(shard_count));
+}
+
+}  // namespace driftless
