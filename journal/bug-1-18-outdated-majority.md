@@ -20,6 +20,7 @@ a majority of the epoch that the reader knew.
 - A primary's acknowledgement names a committed entry. The gateway reports it in each heartbeat, and stores it in `view`.
 - A recovery waits for a heartbeat of each live gateway, and up to 5 s for each missing in-sync replica. The first choice was 10 s, which
   made writes time out during an ordinary restart.
+- That wait counts from the first attempt. At first it began again at each restart, so nodes in a crash loop never recovered.
 - If a gateway reports a dropped entry later, the shard stops until the absent node returns or is declared lost.
 - A node notices a pause of over 1.5 s. Until a controller answers it, its fences need a peer that was not paused, or all in-sync peers.
 

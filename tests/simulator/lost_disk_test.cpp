@@ -101,6 +101,19 @@ TEST_F(LostDisk, recovery_waits_for_a_late_replica_with_unrecorded_writes) {
   expect_recovery_with({"x"});
 }
 
+TEST_F(LostDisk, restarts_do_not_extend_the_wait_for_a_missing_replica) {
+  get_node("c").kill_process();
+  for (int index = 0; index < 3; ++index) {
+    get_node("a").kill_process();
+    get_node("b").kill_process();
+    cluster->run_for(seconds(2));
+    get_node("a").start_process();
+    get_node("b").start_process();
+    cluster->run_for(seconds(1));
+  }
+  EXPECT_TRUE(read_from("a"));
+}
+
 TEST_F(LostDisk, forked_log_is_kept_after_any_number_of_recoveries) {
   const Checker common_history = cluster->get_checker();
   roll_back_majority({});

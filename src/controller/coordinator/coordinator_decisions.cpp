@@ -171,8 +171,6 @@ bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
       state.awaited_nodes.clear();
       return false;
     }
-  } else {
-    state.recovery_start_time.reset();
   }
   if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
     return false;
@@ -262,6 +260,8 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     if (configuration.activated().epoch() !=
         (state.record ? state.record->configuration().activated().epoch() : 0)) {
       state.activation_version = ++view_version_;
+      // Not earlier, or replicas that keep restarting would extend the recovery delay forever.
+      state.recovery_start_time.reset();
     }
     if (!std::exchange(state.record, record.shard())) {
       state.start_deadline = model_.observed_time + kStartTimeout;
