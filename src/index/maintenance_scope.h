@@ -1,4 +1,4 @@
-// Divides background work among threads of different priorities.
+// Divides background work between two sets of threads.
 #pragma once
 
 namespace driftless {

@@ -19,25 +19,10 @@ constexpr Duration kScrubStepInterval = std::chrono::milliseconds(50);
 // The interval is also at least this many times a step's processor time. Checking a format 3 vector looks up
 // each of its postings, and would otherwise take a third of a core.
 constexpr int kScrubIntervalFactor = 10;
-// Idle workers that finish no step for this long count as starved.
+// The poller takes heavy work if its workers finish no step for this long.
 constexpr Duration kMaxHeavyStepGap = std::chrono::milliseconds(100);
-// An idle worker takes steps only if it gets this much processor time, which exceeds a time slice, within the
-// timeout. It checks that before its first step, and after a slow one.
-constexpr Duration kStarvationCheckCpuTime = std::chrono::milliseconds(10);
-constexpr Duration kStarvationTimeout = std::chrono::milliseconds(300);
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaxQueuedRequestCount = 1024;
-
-// Spins for kStarvationCheckCpuTime.
-bool is_thread_starved() {
-  const Duration end_cpu_time = get_thread_cpu_time() + kStarvationCheckCpuTime;
-  for (const TimePoint deadline = Clock::now() + kStarvationTimeout; Clock::now() < deadline;) {
-    if (get_thread_cpu_time() >= end_cpu_time) {
-      return false;
-    }
-  }
-  return true;
-}
 
 }  // namespace
 
@@ -161,29 +146,23 @@ class VectorManager::State {
   }
 
   // Only the poller looks for work that has become due with time. It wakes the others when it finds some.
-  // It also takes heavy work while a saturated node starves the idle workers.
   void run_worker(MaintenanceScope scope) {
     const bool is_poller = scope == MaintenanceScope::kAll;
     set_thread_name(scope == MaintenanceScope::kHeavy ? "repair-idle" : "repair");
     if (options_.is_throttled) {
-      scope == MaintenanceScope::kHeavy ? set_idle_priority() : set_background_priority();
+      set_background_priority();
     }
-    bool may_be_starved = false;
     MutexLock lock(mutex_);
     while (!is_stopping_) {
       const uint64_t seen_wake_count = wake_count_;
       const auto settings = settings_;
       lock.unlock();
-      // Each phase of a job waits for all its steps, so a starved worker must not take one.
-      if (scope == MaintenanceScope::kHeavy && (may_be_starved || !are_idle_workers_enabled_)) {
+      if (scope == MaintenanceScope::kHeavy && !are_idle_workers_enabled_) {
         are_idle_workers_enabled_.wait(false);
-        may_be_starved = is_thread_starved();
         lock.lock();
         continue;
       }
-      const TimePoint start_time = Clock::now();
       const bool has_worked = run_steps(*settings, scope);
-      may_be_starved = Clock::now() - start_time > kStarvationTimeout;
       lock.lock();
       const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
         return is_stopping_ || wake_count_ != seen_wake_count;
@@ -280,8 +259,7 @@ class VectorManager::State {
   std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_ GUARDED_BY(mutex_);
 
   std::atomic<TimePoint> last_heavy_step_time_{};
-  // Any thread preempts an idle worker, which then keeps its locks for as long as the node is saturated. So
-  // those workers run only while there is heavy work, and take no lock of a replica that has none.
+  // The workers of MaintenanceScope::kHeavy run only while there is such work.
   std::atomic<bool> are_idle_workers_enabled_ = false;
 
   // Used by the poller only.

@@ -50,7 +50,19 @@ CallTable::CallTable(const SearchOptions& options, ReplicaChooser& chooser,
       policy_(options, chooser),
       slot_clock_(options) {}
 
+// While a round is open, check_timers runs in each check interval, and otherwise a call ends by its timeout.
+// If either is overdue, this process was paused or starved, and the peers' replies may be waiting in its
+// sockets.
+void CallTable::detect_own_stall(TimePoint now) {
+  const Duration gap = now - std::exchange(last_event_time_, now);
+  const auto is_overdue = [&](const auto& entry) { return now - entry.second.deadline > objective_.latency; };
+  if (gap > objective_.latency && (!rounds_.empty() || std::ranges::any_of(calls_, is_overdue))) {
+    chooser_.record_own_stall(now, gap);
+  }
+}
+
 Round& CallTable::add_round(Round round) {
+  detect_own_stall(round.start_time);
   if (round.kind == RoundKind::kScan) {
     policy_.record_search();
   }
@@ -101,6 +113,7 @@ std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
     earliest_send_time_ = std::clamp(earliest_send_time_ + kRequestInterval, now - objective_.latency,
                                      now + objective_.get_silence_timeout());
   }
+  call.deadline = now + timeout;
   call.load = &chooser_.get_load(call.peer);
   call.request = call.load->record_request(now, call.get_query_unit_count() * call.queries.size());
   calls_.emplace(call_id, std::move(call));
@@ -127,6 +140,7 @@ Round& CallTable::close_query(Call& call, Query& query) {
 }
 
 void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies message) {
+  detect_own_stall(now);
   Call& call = calls_.at(call_id);
   call.load->record_message(now);
   if (call.is_scan && !call.peer_index) {
@@ -166,6 +180,7 @@ void CallTable::receive_reply(TimePoint now, Call& call, QueryReply reply) {
 }
 
 void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<PassageText>> texts) {
+  detect_own_stall(now);
   Call& call = calls_.at(call_id);
   size_t first_index = 0;
   for (Query& query : texts ? std::span(call.queries) : std::span<Query>()) {
@@ -194,6 +209,7 @@ void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<
 }
 
 void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
+  detect_own_stall(now);
   Call call = std::move(calls_.extract(call_id).mapped());
   updates_.erase(call_id);
   call.load->record_end(now, status);
@@ -242,6 +258,7 @@ void CallTable::finish_round(TimePoint now, Round& round) {
 }
 
 void CallTable::check_timers(TimePoint now) {
+  detect_own_stall(now);
   policy_.record_check();
   for (auto entry = rounds_.begin(); entry != rounds_.end();) {
     Round& round = (entry++)->second;

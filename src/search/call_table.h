@@ -70,6 +70,7 @@ class CallTable {
     std::vector<Query> queries;
     PeerLoad* load = nullptr;
     PeerLoad::Request request;
+    TimePoint deadline;
 
     std::span<const ShardId> get_shards(const Query& query) const { return shards ? *shards : query.shards; }
     size_t get_query_unit_count() const { return is_scan ? shards->size() : 0; }
@@ -81,6 +82,8 @@ class CallTable {
     std::vector<Query> queries;
   };
 
+  // Call it first for each event.
+  void detect_own_stall(TimePoint now);
   std::vector<LateCall> collect_late_calls(TimePoint now);
   void start_retry(TimePoint now, LateCall call);
   void start_fetch(TimePoint now, LateCall call);
@@ -106,6 +109,7 @@ class CallTable {
   std::map<CallId, Call> calls_;
   uint64_t call_count_ = 0;
   TimePoint earliest_send_time_;
+  TimePoint last_event_time_;
   std::set<SearchId> changed_rounds_;  // Those whose watched shards need a decision.
   std::map<CallId, UpdateScan> updates_;
   absl::flat_hash_map<std::string, size_t> large_fetch_counts_;  // The open ones, by peer name.

@@ -52,6 +52,10 @@ void PeerLoad::record_end(TimePoint now, const Status& status) {
   --open_request_count_;
 }
 
+void PeerLoad::record_own_stall(TimePoint now, Duration duration) {
+  last_progress_time_ = std::min(now, last_progress_time_ + duration);
+}
+
 double PeerLoad::compute_decay(TimePoint now) const {
   return std::exp2(std::chrono::duration<double>(last_sample_time_ - now) / objective_.get_failure_timeout());
 }

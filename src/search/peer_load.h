@@ -40,6 +40,8 @@ class PeerLoad {
   void record_message(TimePoint now);
   // Call it once for each request.
   void record_end(TimePoint now, const Status& status);
+  // This process has not run for `duration` until now. That time does not count as the peer's silence.
+  void record_own_stall(TimePoint now, Duration duration);
 
   // Keeps searches away from an aggregator that reaches no node, although it answers pings.
   void suspend(TimePoint now) { suspension_end_time_ = now + objective_.get_failure_timeout(); }

@@ -166,6 +166,12 @@ PeerLoad& ReplicaChooser::get_load(const NodeRoute& peer) {
   return loads_.try_emplace(peer.name, objective_).first->second;
 }
 
+void ReplicaChooser::record_own_stall(TimePoint now, Duration duration) {
+  for (auto& [name, load] : loads_) {
+    load.record_own_stall(now, duration);
+  }
+}
+
 void ReplicaChooser::schedule_ping(TimePoint now, const NodeRoute& peer, PeerLoad& load) {
   if (load.try_start_ping(now)) {
     ping_targets_.push_back(peer);

@@ -46,6 +46,8 @@ class ReplicaChooser {
 
   // The reference stays valid.
   PeerLoad& get_load(const NodeRoute& peer);
+  // See PeerLoad::record_own_stall.
+  void record_own_stall(TimePoint now, Duration duration);
   // Adds the peer to the ping targets if it is suspected, and due. Each candidate is checked so.
   void schedule_ping(TimePoint now, const NodeRoute& peer, PeerLoad& load);
   std::vector<NodeRoute> take_ping_targets() { return std::exchange(ping_targets_, {}); }

@@ -29,12 +29,16 @@ struct ShardRoute {
   std::optional<uint32_t> primary_node;
   // Set if the controller is connected and reports that no replica can answer a search.
   std::optional<proto::ExclusionReason> expected_exclusion;
+  // The replicas that a read needs, if known. Declaring nodes lost lowers it.
+  std::optional<size_t> read_majority;
 
   ReplicaMask get_replica_bit(uint32_t node) const;
   // Returns the verified replicas outside tried_replicas or, if there are none, all replicas outside it.
   ReplicaMask get_candidates(ReplicaMask tried_replicas) const;
+  // Half of replica_nodes is enough, because they include a replica that is being added and cannot scan yet.
   bool has_majority_without(ReplicaMask replicas) const {
-    return 2 * static_cast<size_t>(std::popcount(replicas)) < replica_nodes.size();
+    const size_t majority = std::min((replica_nodes.size() + 1) / 2, read_majority.value_or(SIZE_MAX));
+    return std::popcount(replicas) + majority <= replica_nodes.size();
   }
   // Whether the controller hears from the replicas, and none of them is verified.
   bool is_reported_unverified() const {

@@ -130,12 +130,6 @@ void set_background_priority() {
   }
 }
 
-void set_idle_priority() {
-  set_background_priority();
-  const sched_param parameters{};
-  sched_setscheduler(0, SCHED_IDLE, &parameters);
-}
-
 bool has_background_priority() {
   return is_background_thread;
 }

@@ -55,11 +55,6 @@ void lower_thread_priority();
 void set_background_priority();
 bool has_background_priority();
 
-// Gives the calling thread only the time that no other needs. Unlike a nice value, this makes its core count
-// as idle, so threads that wake up do not queue on other cores. On a saturated machine it can stop for a
-// second, also while it holds a lock. It cannot be undone.
-void set_idle_priority();
-
 // Names the calling thread for profilers. Linux keeps 15 characters.
 void set_thread_name(const std::string& name);
 

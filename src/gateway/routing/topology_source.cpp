@@ -54,6 +54,9 @@ NodeIndexMap add_nodes(Topology& topology) {
 
 void add_shard(Topology& topology, const proto::ShardRoute& route, const NodeIndexMap& node_indexes) {
   ShardRoute& shard_route = topology.shards.emplace_back();
+  if (route.majority() != 0) {
+    shard_route.read_majority = route.majority();
+  }
   for (const proto::ReplicaRoute& replica : route.replicas()) {
     const auto entry = node_indexes.find(replica.node());
     if (entry == node_indexes.end()) {

@@ -26,6 +26,11 @@ QueryScorer create_scorer(const Embedder& embedder, std::string_view query_vecto
   return QueryScorer::create(embedder.get_bundle()->get_scorer(), query_vector).value();
 }
 
+bool is_ping(const google::protobuf::MessageLite& request) {
+  const auto* scan = dynamic_cast<const proto::ScanRequest*>(&request);
+  return scan != nullptr && scan->queries().empty();
+}
+
 }  // namespace
 
 FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count,
@@ -103,12 +108,13 @@ void FakeCluster::start_gateway(size_t index) {
 FakeCluster::~FakeCluster() {
   gateways_.clear();
   loop_.stop();
+  handler_pool_.stop();
   witness_.stop();
   std::filesystem::remove_all(directory_);
 }
 
 void FakeCluster::update(const std::function<void(ClusterState&)>& action) {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_, loop_mutex_);
   action(state_);
 }
 
@@ -150,15 +156,20 @@ void FakeCluster::serve_method(size_t node,
   node_servers_[node]->register_method<Request, Response>(
       [this, node, handler, unanswered = std::vector<Responder<Response>>()](
           const Request& request, Responder<Response> respond) mutable {
-        const std::lock_guard lock(mutex_);
+        const std::lock_guard lock(loop_mutex_);
         const NodeBehavior& behavior = state_.behaviors[node];
         if (behavior.is_paused ||
             (behavior.ignores_fetches && std::is_same_v<Request, proto::FetchRequest>)) {
           unanswered.push_back(std::move(respond));
         } else if (behavior.error) {
           respond(make_error(*behavior.error, "injected error"));
+        } else if (is_ping(request)) {
+          respond(Response());
         } else {
-          respond((this->*handler)(node, request));
+          handler_pool_.submit([this, node, handler, request, respond = std::move(respond)]() mutable {
+            const std::lock_guard state_lock(mutex_);
+            respond((this->*handler)(node, request));
+          });
         }
       });
 }
@@ -203,7 +214,7 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
     std::vector<std::pair<uint32_t, std::string>> hits;
     for (const auto& [id, passage] : state_.passages) {
       if (shards.contains(compute_shard(id, shard_count_)) &&
-          (query.filter_number() == 0 || filter.matches(extract_attributes(passage.metadata())))) {
+          filter.matches(extract_attributes(passage.metadata()))) {
         hits.emplace_back(
             scorer.compute_distance(state_.vectors.at(id)) / (behavior.halves_distances ? 2 : 1) +
                 state_.distance_errors[id],
@@ -320,7 +331,7 @@ Result<proto::FaultResponse> FakeCluster::handle_fault(size_t node, const proto:
 }
 
 proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(loop_mutex_);
   proto::HeartbeatResponse response;
   proto::ViewUpdate& update = *response.mutable_update();
   update.set_tenure(1);

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "common/concurrency/thread_pool.h"
 #include "common/passages/filter.h"
 #include "embedding/embedder.h"
 #include "gateway/gateway.h"
@@ -94,11 +95,15 @@ class FakeCluster {
   const std::filesystem::path directory_;
   const Embedder embedder_;
   std::mutex mutex_;
+  // Held for what the event loop reads: the behaviors and the view. A scan holds only mutex_.
+  std::mutex loop_mutex_;
   ClusterState state_;
   uint64_t view_version_ = 0;
   std::map<std::string, proto::Member> gateway_members_;
   proto::SpaceSettings spaces_;
   EventLoop loop_{"fake-cluster"};
+  // Like a real node's, the scans run beside the event loop, so that it answers pings meanwhile.
+  ThreadPool handler_pool_{"fake-handlers", 1};
   DriftService witness_;
   RpcCredentials credentials_;
   RpcServer controller_server_{loop_, credentials_};

@@ -507,6 +507,44 @@ TEST_F(CoordinatorTest, a_slow_shard_with_a_healthy_majority_is_never_excluded) 
   }
 }
 
+TEST_F(CoordinatorTest, a_pause_of_the_gateway_does_not_make_nodes_look_dead) {
+  for (const std::chrono::milliseconds timeout : {1000ms, 10000ms}) {
+    const SearchId id = submit({.query = "paused", .timeout = timeout});
+    // Every node has an open request when the pause starts, and the timers run before the replies are read.
+    get_behavior = [](const auto&...) { return QueryBehavior{2400ms}; };
+    for (int index = 0; index < 800; ++index) {
+      submit({.query = std::to_string(index), .timeout = timeout});
+      run_for(1ms);
+    }
+    now += 1500ms;
+    get_behavior = [](const auto&...) { return QueryBehavior(); };
+    for (const SearchAction& action : coordinator->poll(now)) {
+      std::visit([this](const auto& alternative) { execute_action(alternative); }, action);
+    }
+    run_for(20s);
+    const Result<SearchAnswer>& answer = outcomes.at(id).answer;
+    EXPECT_TRUE(answer ? answer->excluded.empty() : answer.error().code == ErrorCode::kOverloaded);
+  }
+}
+
+TEST_F(CoordinatorTest, a_replica_that_is_being_added_does_not_count_against_a_slow_shard) {
+  ShardRoute& route = routes->shards.front();
+  route.replica_nodes.resize(2);
+  route.verified_replicas = 1;
+  route.read_majority = 2;
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    const bool is_refused = scan.address == routes->nodes[route.replica_nodes[1]].address &&
+                            std::ranges::count(*scan.shards, ShardId{0}) != 0;
+    return is_refused
+               ? QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_UNVERIFIED}}}
+               : QueryBehavior{scan.address == routes->nodes[route.replica_nodes[0]].address ? 900ms : 10ms};
+  };
+  run_searches(1);
+  const Result<SearchAnswer>& answer = outcomes.begin()->second.answer;
+  ASSERT_FALSE(answer);
+  EXPECT_EQ(answer.error().code, ErrorCode::kOverloaded);
+}
+
 TEST_F(CoordinatorTest, short_timeouts_do_not_make_nodes_look_dead) {
   for (ShardRoute& route : routes->shards) {
     route.expected_exclusion = proto::EXCLUSION_UNREACHABLE;
