@@ -14,6 +14,7 @@
 #include "common/passages/filter.h"
 #include "common/result.h"
 #include "common/types.h"
+#include "common/value_digest.h"
 #include "index/attributes/row_bitmap.h"
 #include "index/store/segment_view.h"
 
@@ -53,6 +54,8 @@ struct IndexQuery {
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // An expensive search fails with kOverloaded at this time, or halfway there if it has yet to run.
   TimePoint refusal_time = TimePoint::max();
+  // See SearchRequest::client_timeout.
+  std::optional<Duration> client_timeout;
 
   uint32_t get_max_distance() const {
     return late_max_distance ? std::min(max_distance, late_max_distance->load(std::memory_order_relaxed))
@@ -64,15 +67,14 @@ struct IndexHit {
   uint32_t distance = 0;
   std::string id;
   Version version = 0;
-  uint64_t text_hash = 0;
-  uint32_t copy_count = 1;  // With collapse: the rows with this text that pass the filter.
-  uint64_t group_key =
-      0;  // With group_field: the wrapping sum of hash_attribute() over the attributes of that field.
-  RowLocation location;  // It differs between replicas, so comparisons ignore it.
+  ValueDigest text_digest = 0;
+  uint32_t copy_count = 1;    // With collapse: the rows with this text that pass the filter.
+  ValueDigest group_key = 0;  // With group_field: see combine_attribute_digests().
+  RowLocation location;       // It differs between replicas, so comparisons ignore it.
 
   bool operator==(const IndexHit& other) const {
     return distance == other.distance && id == other.id && version == other.version &&
-           text_hash == other.text_hash && copy_count == other.copy_count && group_key == other.group_key;
+           text_digest == other.text_digest && copy_count == other.copy_count && group_key == other.group_key;
   }
 };
 

@@ -5,13 +5,14 @@
 #include <string_view>
 
 #include "common/types.h"
+#include "common/value_digest.h"
 
 namespace driftless {
 
 // The values of a row that repair and scrub compare with the log.
 struct RowValues {
   Version version = 0;
-  uint64_t text_hash = 0;  // Equal for equal texts.
+  ValueDigest text_digest = 0;  // Equal for equal texts.
 
   bool operator==(const RowValues&) const = default;
 };

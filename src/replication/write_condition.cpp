@@ -8,8 +8,16 @@
 namespace driftless {
 namespace {
 
+bool has_content_tag(const CurrentPassage& passage, const proto::ContentTag& tag) {
+  // A record without a digest is older than every such tag, so a tag that was issued for its ID is its own.
+  return tag.hash() == compute_content_hash(passage.text_hash, passage.metadata) &&
+         (passage.text_digest == 0 ||
+          tag.digest() == compute_content_digest(passage.text_digest, passage.metadata));
+}
+
 bool matches_passage(const proto::PassageMatcher& matcher, const CurrentPassage& passage) {
   return matcher.matches_any() || std::ranges::count(matcher.versions(), passage.version) != 0 ||
+         std::ranges::any_of(matcher.content_tags(), std::bind_front(has_content_tag, passage)) ||
          std::ranges::count(matcher.content_hashes(),
                             compute_content_hash(passage.text_hash, passage.metadata)) != 0;
 }

@@ -8,6 +8,7 @@
 #include "common/hash.h"
 #include "common/passages/filter.h"
 #include "common/passages/released_filter.h"
+#include "common/value_digest.h"
 #include "proto/write.pb.h"
 
 namespace driftless {
@@ -22,9 +23,13 @@ inline bool is_skip_reason(Version version) {
   return version == kHiddenPassageVersion || version >= kWallFieldOmittedVersion;
 }
 
-// Identifies a passage's content to a caller that may not see versions. text_hash is hash_bytes(text).
+// These two identify a passage's content to a caller that may not see versions. See PassageRecord for
+// text_hash and text_digest.
 inline uint64_t compute_content_hash(uint64_t text_hash, std::string_view metadata) {
   return hash_bytes(metadata, text_hash);
+}
+inline std::string compute_content_digest(ValueDigest text_digest, std::string_view metadata) {
+  return encode_value_digest(compute_value_digest(encode_value_digest(text_digest).append(metadata)));
 }
 
 // The live passage with a mutation's ID.
@@ -32,6 +37,7 @@ struct CurrentPassage {
   Version version = 0;
   uint64_t text_hash = 0;
   std::string_view metadata;
+  ValueDigest text_digest = 0;
 };
 
 // The parsed filters of a WriteBatch. Those that are not for its value_rules are empty.

@@ -18,6 +18,7 @@ bool can_join(TimePoint now, const Batch& batch, const SearchJob& job) {
   const SearchJob& other = *batch.job;
   if (batch.searches.size() >= kMaxCallQueryCount || batch.request_bytes >= kMaxBatchRequestBytes ||
       job.space != other.space || !job.avoided_replicas.empty() || !other.avoided_replicas.empty() ||
+      job.request->follows_partial_page() || other.request->follows_partial_page() ||
       job.slice.has_value() != other.slice.has_value()) {
     return false;
   }

@@ -27,7 +27,7 @@ void keep_first_hits(std::vector<SearchHit*>& hits, size_t count) {
 // Each list has k texts beyond the cursor's distance, and all ties, so it lacks no copy of a winner.
 std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<HitList> lists) {
   // Copies with different distances stay apart, so that the verification of the winners sees both.
-  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, size_t> text_indexes;
+  absl::flat_hash_map<std::pair<ValueDigest, uint32_t>, size_t> text_indexes;
   std::vector<SearchHit*> texts;
   for (HitList& list : lists) {
     for (SearchHit& hit : list) {
@@ -73,7 +73,7 @@ std::vector<SearchHit*> select_distinct_values(const SearchRequest& request, std
   }
   const auto get_first_position = [](std::span<SearchHit> hits) { return get_position(hits.data()); };
   std::ranges::make_heap(heap, std::greater(), get_first_position);
-  absl::flat_hash_set<uint64_t> seen_keys;
+  absl::flat_hash_set<ValueDigest> seen_keys;
   std::vector<SearchHit*> winners;
   while (!heap.empty() && winners.size() < request.k) {
     std::ranges::pop_heap(heap, std::greater(), get_first_position);

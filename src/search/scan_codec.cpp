@@ -43,8 +43,8 @@ Status decode_hits(proto::QueryReply& message, std::vector<SearchHit>& hits) {
   for (proto::ScanHit& encoded : *message.mutable_hits()) {
     const size_t metadata_offset = offset + encoded.text_bytes();
     hits.emplace_back(std::move(*encoded.mutable_id()), encoded.distance(), encoded.version(), std::nullopt,
-                      encoded.collapse_key(), encoded.copy_count(),
-                      SharedText(contents, offset, encoded.text_bytes()),
+                      absl::MakeUint128(encoded.collapse_key_high(), encoded.collapse_key()),
+                      encoded.copy_count(), SharedText(contents, offset, encoded.text_bytes()),
                       SharedText(contents, metadata_offset, encoded.metadata_bytes()));
     offset = metadata_offset + encoded.metadata_bytes();
   }
@@ -89,6 +89,7 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_collapse(request.collapse);
     // The peer's refusal has to arrive before the plan's deadline.
     query.set_timeout_ms(convert_to_milliseconds((deadline - now) * 7 / 8));
+    query.set_client_timeout_ms(request.client_timeout.value_or(request.timeout).count());
     if (limits.threshold) {
       encode_position(limits.threshold->distance, limits.threshold->id, *query.mutable_threshold());
     }
@@ -146,7 +147,8 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     SearchRequest request{.k = query.k(),
                           .collapse = query.collapse(),
                           .collapse_field = query.collapse_field(),
-                          .timeout = std::chrono::milliseconds(query.timeout_ms())};
+                          .timeout = std::chrono::milliseconds(query.timeout_ms()),
+                          .client_timeout = std::chrono::milliseconds(query.client_timeout_ms())};
     if (query.filter_number() != 0) {
       request.filter = message.filters(static_cast<int>(query.filter_number()) - 1);
     }
@@ -199,7 +201,8 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool
       encoded.set_id(hit.id);
       encoded.set_distance(hit.distance);
       encoded.set_version(hit.version);
-      encoded.set_collapse_key(hit.collapse_key);
+      encoded.set_collapse_key(absl::Uint128Low64(hit.collapse_key));
+      encoded.set_collapse_key_high(absl::Uint128High64(hit.collapse_key));
       encoded.set_copy_count(hit.copy_count);
       encoded.set_text_bytes(hit.text.size());
       encoded.set_metadata_bytes(hit.metadata.size());

@@ -11,6 +11,7 @@
 
 #include "common/concurrency/memory_budget.h"
 #include "common/types.h"
+#include "common/value_digest.h"
 #include "proto/search.pb.h"
 #include "search/shared_text.h"
 
@@ -19,12 +20,22 @@ namespace driftless {
 // Searches for more hits have limits of their own, so that they cannot delay or displace ordinary ones.
 inline constexpr uint32_t kMaxOrdinaryK = 128;
 
+struct ShardExclusion {
+  ShardId shard{};
+  proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
+  bool has_drifted_majority = false;  // Set by an aggregator to which those replicas have said so.
+
+  bool operator==(const ShardExclusion&) const = default;
+};
+
 // The last hit of the previous page.
 struct SearchCursor {
   SpaceId space{};
   uint32_t distance = 0;
   std::string id;
   uint32_t hit_count = 0;  // With collapse_field: the hits of all previous pages.
+  // The shards that the previous pages have left out, in ascending order. This page leaves them out too.
+  std::vector<ShardExclusion> excluded;
 };
 
 struct SearchRequest {
@@ -39,10 +50,13 @@ struct SearchRequest {
   std::optional<SearchCursor> cursor;
   bool allow_partial = true;
   std::chrono::milliseconds timeout{1000};
+  // Set on an aggregator or a node, whose `timeout` is only the time that remains.
+  std::optional<std::chrono::milliseconds> client_timeout;
   std::stop_token cancellation;
   // Grows by the hits and their texts as they arrive. Null sets no limit.
   std::shared_ptr<MemoryReservation> memory;
 
+  bool follows_partial_page() const { return cursor && !cursor->excluded.empty(); }
   bool is_collapsed() const { return collapse || !collapse_field.empty(); }
   [[nodiscard]] Status reserve_memory(size_t byte_count) const {
     return memory ? memory->try_grow(byte_count) : Status();
@@ -55,8 +69,9 @@ struct SearchHit {
   Version version = 0;
   // The index in RouteTable::nodes of the node that scanned it. Unset if an aggregator has passed it on.
   std::optional<uint32_t> node;
-  // In a collapsed search, a hash of the text or of the field's values. Zero if the passage lacks the field.
-  uint64_t collapse_key = 0;
+  // In a collapsed search, a digest of the text or of the field's values. Zero if the passage lacks the
+  // field.
+  ValueDigest collapse_key = 0;
   uint64_t copy_count = 0;  // With collapse: the passages that have this text.
   SharedText text;
   SharedText metadata;
@@ -71,14 +86,6 @@ inline size_t count_hit_bytes(std::span<const SearchHit> hits) {
   }
   return byte_count;
 }
-
-struct ShardExclusion {
-  ShardId shard{};
-  proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
-  bool has_drifted_majority = false;  // Set by an aggregator to which those replicas have said so.
-
-  bool operator==(const ShardExclusion&) const = default;
-};
 
 // Exact over all shards that are not excluded.
 struct SearchAnswer {

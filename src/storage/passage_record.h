@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "common/value_digest.h"
 #include "proto/storage.pb.h"
 #include "replication/log_position.h"
 
@@ -28,7 +29,11 @@ struct PassageRecord {
   std::string metadata;
   uint64_t text_hash = 0;                        // hash_bytes(text).
   absl::InlinedVector<LoggedDigest, 2> digests;  // May still name retired spaces.
+  // compute_value_digest(text), which identifies the text, whereas text_hash only detects damage. Zero while
+  // ShardState.has_text_digests is false, if this replica could not read the text.
+  ValueDigest text_digest = 0;
 
+  ValueDigest get_indexed_text_digest() const { return text_digest != 0 ? text_digest : text_hash; }
   std::optional<uint64_t> find_digest(SpaceId space) const {
     for (const LoggedDigest& digest : digests) {
       if (digest.space == space) {

@@ -85,6 +85,24 @@ def test_a_released_cluster_opens_whole(released_directory, expected):
 
 
 @for_each_release
+def test_a_released_passage_collapses_with_a_new_copy(released_directory, expected):
+    with Cluster(released_directory / "cluster", expected["base_port"]) as cluster:
+        client = create_client(cluster, expected["secrets"]["admin"])
+
+        def count_copies():
+            return {
+                hit["text"]: hit["copy_count"]
+                for hit in client.search("agreement", k=1000, collapse=True)["hits"]
+            }
+
+        expected_counts = {text: copy_count + 1 for text, copy_count in count_copies().items()}
+        client.load_passages(
+            [{"id": f"new-copy-{index}", "text": text} for index, text in enumerate(expected_counts)]
+        )
+        assert count_copies() == expected_counts
+
+
+@for_each_release
 def test_a_released_backup_restores_whole(released_directory, expected, start_cluster):
     cluster = start_cluster(shards=3, gateways=1)
     secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()

@@ -4,12 +4,12 @@
 #include <cmath>
 #include <limits>
 
-#include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/attribute_layout.h"
 #include "common/passages/date_order.h"
 #include "common/passages/document_attributes.h"
 #include "common/passages/unicode.h"
+#include "common/types.h"
 
 namespace driftless {
 namespace {
@@ -182,14 +182,6 @@ std::optional<std::string> find_key_string(std::string_view value_key) {
   }
   std::string text = get_attribute_text(value_key);
   return text == "true" || text == "false" ? std::nullopt : std::optional(std::move(text));
-}
-
-uint64_t hash_attribute(std::string_view attribute) {
-  if (is_text_attribute(attribute)) {
-    return hash_bytes(attribute);  // It is its own key.
-  }
-  const std::optional<std::string> key = make_value_key(attribute);
-  return key ? hash_bytes(*key) : 0;
 }
 
 AttributeInterval find_equal_fields(std::string_view name, TextMatch match) {

@@ -46,9 +46,6 @@ std::optional<std::string> make_value_key(std::string_view attribute);
 // boolean, whose spelling only the stored metadata has.
 std::optional<std::string> find_key_string(std::string_view value_key);
 
-// Passages collapse by a field if the wrapping sums of this hash over the field's attributes are equal.
-uint64_t hash_attribute(std::string_view attribute);
-
 enum class TextMatch {
   kCanonical,  // Ignores only the difference between NFC and NFD.
   kFolded,     // Also ignores case, compatibility forms, invisible characters, spaces and punctuation.

@@ -1,11 +1,13 @@
 #include "gateway/api/entity_tags.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
 #include "common/text.h"
+#include "replication/write_condition.h"
 
 namespace driftless {
 namespace {
@@ -15,11 +17,23 @@ constexpr absl::string_view kSeparators = ", \t";
 
 void add_tag(absl::string_view tag, const Caller& caller, proto::PassageMatcher& matcher) {
   const bool is_content_tag = absl::ConsumePrefix(&tag, kContentTagPrefix);
+  std::string digest;
+  if (const size_t separator = tag.find('-'); is_content_tag && separator != absl::string_view::npos) {
+    digest = absl::HexStringToBytes(tag.substr(separator + 1));
+    if (digest.size() != sizeof(ValueDigest) || encode_hex(digest) != tag.substr(separator + 1)) {
+      return;
+    }
+    tag = tag.substr(0, separator);
+  }
   uint64_t number = 0;
   if (!absl::SimpleAtoi(tag, &number) || std::to_string(number) != tag) {
     return;
   }
-  if (is_content_tag) {
+  if (!digest.empty()) {
+    proto::ContentTag& content_tag = *matcher.add_content_tags();
+    content_tag.set_hash(number);
+    content_tag.set_digest(std::move(digest));
+  } else if (is_content_tag) {
     matcher.add_content_hashes(number);
   } else if (caller.may_see_versions()) {
     matcher.add_versions(number);
@@ -64,9 +78,14 @@ bool add_tag_list(absl::string_view list, bool matches_weak_tags, const Caller& 
 
 }  // namespace
 
-std::string format_entity_tag(const Caller& caller, Version version, uint64_t content_hash) {
-  return caller.may_see_versions() ? fmt::format("\"{}\"", version)
-                                   : fmt::format("\"{}{}\"", std::string(kContentTagPrefix), content_hash);
+std::string compute_content_tag(std::string_view text, std::string_view metadata) {
+  return fmt::format("{}{}-{}", std::string(kContentTagPrefix),
+                     compute_content_hash(hash_bytes(text), metadata),
+                     encode_hex(compute_content_digest(compute_value_digest(text), metadata)));
+}
+
+std::string format_entity_tag(const Caller& caller, Version version, std::string_view content_tag) {
+  return caller.may_see_versions() ? fmt::format("\"{}\"", version) : fmt::format("\"{}\"", content_tag);
 }
 
 Result<proto::WriteCondition> parse_write_condition(const ApiRequest& request) {

@@ -8,8 +8,10 @@
 
 namespace driftless {
 
-// Returns the quoted version, or the quoted content hash if the caller may not see versions.
-std::string format_entity_tag(const Caller& caller, Version version, uint64_t content_hash);
+std::string compute_content_tag(std::string_view text, std::string_view metadata);
+
+// Returns the quoted version, or the quoted content tag if the caller may not see versions.
+std::string format_entity_tag(const Caller& caller, Version version, std::string_view content_tag);
 
 // A tag that the caller cannot have received matches no passage.
 [[nodiscard]] Result<proto::WriteCondition> parse_write_condition(const ApiRequest& request);

@@ -17,7 +17,7 @@ namespace {
 constexpr std::chrono::seconds kGetTimeout{3};
 constexpr std::chrono::milliseconds kGetHedgeDelay{15};
 
-HttpResponse make_write_response(const ApiRequest& request, Version version, uint64_t content_hash) {
+HttpResponse make_write_response(const ApiRequest& request, Version version, std::string_view content_tag) {
   if (const Status status = check_mutation_applied(version); !status) {
     return make_error_response(status.error());
   }
@@ -26,7 +26,7 @@ HttpResponse make_write_response(const ApiRequest& request, Version version, uin
   append_version(response.body, version, request.caller.may_see_versions());
   response.body += '}';
   if (request.http.method == "PUT") {
-    response.headers.emplace_back("ETag", format_entity_tag(request.caller, version, content_hash));
+    response.headers.emplace_back("ETag", format_entity_tag(request.caller, version, content_tag));
   }
   return response;
 }
@@ -83,17 +83,17 @@ Result<PassageWrite> build_batch(const ApiRequest& request) {
 void send_write(const GatewayContext& context, ShardId shard, PassageWrite write, ApiRequest request,
                 HttpResponder respond) {
   const proto::Mutation& mutation = write.batch.mutations(0);
-  const uint64_t content_hash = compute_content_hash(hash_bytes(mutation.text()), mutation.metadata());
+  const std::string content_tag = compute_content_tag(mutation.text(), mutation.metadata());
   const ClientConnection connection = make_client_connection(request);
   write_to_shard(context, shard, std::move(write.batch), connection, OverloadPolicy::kRefuse,
-                 [request = std::move(request), content_hash, refusal = std::move(write.refusal),
+                 [request = std::move(request), content_tag, refusal = std::move(write.refusal),
                   respond = std::move(respond)](const Result<proto::WriteResponse>& result) mutable {
                    if (!result) {
                      respond(make_error_response(result.error()));
                    } else if (refusal && !check_mutation_applied(result->versions(0))) {
                      respond(make_error_response(*refusal));
                    } else {
-                     respond(make_write_response(request, result->versions(0), content_hash));
+                     respond(make_write_response(request, result->versions(0), content_tag));
                    }
                  });
 }
@@ -157,10 +157,10 @@ Result<HttpResponse> make_passage_response(const proto::GetResponse& response, c
   fmt::format_to(std::back_inserter(output), R"(,"shard":{},"space":"{}"}})",
                  to_underlying(topology.find_shard(request.path_parameter)),
                  format_space_id(topology.search_space));
-  const uint64_t content_hash = compute_content_hash(hash_bytes(passage.text()), passage.metadata());
+  const std::string content_tag = compute_content_tag(passage.text(), passage.metadata());
   return HttpResponse{
       .body = std::move(output),
-      .headers = {{"ETag", format_entity_tag(request.caller, passage.version(), content_hash)}}};
+      .headers = {{"ETag", format_entity_tag(request.caller, passage.version(), content_tag)}}};
 }
 
 Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request) {

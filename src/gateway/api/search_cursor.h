@@ -9,7 +9,8 @@
 namespace driftless {
 
 // The text needs no escaping in JSON or in a URL.
-std::string format_cursor(const SearchRequest& request, SpaceId space, const SearchHit& last_hit);
+std::string format_cursor(const SearchRequest& request, SpaceId space, const SearchHit& last_hit,
+                          std::span<const ShardExclusion> excluded = {});
 
 // Fails if text is damaged, or was issued for another query or another value of collapse.
 [[nodiscard]] Result<SearchCursor> parse_cursor(std::string_view text, const SearchRequest& request);

@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_set.h>
 
-#include "common/hash.h"
+#include "common/value_digest.h"
 #include "gateway/documents/file_identity.h"
 #include "gateway/selection/shard_selection.h"
 
@@ -16,12 +16,12 @@ constexpr size_t kStandardTextDocumentCount = 16;
 // Bounds the documents that are read for one line.
 constexpr size_t kMaxCopyCount = 8;
 
-absl::flat_hash_set<uint64_t> hash_texts(const DocumentLine& line) {
-  absl::flat_hash_set<uint64_t> text_hashes;
+absl::flat_hash_set<ValueDigest> hash_texts(const DocumentLine& line) {
+  absl::flat_hash_set<ValueDigest> text_digests;
   for (const std::string& text : line.texts) {
-    text_hashes.insert(hash_bytes(text));
+    text_digests.insert(compute_value_digest(text));
   }
-  return text_hashes;
+  return text_digests;
 }
 
 proto::SelectRequest build_request(std::span<const DocumentLine> lines) {
@@ -31,8 +31,8 @@ proto::SelectRequest build_request(std::span<const DocumentLine> lines) {
       proto::CopySearch& search = *request.mutable_copy_search();
       search.set_max_document_count(kStandardTextDocumentCount);
       search.add_sources(std::move(source));
-      for (const uint64_t text_hash : hash_texts(line)) {
-        search.add_text_hashes(text_hash);
+      for (const ValueDigest text_digest : hash_texts(line)) {
+        search.add_text_digests(encode_value_digest(text_digest));
       }
     }
   }
@@ -44,8 +44,8 @@ class CandidateTable {
  public:
   void add_candidates(const proto::SelectResponse& response) {
     for (const proto::CopyCandidate& candidate : response.copy_candidates()) {
-      for (const uint64_t text_hash : candidate.text_hashes()) {
-        add_id(ids_by_text_hash_[text_hash], candidate.document_id());
+      for (const std::string& text_digest : candidate.text_digests()) {
+        add_id(ids_by_text_digest_[decode_value_digest(text_digest)], candidate.document_id());
       }
       if (!candidate.source().empty()) {
         add_id(ids_by_source_[candidate.source()], candidate.document_id());
@@ -55,10 +55,10 @@ class CandidateTable {
 
   std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source) {
     absl::flat_hash_map<const std::string*, size_t> rare_text_counts;
-    const absl::flat_hash_set<uint64_t> text_hashes = hash_texts(line);
+    const absl::flat_hash_set<ValueDigest> text_digests = hash_texts(line);
     size_t standard_text_count = 0;
-    for (const uint64_t text_hash : text_hashes) {
-      const IdList& ids = ids_by_text_hash_[text_hash];
+    for (const ValueDigest text_digest : text_digests) {
+      const IdList& ids = ids_by_text_digest_[text_digest];
       const bool is_standard = ids.size() == kStandardTextDocumentCount;
       standard_text_count += is_standard ? 1 : 0;
       for (const std::string* id : ids) {
@@ -74,8 +74,8 @@ class CandidateTable {
       // The lists of the standard texts are incomplete, so each candidate is assumed to have those.
       const size_t shared_count = rare_text_count + standard_text_count;
       const bool is_whole =
-          shared_count == text_hashes.size() || std::ranges::count(same_source_ids, id) != 0;
-      if (is_whole || 2 * shared_count >= text_hashes.size()) {
+          shared_count == text_digests.size() || std::ranges::count(same_source_ids, id) != 0;
+      if (is_whole || 2 * shared_count >= text_digests.size()) {
         copies.push_back({*id, is_whole, rare_text_count});
       }
     }
@@ -98,7 +98,7 @@ class CandidateTable {
   }
 
   absl::node_hash_set<std::string> ids_;
-  absl::flat_hash_map<uint64_t, IdList> ids_by_text_hash_;
+  absl::flat_hash_map<ValueDigest, IdList> ids_by_text_digest_;
   absl::flat_hash_map<std::string, IdList> ids_by_source_;
 };
 

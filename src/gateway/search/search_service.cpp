@@ -20,7 +20,37 @@ bool is_retryable(const Error& error) {
          error.code != ErrorCode::kConflict;
 }
 
+// The hits that a partial page has left out may precede its cursor. So the following pages continue the
+// ranking of the same shards, and are partial too.
+Status exclude_cursor_shards(const SearchCursor& cursor, SearchJob& job) {
+  if (cursor.excluded.empty()) {
+    return {};
+  }
+  if (!job.request->allow_partial) {
+    return make_error(ErrorCode::kConflict,
+                      "allow_partial is false, and cursor is from a partial page: start again without it");
+  }
+  std::vector<ShardId> shards = *job.routes->all_shards;
+  const size_t excluded_count = std::erase_if(shards, [&](ShardId shard) {
+    return std::ranges::binary_search(cursor.excluded, shard, {}, &ShardExclusion::shard);
+  });
+  if (shards.empty() || excluded_count != cursor.excluded.size()) {
+    return make_error(ErrorCode::kConflict,
+                      "cursor is not from a cluster of {} shards: start again without it",
+                      job.routes->shards.size());
+  }
+  auto routes = std::make_shared<RouteTable>(*job.routes);
+  routes->all_shards = std::make_shared<const std::vector<ShardId>>(std::move(shards));
+  job.routes = std::move(routes);
+  job.is_direct = true;
+  return {};
+}
+
 Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
+  if (request.cursor) {
+    std::ranges::copy(request.cursor->excluded, std::back_inserter(answer.excluded));
+    std::ranges::sort(answer.excluded, {}, &ShardExclusion::shard);
+  }
   if (!answer.excluded.empty() && !request.allow_partial) {
     const ShardExclusion& first = answer.excluded.front();
     return make_error(ErrorCode::kUnavailable,
@@ -29,7 +59,7 @@ Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer 
                       get_exclusion_name(first.reason));
   }
   if (answer.hits.size() == request.k && !request.reranked_hit_count) {
-    answer.next_cursor = format_cursor(request, answer.space, answer.hits.back());
+    answer.next_cursor = format_cursor(request, answer.space, answer.hits.back(), answer.excluded);
   }
   return answer;
 }
@@ -162,6 +192,9 @@ Status SearchService::embed_query(SearchJob& job) const {
     return make_error(ErrorCode::kConflict,
                       "cursor is from space {}, but the active space is {}: start again without it",
                       format_space_id(cursor->space), format_space_id(job.space));
+  }
+  if (const auto& cursor = job.request->cursor) {
+    DRIFTLESS_RETURN_IF_ERROR(exclude_cursor_shards(*cursor, job));
   }
   const std::string_view query = job.request->query;
   const Result<std::vector<EncodedVector>> vectors =

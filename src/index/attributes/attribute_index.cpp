@@ -70,24 +70,24 @@ RowAttributes AttributeIndex::get_attributes(uint32_t row) const {
   return *(*buffer_)[row - first_buffered_row_];
 }
 
-uint64_t AttributeIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
+ValueDigest AttributeIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
   if (const Part* part = find_part(row)) {
     return part->table->is_damaged() ? 0 : part->table->compute_group_key(field, part->find_run(row), cost);
   }
   const RowAttributes& fields = *(*buffer_)[row - first_buffered_row_];
   cost += kAttributeAccessCost * count_attributes(fields);
-  uint64_t key = 0;
+  AttributeDigests digests;
   if (const auto entry = std::ranges::find(fields, field, &FieldAttributes::field); entry != fields.end()) {
     for (const std::string& attribute : entry->attributes) {
-      key += hash_attribute(attribute);
+      digests.push_back(compute_attribute_digest(attribute));
     }
   }
-  return key;
+  return combine_attribute_digests(std::move(digests));
 }
 
-std::vector<uint64_t> AttributeIndex::compute_group_keys(std::string_view field, uint32_t row_count,
-                                                         WorkCost& cost) const {
-  std::vector<uint64_t> keys(std::max(row_count, first_buffered_row_));
+std::vector<ValueDigest> AttributeIndex::compute_group_keys(std::string_view field, uint32_t row_count,
+                                                            WorkCost& cost) const {
+  std::vector<ValueDigest> keys(std::max(row_count, first_buffered_row_));
   for (const Part& part : parts_) {
     if (!part.table->is_damaged()) {
       part.table->compute_group_keys(field, std::span(keys).subspan(part.first_row), cost);

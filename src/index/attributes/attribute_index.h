@@ -8,6 +8,7 @@
 
 #include "index/attributes/attribute_table.h"
 #include "index/attributes/attribute_type_summary.h"
+#include "index/attributes/group_key.h"
 
 namespace driftless {
 
@@ -38,11 +39,12 @@ class AttributeIndex {
   // filter.
   bool is_row_damaged(uint32_t row) const;
   RowAttributes get_attributes(uint32_t row) const;
-  // Returns the wrapping sum of hash_attribute() over the row's attributes in field, which is from
+  // Returns combine_attribute_digests() of the row's attributes in field, which is from
   // encode_field().
-  uint64_t compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const;
+  ValueDigest compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const;
   // The same for all rows, which is much faster. row_count is that of the SegmentView that holds this index.
-  std::vector<uint64_t> compute_group_keys(std::string_view field, uint32_t row_count, WorkCost& cost) const;
+  std::vector<ValueDigest> compute_group_keys(std::string_view field, uint32_t row_count,
+                                              WorkCost& cost) const;
   bool matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const;
   // Returns the first row after a buffered row that does not share its attributes, or row_count.
   uint32_t find_buffered_run_end(uint32_t row, uint32_t row_count) const;

@@ -8,7 +8,7 @@ namespace driftless {
 namespace {
 
 constexpr WorkCost kAttributeDecodingCost{100};
-constexpr WorkCost kAttributeHashCost{20};
+constexpr WorkCost kAttributeHashCost{150};
 
 }  // namespace
 
@@ -43,36 +43,39 @@ RowAttributes AttributeTable::get_attributes(uint32_t run) const {
   return fields;
 }
 
-uint64_t AttributeTable::compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const {
+ValueDigest AttributeTable::compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const {
   const RunOrdinals::Reader reader = create_reader(dictionary_.find_field(field));
-  uint64_t key = 0;
+  AttributeDigests digests;
   reader.visit_ordinals(run, [&](uint32_t ordinal) {
-    visit_attribute(
-        ordinal, [&](uint32_t /*field*/, std::string_view attribute) { key += hash_attribute(attribute); });
-    cost += kAttributeDecodingCost;
+    visit_attribute(ordinal, [&](uint32_t /*field*/, std::string_view attribute) {
+      digests.push_back(compute_attribute_digest(attribute));
+    });
+    cost += kAttributeDecodingCost + kAttributeHashCost;
   });
   cost += WorkCost(reader.count_reads(run));
-  return key;
+  return combine_attribute_digests(std::move(digests));
 }
 
-void AttributeTable::compute_group_keys(std::string_view field, std::span<uint64_t> keys,
+void AttributeTable::compute_group_keys(std::string_view field, std::span<ValueDigest> keys,
                                         WorkCost& cost) const {
   const OrdinalRange fields = dictionary_.find_field(field);
   if (fields.get_size() == 0) {
     return;
   }
   const OrdinalRange ordinals = dictionary_.get_ordinals(fields);
-  std::vector<uint64_t> hashes;
+  std::vector<ValueDigest> hashes;
   hashes.reserve(ordinals.get_size());
   dictionary_.visit_attributes(fields.begin, ordinals,
                                [&](std::string_view attribute, const AttributeRange& /*range*/) {
-                                 hashes.push_back(hash_attribute(attribute));
+                                 hashes.push_back(compute_attribute_digest(attribute));
                                });
   const RunOrdinals::Reader reader = create_reader(fields);
   for (uint32_t run = 0; run < runs_.get_run_count(); ++run) {
-    uint64_t key = 0;
-    reader.visit_ordinals(run, [&](uint32_t ordinal) { key += hashes[ordinal - ordinals.begin]; });
-    std::fill(keys.begin() + runs_.get_first_row(run), keys.begin() + runs_.get_first_row(run + 1), key);
+    AttributeDigests digests;
+    reader.visit_ordinals(run,
+                          [&](uint32_t ordinal) { digests.push_back(hashes[ordinal - ordinals.begin]); });
+    std::fill(keys.begin() + runs_.get_first_row(run), keys.begin() + runs_.get_first_row(run + 1),
+              combine_attribute_digests(std::move(digests)));
   }
   cost += kAttributeHashCost * hashes.size() +
           WorkCost(get_row_count() + runs_.get_run_count() * reader.count_mean_reads());

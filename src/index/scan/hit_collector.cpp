@@ -69,7 +69,7 @@ Result<IndexHits> HitCollector::make_hits() {
     hits.push_back({static_cast<uint32_t>(distance),
                     std::string(segment->get_id(row)),
                     segment->get_version(row),
-                    segment->get_text_hash(row),
+                    segment->get_text_digest(row),
                     copy_count,
                     group_key,
                     {segment, row}});

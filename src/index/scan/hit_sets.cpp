@@ -48,7 +48,7 @@ class NearestTexts : public HitSet {
     if (texts.size() > kMaxTiedTextCount) {
       return false;
     }
-    const auto [position, is_new] = texts.try_emplace(entry.segment->get_text_hash(entry.row), entry);
+    const auto [position, is_new] = texts.try_emplace(entry.segment->get_text_digest(entry.row), entry);
     if (!is_new) {
       const uint32_t copy_count = position->second.copy_count + 1;
       position->second = std::min(position->second, entry);
@@ -75,7 +75,7 @@ class NearestTexts : public HitSet {
         return make_error(ErrorCode::kTooLarge, "more than {} distinct texts have the distance {}",
                           kMaxTiedTextCount, distance);
       }
-      for (const auto& [text_hash, entry] : texts) {
+      for (const auto& [text_digest, entry] : texts) {
         entries.push_back(entry);
       }
     }
@@ -83,7 +83,8 @@ class NearestTexts : public HitSet {
   }
 
  private:
-  using TiedTexts = absl::flat_hash_map<uint64_t, HitEntry>;  // By text hash, the entry with the smallest ID.
+  using TiedTexts =
+      absl::flat_hash_map<ValueDigest, HitEntry>;  // By text digest, the entry with the smallest ID.
 
   const size_t hit_count_;
   const int64_t cursor_distance_;
@@ -129,7 +130,7 @@ class NearestGroups : public HitSet {
  private:
   const size_t hit_count_;
   std::set<HitEntry> entries_;
-  absl::flat_hash_map<uint64_t, std::set<HitEntry>::iterator> groups_;  // By group key, except 0.
+  absl::flat_hash_map<ValueDigest, std::set<HitEntry>::iterator> groups_;  // By group key, except 0.
 };
 
 }  // namespace

@@ -19,7 +19,7 @@ struct HitEntry {
   int32_t distance;
   uint32_t row;
   const Segment* segment;
-  uint64_t group_key = 0;
+  ValueDigest group_key = 0;
   uint32_t copy_count = 1;
 };
 

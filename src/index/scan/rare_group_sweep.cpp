@@ -83,17 +83,18 @@ WorkCost RareGroupSweep::run_step() {
 
 void RareGroupSweep::add_rare_rows(const RowBitmap& rows, WorkCost& cost) {
   const SegmentView& view = *segments_[segment_index_];
-  const std::vector<uint64_t> keys =
+  const std::vector<ValueDigest> keys =
       view.attributes->compute_group_keys(query_.group_field, view.row_count, cost);
   std::vector<uint32_t> rare_rows;
   // A direct-mapped cache of frequent keys. A miss only costs a comparison. The 1 keeps key 0 from a false
   // hit.
-  std::array<uint64_t, 1024> frequent_keys{1};
+  std::array<ValueDigest, 1024> frequent_keys{1};
   for (const auto& [key, group] : groups_) {
-    frequent_keys[key % frequent_keys.size()] = key;
+    frequent_keys[absl::Uint128Low64(key) % frequent_keys.size()] = key;
   }
   rows.visit_rows([&](uint32_t row) {
-    if (frequent_keys[keys[row] % frequent_keys.size()] != keys[row] && is_row_visible(view, row)) {
+    if (frequent_keys[absl::Uint128Low64(keys[row]) % frequent_keys.size()] != keys[row] &&
+        is_row_visible(view, row)) {
       rare_rows.push_back(row);
     }
   });

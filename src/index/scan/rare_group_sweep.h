@@ -48,7 +48,7 @@ class RareGroupSweep {
   const Filter no_filter_;
   std::atomic_flag is_busy_;  // Guards the members below.
   size_t offer_count_ = 0;
-  absl::flat_hash_map<uint64_t, Group>
+  absl::flat_hash_map<ValueDigest, Group>
       groups_;  // By key. From the start of the sweep, the frequent ones only.
   WorkCost credit_{};
   size_t segment_index_ = 0;

@@ -36,7 +36,8 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
     first_version_ = values.version;
   }
   const Version version_bits = values.version ^ first_version_;
-  packed_values_[row] = {values.text_hash, static_cast<uint32_t>(version_bits)};
+  packed_values_[row] = {absl::Uint128High64(values.text_digest), absl::Uint128Low64(values.text_digest),
+                         static_cast<uint32_t>(version_bits)};
   if (version_bits >> 32 != 0) {
     high_versions_[row] = version_bits >> 32;
     has_high_versions_.store(true, std::memory_order_relaxed);

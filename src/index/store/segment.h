@@ -60,8 +60,10 @@ class Segment {
     const Version high_bits = has_high_versions_.load(std::memory_order_relaxed) ? high_versions_[row] : 0;
     return (high_bits << 32 | packed_values_[row].low_version) ^ first_version_;
   }
-  uint64_t get_text_hash(uint32_t row) const { return packed_values_[row].text_hash; }
-  RowValues get_values(uint32_t row) const { return {get_version(row), get_text_hash(row)}; }
+  ValueDigest get_text_digest(uint32_t row) const {
+    return absl::MakeUint128(packed_values_[row].text_digest_high, packed_values_[row].text_digest_low);
+  }
+  RowValues get_values(uint32_t row) const { return {get_version(row), get_text_digest(row)}; }
   // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
   std::shared_ptr<const std::vector<uint16_t>> get_rows_by_id(uint32_t row_count) const;
   // Returns the latest result of get_rows_by_id(), or null.
@@ -72,7 +74,8 @@ class Segment {
   static constexpr size_t kIdGroupRowCount = 64;
 
   struct [[gnu::packed]] PackedValues {
-    uint64_t text_hash;
+    uint64_t text_digest_high;
+    uint64_t text_digest_low;
     uint32_t low_version;
   };
 

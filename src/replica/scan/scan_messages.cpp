@@ -15,6 +15,7 @@ IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
     query.after = ResultPosition{request.cursor->distance, request.cursor->id};
   }
   query.refusal_time = now + request.timeout;
+  query.client_timeout = request.client_timeout;
   query.collapse = request.collapse;
   query.group_field = request.collapse_field;
   return query;
@@ -27,7 +28,7 @@ std::vector<SearchHit> convert_index_hits(const IndexQuery& query, IndexHits hit
     result.push_back({.id = std::move(hit.id),
                       .distance = hit.distance,
                       .version = hit.version,
-                      .collapse_key = query.collapse ? hit.text_hash : hit.group_key,
+                      .collapse_key = query.collapse ? hit.text_digest : hit.group_key,
                       .copy_count = query.collapse ? hit.copy_count : 0});
   }
   return result;

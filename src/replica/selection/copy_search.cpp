@@ -17,15 +17,15 @@ class CandidateCollector {
   explicit CandidateCollector(const proto::CopySearch& search)
       : max_document_count_(search.max_document_count()),
         sources_(search.sources().begin(), search.sources().end()) {
-    for (const uint64_t text_hash : search.text_hashes()) {
-      candidates_by_text_hash_[text_hash];
+    for (const std::string& text_digest : search.text_digests()) {
+      candidates_by_text_digest_[decode_value_digest(text_digest)];
     }
   }
 
   Status scan_records(const ShardView& view, TimePoint deadline) {
     Status status;
     DRIFTLESS_RETURN_IF_ERROR(view.visit_records({}, [&](PassageRecord& record) {
-      add_text(record.id, record.text_hash);
+      add_text(record.id, record.text_digest);
       add_source(record);
       if (Clock::now() > deadline) {
         status = make_error(ErrorCode::kTimeout, "the deadline passed during a search for copies");
@@ -37,7 +37,7 @@ class CandidateCollector {
 
   Status scan_index(const IndexSnapshot& index, const ShardView& view, TimePoint deadline) {
     index.visit_rows(
-        [this](std::string_view id, const RowValues& values) { add_text(id, values.text_hash); });
+        [this](std::string_view id, const RowValues& values) { add_text(id, values.text_digest); });
     boost::json::object conditions;
     conditions[kSourceField] = boost::json::array(sources_.begin(), sources_.end());
     const Result<SegmentRows> rows = parse_filter(conditions).and_then([&](const Filter& filter) {
@@ -75,16 +75,16 @@ class CandidateCollector {
     return entry->second;
   }
 
-  void add_text(std::string_view passage_id, uint64_t text_hash) {
-    const auto entry = candidates_by_text_hash_.find(text_hash);
-    if (entry == candidates_by_text_hash_.end() || entry->second.size() == max_document_count_) {
+  void add_text(std::string_view passage_id, ValueDigest text_digest) {
+    const auto entry = candidates_by_text_digest_.find(text_digest);
+    if (entry == candidates_by_text_digest_.end() || entry->second.size() == max_document_count_) {
       return;
     }
     if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
       proto::CopyCandidate* candidate = get_candidate(location->document_id);
       if (std::ranges::count(entry->second, candidate) == 0) {
         entry->second.push_back(candidate);
-        candidate->add_text_hashes(text_hash);
+        candidate->add_text_digests(encode_value_digest(text_digest));
       }
     }
   }
@@ -107,7 +107,7 @@ class CandidateCollector {
   const absl::flat_hash_set<std::string> sources_;
   proto::SelectResponse response_;  // Owns the candidates.
   absl::flat_hash_map<std::string, proto::CopyCandidate*> candidates_by_id_;
-  absl::flat_hash_map<uint64_t, std::vector<proto::CopyCandidate*>> candidates_by_text_hash_;
+  absl::flat_hash_map<ValueDigest, std::vector<proto::CopyCandidate*>> candidates_by_text_digest_;
   std::string last_metadata_;
   std::string last_source_;
 };

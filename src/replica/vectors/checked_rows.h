@@ -13,7 +13,10 @@ namespace driftless {
 
 struct CheckedRow {
   PreparedRow prepare_for_index() const {
-    return {row->record->id, {row->record->version, row->record->text_hash}, row->vector, attributes};
+    return {row->record->id,
+            {row->record->version, row->record->get_indexed_text_digest()},
+            row->vector,
+            attributes};
   }
 
   const VectorRow* row = nullptr;

@@ -26,7 +26,8 @@ Result<bool> rewrite_missing_vector(ReplicaContext& replica, const ShardIndex& i
 }  // namespace
 
 bool holds_vector(const ShardIndex& index, const PassageRecord& record, std::string_view vector) {
-  return index.holds_row({record.id, {record.version, record.text_hash}, vector, record.metadata});
+  return index.holds_row(
+      {record.id, {record.version, record.get_indexed_text_digest()}, vector, record.metadata});
 }
 
 bool is_row_intact(const ShardIndex& index, const PassageRecord& record, const StoredVector* stored) {

@@ -56,6 +56,7 @@ Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload
   }
   for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
     decoded.text_hashes.push_back(hash_bytes(mutation.text()));
+    decoded.text_digests.push_back(compute_value_digest(mutation.text()));
   }
   return decoded;
 }
@@ -202,7 +203,7 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     DRIFTLESS_RETURN_IF_ERROR(previous);
     std::optional<CurrentPassage> current;
     if (const std::optional<PassageRecord>& record = *previous) {
-      current = {record->version, record->text_hash, record->metadata};
+      current = {record->version, record->text_hash, record->metadata, record->text_digest};
     }
     if (const auto skip_reason = find_skip_reason(mutation, filters, current)) {
       applied_.versions->push_back(*skip_reason);
@@ -224,6 +225,7 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     record.id = std::move(*mutation.mutable_id());
     record.metadata = std::move(*mutation.mutable_metadata());
     record.text_hash = decoded.text_hashes[index];
+    record.text_digest = decoded.text_digests[index];
     block_row_.set_versions(index, record.version);
     for (const proto::SpaceState& space : state_.open_spaces()) {
       const auto space_index = std::ranges::find(write.spaces(), space.space()) - write.spaces().begin();

@@ -15,6 +15,7 @@ struct DecodedEntry {
   proto::LogRecord record;
   // One for each mutation of a write. The caller sets stored_versions, to 0 for an ID that is not live.
   std::vector<uint64_t> text_hashes;
+  std::vector<ValueDigest> text_digests;
   std::vector<Version> stored_versions;
 };
 [[nodiscard]] Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload);

@@ -151,6 +151,40 @@ Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules ru
   return log.trim_entries(*last_trimmed);
 }
 
+Status add_text_digests(const Tables& tables, const ShardStore& store, proto::ShardState& state) {
+  if (state.has_text_digests() || state.passage_count() == 0) {
+    state.set_has_text_digests(true);  // The next entry stores it.
+    return {};
+  }
+  const std::shared_ptr<const ShardView> view = store.create_view();
+  bool has_unreadable_text = false;
+  for (Version begin = 0; begin <= state.last_version(); begin += kGroupVersionCount) {
+    RowBatch batch(tables);
+    DRIFTLESS_RETURN_IF_ERROR(
+        view->visit_records({begin, begin + kGroupVersionCount}, [&](PassageRecord& record) {
+          if (record.text_digest != 0) {
+            return true;
+          }
+          const std::optional<proto::StoredPassage> passage =
+              store.fetch_passage(record.version).value_or(std::nullopt);
+          if (!passage || hash_bytes(passage->text()) != record.text_hash) {
+            has_unreadable_text = true;
+            return true;
+          }
+          const std::string previous_row = encode_record(record);
+          record.text_digest = compute_value_digest(passage->text());
+          batch.replace(Table::kRecords, make_version_key(store.get_shard(), record.version), previous_row,
+                        encode_record(record));
+          return true;
+        }));
+    DRIFTLESS_RETURN_IF_ERROR(batch.write());
+  }
+  state.set_has_text_digests(!has_unreadable_text);
+  RowBatch batch(tables);
+  batch.put(Table::kState, Key(store.get_shard(), StateRow::kShardState), state.SerializeAsString());
+  return batch.write();
+}
+
 Status migrate_vectors(const Tables& tables, ShardId shard, const ShardView& view, const VectorFiles& files) {
   for (const auto& [space, file] : files) {
     const Key prefix = Key(shard).append(to_underlying(space));

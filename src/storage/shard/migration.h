@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/passages/value_rules.h"
+#include "storage/shard_store.h"
 #include "storage/vectors/vector_store.h"
 
 namespace driftless {
@@ -14,6 +15,11 @@ namespace driftless {
 // before that of `rules`, so it is trimmed instead, and a replica that lacks it copies a snapshot. It may be
 // repeated.
 [[nodiscard]] Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules rules);
+
+// Adds the text_digest to the store's records that lack it, and sets state.has_text_digests unless a text is
+// unreadable. state is the store's, which nothing else may use meanwhile. It may be repeated.
+[[nodiscard]] Status add_text_digests(const Tables& tables, const ShardStore& store,
+                                      proto::ShardState& state);
 
 // Moves the shard's live vectors to `files`, from the table of database format version 1 and from vector
 // files of version 1. Both may also hold vectors of purged passages. It may be repeated too.

@@ -7,6 +7,7 @@ std::string encode_record(const PassageRecord& record) {
   row.set_id(record.id);
   row.set_metadata(record.metadata);
   row.set_text_hash(record.text_hash);
+  row.set_text_digest(encode_value_digest(record.text_digest));
   for (const LoggedDigest& digest : record.digests) {
     row.add_spaces(to_underlying(digest.space));
     row.add_code_digests(digest.code_digest);
@@ -121,8 +122,11 @@ Result<PassageRecord> StoreReader::decode_record(Version version, std::string_vi
       row.spaces_size() != row.code_digests_size()) {
     return tables_.report_corruption(fmt::format("the record of version {} is invalid", version));
   }
-  PassageRecord record{
-      .version = version, .id = row.id(), .metadata = row.metadata(), .text_hash = row.text_hash()};
+  PassageRecord record{.version = version,
+                       .id = row.id(),
+                       .metadata = row.metadata(),
+                       .text_hash = row.text_hash(),
+                       .text_digest = decode_value_digest(row.text_digest())};
   for (int index = 0; index < row.spaces_size(); ++index) {
     record.digests.push_back({SpaceId{row.spaces(index)}, row.code_digests(index)});
   }

@@ -43,7 +43,12 @@ class TableShardStore final : public ShardStore {
   Status open_files() {
     DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
     DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
-    return migrate_vectors(tables_, shard_, *create_view(), get_vector_files());
+    DRIFTLESS_RETURN_IF_ERROR(migrate_vectors(tables_, shard_, *create_view(), get_vector_files()));
+    proto::ShardState state = get_state();
+    return add_text_digests(tables_, *this, state).map([&] {
+      const MutexLock lock(state_mutex_);
+      state_ = std::move(state);
+    });
   }
 
   ShardId get_shard() const override { return shard_; }

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "common/hash.h"
+#include "index/attributes/group_key.h"
 #include "index/query.h"
 #include "index/shard_index.h"
 
@@ -33,7 +34,7 @@ using ReferenceIndex = std::map<std::string, ReferenceRow>;
 // hits are in the order of results.
 inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
   IndexHits groups;
-  std::map<uint64_t, size_t> group_indexes;
+  std::map<ValueDigest, size_t> group_indexes;
   size_t counted_group_count = 0;
   for (const IndexHit& hit : hits) {
     if (counted_group_count >= query.k && hit.distance > groups.back().distance) {
@@ -42,7 +43,7 @@ inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
     if (query.after && hit.distance < query.after->distance) {
       continue;
     }
-    if (const auto [entry, inserted] = group_indexes.try_emplace(hit.text_hash, groups.size()); inserted) {
+    if (const auto [entry, inserted] = group_indexes.try_emplace(hit.text_digest, groups.size()); inserted) {
       groups.push_back(hit);
       counted_group_count += query.after && hit.distance == query.after->distance ? 0 : 1;
     } else {
@@ -55,16 +56,20 @@ inline IndexHits collapse_hits(const IndexHits& hits, const IndexQuery& query) {
 // hits are in the order of results.
 inline IndexHits group_hits(const IndexHits& hits, const ReferenceIndex& rows, const IndexQuery& query) {
   IndexHits groups;
-  std::set<std::multiset<std::optional<std::string>>> seen_values;
+  std::set<std::set<std::string>> seen_values;
   for (IndexHit hit : hits) {
     const std::vector<FieldAttributes>& fields = rows.at(hit.id).attributes;
     if (const auto field = std::ranges::find(fields, query.group_field, &FieldAttributes::field);
         field != fields.end()) {
-      std::multiset<std::optional<std::string>> value_keys;
+      std::set<std::string> value_keys;
+      AttributeDigests digests;
       for (const std::string& attribute : field->attributes) {
-        value_keys.insert(make_value_key(attribute));
-        hit.group_key += hash_attribute(attribute);
+        if (const std::optional<std::string> key = make_value_key(attribute)) {
+          value_keys.insert(*key);
+        }
+        digests.push_back(compute_attribute_digest(attribute));
       }
+      hit.group_key = combine_attribute_digests(digests);
       if (!seen_values.insert(value_keys).second) {
         continue;
       }
@@ -82,7 +87,7 @@ inline IndexHits search_reference(const ReferenceIndex& rows, const IndexQuery& 
   for (const auto& [id, row] : rows) {
     const uint32_t distance = scorer.compute_distance(row.vector);
     if (distance <= query.max_distance && (!query.filter || query.filter->matches(row.attributes))) {
-      hits.push_back({distance, id, row.values.version, row.values.text_hash});
+      hits.push_back({distance, id, row.values.version, row.values.text_digest});
     }
   }
   std::ranges::stable_sort(hits, {}, &IndexHit::distance);

@@ -51,6 +51,7 @@ inline std::map<std::string, std::string> read_all_texts(const ShardStore& store
   std::map<std::string, std::string> texts;
   EXPECT_TRUE(store.create_view()->visit_texts({}, [&](const PassageRecord& record, std::string_view text) {
     EXPECT_EQ(record.text_hash, hash_bytes(text));
+    EXPECT_TRUE(record.text_digest == compute_value_digest(text));
     return texts.emplace(record.id, text).second;
   }));
   return texts;

@@ -38,7 +38,9 @@ struct TileCone {
 using QuadCosines = std::array<uint8_t, kTileQuadCount>;
 inline constexpr float kQuadCosineScale = 255;
 
-// Identifies an encoded vector. Rows of one cell with equal coordinates and fingerprints share a slot.
+// Identifies an encoded vector. Rows of one cell with equal coordinates and fingerprints share a slot. Its
+// 112 bits are those of a ValueDigest with a random salt for each process, so nobody can search for a
+// collision.
 struct VectorFingerprint {
   static VectorFingerprint compute(std::string_view vector);
   // An upper bound, for any vector below a megabyte.
@@ -48,6 +50,7 @@ struct VectorFingerprint {
   static constexpr uint64_t kSizeMask = 0xFFFF;
   static constexpr size_t kSizeUnitBytes = 16;
   uint64_t bits;  // The size, below 48 bits of the digest.
+  uint64_t high_bits;
 };
 
 // The slots of one cell in a partition. They begin with a tile, and have no gap.
