@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kInstallRetryInterval = std::chrono::milliseconds(200);
 constexpr Duration kAnchorFailureRetryDelay = std::chrono::seconds(10);
+constexpr Duration kModelScrubInterval = std::chrono::seconds(2);
+
+std::vector<SpaceScorerPointer> list_damaged_scorers(
+    std::span<const std::weak_ptr<const SpaceScorer>> scorers) {
+  std::vector<SpaceScorerPointer> damaged_scorers;
+  for (const auto& weak_scorer : scorers) {
+    if (SpaceScorerPointer scorer = weak_scorer.lock(); scorer && !scorer->is_intact()) {
+      damaged_scorers.push_back(std::move(scorer));
+    }
+  }
+  return damaged_scorers;
+}
 
 }  // namespace
 
@@ -23,6 +35,7 @@ EmbedderRegistry::EmbedderRegistry(IncidentLog& incidents, ModelLoader load_mode
     : incidents_(incidents), load_model_(std::move(load_model)), on_change_(std::move(on_change)) {
   install_loop_.post_periodically(kInstallRetryInterval, [this] { install_models(); });
   probe_loop_.post_periodically(MonitoredEmbedder::kProbeInterval, [this] { probe_embedders(); });
+  probe_loop_.post_periodically(kModelScrubInterval, [this] { scrub_models(); });
 }
 
 void EmbedderRegistry::set_models(const std::vector<proto::ModelReference>& models) {
@@ -149,11 +162,16 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
     return make_error(ErrorCode::kDrifted, "this machine computes the anchors of space {} instead",
                       format_space_id(live->measure_space()));
   }
+  for (const SpaceScorerPointer& scorer : list_damaged_scorers(entry.scorers)) {
+    scorer->restore_axes(*(*bundle)->get_scorer());
+  }
   {
     const MutexLock lock(mutex_);
     if (const auto current = entries_.find(space); current != entries_.end()) {
       current->second.loaded = std::make_shared<LoadedSpace>(LoadedSpace{live, embedder});
       current->second.incident.reset();
+      std::erase_if(current->second.scorers, [](const auto& scorer) { return scorer.expired(); });
+      current->second.scorers.push_back((*bundle)->get_scorer());
       monitored_.push_back(live);
     }
   }
@@ -183,6 +201,19 @@ void EmbedderRegistry::record_failed_install(const Entry& entry, SpaceId measure
   if (const auto current = entries_.find(space); current != entries_.end()) {
     current->second.incident = std::move(incident);
     current->second.next_install_time = Clock::now() + kAnchorFailureRetryDelay;
+  }
+}
+
+void EmbedderRegistry::scrub_models() {
+  MutexLock lock(mutex_);
+  const std::map<SpaceId, Entry> entries = entries_;
+  lock.unlock();
+  for (const auto& [space, entry] : entries) {
+    if (entry.loaded && (!entry.loaded->standby.get_bundle()->are_tables_intact() ||
+                         !list_damaged_scorers(entry.scorers).empty())) {
+      entry.loaded->live->mark_drifted(
+          {Detector::kScrub, "a table of the model in memory differs from its checksum"});
+    }
   }
 }
 

@@ -56,6 +56,8 @@ class EmbedderRegistry {
     std::shared_ptr<const LoadedSpace> loaded;
     std::optional<proto::DriftIncident> incident;  // Set from a drift until the reinstall.
     TimePoint next_install_time{};
+    // Of every install. An index keeps the scorer with which it was created.
+    std::vector<std::weak_ptr<const SpaceScorer>> scorers;
   };
 
   MonitoredEmbedder::DriftHandler make_drift_handler(SpaceId space);
@@ -63,6 +65,8 @@ class EmbedderRegistry {
   Status install_model(const Entry& entry);
   void record_failed_install(const Entry& entry, SpaceId measured_space);
   void probe_embedders();
+  // Reinstalls each model that has a damaged table in memory.
+  void scrub_models();
 
   IncidentLog& incidents_;
   const ModelLoader load_model_;

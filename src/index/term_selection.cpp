@@ -1,46 +1,52 @@
 #include "index/term_selection.h"
 
-#include <ranges>
-
 #include "index/cells/cell_column.h"
 #include "index/cells/layout/cell_layout.h"
 
 namespace driftless {
 namespace {
 
-// Returns the slots of an intact partition that have all the keys.
-std::vector<Slot> intersect_postings(const Partition& partition, std::span<const TermKey> keys) {
-  std::vector<PostingList> lists;
-  for (const TermKey key : keys) {
-    if (lists.emplace_back(partition.postings.find_list(key)).bytes == nullptr) {
-      return {};
-    }
-  }
+// Returns the slots of an intact partition that satisfy all clauses.
+std::vector<Slot> intersect_postings(const Partition& partition, const TermClauses& clauses) {
   SlotSet selection;
   selection.lanes.fill(~LaneMask{0});
   selection.tiles.fill(~uint64_t{0});
   const auto buffer = std::make_unique_for_overwrite<Slot[]>(partition.tile_count * kTileRowCount + 1);
-  size_t count = 0;
-  // Rarer terms have greater keys.
-  for (const PostingList list : lists | std::views::reverse) {
-    count = list.select_slots(selection, buffer.get());
-    selection = {};
-    std::for_each_n(buffer.get(), count, [&](Slot slot) { selection.insert(slot); });
+  std::vector<Slot> slots;
+  for (const std::vector<TermKey>& clause : clauses) {
+    const SlotSet candidates = std::exchange(selection, {});
+    slots.clear();
+    for (const TermKey key : clause) {
+      const PostingList list = partition.postings.find_list(key);
+      const size_t count = list.bytes == nullptr ? 0 : list.select_slots(candidates, buffer.get());
+      for (const Slot slot : std::span(buffer.get(), count)) {
+        if (!selection.contains(slot)) {
+          selection.insert(slots.emplace_back(slot));
+        }
+      }
+    }
+    if (slots.empty()) {
+      break;
+    }
   }
-  return {buffer.get(), buffer.get() + count};
+  return slots;
+}
+
+bool satisfies_clauses(const CellPassage& passage, const TermClauses& clauses) {
+  return std::ranges::all_of(clauses, [&](const std::vector<TermKey>& clause) {
+    return std::ranges::any_of(clause,
+                               [&](TermKey key) { return std::ranges::binary_search(passage.terms, key); });
+  });
 }
 
 }  // namespace
 
-void retain_rows_with_terms(const IndexSnapshot& snapshot, std::span<const TermKey> keys,
+void retain_rows_with_terms(const IndexSnapshot& snapshot, const TermClauses& clauses,
                             std::span<RowBitmap> rows) {
   const CellAxes* axes = snapshot.get_scorer()->find_cell_axes();
-  if (axes == nullptr || keys.empty()) {
+  if (axes == nullptr || clauses.empty()) {
     return;
   }
-  std::vector<TermKey> sorted_keys(keys.begin(), keys.end());
-  std::ranges::sort(sorted_keys);
-  sorted_keys.erase(std::unique(sorted_keys.begin(), sorted_keys.end()), sorted_keys.end());
   const std::vector<SegmentView>& segments = snapshot.get_segments();
   std::vector<RowBitmap> matches;
   matches.reserve(segments.size());
@@ -63,7 +69,7 @@ void retain_rows_with_terms(const IndexSnapshot& snapshot, std::span<const TermK
         layout.visit_rows(partition, insert_row);
         continue;
       }
-      for (const Slot slot : intersect_postings(partition, sorted_keys)) {
+      for (const Slot slot : intersect_postings(partition, clauses)) {
         std::ranges::for_each(partition.get_rows(partition.find_range(slot)->get_element(slot)), insert_row);
       }
     }
@@ -74,7 +80,7 @@ void retain_rows_with_terms(const IndexSnapshot& snapshot, std::span<const TermK
     for (uint32_t row = find_row(view, covered_end); row < view.row_count; ++row) {
       if (rows[index].contains(row) && is_row_visible(view, row)) {
         DRIFTLESS_CHECK(decode_cell_passage(get_encoded_vector(view, row), *axes, passage));
-        if (std::ranges::includes(passage.terms, sorted_keys)) {
+        if (satisfies_clauses(passage, clauses)) {
           matches[index].insert(row);
         }
       }

@@ -8,9 +8,9 @@
 
 namespace driftless {
 
-// rows has one bitmap per segment. Erases visible rows that lack one of the keys, and never one that has them
-// all. It does nothing in formats 1 and 2, and keeps the rows of a damaged partition.
-void retain_rows_with_terms(const IndexSnapshot& snapshot, std::span<const TermKey> keys,
+// rows has one bitmap per segment. Erases visible rows that fail one of the clauses, and never one that
+// satisfies them all. It does nothing in formats 1 and 2, and keeps the rows of a damaged partition.
+void retain_rows_with_terms(const IndexSnapshot& snapshot, const TermClauses& clauses,
                             std::span<RowBitmap> rows);
 
 }  // namespace driftless

@@ -1,11 +1,31 @@
 #include "scoring/space_scorer.h"
 
+#include "common/hash.h"
+
 namespace driftless {
 namespace {
 
 constexpr double kUnitDotProduct = 127 * 127;
 
 }  // namespace
+
+SpaceScorer::SpaceScorer(CellAxes cell_axes)
+    : cell_axes_(std::move(cell_axes)), checksum_(compute_checksum()) {}
+
+uint64_t SpaceScorer::compute_checksum() const {
+  const CellAxes* axes = find_cell_axes();
+  return axes == nullptr ? 0
+                         : hash_bytes({reinterpret_cast<const char*>(axes->axes.data()),
+                                       axes->axes.size() * sizeof(Code)},
+                                      uint64_t{axes->cell_count} << 32 | axes->axis_count);
+}
+
+void SpaceScorer::restore_axes(const SpaceScorer& pristine) const {
+  if (cell_axes_) {
+    cell_axes_->replace_value(*pristine.find_cell_axes());
+  }
+  checksum_ = pristine.checksum_.load();
+}
 
 double SpaceScorer::compute_score(uint32_t distance) const {
   return cell_axes_ ? (kZeroScoreDistance - static_cast<double>(distance)) / kUnitDotProduct

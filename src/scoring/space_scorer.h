@@ -7,27 +7,37 @@
 #include <optional>
 #include <string_view>
 
+#include "common/concurrency/replaceable_value.h"
 #include "scoring/cell_vector.h"
 
 namespace driftless {
 
-// The part of a model that defines its distances. Immutable, and so thread-safe.
+// The part of a model that defines its distances. Thread-safe.
 class SpaceScorer {
  public:
   // Formats 1 and 2: a vector is a Code, and the distance is the squared Euclidean one.
   SpaceScorer() = default;
   // Format 3.
-  explicit SpaceScorer(CellAxes cell_axes) : cell_axes_(std::move(cell_axes)) {}
+  explicit SpaceScorer(CellAxes cell_axes);
 
   // Returns null for formats 1 and 2.
-  const CellAxes* find_cell_axes() const { return cell_axes_ ? &*cell_axes_ : nullptr; }
+  const CellAxes* find_cell_axes() const { return cell_axes_ ? &cell_axes_->get_value() : nullptr; }
+
+  // Whether the axes in memory still have their checksum.
+  bool is_intact() const { return compute_checksum() == checksum_; }
+  // Replaces the axes by those of `pristine`, a scorer of the same space, for every index that holds this
+  // one.
+  void restore_axes(const SpaceScorer& pristine) const;
 
   // Returns the score that the API reports. It falls as the distance grows, and is a cosine, plus
   // the weights of the matched terms in format 3.
   double compute_score(uint32_t distance) const;
 
  private:
-  std::optional<CellAxes> cell_axes_;
+  uint64_t compute_checksum() const;
+
+  mutable std::optional<ReplaceableValue<CellAxes>> cell_axes_;
+  mutable std::atomic<uint64_t> checksum_ = 0;
 };
 
 using SpaceScorerPointer = std::shared_ptr<const SpaceScorer>;

@@ -13,13 +13,15 @@ namespace {
 void check_required_terms(std::span<const std::string> phrases, std::string_view text) {
   static const Embedder embedder(create_seeded_model(0, 3), list_embedding_kernels().back());
   const ModelBundle& model = *embedder.get_bundle();
-  const std::vector<std::string_view> words = list_required_words(model, phrases);
   CellPassage passage;
   DRIFTLESS_CHECK(decode_cell_passage(embedder.embed_passages({&text, 1}).front(),
                                       *model.get_scorer()->find_cell_axes(), passage));
-  const std::vector<TermKey> keys = select_required_terms(model, embedder.embed_passages(words)).value();
-  for (const TermKey key : keys) {
-    DRIFTLESS_CHECK(std::ranges::binary_search(passage.terms, key));
+  const auto embed_passages = [](std::span<const std::string_view> texts) {
+    return embedder.embed_verified(texts, TextRole::kPassage);
+  };
+  const TermClauses clauses = select_required_terms(model, phrases, embed_passages).value();
+  for (const std::vector<TermKey>& clause : clauses) {
+    DRIFTLESS_CHECK(std::ranges::find_first_of(clause, passage.terms) != clause.end());
   }
 }
 

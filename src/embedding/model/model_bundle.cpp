@@ -2,10 +2,33 @@
 
 #include "common/files/file.h"
 #include "common/hash.h"
+#include "embedding/cells/term_model.h"
+#include "embedding/model/byte_view.h"
 #include "embedding/model/model_checksums.h"
 #include "embedding/model/model_contents.h"
 
 namespace driftless {
+namespace {
+
+uint64_t compute_vocabulary_checksum(const ModelContents& contents) {
+  return contents.parameters.tokenizer.vocabulary->compute_table_checksum(0);
+}
+
+uint64_t compute_weights_checksum(const ModelContents& contents) {
+  const TermStatistics& statistics = contents.statistics;
+  uint64_t checksum =
+      hash_bytes(view_array_bytes(statistics.inverse_frequencies),
+                 uint64_t{statistics.unknown_inverse_frequency} << 32 | statistics.mean_token_count);
+  if (contents.parameters.terms) {
+    const TermTables& tables = contents.parameters.terms->get_tables();
+    checksum =
+        hash_bytes(view_array_bytes(tables.word_weights), tables.pairs->compute_table_checksum(checksum));
+    checksum = hash_bytes(view_array_bytes(tables.pair_weights), checksum);
+  }
+  return checksum;
+}
+
+}  // namespace
 
 ModelBundle::ModelBundle(std::string bytes, ModelContents contents)
     : bytes_(std::move(bytes)),
@@ -17,7 +40,9 @@ ModelBundle::ModelBundle(std::string bytes, ModelContents contents)
       space_(compute_space_id(digest_, anchor_tree_.get_root())),
       scorer_(contents_->parameters.cells
                   ? std::make_shared<SpaceScorer>(contents_->parameters.cells->get_axes())
-                  : std::make_shared<SpaceScorer>()) {}
+                  : std::make_shared<SpaceScorer>()),
+      vocabulary_checksum_(compute_vocabulary_checksum(*contents_)),
+      weights_checksum_(compute_weights_checksum(*contents_)) {}
 
 ModelBundle::~ModelBundle() = default;
 
@@ -35,6 +60,15 @@ Result<ModelBundlePointer> ModelBundle::load(const std::filesystem::path& path) 
     return make_error(bundle.error().code, "{}: {}", path.string(), bundle.error().message);
   }
   return bundle;
+}
+
+bool ModelBundle::is_tokenizer_intact() const {
+  return contents_->parameters.tokenizer.characters->is_intact() &&
+         compute_vocabulary_checksum(*contents_) == vocabulary_checksum_;
+}
+
+bool ModelBundle::are_tables_intact() const {
+  return is_tokenizer_intact() && compute_weights_checksum(*contents_) == weights_checksum_;
 }
 
 bool ModelBundle::has_readable_words() const {

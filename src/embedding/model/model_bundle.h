@@ -42,6 +42,11 @@ class ModelBundle {
   // Whether the anchors spell out words of the passages that the model was fitted on.
   bool has_readable_words() const;
 
+  // Both compare tables in memory with their checksums, which the witness path does not. The first covers
+  // those that decide a word's terms. The second adds the term weights and the re-ranking statistics.
+  bool is_tokenizer_intact() const;
+  bool are_tables_intact() const;
+
   // kAnchorCount texts, and the codes that a healthy embedder gives them. Anchor 0 is the sentinel.
   std::span<const std::string_view> get_anchor_texts() const { return anchor_texts_; }
   std::span<const Code> get_anchor_codes() const;
@@ -63,6 +68,8 @@ class ModelBundle {
   AnchorTree anchor_tree_;
   SpaceId space_;
   SpaceScorerPointer scorer_;
+  uint64_t vocabulary_checksum_;
+  uint64_t weights_checksum_;
 };
 
 }  // namespace driftless

@@ -1,6 +1,8 @@
 // Translates phrases into terms of model format 3, whose postings narrow the passages that may have them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "embedding/model/model_bundle.h"
@@ -9,14 +11,15 @@
 
 namespace driftless {
 
-// phrases are results of normalize_words(). Returns their words that the model's tokenizer reads alike in
-// every context, so that a passage with the phrases has all terms of each word's own passage vector. Returns
-// none for a model without terms.
-std::vector<std::string_view> list_required_words(const ModelBundle& model,
-                                                  std::span<const std::string> phrases);
+// Returns the model's passage vector of each text.
+using PassageEncoder =
+    absl::FunctionRef<Result<std::vector<EncodedVector>>(std::span<const std::string_view> texts)>;
 
-// word_vectors are the passage vectors of those words. Returns a few of their terms, the rarest first.
-[[nodiscard]] Result<std::vector<TermKey>> select_required_terms(const ModelBundle& model,
-                                                                 std::span<const EncodedVector> word_vectors);
+// phrases are results of normalize_words(). Returns clauses that each passage with all of the phrases
+// satisfies, those of the rarest word first. Returns none for a model without terms. Fails with kDrifted if
+// the tokenizer is damaged in memory.
+[[nodiscard]] Result<TermClauses> select_required_terms(const ModelBundle& model,
+                                                        std::span<const std::string> phrases,
+                                                        PassageEncoder embed_passages);
 
 }  // namespace driftless

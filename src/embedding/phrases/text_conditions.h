@@ -7,18 +7,16 @@
 #include <string_view>
 #include <vector>
 
-#include "embedding/text/character_table.h"
+#include "embedding/phrases/phrase_characters.h"
 
 namespace driftless {
 
 inline constexpr size_t kMaxPhraseCount = 64;  // In each of the two lists.
 inline constexpr size_t kMaxPhraseBytes = 4096;
 
-// The first call builds the table, which takes tens of milliseconds, so servers call it at their start.
-const CharacterTable& get_phrase_characters();
-
 // Returns the words of text without case and accents, with one space before, between and after them. Each
-// character of a script without spaces is a word. The result is valid until this thread's next call.
+// character of a script without spaces is a word, with its marks. The result is valid until this thread's
+// next call.
 std::string_view normalize_words(std::string_view text);
 
 // The phrases are results of normalize_words().

@@ -91,6 +91,31 @@ bool is_dropped(utf8proc_int32_t code_point) {
   return property->combining_class != 0 || property->ignorable;
 }
 
+// The reorderable marks that distinguish words: the voicing marks of kana, the viramas, and the vowels and
+// tone marks of Telugu, Thai, Lao, Tibetan and Myanmar.
+bool is_distinctive_mark(uint32_t code_point) {
+  const int combining_class =
+      utf8proc_get_property(static_cast<utf8proc_int32_t>(code_point))->combining_class;
+  return combining_class == 8 || combining_class == 9 || (combining_class >= 84 && combining_class <= 132) ||
+         code_point == 0x1037;
+}
+
+CharacterClass classify_for_phrases(uint32_t code_point) {
+  if (utf8proc_category(static_cast<utf8proc_int32_t>(code_point)) == UTF8PROC_CATEGORY_SO) {
+    return CharacterClass::kSeparator;
+  }
+  // A model drops such a mark, so it must not end a run.
+  return is_distinctive_mark(code_point) ? CharacterClass::kWord : classify_code_point(code_point);
+}
+
+// The end of a page or a paragraph counts as a blank line.
+size_t count_line_breaks(uint32_t code_point) {
+  if (code_point == '\f' || code_point == 0x2029) {
+    return 2;
+  }
+  return code_point == '\n' || code_point == '\v' || code_point == 0x85 || code_point == 0x2028 ? 1 : 0;
+}
+
 // True for footnote numbers, fractions and symbols, which are no part of an adjacent word even if they
 // decompose to letters or digits.
 bool is_detached(utf8proc_int32_t code_point) {
@@ -115,14 +140,14 @@ utf8proc_int32_t fold_script_variant(utf8proc_int32_t code_point) {
 }
 
 // Appends the case-folded compatibility decomposition of code_point, iterated to its fixed point.
-void append_normalized(utf8proc_int32_t code_point, std::vector<uint32_t>& output) {
+void append_normalized(utf8proc_int32_t code_point, bool is_for_phrases, std::vector<uint32_t>& output) {
   for (const TypesettingRule& rule : kTypesettingRules) {
     if (rule.code_points.find(static_cast<char32_t>(code_point)) != std::u32string_view::npos) {
       output.insert(output.end(), rule.replacement.begin(), rule.replacement.end());
       return;
     }
   }
-  if (is_dropped(code_point)) {
+  if (is_dropped(code_point) && !(is_for_phrases && is_distinctive_mark(code_point))) {
     return;
   }
   std::array<utf8proc_int32_t, CharacterTable::kMaxReplacementLength> parts;
@@ -133,7 +158,7 @@ void append_normalized(utf8proc_int32_t code_point, std::vector<uint32_t>& outpu
     DRIFTLESS_CHECK(part_count > 0 && part_count <= std::ssize(parts));
     if (part_count > 1 || parts[0] != code_point) {
       for (const utf8proc_int32_t part : std::span(parts).first(part_count)) {
-        append_normalized(part, output);
+        append_normalized(part, is_for_phrases, output);
       }
       return;
     }
@@ -161,11 +186,22 @@ CharacterClass classify_code_point(uint32_t code_point) {
 }
 
 CharacterTable::CharacterTable(std::vector<uint32_t> entries, std::vector<uint32_t> replacements)
-    : entries_(std::move(entries)),
-      replacements_(std::move(replacements)),
-      checksum_(hash_bytes(view_array_bytes(entries_), hash_bytes(view_array_bytes(replacements_)))) {}
+    : entries_(std::move(entries)), replacements_(std::move(replacements)), checksum_(compute_checksum()) {}
+
+uint64_t CharacterTable::compute_checksum() const {
+  return hash_bytes(view_array_bytes(entries_), hash_bytes(view_array_bytes(replacements_)));
+}
 
 CharacterTable CharacterTable::build(uint32_t format_version) {
+  return build_table(format_version, /*is_for_phrases=*/false);
+}
+
+CharacterTable CharacterTable::build_for_phrases() {
+  return build_table(/*format_version=*/3, /*is_for_phrases=*/true);
+}
+
+CharacterTable CharacterTable::build_table(uint32_t format_version, bool is_for_phrases) {
+  const auto classify_character = is_for_phrases ? classify_for_phrases : classify_code_point;
   std::vector<uint32_t> entries(kEntryCount);
   std::vector<uint32_t> replacements;
   std::vector<uint32_t> normalized;
@@ -174,12 +210,15 @@ CharacterTable CharacterTable::build(uint32_t format_version) {
       continue;  // The tokenizer does not look up printable ASCII.
     }
     normalized.clear();
-    append_normalized(static_cast<utf8proc_int32_t>(code_point), normalized);
+    append_normalized(static_cast<utf8proc_int32_t>(code_point), is_for_phrases, normalized);
+    if (is_for_phrases && count_line_breaks(code_point) != 0) {
+      normalized.assign(count_line_breaks(code_point), kLineBreak);
+    }
     if (format_version >= 3) {
       std::ranges::transform(normalized, normalized.begin(), fold_script_variant);
     }
     if (normalized.size() == 1 && normalized[0] == code_point && code_point != kOptionalHyphen) {
-      entries[code_point] = to_underlying(classify_code_point(code_point));
+      entries[code_point] = to_underlying(classify_character(code_point));
       continue;
     }
     const auto is_word = [](uint32_t part) { return classify_code_point(part) == CharacterClass::kWord; };
@@ -190,7 +229,7 @@ CharacterTable CharacterTable::build(uint32_t format_version) {
     entries[code_point] =
         replacements.size() << 8 | normalized.size() << 2 | to_underlying(CharacterClass::kReplaced);
     for (const uint32_t part : normalized) {
-      replacements.push_back(part << 8 | to_underlying(classify_code_point(part)));
+      replacements.push_back(part << 8 | to_underlying(classify_character(part)));
     }
   }
   if (format_version >= 3) {

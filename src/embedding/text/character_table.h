@@ -28,6 +28,8 @@ class CharacterTable {
   static constexpr uint32_t kMaxReplacementLength = 63;
   // As a replacement, this code point stands for nothing and removes the ASCII whitespace that follows.
   static constexpr uint32_t kOptionalHyphen = 0x1F;
+  // The table of phrases replaces the end of a line by this separator.
+  static constexpr char kLineBreak = 0x7F;
 
   // An entry holds the class in bits 0-1, and for kReplaced a length in bits 2-7 and an offset into
   // replacements in bits 8-31. A replacement holds its class in bits 0-1 and its code point in bits 8-31.
@@ -36,6 +38,9 @@ class CharacterTable {
   // Derives the table from utf8proc's Unicode data. From format 3 on, it also folds the variants of Arabic
   // letters and the digits of every script, and admits key literals.
   static CharacterTable build(uint32_t format_version = 3);
+  // Unlike the table of format 3, it separates words at symbols, and keeps line breaks and the marks that are
+  // no accents. Apart from those marks, each of its runs is also a run under that table.
+  static CharacterTable build_for_phrases();
 
   // Checks a table that was read from a file. The other methods require a valid table.
   [[nodiscard]] Status validate() const;
@@ -59,8 +64,13 @@ class CharacterTable {
   const std::vector<uint32_t>& get_entries() const { return entries_; }
   const std::vector<uint32_t>& get_replacements() const { return replacements_; }
   uint64_t get_checksum() const { return checksum_; }
+  // Whether the table in memory still has its checksum.
+  bool is_intact() const { return compute_checksum() == checksum_; }
 
  private:
+  static CharacterTable build_table(uint32_t format_version, bool is_for_phrases);
+  uint64_t compute_checksum() const;
+
   std::vector<uint32_t> entries_;
   std::vector<uint32_t> replacements_;
   uint64_t checksum_;

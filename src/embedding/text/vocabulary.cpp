@@ -46,6 +46,17 @@ Result<std::shared_ptr<const Vocabulary>> Vocabulary::create(std::vector<uint64_
                     key_count);
 }
 
+uint64_t Vocabulary::compute_table_checksum(uint64_t seed) const {
+  const std::array<uint64_t, 7> fields = {keys_.size(),
+                                          stop_word_count_,
+                                          hashed_row_count_,
+                                          key_mask_,
+                                          bucket_shift_,
+                                          slot_shift_,
+                                          hash_bytes(view_array_bytes(multipliers_), seed)};
+  return hash_bytes(view_array_bytes(slots_), hash_bytes(view_array_bytes(fields)));
+}
+
 bool Vocabulary::build_table(unsigned slot_bits) {
   slot_shift_ = 64 - slot_bits;
   bucket_shift_ = slot_shift_ + kSlotsPerBucketBits;

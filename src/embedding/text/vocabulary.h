@@ -85,6 +85,8 @@ class Vocabulary {
   uint64_t get_checksum() const {
     return checksum_;
   }
+  // Of everything that a lookup reads, as it is in memory.
+  uint64_t compute_table_checksum(uint64_t seed) const;
 
  private:
   static constexpr std::array<uint64_t, 256> kMultipliers = [] {

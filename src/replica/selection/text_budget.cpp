@@ -5,19 +5,17 @@
 namespace driftless {
 namespace {
 
-// A node that takes longer than this for each text is busy with other work.
-constexpr Duration kMaxReadTime = std::chrono::microseconds(20);
 // About what one core of an idle node takes for a cached text.
 constexpr Duration kIdleReadTime = std::chrono::microseconds(2);
 
 }  // namespace
 
-Error make_budget_error(const TextBudget& budget, const TextProgress& progress, TimePoint now) {
-  const Duration limit = budget.deadline - budget.start_time;
-  const bool is_busy = now - budget.start_time > kMaxReadTime * progress.read_count;
-  const bool fits_idle_node =
-      kIdleReadTime * (progress.read_count + progress.remaining_count) <= limit * progress.core_count;
-  if (is_busy && fits_idle_node) {
+Error make_budget_error(const TextBudget& budget, const TextProgress& progress) {
+  const Duration limit = budget.client_timeout.value_or(budget.deadline - budget.start_time);
+  // Unlike the elapsed time, the processor time hardly depends on the node's other work.
+  const Duration read_time =
+      std::max<Duration>(kIdleReadTime, progress.cpu_time / std::max<size_t>(progress.read_count, 1));
+  if (read_time * (progress.read_count + progress.remaining_count) <= limit * progress.core_count) {
     return {ErrorCode::kOverloaded, "a node is too busy to evaluate contains and excludes in time"};
   }
   return {ErrorCode::kInvalidArgument,

@@ -50,7 +50,8 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
                                  TimePoint start_time, TimePoint deadline) {
   const std::shared_ptr<const std::string> filter = std::move(query.filter_text);
   Result<TextSelection> selection = TextSelection::create(
-      workers, shards, *filter, {start_time, std::min(deadline, query.refusal_time), query.is_cancelled});
+      workers, shards, *filter,
+      {start_time, std::min(deadline, query.refusal_time), query.is_cancelled, query.client_timeout});
   DRIFTLESS_RETURN_IF_ERROR(selection);
   const auto search_rows = [&](IndexQuery row_query, const SegmentRows& rows) {
     row_query.accepted_rows = std::make_shared<SegmentRows>(rows);

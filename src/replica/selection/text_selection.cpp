@@ -19,27 +19,10 @@ constexpr size_t kReadsPerPick = 2048;
 // The reading rate predicts the total time once it has been measured for this share of the budget.
 constexpr int kBudgetPerRateMeasurement = 4;
 
-// A drifted tokenizer would give other terms and so lose matches, which the witness path rules out.
-Result<TermKeys> find_required_terms(DriftService& drift, SpaceId space,
-                                     std::span<const std::string> phrases) {
-  const ModelBundlePointer model = drift.find_model(space);
-  const std::vector<std::string_view> words =
-      model ? list_required_words(*model, phrases) : std::vector<std::string_view>();
-  if (words.empty()) {
-    return {};
-  }
-  return drift.embed_verified(space, words, TextRole::kPassage, Detector::kQueryWitness)
-      .and_then(
-          [&](const std::vector<EncodedVector>& vectors) { return select_required_terms(*model, vectors); })
-      .map_error([](const Error& error) {
-        return Error{ErrorCode::kUnavailable, error.message};
-      });
-}
-
-// A row needs its text read only if it has all terms of one of the returned sets. Any other row lacks a
-// required phrase or, if there is none, has no excluded phrase.
-Result<std::vector<TermKeys>> list_candidate_terms(DriftService& drift, SpaceId space,
-                                                   const TextConditions& conditions) {
+// A row needs its text read only if it satisfies all clauses of one of the returned sets. Any other row lacks
+// a required phrase or, if there is none, has no excluded phrase.
+Result<std::vector<TermClauses>> list_candidate_terms(DriftService& drift, SpaceId space,
+                                                      const TextConditions& conditions) {
   std::vector<std::span<const std::string>> phrase_sets;
   if (conditions.required_phrases.empty()) {
     for (const std::string& phrase : conditions.excluded_phrases) {
@@ -48,10 +31,23 @@ Result<std::vector<TermKeys>> list_candidate_terms(DriftService& drift, SpaceId 
   } else {
     phrase_sets.emplace_back(conditions.required_phrases);
   }
-  std::vector<TermKeys> alternatives;
+  std::vector<TermClauses> alternatives;
+  const ModelBundlePointer model = drift.find_model(space);
+  if (!model) {
+    return alternatives;
+  }
+  // A drifted tokenizer would give other terms and so lose matches, which the witness path rules out.
+  const auto embed_passages = [&](TextSpan texts) {
+    return drift.embed_verified(space, texts, TextRole::kPassage, Detector::kQueryWitness);
+  };
   for (const std::span<const std::string> phrases : phrase_sets) {
-    Result<TermKeys> terms = find_required_terms(drift, space, phrases);
-    DRIFTLESS_RETURN_IF_ERROR(terms);
+    Result<TermClauses> terms = select_required_terms(*model, phrases, embed_passages);
+    if (!terms) {
+      if (terms.error().code == ErrorCode::kDrifted) {
+        drift.report_drift(space, {Detector::kQueryWitness, terms.error().message});
+      }
+      return make_error(ErrorCode::kUnavailable, "{}", terms.error().message);
+    }
     alternatives.push_back(std::move(*terms));
   }
   return alternatives;
@@ -66,7 +62,7 @@ Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<Se
   selection.conditions_ = detach_text_conditions(filter);
   const Result<Filter> metadata_filter = parse_filter_text(filter);
   DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
-  Result<std::vector<TermKeys>> alternatives = list_candidate_terms(
+  Result<std::vector<TermClauses>> alternatives = list_candidate_terms(
       workers.get_drift(), selection.shards_.front().snapshot->get_space(), selection.conditions_);
   DRIFTLESS_RETURN_IF_ERROR(alternatives);
   selection.pending_terms_ = std::move(*alternatives);
@@ -102,7 +98,7 @@ void TextSelection::narrow_candidates() {
     return;
   }
   SegmentRows rows_without_phrases = candidates_;
-  for (const TermKeys& terms : std::exchange(pending_terms_, {})) {
+  for (const TermClauses& terms : std::exchange(pending_terms_, {})) {
     SegmentRows rows_with_terms = rows_without_phrases;
     for (std::span<RowBitmap> rest = rows_with_terms; const SelectedShard& shard : shards_) {
       const size_t segment_count = shard.snapshot->get_segments().size();
@@ -195,8 +191,14 @@ Status TextSelection::read_batches(std::vector<Batch> batches) {
     read_count_ += batch.rows.size();
     read_counter.Increment(static_cast<double>(batch.rows.size()));
   }
+  const CharacterTable& characters = get_phrase_characters();
   workers_.run_tasks(batches.size(), [&](size_t index) { read_batch(batches[index]); });
+  DRIFTLESS_RETURN_IF_ERROR(verify_phrase_characters(characters));
   for (const Batch& batch : batches) {
+    read_cpu_time_ += batch.cpu_time;
+  }
+  for (const Batch& batch : batches) {
+    DRIFTLESS_RETURN_IF_ERROR(batch.is_interrupted ? check_budget() : Status());
     DRIFTLESS_RETURN_IF_ERROR(batch.status);
     match_count_ += batch.rows.size();
     for (const uint32_t row : batch.rows) {
@@ -207,6 +209,7 @@ Status TextSelection::read_batches(std::vector<Batch> batches) {
 }
 
 void TextSelection::read_batch(Batch& batch) const {
+  const Duration start_cpu_time = get_thread_cpu_time();
   const auto& [view, data] = segments_[batch.segment_index];
   const auto get_version = std::bind_front(&Segment::get_version, view->segment.get());
   std::vector<uint32_t> rows = std::exchange(batch.rows, {});
@@ -215,10 +218,12 @@ void TextSelection::read_batch(Batch& batch) const {
   std::ranges::transform(rows, versions.begin(), get_version);
   batch.status =
       visit_stored_passages(*data->store, versions, [&](size_t index, const proto::StoredPassage& passage) {
-        if (conditions_.matches_text(passage.text())) {
+        batch.is_interrupted = budget_.has_ended(Clock::now());
+        if (!batch.is_interrupted && conditions_.matches_text(passage.text())) {
           batch.rows.push_back(rows[index]);
         }
       });
+  batch.cpu_time = get_thread_cpu_time() - start_cpu_time;
 }
 
 Status TextSelection::check_budget(size_t remaining_count, Duration remaining_work) const {
@@ -230,7 +235,7 @@ Status TextSelection::check_budget(size_t remaining_count, Duration remaining_wo
     return {};
   }
   return tl::unexpected(
-      make_budget_error(budget_, {read_count_, remaining_count, workers_.get_core_count()}, now));
+      make_budget_error(budget_, {read_count_, remaining_count, workers_.get_core_count(), read_cpu_time_}));
 }
 
 }  // namespace driftless

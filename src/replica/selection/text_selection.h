@@ -14,8 +14,6 @@
 
 namespace driftless {
 
-using TermKeys = std::vector<TermKey>;
-
 struct SelectedShard {
   ShardId shard{};
   IndexSnapshotPointer snapshot;
@@ -56,6 +54,8 @@ class TextSelection {
     size_t segment_index = 0;
     std::vector<uint32_t> rows;  // After read_batch, only the matches.
     Status status;
+    Duration cpu_time{};
+    bool is_interrupted = false;  // The budget ended before its last text.
   };
 
   TextSelection(TextWorkers& workers, std::vector<SelectedShard> shards, TextBudget budget)
@@ -72,7 +72,7 @@ class TextSelection {
   std::vector<SelectedShard> shards_;
   TextBudget budget_;
   TextConditions conditions_;
-  std::vector<TermKeys> pending_terms_;  // For narrow_candidates().
+  std::vector<TermClauses> pending_terms_;  // For narrow_candidates().
   std::vector<SegmentSource> segments_;
   absl::flat_hash_map<const Segment*, size_t> segment_indexes_;
   SegmentRows candidates_;
@@ -80,6 +80,7 @@ class TextSelection {
   size_t candidate_count_ = 0;  // Including deleted rows.
   size_t read_count_ = 0;
   size_t match_count_ = 0;
+  Duration read_cpu_time_{};
 };
 
 }  // namespace driftless

@@ -21,6 +21,7 @@ class TextWorkers {
         core_count_(core_count),
         pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {
     pool_.submit(get_phrase_characters);
+    pool_.submit(get_model_characters_checksum);
   }
 
   // Fails with kOverloaded if too many requests are unfinished.

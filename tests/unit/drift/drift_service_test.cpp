@@ -6,6 +6,8 @@
 
 #include "common/files/file.h"
 #include "drift/model_collector.h"
+#include "embedding/cells/term_model.h"
+#include "embedding/model/model_contents.h"
 #include "unit/drift/test_process.h"
 
 namespace driftless {
@@ -101,6 +103,32 @@ TEST_F(DriftServiceTest, restores_a_model_file_that_is_replaced_on_disk) {
   ASSERT_TRUE(wait_for_repair(1));
   EXPECT_EQ(first.list_incidents()[0].detector(), "model_file");
   EXPECT_TRUE(store.load(digest));
+}
+
+// A memory fault races with every reader.
+template <typename Value>
+[[gnu::no_sanitize("thread"), gnu::noinline]] void flip_bit(const Value& value) {
+  const_cast<Value&>(value) ^= 1;
+}
+
+TEST_F(DriftServiceTest, restores_the_scorer_that_an_index_holds_after_each_flipped_bit) {
+  const SpaceScorerPointer scorer = first.get_drift().find_model(space)->get_scorer();
+  const std::vector<Code> expected_axes = scorer->find_cell_axes()->axes;
+  for (const size_t incident_count : {1, 2}) {
+    flip_bit(scorer->find_cell_axes()->axes.back()[0]);
+    ASSERT_TRUE(wait_for_repair(incident_count));
+    EXPECT_EQ(first.list_incidents().back().detector(), "scrub");
+    EXPECT_TRUE(scorer->find_cell_axes()->axes == expected_axes);
+  }
+}
+
+TEST_F(DriftServiceTest, reinstalls_a_model_with_a_flipped_bit_that_no_anchor_reads) {
+  const auto get_parameters = [&] { return first.get_drift().find_model(space)->get_contents().parameters; };
+  flip_bit(get_parameters().tokenizer.characters->get_entries()[0xE000]);
+  ASSERT_TRUE(wait_for_repair(1));
+  flip_bit(get_parameters().terms->get_tables().word_weights.back());
+  ASSERT_TRUE(wait_for_repair(2));
+  EXPECT_TRUE(first.get_drift().find_model(space)->are_tables_intact());
 }
 
 TEST_F(DriftServiceTest, returns_right_codes_through_every_kind_of_drift_and_reinstalls) {

@@ -7,6 +7,7 @@
 
 #include "embedding/embedder.h"
 #include "embedding/model/model_builder.h"
+#include "embedding/model/model_contents.h"
 
 namespace driftless {
 namespace {
@@ -17,9 +18,27 @@ std::vector<std::string> generate_texts(size_t text_count, uint32_t seed) {
       "non",    "compete", "coca",      "cola",        "the",          "of",
       "l",      "c",       "10",        "000",         "2b",           "fees12",
       "fees",   "term",    "terminate", "termination", "terminations", "Soci\u00e9t\u00e9",
-      "\u5408", "\u540c",  "\u00b9",    "\ufb01nal",   "\u0434\u0430", "\u0663"};
-  constexpr std::array kSeparators{" ",  " ", " ", "-", "-", "-\n  ", ".", ",",
-                                   ". ", "",  "'", "/", "(", ")(",    "_", "\u00ad"};
+      "\u5408", "\u540c",  "\u00b9",    "\ufb01nal",   "\u0434\u0430", "\u0663",
+      "\u30d1", "\u0e2a",  "\u0e39",    "\u0e34",      "\u0915\u094d", "in"};
+  constexpr std::array kSeparators{" ",
+                                   " ",
+                                   " ",
+                                   "-",
+                                   "-",
+                                   "-\n  ",
+                                   ".",
+                                   ",",
+                                   ". ",
+                                   "",
+                                   "'",
+                                   "/",
+                                   "(",
+                                   ")(",
+                                   "_",
+                                   "\u00ad",
+                                   "\u00b0",
+                                   "-\n",
+                                   "-\r\n\n                                                            "};
   std::mt19937 random(seed);
   std::vector<std::string> texts(text_count);
   for (std::string& text : texts) {
@@ -30,10 +49,28 @@ std::vector<std::string> generate_texts(size_t text_count, uint32_t seed) {
   return texts;
 }
 
-std::vector<TermKey> find_required_terms(const Embedder& embedder, std::string_view phrase) {
+Result<TermClauses> find_required_terms(const Embedder& embedder, std::string_view phrase) {
   const std::array phrases{std::string(normalize_words(phrase))};
-  const ModelBundle& model = *embedder.get_bundle();
-  return select_required_terms(model, embedder.embed_passages(list_required_words(model, phrases))).value();
+  const auto embed_passages = [&](std::span<const std::string_view> texts) {
+    return embedder.embed_verified(texts, TextRole::kPassage);
+  };
+  return select_required_terms(*embedder.get_bundle(), phrases, embed_passages);
+}
+
+// Returns the words of text, and the concatenations of successive ones that match it as a phrase.
+std::vector<std::string> list_matching_words(std::string_view text) {
+  std::istringstream stream{std::string(normalize_words(text))};
+  const std::vector<std::string> words(std::istream_iterator<std::string>{stream}, {});
+  std::vector<std::string> matches = words;
+  for (size_t first = 0; first < words.size(); ++first) {
+    std::string word = words[first];
+    for (size_t last = first + 1;
+         last < words.size() && TextConditions{{" " + word.append(words[last]) + " "}}.matches_text(text);
+         ++last) {
+      matches.push_back(word);
+    }
+  }
+  return matches;
 }
 
 void expect_that_passages_have_the_terms_of_their_words(const ModelBundlePointer& model) {
@@ -44,10 +81,11 @@ void expect_that_passages_have_the_terms_of_their_words(const ModelBundlePointer
     const std::array<std::string_view, 1> texts{text};
     ASSERT_TRUE(decode_cell_passage(embedder.embed_passages(texts)[0], *model->get_scorer()->find_cell_axes(),
                                     passage));
-    std::istringstream words{std::string(normalize_words(text))};
-    for (std::string word; words >> word;) {
-      for (const TermKey term : find_required_terms(embedder, word)) {
-        ASSERT_TRUE(std::ranges::binary_search(passage.terms, term)) << word << " in " << text;
+    for (const std::string& word : list_matching_words(text)) {
+      const TermClauses clauses = find_required_terms(embedder, word).value();
+      for (const std::vector<TermKey>& clause : clauses) {
+        ASSERT_TRUE(std::ranges::find_first_of(clause, passage.terms) != clause.end())
+            << word << " in " << text;
         ++term_count;
       }
     }
@@ -65,8 +103,14 @@ TEST(RequiredTermsTest, a_passage_has_the_terms_of_its_words_under_a_fitted_mode
   expect_that_passages_have_the_terms_of_their_words(fit_model(views, {.format_version = 3}));
 }
 
+TEST(RequiredTermsTest, a_tokenizer_with_a_flipped_bit_gives_no_terms) {
+  const Embedder embedder(ModelBundle::parse(std::string(get_default_model()->get_bytes())).value());
+  const_cast<uint32_t&>(embedder.get_parameters().tokenizer.characters->get_entries()[0x5408]) ^= 2;
+  EXPECT_EQ(find_required_terms(embedder, "\u5408").error().code, ErrorCode::kDrifted);
+}
+
 TEST(RequiredTermsTest, an_earlier_model_format_requires_no_term) {
-  EXPECT_TRUE(find_required_terms(Embedder(create_seeded_model(1, 2)), "coca cola").empty());
+  EXPECT_TRUE(find_required_terms(Embedder(create_seeded_model(1, 2)), "coca cola").value().empty());
 }
 
 }  // namespace

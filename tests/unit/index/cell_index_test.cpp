@@ -255,13 +255,18 @@ TEST(CellIndexTest, retains_exactly_the_rows_with_all_terms) {
   }
   cells.index.publish();
   const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
-  for (const std::vector<TermKey>& keys : {std::vector<TermKey>{0}, {0, 1, 2}, {3, 500}, {1, 1'000'000}}) {
+  for (const TermClauses& clauses :
+       {TermClauses(1, {0}), TermClauses{{0}, {1}, {2}}, TermClauses{{3}, {500}},
+        TermClauses{{1}, {1'000'000}}, TermClauses{{0, 1, 1'000'000}, {500, 3, 3}}}) {
     SegmentRows rows = select_rows(*snapshot, {}, TimePoint::max()).value();
-    retain_rows_with_terms(*snapshot, keys, rows);
+    retain_rows_with_terms(*snapshot, clauses, rows);
     std::vector<std::string> expected_ids;
     for (CellPassage passage; const auto& [id, row] : cells.reference) {
       ASSERT_TRUE(decode_cell_passage(row.vector, *cells.corpus.get_scorer()->find_cell_axes(), passage));
-      if (std::ranges::includes(passage.terms, keys)) {
+      const auto is_satisfied = [&](const std::vector<TermKey>& clause) {
+        return std::ranges::find_first_of(clause, passage.terms) != clause.end();
+      };
+      if (std::ranges::all_of(clauses, is_satisfied)) {
         expected_ids.push_back(id);
       }
     }

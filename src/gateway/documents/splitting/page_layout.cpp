@@ -1,12 +1,12 @@
 #include "gateway/documents/splitting/page_layout.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <span>
 #include <utility>
 
+#include "common/page_number.h"
 #include "common/text.h"
 #include "gateway/documents/splitting/clause_marker.h"
 #include "gateway/documents/splitting/punctuation.h"
@@ -21,7 +21,6 @@ constexpr size_t kMaxMarginLineCount = 4;
 constexpr size_t kMaxMarginLineBytes = 160;
 // The same for one that is recognized only by the sentence that it interrupts.
 constexpr size_t kMaxShortParagraphBytes = 100;
-constexpr size_t kMaxPageNumberBytes = 24;
 // A first column up to this size, such as "12.3" or "(a)", is the label of a clause.
 constexpr size_t kMaxLabelBytes = 8;
 
@@ -47,21 +46,6 @@ std::vector<LayoutLine> split_lines(std::string_view document) {
 
 bool ends_paragraph(Lines lines, size_t index) {
   return index + 1 == lines.size() || lines[index + 1].starts_paragraph;
-}
-
-// Returns what stays the same in a header from page to page.
-std::string remove_numbers(std::string_view text) {
-  std::string words = absl::AsciiStrToLower(std::string(text));
-  std::erase_if(words, [](char byte) { return absl::ascii_isascii(byte) && !absl::ascii_isalpha(byte); });
-  return words;
-}
-
-// True for "3", "- 3 -" and "Page 3 of 12", but not for "3." or "3.50".
-bool is_page_number(std::string_view text) {
-  const Words wordings{"", "––", "——", "page", "pageof", "pagesur", "seite", "seitevon", "第页", "第页共页"};
-  return text.size() <= kMaxPageNumberBytes && std::ranges::any_of(text, absl::ascii_isdigit) &&
-         text.find_first_of(".,)$%") == std::string_view::npos &&
-         std::ranges::count(wordings, remove_numbers(text)) != 0;
 }
 
 // Marks the page numbers, and the lines that stand near several form feeds.

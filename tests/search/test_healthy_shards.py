@@ -1,0 +1,72 @@
+"""Lateness gives a 429, and neither a partial answer nor a 400."""
+
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from threading import Event
+
+import pytest
+from support.client import Client
+from support.waiting import wait_until
+
+# Each passage has the phrase's words, so each one is read.
+PHRASE_SEARCH = {"query": "rent", "contains": ["tenant landlord tenant landlord"]}
+
+
+@contextmanager
+def run_searches(cluster, body, client_count):
+    """Yield a list that collects the outcome of each search: "partial" or the status."""
+    outcomes, stop_event = [], Event()
+
+    def send_searches():
+        client = Client(cluster.urls[0])
+        while not stop_event.wait(0.001):
+            response = client.send_request("POST", "/v1/search", body)
+            outcomes.append("partial" if response.parse_json().get("partial") else response.status)
+
+    with ThreadPoolExecutor(client_count) as executor:
+        futures = [executor.submit(send_searches) for _ in range(client_count)]
+        try:
+            yield outcomes
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+def load_leases(cluster, passage_count):
+    text = "The tenant shall pay the rent to the landlord. " * 20
+    cluster.client.load_passages(
+        [{"id": f"p{index}", "text": f"{text}{index}"} for index in range(passage_count)]
+    )
+
+
+def test_paused_gateway_leaves_out_no_shard(start_cluster):
+    cluster = start_cluster(replicas=1)
+    load_leases(cluster, 5000)
+    with run_searches(cluster, PHRASE_SEARCH | {"timeout_ms": 1000}, 4) as outcomes:
+        for _ in range(4):
+            min_count = outcomes.count(200) + 5
+            wait_until(lambda min_count=min_count: outcomes.count(200) >= min_count, "full answers")
+            cluster.pause_processes("gateway-0")
+            time.sleep(1.5)
+            cluster.resume_processes("gateway-0")
+    assert "partial" not in outcomes, Counter(outcomes)
+
+
+def test_overload_does_not_make_a_phrase_search_invalid(start_cluster):
+    cluster = start_cluster(shards=1)
+    load_leases(cluster, 50_000)
+    with run_searches(cluster, PHRASE_SEARCH | {"timeout_ms": 1000}, 64) as outcomes:
+        time.sleep(6)
+    assert outcomes and 400 not in outcomes, Counter(outcomes)
+
+
+@pytest.mark.xfail(
+    reason="the time ends before a node knows how many texts it has to read; depends on timing"
+)
+def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1)
+    load_leases(cluster, 50_000)
+    cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 1}).expect_error(400)

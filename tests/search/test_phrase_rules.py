@@ -1,0 +1,66 @@
+"""A phrase count finds a contract's wording, whatever its script and the layout of its pages."""
+
+import pytest
+from support.client import encode_json_lines
+
+pytestmark = pytest.mark.xdist_group("phrase_rules")
+
+SENTENCE_START = "The supplier may terminate upon a change of"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster()
+
+
+def write_contract(client, text):
+    client.send_request(
+        "POST", "/v1/documents", encode_json_lines([{"id": "lease", "text": text}])
+    ).expect_json()
+
+
+def count_contracts(client, phrase):
+    return client.count_passages(contains=[phrase], distinct="document")
+
+
+@pytest.mark.parametrize(
+    ("text", "phrase", "expected_count"),
+    [
+        ("la loi n° 78-17 du 6 janvier", "loi n 78-17", 1),
+        ("Yes ☒ No", "yes no", 1),
+        ("ส่ง", "สูง", 0),
+        ("ราคาสูงมาก", "สูง", 1),
+        ("パンを買う", "ハン", 0),
+        ("パンを買う", "パン", 1),
+        (f"{SENTENCE_START} con-\ntrol.", "change of control", 1),
+        ("A third-\nparty change-of-con-\n" + " " * 80 + "trol.", "third party change of control", 1),
+        ("It shall in-\ndemnify with-\nout delay.", "indemnify without delay", 1),
+        (f"{SENTENCE_START}\n\n          Page 1 of 2\n\fcontrol of the buyer.", "change of control", 1),
+        (f"{SENTENCE_START} con-\n\n7\n\fACME LEASE\n\ntrol of the buyer.", "change of control", 1),
+    ],
+)
+def test_count_follows_the_phrase_rules(cluster, text, phrase, expected_count):
+    write_contract(cluster.client, text)
+    assert count_contracts(cluster.client, phrase) == expected_count
+    assert cluster.client.count_passages(excludes=[phrase]) == 1 - expected_count
+
+
+def test_phrase_of_one_symbol_is_refused(cluster):
+    assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
+        400
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="a phrase is matched within one passage")
+def test_count_finds_a_phrase_across_two_passages(cluster):
+    words = [f"term{index}x" for index in range(500)]
+    write_contract(cluster.client, " ".join(words))
+    passages = cluster.client.send_request("GET", "/v1/document?id=lease").expect_json()["passages"]
+    cut_index = len(passages[0]["text"].split())
+    assert count_contracts(cluster.client, " ".join(words[cut_index - 1 : cut_index + 1])) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only its page number identifies a margin in a stored passage")
+def test_count_finds_a_phrase_around_a_footer_without_a_page_number(cluster):
+    write_contract(cluster.client, f"{SENTENCE_START}\n\n     Confidential\n\fcontrol of the buyer.")
+    assert count_contracts(cluster.client, "change of control") == 1
