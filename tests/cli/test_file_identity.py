@@ -235,6 +235,16 @@ def test_renamed_version_needs_a_field_that_no_wall_uses_yet(workspace):
     workspace.load_files("lease-v2.txt", party="acme", review="open")
 
 
+def test_copy_is_recognized_in_the_passages_of_release_5c69bda(workspace):
+    clauses = [f"{index}. The Supplier shall deliver lot {index} by the end of May." for index in range(1, 9)]
+    # That release ended no passage before 80 bytes.
+    for index in range(4):
+        text = "\n\n".join(clauses[2 * index : 2 * index + 2])
+        workspace.admin.put_passage(f"lease.txt#{index}", text, {"document": "lease.txt", "client": "acme"})
+    workspace.write_file("copy.txt", "\n\n".join(clauses))
+    assert '"lease.txt"' in workspace.expect_refusal("copy.txt")
+
+
 def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
     workspace.write_document("lease.txt", CONTRACT, client="acme")
     workspace.write_file("notes.txt", "Public notes.")

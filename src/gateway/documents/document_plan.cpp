@@ -3,6 +3,7 @@
 #include "common/json.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/splitting/document_splitter.h"
+#include "gateway/documents/splitting/released_splitter.h"
 #include "gateway/write/content_digest.h"
 
 namespace driftless {
@@ -62,6 +63,9 @@ std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const
       lines.push_back({group.first_line_number + input.number - 1, std::move(line->listed_ids),
                        std::move(line->possible_duplicates), std::move(line->passage.metadata),
                        split_document(line->passage.text)});
+      if (!lines.back().possible_duplicates.empty()) {
+        lines.back().released_texts = split_document_as_released(line->passage.text);
+      }
     }
     return Status();
   });

@@ -16,9 +16,9 @@ constexpr size_t kStandardTextDocumentCount = 16;
 // Bounds the documents that are read for one line.
 constexpr size_t kMaxCopyCount = 8;
 
-absl::flat_hash_set<ValueDigest> hash_texts(const DocumentLine& line) {
+absl::flat_hash_set<ValueDigest> hash_texts(std::span<const std::string> texts) {
   absl::flat_hash_set<ValueDigest> text_digests;
-  for (const std::string& text : line.texts) {
+  for (const std::string& text : texts) {
     text_digests.insert(compute_value_digest(text));
   }
   return text_digests;
@@ -31,7 +31,9 @@ proto::SelectRequest build_request(std::span<const DocumentLine> lines) {
       proto::CopySearch& search = *request.mutable_copy_search();
       search.set_max_document_count(kStandardTextDocumentCount);
       search.add_sources(std::move(source));
-      for (const ValueDigest text_digest : hash_texts(line)) {
+      absl::flat_hash_set<ValueDigest> text_digests = hash_texts(line.texts);
+      text_digests.merge(hash_texts(line.released_texts));
+      for (const ValueDigest text_digest : text_digests) {
         search.add_text_digests(encode_value_digest(text_digest));
       }
     }
@@ -54,8 +56,34 @@ class CandidateTable {
   }
 
   std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source) {
+    std::vector<StoredCopy> copies = match_texts(line.texts, source);
+    for (StoredCopy& copy : match_texts(line.released_texts, source)) {
+      // Identical documents must rank alike, whichever release has split them. Rounding up keeps it above 0.
+      const size_t released_count = line.released_texts.size();
+      copy.rare_text_count = (copy.rare_text_count * line.texts.size() + released_count - 1) / released_count;
+      copies.push_back(std::move(copy));
+    }
+    // Keeps the better match of each document.
+    std::ranges::sort(copies, std::greater(), [](const StoredCopy& copy) {
+      return std::tie(copy.id, copy.is_whole, copy.rare_text_count);
+    });
+    copies.erase(std::ranges::unique(copies, {}, &StoredCopy::id).begin(), copies.end());
+    std::ranges::sort(copies, std::greater(), [](const StoredCopy& copy) {
+      return std::tie(copy.is_whole, copy.rare_text_count, copy.id);
+    });
+    copies.resize(std::min(copies.size(), kMaxCopyCount));
+    return copies;
+  }
+
+ private:
+  using IdList = std::vector<const std::string*>;  // Distinct elements of ids_.
+
+  std::vector<StoredCopy> match_texts(std::span<const std::string> texts, const std::string& source) {
+    if (texts.empty()) {
+      return {};
+    }
     absl::flat_hash_map<const std::string*, size_t> rare_text_counts;
-    const absl::flat_hash_set<ValueDigest> text_digests = hash_texts(line);
+    const absl::flat_hash_set<ValueDigest> text_digests = hash_texts(texts);
     size_t standard_text_count = 0;
     for (const ValueDigest text_digest : text_digests) {
       const IdList& ids = ids_by_text_digest_[text_digest];
@@ -79,15 +107,8 @@ class CandidateTable {
         copies.push_back({*id, is_whole, rare_text_count});
       }
     }
-    std::ranges::sort(copies, std::greater(), [](const StoredCopy& copy) {
-      return std::tie(copy.is_whole, copy.rare_text_count, copy.id);
-    });
-    copies.resize(std::min(copies.size(), kMaxCopyCount));
     return copies;
   }
-
- private:
-  using IdList = std::vector<const std::string*>;  // Distinct elements of ids_.
 
   void add_id(IdList& list, const std::string& id) {
     if (list.size() < kStandardTextDocumentCount) {
@@ -124,6 +145,7 @@ Task<Status> find_stored_copies(const GatewayContext& context, std::span<Documen
       if (const std::string source = get_line_source(line); !source.empty()) {
         line.stored_copies = candidates.list_copies(line, source);
       }
+      line.released_texts.clear();
     }
     return Status();
   });
