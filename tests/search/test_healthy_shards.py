@@ -1,9 +1,11 @@
 """Lateness gives a 429, and neither a partial answer nor a 400."""
 
+import os
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from threading import Event
 
 import pytest
@@ -70,3 +72,20 @@ def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
     cluster = start_cluster(shards=1, replicas=1)
     load_leases(cluster, 50_000)
     cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 1}).expect_error(400)
+
+
+@pytest.mark.xfail(reason="a second without processor time looks like a failure; depends on timing")
+def test_starved_node_is_not_left_out(start_cluster):
+    cluster = start_cluster(replicas=1)
+    with run_searches(cluster, {"query": "rent", "timeout_ms": 10_000}, 1) as outcomes:
+        cluster.pause_processes("node-0")
+        time.sleep(1.5)
+        cluster.resume_processes("node-0")
+    assert "partial" not in outcomes
+
+
+def test_no_thread_of_a_node_is_in_the_idle_class(start_cluster):
+    """Such a thread can be preempted for over a second while it holds a lock that searches need."""
+    cluster = start_cluster(shards=1)
+    threads = Path(f"/proc/{cluster.get_process('node-0')['pid']}/task").iterdir()
+    assert {os.sched_getscheduler(int(thread.name)) for thread in threads} == {os.sched_getscheduler(0)}

@@ -46,6 +46,19 @@ Status exclude_cursor_shards(const SearchCursor& cursor, SearchJob& job) {
   return {};
 }
 
+// During a move, the new replica may refuse a search just before it is verified, and the old one just after
+// it is removed. `routes` are those that the search has used.
+bool excludes_moving_shard(const SearchAnswer& answer, const RouteTable& routes, const Topology& topology) {
+  return std::ranges::any_of(answer.excluded, [&](const ShardExclusion& exclusion) {
+    const std::vector<uint32_t>& nodes = routes.get_route(exclusion.shard).replica_nodes;
+    const auto is_same_node = [&](uint32_t used_index, uint32_t current_index) {
+      return routes.nodes[used_index].name == topology.nodes[current_index].name;
+    };
+    return nodes.size() > topology.view->settings.replica_count() ||
+           !std::ranges::equal(nodes, topology.get_route(exclusion.shard).replica_nodes, is_same_node);
+  });
+}
+
 Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
   if (request.cursor) {
     std::ranges::copy(request.cursor->excluded, std::back_inserter(answer.excluded));
@@ -107,6 +120,11 @@ Task<Result<SearchAnswer>> SearchService::search_with_retries(std::shared_ptr<co
   for (Duration backoff = objective_.get_check_interval();;
        backoff = std::min(backoff * 3 / 2, objective_.latency)) {
     Result<SearchAnswer> answer = co_await attempt_search(job);
+    if (answer && !answer->excluded.empty() &&
+        excludes_moving_shard(*answer, *job.routes, *context_.topology_source.get_topology().value())) {
+      request->memory->resize(0);
+      answer = co_await attempt_search(job);
+    }
     if (answer || !is_retryable(answer.error())) {
       co_return answer;
     }

@@ -189,6 +189,9 @@ Result<proto::ScanResponse> FakeCluster::handle_scan(size_t node, const proto::S
       proto::ExcludedShard& excluded = *empty_reply.add_excluded();
       excluded.set_shard(shard);
       excluded.set_reason(behavior.excluded_shards.at(shard));
+      if (behavior.refuses_once) {
+        state_.behaviors[node].excluded_shards.erase(shard);
+      }
     } else {
       shards.insert(ShardId{shard});
     }
@@ -339,7 +342,7 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
   proto::ClusterSettings& settings = *update.mutable_settings();
   settings.set_cluster_id("test");
   settings.set_shard_count(shard_count_);
-  settings.set_replica_count(kReplicaCount);
+  settings.set_replica_count(kReplicaCount - (state_.are_shards_moving ? 1 : 0));
   settings.set_is_fault_injection_enabled(true);
   *settings.mutable_spaces() = spaces_;
   gateway_members_[request.member().name()] = request.member();

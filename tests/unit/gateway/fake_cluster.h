@@ -23,6 +23,7 @@ struct NodeBehavior {
   bool loses_write_replies = false;  // Applies a write, and fails with kUnavailable.
   std::optional<ErrorCode> error;    // Fails every request.
   std::map<uint32_t, proto::ExclusionReason> excluded_shards;
+  bool refuses_once = false;  // A refusal removes the shard from excluded_shards.
   bool reports_other_space = false;
   bool halves_distances = false;
   size_t max_fetched_count = SIZE_MAX;  // Per reply.
@@ -31,7 +32,8 @@ struct NodeBehavior {
 
 struct ClusterState {
   std::vector<NodeBehavior> behaviors;
-  uint32_t primary_offset = 0;  // The primary of a shard is its replica at this index.
+  uint32_t primary_offset = 0;     // The primary of a shard is its replica at this index.
+  bool are_shards_moving = false;  // Each shard has one replica more than the settings say.
 
   // All replicas share one copy of the data.
   std::map<std::string, proto::StoredPassage> passages;

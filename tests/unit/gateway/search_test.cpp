@@ -154,6 +154,19 @@ TEST_P(SearchTest, names_exactly_the_excluded_shards) {
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"allow_partial", false}}).status, 503);
 }
 
+TEST_P(SearchTest, asks_again_for_a_moving_shard_whose_replicas_have_each_refused_once) {
+  cluster.update([](ClusterState& state) { state.are_shards_moving = true; });
+  // The gateway learns of the move with its next heartbeat.
+  const TimePoint deadline = Clock::now() + std::chrono::seconds(20);
+  do {
+    ASSERT_TRUE(Clock::now() < deadline);
+    update_all_nodes([](NodeBehavior& behavior) {
+      behavior.excluded_shards = {{2, proto::EXCLUSION_UNVERIFIED}};
+      behavior.refuses_once = true;
+    });
+  } while (cluster.search({{"query", kQuery}, {"timeout_ms", 20000}}).body.at("partial").as_bool());
+}
+
 TEST_P(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 2}) {
