@@ -36,7 +36,7 @@ mkdir -p "$directory"
 "$driftless" bench sources "${corpus[@]}" | "$driftless" model fit - --output "$directory/model" >/dev/null
 layout=(--model "$directory/model" --shards 1 --nodes 1 --gateways 1 --etcd-members 1 --node-threads 4
   --gateway-argument=--threads=1)
-"$driftless" cluster up --directory "$directory/plain" "${layout[@]}" --base-port "$port" >/dev/null
+"$driftless" cluster up --directory "$directory/plain" "${layout[@]}" --base-port "$port" --insecure >/dev/null
 "$driftless" cluster up --directory "$directory/secured" "${layout[@]}" --base-port $((port + 50)) --tls >/dev/null
 api_key=$("$driftless" key create benchmark --role admin --url "${urls[secured]}" --tls-directory "$directory/secured/tls")
 for mode in plain secured; do

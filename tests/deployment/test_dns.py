@@ -12,7 +12,7 @@ from support.waiting import wait_until
 
 @pytest.fixture
 def cluster(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster()
+    cluster = start_cluster(insecure=True)  # The certificates would not list the names.
     preload_library(monkeypatch, Path(__file__).with_name("slow_resolver.c"), tmp_path)
     return cluster
 

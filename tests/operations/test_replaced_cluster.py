@@ -8,7 +8,8 @@ from support.waiting import wait_until
 
 
 def test_gateway_of_a_replaced_cluster_neither_reads_nor_writes(start_cluster, tmp_path):
-    cluster = start_cluster()
+    # Different certificate authorities would separate the clusters before their IDs do.
+    cluster = start_cluster(insecure=True)
     cluster.stop_all()
     gateway_directory = cluster.get_data_directory("gateway-1")
     shutil.move(gateway_directory, tmp_path / "old-gateway")
@@ -31,7 +32,7 @@ def test_gateway_of_a_replaced_cluster_neither_reads_nor_writes(start_cluster, t
 
 
 def test_gateway_with_the_controllers_of_another_cluster_does_not_serve_its_old_one(start_cluster):
-    old_cluster, new_cluster = (start_cluster(shards=1, controllers=1) for _ in range(2))
+    old_cluster, new_cluster = (start_cluster(shards=1, controllers=1, insecure=True) for _ in range(2))
     old_cluster.client.put_passage("a", "governing law")
     old_cluster.kill_processes("gateway-1", "controller-0", signal_number=signal.SIGTERM)
     port = new_cluster.get_process("controller-0")["ports"][0]

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.client import encode_json_lines
+from support.etcd import run_etcdctl
 from support.keys import connect, create_admin_key, get_access_status, wait_for_access_status
 from support.proxy import TcpProxy
 from support.recovery import (
@@ -64,8 +65,7 @@ def test_documented_reset_replaces_a_lost_admin_key(start_cluster):
     connect(cluster, create_admin_key(cluster.client, "lost")).put_passage("a", "notice")
     names = cluster.list_names("controller", "node", "gateway")
     cluster.kill_processes(*names)
-    endpoint = cluster.get_process("etcd-0")["address"]
-    subprocess.run(["etcdctl", "del", "--prefix", "/driftless/keys", "--endpoints", endpoint], check=True)
+    run_etcdctl(cluster, "del", "--prefix", "/driftless/keys")
     for name in names:
         (cluster.get_data_directory(name) / "keys").unlink(missing_ok=True)
     cluster.start_all()
@@ -158,11 +158,9 @@ def test_revocation_succeeds_while_the_log_of_the_controller_is_blocked(start_cl
 
 
 def list_stored_key_names(cluster):
-    endpoint = cluster.get_process("etcd-0")["address"]
-    command = ["etcdctl", "get", "--prefix", "/driftless/keys/", "--keys-only", "--endpoints", endpoint]
-    return subprocess.run(
-        [*command, "--command-timeout=120s"], check=True, capture_output=True, text=True
-    ).stdout.split()
+    return run_etcdctl(
+        cluster, "get", "--prefix", "/driftless/keys/", "--keys-only", "--command-timeout=120s"
+    ).split()
 
 
 @pytest.mark.parametrize("has_other_cluster", [False, True])

@@ -1,10 +1,19 @@
-"""The operator's procedure for an etcd member that has lost its disk."""
+"""The operator's procedures for etcd."""
 
 import contextlib
 import re
+import subprocess
 
 from .client import CONNECTION_ERRORS, Client
+from .secured import create_member_context
 from .waiting import wait_until
+
+
+def run_etcdctl(cluster, *arguments):
+    """Return the command's output."""
+    endpoint = f"--endpoints=https://{cluster.get_process('etcd-0')['address']}"
+    command = ["etcdctl", endpoint, "--cacert=ca.crt", "--cert=member.crt", "--key=member.key", *arguments]
+    return subprocess.check_output(command, cwd=cluster.directory / "tls", text=True)
 
 
 def replace_etcd_member(cluster, name):
@@ -12,7 +21,9 @@ def replace_etcd_member(cluster, name):
     argv = cluster.get_process(name)["argv"]
     peer_url = re.search(r"--initial-advertise-peer-urls[= ](\S+)", " ".join(argv))[1]
     other_name = next(other for other in cluster.list_names("etcd") if other != name)
-    client = Client(f"http://{cluster.get_process(other_name)['address']}", timeout_s=5)
+    client = Client(
+        f"https://{cluster.get_process(other_name)['address']}", 5, ssl_context=create_member_context(cluster)
+    )
 
     def find_member():
         members = client.send_request("POST", "/v3/cluster/member/list", {}).parse_json()["members"]

@@ -84,6 +84,7 @@ class PartitionableCluster(Cluster):
 
     def start_all(self):
         run_script(LOOPBACK_SETUP + "echo 1 > /proc/sys/net/ipv4/ip_forward")
+        self.options["insecure"] = True  # The certificates would not list the hosts' addresses.
         super().start_all()
         super().stop_all()
         names = self.list_names()

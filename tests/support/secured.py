@@ -5,6 +5,13 @@ import ssl
 from .client import Client
 
 
+def create_member_context(cluster):
+    """Return a TLS context that presents the cluster's member certificate."""
+    context = ssl.create_default_context(cafile=cluster.directory / "tls/ca.crt")
+    context.load_cert_chain(cluster.directory / "tls/member.crt", cluster.directory / "tls/member.key")
+    return context
+
+
 class SecuredCluster:
     """A cluster with TLS, and clients that trust its authority."""
 
@@ -20,9 +27,7 @@ class SecuredCluster:
         return ssl.create_default_context(cafile=self.tls_directory / "ca.crt")
 
     def connect_as_member(self, port):
-        context = self.create_ssl_context()
-        context.load_cert_chain(self.tls_directory / "member.crt", self.tls_directory / "member.key")
-        return Client(f"https://127.0.0.1:{port}", ssl_context=context)
+        return Client(f"https://127.0.0.1:{port}", ssl_context=create_member_context(self.cluster))
 
     def read_metrics(self, name):
         process = self.cluster.get_process(name)

@@ -86,7 +86,9 @@ void add_up_command(CLI::App& cluster) {
   overrides.add_option(command, "--enable-fault-injection,!--disable-fault-injection",
                        &Options::is_fault_injection_enabled, "Accept POST /v1/faults");
   overrides.add_option(command, "--tls", &Options::uses_tls,
-                       "Use TLS and API keys, with certificates in DIR/tls");
+                       "Require TLS and API keys of clients, with certificates in DIR/tls");
+  overrides.add_option(command, "--insecure", &Options::is_insecure,
+                       "No TLS between the processes: every local user can bypass the API keys");
   for (const auto& [role, field] :
        {std::pair("node", &Options::node_arguments), std::pair("gateway", &Options::gateway_arguments),
         std::pair("controller", &Options::controller_arguments)}) {

@@ -32,8 +32,16 @@ Status check_options(const LocalClusterOptions& options, const std::optional<Man
                       "--replicas is {}, but may not exceed --nodes, which is {}", options.replica_count,
                       options.node_count);
   }
+  if (options.uses_tls && options.is_insecure) {
+    return make_error(ErrorCode::kInvalidArgument, "--tls excludes --insecure");
+  }
   if (!previous) {
     return {};
+  }
+  if (options.is_insecure && previous->plain_etcd_peers.size() != previous->options.etcd_member_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--insecure cannot be turned on for the cluster in {}: restore a backup into a new one",
+                      options.directory);
   }
   if (options.uses_tls != previous->options.uses_tls) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -63,16 +71,20 @@ Status check_options(const LocalClusterOptions& options, const std::optional<Man
   return {};
 }
 
+std::string make_peer_url(const Manifest& manifest, const ProcessEntry& member) {
+  return (manifest.plain_etcd_peers.contains(member.name) ? "http://" : "https://") +
+         make_address(member.ports[1]);
+}
+
 Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& process) {
-  const std::string url_prefix = manifest.options.get_url_prefix();
   std::vector<std::string> peers;
   for (const ProcessEntry& peer : manifest.processes) {
     if (peer.role == "etcd") {
-      peers.push_back(fmt::format("{}={}{}", peer.name, url_prefix, make_address(peer.ports[1])));
+      peers.push_back(fmt::format("{}={}", peer.name, make_peer_url(manifest, peer)));
     }
   }
-  const std::string client_url = url_prefix + process.address;
-  const std::string peer_url = url_prefix + make_address(process.ports[1]);
+  const std::string client_url = manifest.options.get_etcd_url_prefix() + process.address;
+  const std::string peer_url = make_peer_url(manifest, process);
   Arguments argv{"--name=" + process.name,
                  "--data-dir=" + process.data_directory,
                  "--listen-client-urls=" + client_url,
@@ -83,7 +95,7 @@ Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& proc
                  fmt::format("--initial-cluster-token={:x}", hash_bytes(manifest.options.directory)),
                  "--pre-vote",
                  "--logger=zap"};
-  if (manifest.options.uses_tls) {
+  if (!manifest.options.is_insecure) {
     const TlsOptions tls = make_member_tls_options(manifest.options.get_tls_directory());
     for (const std::string prefix : {"--", "--peer-"}) {
       append_arguments(
@@ -101,8 +113,9 @@ Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& proc
   const std::string controllers = join_list(manifest.list_addresses("controller"));
   Arguments argv{process.role, "--name", process.name, "--listen", process.address};
   append_arguments(argv, {"--data-directory", process.data_directory, "--model", get_model_path(options)});
-  if (options.uses_tls) {
+  if (!options.is_insecure) {
     append_arguments(argv, {"--tls-directory", options.get_tls_directory()});
+    append_arguments(argv, options.uses_tls ? Arguments() : Arguments{"--plain-http"});
   }
   if (process.role == "gateway") {
     append_arguments(argv, {"--rpc-listen", second_address, "--controllers", controllers});
@@ -116,7 +129,8 @@ Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& proc
     append_arguments(argv, options.node_arguments);
   } else {
     append_arguments(argv, {"--metrics-listen", second_address});
-    append_arguments(argv, {"--etcd", join_list(manifest.list_addresses("etcd", options.get_url_prefix()))});
+    append_arguments(argv,
+                     {"--etcd", join_list(manifest.list_addresses("etcd", options.get_etcd_url_prefix()))});
     append_arguments(argv, {"--shards", std::to_string(options.shard_count)});
     append_arguments(argv, {"--replicas", std::to_string(options.replica_count)});
     append_arguments(argv, {"--initial-nodes", std::to_string(options.node_count)});
@@ -164,14 +178,26 @@ std::filesystem::path get_model_path(const LocalClusterOptions& options) {
   return std::filesystem::path(options.directory) / "initial.model";
 }
 
+void secure_etcd_peer(Manifest& manifest, ProcessEntry& member) {
+  manifest.plain_etcd_peers.erase(member.name);
+  member.argv.resize(1);
+  append_arguments(member.argv, make_etcd_arguments(manifest, member));
+}
+
 Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::optional<Manifest>& previous,
                              const Executables& executables) {
   DRIFTLESS_RETURN_IF_ERROR(check_options(options, previous));
-  Manifest manifest{options, previous ? previous->processes : std::vector<ProcessEntry>()};
+  Manifest manifest = previous.value_or(Manifest());
+  manifest.options = options;
   DRIFTLESS_RETURN_IF_ERROR(add_missing_processes(manifest));
+  for (const ProcessEntry& process : manifest.processes) {
+    if (options.is_insecure && process.role == "etcd") {
+      manifest.plain_etcd_peers.insert(process.name);
+    }
+  }
   for (ProcessEntry& process : manifest.processes) {
     const bool is_etcd = process.role == "etcd";
-    if (process.argv.empty() || previous->options != options) {
+    if (process.argv.empty() || previous->options != options || manifest.needs_tls_migration()) {
       process.data_directory = fmt::format("{}/{}", options.directory, process.name);
       process.log_file = fmt::format("{}/logs/{}.log", options.directory, process.name);
       process.argv = {""};

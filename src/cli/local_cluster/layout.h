@@ -20,4 +20,7 @@ std::filesystem::path get_model_path(const LocalClusterOptions& options);
                                            const std::optional<Manifest>& previous,
                                            const Executables& executables);
 
+// Makes the etcd member's next start listen to its peers with TLS.
+void secure_etcd_peer(Manifest& manifest, ProcessEntry& member);
+
 }  // namespace driftless

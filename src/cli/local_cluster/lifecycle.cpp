@@ -1,5 +1,6 @@
 #include "cli/local_cluster/lifecycle.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/local_cluster/etcd_peers.h"
 #include "cli/local_cluster/layout.h"
 #include "cli/local_cluster/readiness.h"
 #include "cli/servers/directory_lock.h"
@@ -40,6 +42,24 @@ struct ClusterDirectory {
   std::optional<Manifest> manifest;
 };
 
+// Sets the identities in the manifest of directory to those of its own running processes.
+void identify_processes(Manifest& manifest, const fs::path& directory) {
+  // Running processes create their old directories again after a move, but not the manifest.
+  const fs::path original_directory = manifest.options.directory;
+  const bool is_copy = original_directory != directory && fs::exists(original_directory / kManifestFileName);
+  const auto running_processes = list_processes_by_argv();
+  for (ProcessEntry& process : manifest.processes) {
+    const auto found = running_processes.find(process.argv);
+    if (is_copy) {
+      process.start_token.clear();
+    } else if (found != running_processes.end() && !is_running(process.get_identity())) {
+      // The command that started it was interrupted before it wrote the manifest.
+      process.pid = found->second.pid;
+      process.start_token = found->second.start_token;
+    }
+  }
+}
+
 Result<ClusterDirectory> open_directory(const fs::path& directory) {
   // Commands that overlap briefly, such as several `cluster start`, run sequentially.
   auto lock = DirectoryLock::acquire(directory, 30s);
@@ -47,11 +67,8 @@ Result<ClusterDirectory> open_directory(const fs::path& directory) {
   const fs::path path = fs::canonical(directory);
   auto manifest = read_manifest(path);
   DRIFTLESS_RETURN_IF_ERROR(manifest);
-  // The processes in the manifest of a copy belong to the original.
-  if (*manifest && (*manifest)->options.directory != path && fs::exists((*manifest)->options.directory)) {
-    for (ProcessEntry& process : (*manifest)->processes) {
-      process.start_token.clear();
-    }
+  if (*manifest) {
+    identify_processes(**manifest, path);
   }
   return ClusterDirectory{std::move(*lock), path, std::move(*manifest)};
 }
@@ -163,8 +180,21 @@ Status apply_changed_arguments(const Manifest& previous, const Manifest& manifes
       print_diagnostic("{} is running, and gets its new arguments at its next start\n", process.name);
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(terminate_processes(controllers, kShutdownGracePeriod));
-  return write_manifest(manifest);
+  return terminate_processes(controllers, kShutdownGracePeriod);
+}
+
+// Runs before anything is stopped or stored, so that a refused command changes nothing.
+Status check_can_start(const Manifest& manifest, const std::optional<Manifest>& previous) {
+  for (const ProcessEntry& process : manifest.processes) {
+    if (!is_running(process.get_identity())) {
+      DRIFTLESS_RETURN_IF_ERROR(check_ports(process));
+    } else if (previous && previous->options.directory != manifest.options.directory) {
+      return make_error(ErrorCode::kConflict,
+                        "{} still runs with the former directory {}: run `cluster down` first", process.name,
+                        previous->options.directory);
+    }
+  }
+  return {};
 }
 
 // Starts the stopped processes. One that is in started_names already has failed.
@@ -191,15 +221,15 @@ Status start_stopped_processes(Manifest& manifest, std::set<std::string>& starte
   return status;
 }
 
-Status run_until_ready(Manifest& manifest, Duration timeout) {
+// check_condition returns what is still awaited, or an empty string.
+Status run_until(Manifest& manifest, Duration timeout, absl::FunctionRef<std::string()> check_condition) {
   const TimePoint start_time = Clock::now();
   TimePoint progress_time = start_time;
   std::set<std::string> started_names;
-  ReadinessProbe probe(manifest);
   while (true) {
     // In every iteration, because a process that was killed just before this command looks alive at first.
     DRIFTLESS_RETURN_IF_ERROR(start_stopped_processes(manifest, started_names));
-    const std::string condition = probe.check_cluster();
+    const std::string condition = check_condition();
     if (condition.empty()) {
       return {};
     }
@@ -216,6 +246,24 @@ Status run_until_ready(Manifest& manifest, Duration timeout) {
   }
 }
 
+// One member after another, so that etcd keeps its quorum. An interrupted migration continues at the next
+// start.
+Status secure_etcd_peers(Manifest& manifest, Duration timeout) {
+  for (ProcessEntry& member : manifest.processes) {
+    if (manifest.needs_tls_migration() && manifest.plain_etcd_peers.contains(member.name)) {
+      DRIFTLESS_RETURN_IF_ERROR(run_until(manifest, timeout, [&] {
+        const Status status = register_tls_peer_url(manifest, member);
+        return status ? "" : fmt::format("{} cannot change to TLS: {}", member.name, status.error().message);
+      }));
+      const ProcessIdentity identity = member.get_identity();
+      DRIFTLESS_RETURN_IF_ERROR(terminate_processes({&identity, 1}, kShutdownGracePeriod));
+      secure_etcd_peer(manifest, member);
+      DRIFTLESS_RETURN_IF_ERROR(write_manifest(manifest));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Manifest> start_cluster(const ClusterUpRequest& request) {
@@ -230,15 +278,22 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
 
   auto manifest = plan_layout(options, directory->manifest, {get_own_executable(), *etcd});
   DRIFTLESS_RETURN_IF_ERROR(manifest);
+  DRIFTLESS_RETURN_IF_ERROR(check_can_start(*manifest, directory->manifest));
   DRIFTLESS_RETURN_IF_ERROR(prepare_model(request.model_path, *manifest, is_new));
-  if (!is_new) {
+  if (manifest->needs_tls_migration()) {
+    DRIFTLESS_RETURN_IF_ERROR(stop_processes(*manifest));
+  } else if (!is_new) {
     DRIFTLESS_RETURN_IF_ERROR(apply_changed_arguments(*directory->manifest, *manifest));
   }
+  DRIFTLESS_RETURN_IF_ERROR(write_manifest(*manifest));
   if (const fs::path tls_directory = options.get_tls_directory();
-      options.uses_tls && !fs::exists(tls_directory / kMemberCertificateFile)) {
+      !options.is_insecure && !fs::exists(tls_directory / kMemberCertificateFile)) {
     DRIFTLESS_RETURN_IF_ERROR(issue_certificate({tls_directory, tls_directory}));
   }
-  if (const Status status = run_until_ready(*manifest, request.timeout); !status) {
+  DRIFTLESS_RETURN_IF_ERROR(secure_etcd_peers(*manifest, request.timeout));
+  ReadinessProbe probe(*manifest);
+  if (const Status status = run_until(*manifest, request.timeout, [&] { return probe.check_cluster(); });
+      !status) {
     if (is_new) {
       std::ignore = stop_processes(*manifest);
     }

@@ -10,7 +10,7 @@ namespace driftless {
 BOOST_DESCRIBE_STRUCT(LocalClusterOptions, (),
                       (directory, shard_count, replica_count, node_count, gateway_count, controller_count,
                        etcd_member_count, base_port, node_thread_count, is_fault_injection_enabled, uses_tls,
-                       node_arguments, gateway_arguments, controller_arguments))
+                       is_insecure, node_arguments, gateway_arguments, controller_arguments))
 BOOST_DESCRIBE_STRUCT(ProcessEntry, (),
                       (name, role, pid, start_token, argv, address, ports, data_directory, log_file))
 
@@ -18,16 +18,34 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int kManifestVersion = 1;
+constexpr int kManifestVersion = 2;
 
-Result<Manifest> convert_manifest(const json::value& value) {
+// In version 1, a cluster without uses_tls has no TLS at all.
+void migrate_manifest(json::object& manifest) {
+  json::object& options = manifest.at("options").as_object();
+  json::array plain_peers;
+  for (const json::value& process : manifest.at("processes").as_array()) {
+    if (process.at("role") == "etcd" && !options.at("uses_tls").as_bool()) {
+      plain_peers.push_back(process.at("name"));
+    }
+  }
+  options["is_insecure"] = false;
+  manifest["plain_etcd_peers"] = std::move(plain_peers);
+  manifest["format_version"] = kManifestVersion;
+}
+
+Result<Manifest> convert_manifest(json::value value) {
   try {
+    if (value.at("format_version") == 1) {
+      migrate_manifest(value.as_object());
+    }
     if (value.at("format_version") != kManifestVersion) {
       return make_error(ErrorCode::kCorruption, "format_version is {}, but this program reads {}",
                         json::serialize(value.at("format_version")), kManifestVersion);
     }
     return Manifest{json::value_to<LocalClusterOptions>(value.at("options")),
-                    json::value_to<std::vector<ProcessEntry>>(value.at("processes"))};
+                    json::value_to<std::vector<ProcessEntry>>(value.at("processes")),
+                    json::value_to<std::set<std::string>>(value.at("plain_etcd_peers"))};
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::kCorruption, "a field is missing or invalid: {}", exception.what());
   }
@@ -65,6 +83,7 @@ Status write_manifest(const Manifest& manifest) {
       {"format_version", kManifestVersion},
       {"gateways", json::value_from(manifest.list_addresses("gateway", manifest.options.get_url_prefix()))},
       {"processes", json::value_from(manifest.processes)},
+      {"plain_etcd_peers", json::value_from(manifest.plain_etcd_peers)},
       {"options", json::value_from(manifest.options)}};
   return write_file_atomically(std::filesystem::path(manifest.options.directory) / kManifestFileName,
                                json::serialize(value) + "\n");

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,12 +25,14 @@ struct LocalClusterOptions {
   uint32_t base_port = 7700;
   uint32_t node_thread_count = 0;  // Zero divides the cores among the nodes.
   bool is_fault_injection_enabled = false;
-  bool uses_tls = false;
+  bool uses_tls = false;     // On the HTTP API and the metrics ports.
+  bool is_insecure = false;  // Whether RPC and etcd go without TLS too.
   std::vector<std::string> node_arguments;
   std::vector<std::string> gateway_arguments;
   std::vector<std::string> controller_arguments;
 
   std::string get_url_prefix() const { return uses_tls ? "https://" : "http://"; }
+  std::string get_etcd_url_prefix() const { return is_insecure ? "http://" : "https://"; }
   std::filesystem::path get_tls_directory() const { return std::filesystem::path(directory) / "tls"; }
 
   bool operator==(const LocalClusterOptions&) const = default;
@@ -54,7 +57,10 @@ struct ProcessEntry {
 struct Manifest {
   LocalClusterOptions options;
   std::vector<ProcessEntry> processes;
+  // The etcd members that the others call without TLS. etcd stores their URLs, so no flag can change that.
+  std::set<std::string> plain_etcd_peers;
 
+  bool needs_tls_migration() const { return !options.is_insecure && !plain_etcd_peers.empty(); }
   // Returns the addresses of the processes with this role, each after the prefix.
   std::vector<std::string> list_addresses(std::string_view role, std::string_view prefix = "") const;
 };

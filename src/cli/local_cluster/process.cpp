@@ -1,5 +1,6 @@
 #include "cli/local_cluster/process.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <netinet/in.h>
@@ -93,6 +94,22 @@ Result<ProcessIdentity> spawn_detached(const std::vector<std::string>& argv,
                       log_file.string(), std::strerror(error));
   }
   return ProcessIdentity{pid, read_process_status(pid).value_or(ProcessStatus()).start_token};
+}
+
+std::map<std::vector<std::string>, ProcessIdentity> list_processes_by_argv() {
+  std::map<std::vector<std::string>, ProcessIdentity> processes;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) {
+      continue;
+    }
+    if (const auto status = read_process_status(pid)) {
+      std::vector<std::string> argv = absl::StrSplit(read_first_line(entry.path() / "cmdline"), '\0');
+      argv.pop_back();  // Every argument has a terminator.
+      processes.emplace(std::move(argv), ProcessIdentity{pid, status->start_token});
+    }
+  }
+  return processes;
 }
 
 bool is_running(const ProcessIdentity& process) {

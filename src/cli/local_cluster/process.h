@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -40,5 +41,7 @@ std::filesystem::path get_own_executable();
 
 // Fails if a server could not bind this TCP port on 127.0.0.1.
 [[nodiscard]] Status check_port_is_free(uint16_t port);
+
+std::map<std::vector<std::string>, ProcessIdentity> list_processes_by_argv();
 
 }  // namespace driftless

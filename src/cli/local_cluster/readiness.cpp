@@ -33,16 +33,19 @@ std::string check_members_have_joined(const Manifest& manifest, std::string_view
 // The processes report unusable certificates themselves, when they exit.
 ReadinessProbe::ReadinessProbe(const Manifest& manifest)
     : manifest_(manifest),
-      tls_(manifest.options.uses_tls
+      tls_(!manifest.options.is_insecure
                ? load_tls_context(make_member_tls_options(manifest.options.get_tls_directory()))
                      .value_or(nullptr)
                : nullptr) {}
 
 std::string ReadinessProbe::check_http(const ProcessEntry& process, const std::string& target) {
-  const auto response = HttpClient::create(loop_, manifest_.options.get_url_prefix() + process.address, tls_)
-                            .and_then([&](const auto& client) {
-                              return client->send_blocking({.target = target}, kProbeTimeout);
-                            });
+  const LocalClusterOptions& options = manifest_.options;
+  const std::string url_prefix =
+      process.role == "etcd" ? options.get_etcd_url_prefix() : options.get_url_prefix();
+  const auto response =
+      HttpClient::create(loop_, url_prefix + process.address, tls_).and_then([&](const auto& client) {
+        return client->send_blocking({.target = target}, kProbeTimeout);
+      });
   if (!response) {
     return fmt::format("{} does not answer: {}", process.name, response.error().message);
   }

@@ -20,7 +20,7 @@ struct GatewayArguments {
 
 // Clients need no certificate. Returns null without TLS.
 Result<TlsContextPointer> load_http_tls_context(const GatewayArguments& arguments) {
-  if (arguments.server.tls_directory.empty()) {
+  if (arguments.server.tls_directory.empty() || arguments.server.uses_plain_http) {
     return nullptr;
   }
   TlsOptions options = make_member_tls_options(arguments.server.tls_directory);
@@ -87,6 +87,7 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
 Status run_gateway(GatewayArguments& arguments) {
   ServerOptions& server = arguments.server;
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(server, "--rpc-listen", arguments.rpc_address));
+  DRIFTLESS_RETURN_IF_ERROR(check_http_exposure(server, "--listen", server.listen_address));
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   const auto http_tls = load_http_tls_context(arguments);
   DRIFTLESS_RETURN_IF_ERROR(http_tls);
@@ -123,7 +124,8 @@ void add_gateway_command(CLI::App& app) {
   command
       .add_option("--http-certificate", arguments->http_certificate_file,
                   "Certificate chain for clients (default: the member certificate)")
-      ->needs(http_key, "--tls-directory");
+      ->needs(http_key, "--tls-directory")
+      ->excludes("--plain-http");
   command.add_option("--threads", arguments->loop_count, "Event loop threads")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();

@@ -46,6 +46,20 @@ Status check_peer_address(std::string_view flag, const std::string& address) {
   return {};
 }
 
+// A mount point usually has mode 755. A volume that belongs to another user is accepted if only its group has
+// access.
+Status restrict_directory(const std::filesystem::path& directory) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  fs::permissions(directory, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove, error);
+  if (error && (fs::status(directory).permissions() & fs::perms::others_all) != fs::perms::none) {
+    return make_error(ErrorCode::kIoError,
+                      "other users can read --data-directory {}, and changing its mode to 700 fails: {}",
+                      directory.string(), error.message());
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_server_options(CLI::App& command, ServerOptions& options) {
@@ -64,6 +78,10 @@ void add_server_options(CLI::App& command, ServerOptions& options) {
       .add_flag("--insecure", options.is_insecure,
                 "Listen beyond loopback without TLS: anyone on the network can read and change all data")
       ->excludes(tls_directory);
+  command
+      .add_flag("--plain-http", options.uses_plain_http,
+                "Use the certificates only between the processes, and serve HTTP on loopback without TLS")
+      ->needs(tls_directory);
   command.add_option("--model", options.model_path, "Model bundle to start with");
 }
 
@@ -89,6 +107,15 @@ Status check_exposure(const ServerOptions& options, std::string_view flag, const
   return {};
 }
 
+Status check_http_exposure(const ServerOptions& options, std::string_view flag, const std::string& address) {
+  if (const auto parts = split_address(address);
+      options.uses_plain_http && parts && !is_loopback_host(parts->host)) {
+    return make_error(ErrorCode::kInvalidArgument, "--plain-http needs a loopback address, but {} is {}",
+                      flag, address);
+  }
+  return {};
+}
+
 Status prepare_server(ServerOptions& options) {
   block_termination_signals();  // Before the first thread starts.
   spdlog::default_logger()->sinks() = {create_log_sink()};
@@ -102,6 +129,7 @@ Status prepare_server(ServerOptions& options) {
   }
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--listen", options.listen_address));
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(options, "--metrics-listen", options.metrics_address));
+  DRIFTLESS_RETURN_IF_ERROR(check_http_exposure(options, "--metrics-listen", options.metrics_address));
   if (!options.tls_directory.empty()) {
     TlsOptions tls_options = make_member_tls_options(options.tls_directory);
     tls_options.peer_label = "member";
@@ -115,12 +143,12 @@ Status prepare_server(ServerOptions& options) {
   // The timeout lets a predecessor that was just killed finish exiting.
   static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));
   DRIFTLESS_RETURN_IF_ERROR(lock);
-  return {};
+  return restrict_directory(options.data_directory);
 }
 
 Status serve_until_terminated(const ServerOptions& options) {
   Result<TlsContextPointer> tls;
-  if (!options.tls_directory.empty()) {
+  if (!options.tls_directory.empty() && !options.uses_plain_http) {
     TlsOptions tls_options = make_member_tls_options(options.tls_directory);
     tls_options.accepts_metrics_certificate = true;
     tls_options.peer_label = "client";

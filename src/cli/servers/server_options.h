@@ -26,6 +26,7 @@ struct ServerOptions {
   std::vector<std::string> controller_addresses;
   std::filesystem::path tls_directory;  // --tls-directory: empty means plain TCP.
   bool is_insecure = false;             // --insecure
+  bool uses_plain_http = false;         // --plain-http
   // Set by prepare_server. Pass it to every RPC and HTTP client and server.
   TlsContextPointer tls;
   CertificateMonitor certificates;
@@ -38,12 +39,17 @@ void add_server_options(CLI::App& command, ServerOptions& options);
 void add_member_options(CLI::App& command, ServerOptions& options);
 
 // Call first, before any thread starts. Blocks the termination signals, configures logging, loads the
-// certificates, and creates the data directory and locks it until the process exits.
+// certificates, and creates the data directory, closes it to other users, and locks it until the process
+// exits.
 [[nodiscard]] Status prepare_server(ServerOptions& options);
 
 // Refuses an address beyond loopback, unless the options have TLS or --insecure.
 [[nodiscard]] Status check_exposure(const ServerOptions& options, std::string_view flag,
                                     const std::string& address);
+
+// Refuses an HTTP address beyond loopback if the options have --plain-http.
+[[nodiscard]] Status check_http_exposure(const ServerOptions& options, std::string_view flag,
+                                         const std::string& address);
 
 // Serves /metrics and /healthz on options.metrics_address, if set, and returns when SIGINT or SIGTERM
 // arrives.

@@ -1,0 +1,105 @@
+"""A local cluster is closed to other users, and survives a failed or interrupted command."""
+
+import contextlib
+import socket
+import stat
+
+import pytest
+from support.binary import run_driftless
+from support.cluster import has_exited
+
+SMALL = {"shards": 1, "nodes": 1, "gateways": 1, "controllers": 1}
+RPC_GREETING = b"DL\x05" + bytes(25)
+
+
+def list_open_ports(cluster):
+    """Return the internal ports that answer a caller without a certificate."""
+
+    def is_open(role, port):
+        with socket.create_connection(("127.0.0.1", port), timeout=60) as connection:
+            connection.sendall(b"GET /version HTTP/1.0\r\n\r\n" if role == "etcd" else RPC_GREETING)
+            with contextlib.suppress(ConnectionError):
+                return connection.recv(100).startswith((b"DL", b"HTTP/1.0 200"))
+
+    port_slices = {"etcd": slice(2), "gateway": slice(1, 2), "node": slice(1), "controller": slice(1)}
+    return [
+        port
+        for process in cluster.read_manifest()["processes"]
+        for port in process["ports"][port_slices[process["role"]]]
+        if is_open(process["role"], port)
+    ]
+
+
+def test_default_cluster_has_no_open_internal_port(start_cluster):
+    cluster = start_cluster(**SMALL)
+    assert list_open_ports(cluster) == []
+    assert cluster.urls[0].startswith("http://") and cluster.can_write_all_shards()
+
+
+@pytest.mark.parametrize("etcd_members", [1, 2, 3])
+def test_cluster_of_an_earlier_release_closes_its_internal_ports(start_cluster, etcd_members):
+    cluster = start_cluster(**SMALL, etcd_members=etcd_members, insecure=True)
+    cluster.client.put_passage("a", "audit rights")
+    assert len(list_open_ports(cluster)) == 3 + 2 * etcd_members
+    manifest = cluster.read_manifest()
+    del manifest["plain_etcd_peers"], manifest["options"]["is_insecure"], cluster.options["insecure"]
+    cluster.write_manifest(manifest | {"format_version": 1})
+
+    cluster.start_all()
+    assert list_open_ports(cluster) == []
+    cluster.stop_all()
+    cluster.start_all()
+    assert cluster.client.get_passage("a") and cluster.can_write_all_shards()
+
+
+def test_plain_http_is_refused_beyond_loopback(tmp_path):
+    arguments = ["--name=a", "--listen=0.0.0.0:0", "--rpc-listen=127.0.0.1:0", "--controllers=127.0.0.1:0"]
+    arguments += ["--data-directory", tmp_path, "--tls-directory", tmp_path, "--plain-http"]
+    assert "needs a loopback address" in run_driftless("gateway", *arguments, check=False).stderr
+
+
+def test_existing_data_directory_is_closed_to_other_users(start_cluster):
+    cluster = start_cluster(**SMALL)
+    cluster.stop_all()
+    directories = list(map(cluster.get_data_directory, cluster.list_names("node", "gateway", "controller")))
+    for directory in directories:
+        directory.chmod(0o755)
+    cluster.start_all()
+    assert [stat.S_IMODE(directory.stat().st_mode) for directory in directories] == [0o700] * 3
+
+
+def test_refused_growth_changes_nothing(start_cluster):
+    cluster = start_cluster(**SMALL)
+    manifest = cluster.read_manifest()
+    with socket.create_server(("127.0.0.1", cluster.base_port + 2 * len(manifest["processes"]))):
+        result = run_driftless("cluster", "up", "--directory", cluster.directory, "--nodes", 2, check=False)
+    assert "cannot use port" in result.stderr
+    assert cluster.read_manifest() == manifest and all(map(cluster.is_running, cluster.list_names()))
+
+
+def test_down_stops_processes_that_an_interrupted_up_has_not_recorded(start_cluster):
+    cluster = start_cluster(**SMALL)
+    cluster.stop_all()
+    outdated_manifest = cluster.read_manifest()
+    cluster.start_all()
+    manifest = cluster.read_manifest()
+    cluster.write_manifest(outdated_manifest)
+    cluster.stop_all()
+    cluster.write_manifest(manifest)
+    assert all(has_exited(process["pid"]) for process in manifest["processes"])
+
+
+def test_down_stops_a_cluster_whose_directory_was_renamed(start_cluster, tmp_path):
+    cluster = start_cluster(**SMALL)
+    manifest = cluster.read_manifest()
+    cluster.directory.rename(tmp_path / "moved")
+    cluster.directory.mkdir(exist_ok=True)
+    try:
+        up = run_driftless("cluster", "up", "--directory", tmp_path / "moved", check=False)
+        run_driftless("cluster", "down", "--directory", tmp_path / "moved")
+        assert all(has_exited(process["pid"]) for process in manifest["processes"])
+        assert "cluster down" in up.stderr
+    finally:
+        (tmp_path / "moved/logs").rename(cluster.directory / "logs")
+        cluster.write_manifest(manifest)
+        cluster.stop_all()
