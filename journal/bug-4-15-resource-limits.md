@@ -19,7 +19,9 @@ constructed. Each place that starts a thread in a running server handles the fai
 RocksDB also starts threads while it opens a database, which this fix does not cover. That needs a storage failure and a limit that leaves
 room for all of the node's own threads but not for those, and was not reproduced.
 
-**Cost.** With a limit of 1,024 files, a port has at most 64 handshakes in progress.
+**Cost.** With a limit of 1,024 files, a port has at most 64 handshakes in progress. With a limit of 256, the remaining quarter no
+longer held a gateway's own descriptors, which `test_idle_connections_yield_their_descriptors` showed. A gateway keeps 256 for itself, or half
+of a limit below 512.
 
 **Tests.** `tests/deployment/test_descriptor_limit.py`, and `test_processes_survive_the_limit_on_threads` in `tests/deployment/test_dns.py`.
 All four failed before the fix.

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kRequestBudgetBytes = 6 * kMaxRequestBodyBytes;
 constexpr size_t kResponseBudgetBytes = size_t{512} << 20;
 constexpr size_t kMaxConnectionCount = 16384;
+constexpr size_t kReservedDescriptorCount = 256;
 constexpr std::chrono::milliseconds kTimeoutCheckInterval{500};
 constexpr std::chrono::minutes kLogInterval{1};
 
@@ -21,9 +22,10 @@ constexpr std::chrono::minutes kLogInterval{1};
 // connections, clients react by opening more connections, and the server never recovers.
 constexpr Duration kMaxHandshakeInterval = std::chrono::milliseconds(40);
 
-// Leaves a quarter of the process's descriptors to its files and its other connections.
+// Leaves a quarter of the process's descriptors to its files and its other connections, and up to half of few.
 size_t get_connection_limit() {
-  return std::min(get_descriptor_limit() / 4 * 3, kMaxConnectionCount);
+  const size_t limit = get_descriptor_limit();
+  return std::min(limit - std::clamp(kReservedDescriptorCount, limit / 4, limit / 2), kMaxConnectionCount);
 }
 
 // The sessions of one loop. Used on that loop's thread only.
@@ -64,7 +66,7 @@ class SessionList {
     if (const TimePoint now = Clock::now(); now >= next_log_time_) {
       next_log_time_ = now + kLogInterval;
       spdlog::warn(
-          "closing idle HTTP connections: the limit is {} (3/4 of the limit on open files, at most {})",
+          "closing idle HTTP connections: the limit is {} (up to 3/4 of the limit on open files, at most {})",
           connection_limit, kMaxConnectionCount);
     }
   }
