@@ -11,7 +11,7 @@ from support.network import ISOLATION_PREFIX, find_isolation_error
 @pytest.mark.parametrize("role", ["primary", "secondary"])
 def test_deposed_replica_gives_no_stale_reply(tmp_path, model_path, role):
     if error := find_isolation_error():
-        pytest.skip(error)
+        pytest.fail(error)
     command = [
         *ISOLATION_PREFIX,
         sys.executable,

@@ -18,7 +18,7 @@ from support.network import find_isolation_error
 )
 def test_promises_hold_under_random_faults(tmp_path, seed, faults):
     if error := find_isolation_error():
-        pytest.skip(error)
+        pytest.fail(error)
     options = f"--seed {seed} --duration-s 40 --round-s 20 --passages 2000 --search-rate 150 --write-rate 30"
     command = [sys.executable, REPOSITORY / "tests/run_fault_test.py", *options.split()]
     command += ["--output-directory", tmp_path / "run", "--faults", *faults.split()]

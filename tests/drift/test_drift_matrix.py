@@ -15,12 +15,9 @@ TARGETS = {
     + [{"shard": shard} for shard in range(4)],
 }
 STORED_FRACTIONS = (0, 0.01, 1)
-CI_DRIFTS = ("rare_token", "scale_up", "scale_tiny")
 
 
-@pytest.mark.parametrize(
-    "drift_name", [pytest.param(name, marks=[pytest.mark.long] * (name not in CI_DRIFTS)) for name in DRIFTS]
-)
+@pytest.mark.parametrize("drift_name", DRIFTS)
 def test_drift_changes_no_answer(sensitive_cluster, sensitive_passages, embedders_by_space, drift_name):
     cluster = sensitive_cluster
     alarm_count = 0

@@ -16,10 +16,6 @@ MAX_MAPPING_BYTES = 1 << 30
 def flip_memory_bit(cluster, name, content):
     """Flips a bit in the first byte of each occurrence of content in the process's writable memory."""
     directory = Path(f"/proc/{cluster.get_process(name)['pid']}")
-    try:
-        (directory / "mem").open("rb").close()
-    except PermissionError:
-        pytest.skip("writing to a node's memory needs the permission to trace it")
     flip_count = 0
     cluster.pause_processes(name)
     with open(directory / "mem", "r+b", buffering=0) as memory:
