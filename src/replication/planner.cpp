@@ -146,11 +146,32 @@ class Planner {
     return is_named_incarnation_alive(node) && contains(primary_report_.stalled_nodes(), node);
   }
 
+  // A greater rank means that less has to be copied to the node, which must have reported.
+  std::pair<bool, LogPoint> rank_node(const std::string& node) const {
+    return {survey_.is_serving(node), get_log_end(*survey_.find_report(node))};
+  }
+
+  // Whether the activation waits for this in-sync member to copy committed entries, although another voter
+  // has caught up, or has restarted with a longer log.
+  bool is_delaying_activation(const std::string& node) const {
+    if (is_activated(current_) || primary_report_.prepared_position() != 0 || node == current_.primary() ||
+        rank_node(node) >= std::pair(false, survey_.get_committed_point())) {
+      return false;
+    }
+    return std::ranges::any_of(current_.members(), [&](const proto::ShardMember& other) {
+      return other.is_voter() && !other.is_in_sync() && survey_.find_report(other.node()) != nullptr &&
+             rank_node(other.node()) > rank_node(node) &&
+             (!is_named_incarnation_alive(other.node()) ||
+              contains(primary_report_.caught_up_nodes(), other.node()));
+    });
+  }
+
   // Whether the node can be in sync without delaying writes, as far as the current primary can tell.
   bool is_healthy(const std::string& node) const {
     return is_named_incarnation_alive(node) && !is_stalled(node) &&
-           (find_member(current_.members(), node)->is_in_sync() ||
-            contains(primary_report_.caught_up_nodes(), node));
+           (find_member(current_.members(), node)->is_in_sync()
+                ? !is_delaying_activation(node)
+                : contains(primary_report_.caught_up_nodes(), node));
   }
 
   bool is_in_sync_set_healthy() const {
@@ -303,9 +324,6 @@ class Planner {
                             (is_recovery && is_near_recovered_log(node));
       (is_ready ? nodes : reserve_nodes).push_back(node);
     }
-    const auto rank_node = [&](const std::string& node) {
-      return std::pair(survey_.is_serving(node), get_log_end(*survey_.find_report(node)));
-    };
     std::stable_sort(reserve_nodes.begin(), reserve_nodes.end(),
                      [&](const auto& left, const auto& right) { return rank_node(left) > rank_node(right); });
     const auto is_sufficient = [&] {

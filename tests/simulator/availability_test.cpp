@@ -8,6 +8,19 @@ namespace {
 
 enum class Failure : uint8_t { kKill, kPause, kPeerPartition };
 
+void inject_failure(Cluster& cluster, const std::string& node, Failure failure) {
+  if (failure == Failure::kKill) {
+    cluster.get_node(node).kill_process();
+  } else if (failure == Failure::kPause) {
+    cluster.get_node(node).pause_process();
+  } else {
+    for (const auto& peer : cluster.get_node_names()) {
+      cluster.get_network().cut_link(node, peer);
+      cluster.get_network().cut_link(peer, node);
+    }
+  }
+}
+
 class SingleFailure : public Scenario,
                       public testing::WithParamInterface<std::tuple<size_t, std::string, Failure>> {};
 
@@ -16,13 +29,7 @@ TEST_P(SingleFailure, stops_no_read_and_writes_resume_within_three_seconds) {
   start_cluster({.node_count = replica_count, .replica_count = replica_count});
   get_node("a").submit_write("pending", [](bool) {});
   cluster->run_for(milliseconds(1));
-  if (failure == Failure::kKill) {
-    get_node(failed_node).kill_process();
-  } else if (failure == Failure::kPause) {
-    get_node(failed_node).pause_process();
-  } else {
-    cut_links_between(failed_node, cluster->get_node_names());
-  }
+  inject_failure(*cluster, failed_node, failure);
 
   const SimulatedTime end_time = cluster->get_scheduler().get_time() + seconds(3);
   const auto is_written = std::make_shared<bool>(false);
@@ -40,6 +47,55 @@ INSTANTIATE_TEST_SUITE_P(PrimaryOrSecondary, SingleFailure,
                          testing::Combine(testing::Values(3, 5), testing::Values("a", "b"),
                                           testing::Values(Failure::kKill, Failure::kPause,
                                                           Failure::kPeerPartition)));
+
+class FailureDuringRebuild : public Scenario,
+                             public testing::WithParamInterface<std::tuple<std::string, Failure>> {};
+
+TEST_P(FailureDuringRebuild, shard_serves_once_the_intact_replica_returns) {
+  const auto& [failed_node, failure] = GetParam();
+  start_cluster({.replica = {.min_retained_bytes = 0}});
+  ASSERT_TRUE(write_to("a", "x"));
+  cluster->replace_disk("c", {});
+  evict_all_but({"a", "b"});
+  get_node("c").set_min_snapshot_duration(seconds(600));
+  get_node("c").start_process();
+  wait_until([&] { return cluster->get_statistics().snapshot_count == 1; });
+
+  inject_failure(*cluster, failed_node, failure);
+  start_write(failed_node == "a" ? "b" : "a", "pending");
+  cluster->run_for(seconds(4));
+  cluster->get_network().restore_links();
+  get_node(failed_node).resume_process();
+  get_node(failed_node).start_process();
+  cluster->run_for(seconds(3));
+  EXPECT_TRUE(write_to_primary("y"));
+  EXPECT_TRUE(read_from(failed_node));
+}
+
+INSTANTIATE_TEST_SUITE_P(PrimaryOrSecondary, FailureDuringRebuild,
+                         testing::Combine(testing::Values("a", "b"),
+                                          testing::Values(Failure::kKill, Failure::kPause,
+                                                          Failure::kPeerPartition)));
+
+class BlockedApply : public Scenario, public testing::WithParamInterface<std::string> {};
+
+TEST_P(BlockedApply, replica_is_admitted_only_after_it_applies_again) {
+  start_cluster();
+  cluster->run_for(milliseconds(100));
+  get_node(GetParam()).set_min_apply_delay(seconds(40));
+  start_write("a", "blocked");
+  cluster->run_for(seconds(8));
+  const uint64_t epoch = get_configuration().epoch();
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(write_to_primary(std::to_string(index)));
+    cluster->run_for(seconds(1));
+  }
+  EXPECT_EQ(get_configuration().epoch(), epoch);
+  get_node(GetParam()).set_min_apply_delay({});
+  expect_recovery_with({"0", "19"});
+}
+
+INSTANTIATE_TEST_SUITE_P(PrimaryOrSecondary, BlockedApply, testing::Values("a", "b"));
 
 class ReplicaCount : public Scenario, public testing::WithParamInterface<size_t> {};
 

@@ -374,7 +374,8 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
     });
   }
   if (actions.apply) {
-    schedule_replica_task(draw_disk_delay() / 4, [this, slice = *actions.apply] { apply_entries(slice); });
+    schedule_replica_task(min_apply_delay_ + draw_disk_delay() / 4,
+                          [this, slice = *actions.apply] { apply_entries(slice); });
   }
   if (actions.snapshot_source) {
     install_snapshot(*actions.snapshot_source);
@@ -427,7 +428,8 @@ void Node::install_snapshot(const std::string& source) {
       image.applied = peer.disk_.get_current_image().applied;
       image.trimmed = image.applied.point;
     }
-    schedule_replica_task(cluster_.get_random().draw_duration(cluster_.get_options().max_snapshot_duration),
+    schedule_replica_task(min_snapshot_duration_ + cluster_.get_random().draw_duration(
+                                                       cluster_.get_options().max_snapshot_duration),
                           [this, image] {
                             disk_.replace_image(image);
                             process_->vectors = std::make_shared<Vectors>(image.applied);

@@ -43,6 +43,8 @@ class Node {
   void resume_process();
   void set_max_disk_delay(SimulatedTime delay) { max_disk_delay_ = delay; }
   void set_min_sync_delay(SimulatedTime delay) { min_sync_delay_ = delay; }
+  void set_min_apply_delay(SimulatedTime delay) { min_apply_delay_ = delay; }
+  void set_min_snapshot_duration(SimulatedTime duration) { min_snapshot_duration_ = duration; }
   void inject_drift(bool are_vectors_rewritten);
   bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
@@ -99,6 +101,8 @@ class Node {
   std::optional<DiskImage> divergent_image_;
   SimulatedTime max_disk_delay_ = std::chrono::milliseconds(2);
   SimulatedTime min_sync_delay_{};
+  SimulatedTime min_apply_delay_{};
+  SimulatedTime min_snapshot_duration_{};
   std::unique_ptr<Process> process_;
   uint64_t start_count_ = 0;
 };
