@@ -12,3 +12,18 @@ after its last page.
 **Cost.** One more round trip for a change above 32 KiB.
 
 **Test.** `KeyReplicaTest.transfers_a_large_table_in_pages_in_both_directions`.
+
+## A snapshot on a slow link
+
+**Found by** an independent tester who tried other products' published failures (a model). Below about 200 KB/s, a node with a replaced disk
+restarted its snapshot without end.
+
+**Cause.** Each chunk had 1 MiB and a timeout of 5 s, and a timeout restarts the transfer.
+
+**Fix.** The sender starts with chunks of 16 KiB. It doubles them up to 1 MiB while each takes less than a second, and otherwise halves them.
+The timeout is 30 s. A longer timeout alone would only have moved the limit.
+
+**Cost.** Six more round trips for each snapshot. A paused source is noticed when its connection fails, after 12 s instead of 5 s. A row is
+never split, so the largest must pass within 30 s. A link that suddenly becomes many times slower can restart the transfer once.
+
+**Test.** `test_snapshot_finishes_on_a_slow_link` in `tests/cluster/test_slow_rebuild.py`.

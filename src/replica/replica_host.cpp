@@ -266,8 +266,11 @@ void ReplicaHost::purge_replicas() {
 }
 
 void ReplicaHost::publish_report(const ReplicaDriver& driver) {
+  // The primary takes any running installation for progress. The controller replaces an unreported replica.
+  const bool is_reported = driver.is_running() &&
+                           (driver.get_data() || !environment_.storage->snapshots.is_installation_blocked());
   const MutexLock lock(published_mutex_);
-  if (driver.is_running()) {
+  if (is_reported) {
     published_[driver.get_shard()] = {driver.get_replica()->get_report(),
                                       driver.is_disputed() ? nullptr : driver.get_data(),
                                       driver.is_disputed()};

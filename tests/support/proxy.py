@@ -5,6 +5,7 @@ import select
 import socket
 import socketserver
 import threading
+import time
 
 
 class ForwardingHandler(socketserver.BaseRequestHandler):
@@ -21,6 +22,8 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
                     return
                 if silence_epoch == self.server.silence_epoch:
                     peers[source].sendall(data)
+                if source is upstream and (bytes_per_s := self.server.response_bytes_per_s):
+                    time.sleep(len(data) / bytes_per_s)
 
 
 class TcpProxy(socketserver.ThreadingTCPServer):
@@ -35,6 +38,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.is_forwarding = threading.Event()
         self.loss_epoch = self.silence_epoch = 0
         self.is_disconnected = False  # While set, every connection closes instead of forwarding.
+        self.response_bytes_per_s = None  # Limits the responses on each connection.
         self.resume()
 
     def __enter__(self):

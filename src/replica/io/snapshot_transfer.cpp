@@ -2,16 +2,23 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <future>
+
 #include "common/metrics.h"
 #include "common/random_id.h"
 
 namespace driftless {
 namespace {
 
-constexpr size_t kChunkSizeBytes = size_t{1} << 20;
+constexpr size_t kMinChunkBytes = size_t{16} << 10;
+constexpr size_t kMaxChunkBytes = size_t{1} << 20;
 constexpr size_t kMaxTransferCount = 64;
-constexpr auto kChunkTimeout = std::chrono::seconds(5);
-constexpr auto kTransferIdleTimeout = std::chrono::seconds(30);
+constexpr auto kTargetChunkDuration = std::chrono::seconds(1);
+// The connection to a source that has stopped or is paused fails sooner.
+constexpr auto kChunkTimeout = std::chrono::seconds(30);
+constexpr auto kDiskStallTimeout = std::chrono::seconds(10);
+constexpr auto kStopPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -46,8 +53,15 @@ Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const ReplicaData& da
     return make_error(ErrorCode::kUnavailable, "chunk {} of shard {} belongs to no running transfer",
                       request.chunk_index(), request.shard());
   }
-  found->second.last_request_time = Clock::now();
-  Result<proto::SnapshotChunk> chunk = found->second.reader->read_chunk(kChunkSizeBytes);
+  Transfer& transfer = found->second;
+  const bool was_chunk_slow = Clock::now() - transfer.last_request_time > kTargetChunkDuration;
+  transfer.chunk_limit_bytes =
+      std::clamp(was_chunk_slow ? transfer.chunk_limit_bytes / 2
+                                : std::max(transfer.chunk_limit_bytes, 2 * transfer.last_chunk_bytes),
+                 kMinChunkBytes, kMaxChunkBytes);
+  transfer.last_request_time = Clock::now();
+  Result<proto::SnapshotChunk> chunk = transfer.reader->read_chunk(transfer.chunk_limit_bytes);
+  transfer.last_chunk_bytes = chunk ? chunk->ByteSizeLong() : 0;
   if (!chunk || chunk->has_end()) {
     transfers_.erase(found);
   }
@@ -57,9 +71,24 @@ Result<proto::SnapshotChunk> SnapshotTransfers::read_chunk(const ReplicaData& da
 void SnapshotTransfers::expire_transfers() {
   sender_.submit([this] {
     std::erase_if(transfers_, [](const auto& transfer) {
-      return Clock::now() - transfer.second.last_request_time > kTransferIdleTimeout;
+      return Clock::now() - transfer.second.last_request_time > kChunkTimeout;
     });
   });
+}
+
+Result<proto::SnapshotChunk> SnapshotTransfers::fetch_chunk(const std::string& address,
+                                                            const proto::SnapshotRequest& request) {
+  const auto promise = std::make_shared<std::promise<Result<proto::SnapshotChunk>>>();
+  auto future = promise->get_future();
+  client_.call<proto::SnapshotChunk>(
+      address, request, kChunkTimeout,
+      [promise](Result<proto::SnapshotChunk> chunk) { promise->set_value(std::move(chunk)); });
+  while (!is_stopping_) {
+    if (future.wait_for(kStopPollInterval) == std::future_status::ready) {
+      return future.get();
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "the node is stopping");
 }
 
 void SnapshotTransfers::install(ShardId shard, std::string source_address,
@@ -73,15 +102,33 @@ void SnapshotTransfers::install(ShardId shard, std::string source_address,
     request.set_cluster_id(cluster_id_);
     request.set_shard(to_underlying(shard));
     request.set_transfer_id(generate_random_id());
-    on_finished(database_.install_snapshot(shard, [&]() -> Result<proto::SnapshotChunk> {
-      if (is_stopping_) {
-        return make_error(ErrorCode::kUnavailable, "the node is stopping");
-      }
-      auto chunk = client_.call_blocking<proto::SnapshotChunk>(address, request, kChunkTimeout);
+    set_waiting_for_disk(shard, true);
+    Status status = database_.install_snapshot(shard, [&]() -> Result<proto::SnapshotChunk> {
+      set_waiting_for_disk(shard, false);
+      auto chunk = fetch_chunk(address, request);
+      set_waiting_for_disk(shard, true);
       request.set_chunk_index(request.chunk_index() + 1);
       received_bytes.Increment(chunk ? static_cast<double>(chunk->ByteSizeLong()) : 0);
       return chunk;
-    }));
+    });
+    set_waiting_for_disk(shard, false);
+    on_finished(std::move(status));
+  });
+}
+
+void SnapshotTransfers::set_waiting_for_disk(ShardId shard, bool is_waiting) {
+  const MutexLock lock(mutex_);
+  if (is_waiting) {
+    disk_wait_start_times_[shard] = Clock::now();
+  } else {
+    disk_wait_start_times_.erase(shard);
+  }
+}
+
+bool SnapshotTransfers::is_installation_blocked() const {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(disk_wait_start_times_, [](const auto& entry) {
+    return Clock::now() - entry.second > kDiskStallTimeout;
   });
 }
 

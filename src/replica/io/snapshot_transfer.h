@@ -1,4 +1,5 @@
-// Copies a shard's applied state between nodes. The receiver pulls one chunk at a time.
+// Copies a shard's applied state between nodes. The receiver pulls one chunk at a time, and the sender
+// adapts the size of the chunks to the speed of the link.
 #pragma once
 
 #include <atomic>
@@ -6,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "replica/replica_data.h"
 #include "rpc/client.h"
@@ -27,6 +29,8 @@ class SnapshotTransfers {
   // Replaces the shard by the copy at source_address, and then runs on_finished on a transfer thread. After
   // an error the shard is empty. Nothing else may write to the shard meanwhile.
   void install(ShardId shard, std::string source_address, Callback<void(Status)> on_finished);
+  // Whether an installation has been waiting for this node's disk for over 10 s.
+  bool is_installation_blocked() const;
 
   void stop();
 
@@ -34,16 +38,25 @@ class SnapshotTransfers {
   struct Transfer {
     std::unique_ptr<SnapshotReader> reader;
     uint64_t next_chunk_index = 0;
+    size_t chunk_limit_bytes = 0;
+    size_t last_chunk_bytes = 0;
     TimePoint last_request_time;
   };
+  // Blocks until the chunk arrives, the call fails or stop() is called.
+  [[nodiscard]] Result<proto::SnapshotChunk> fetch_chunk(const std::string& address,
+                                                         const proto::SnapshotRequest& request);
   [[nodiscard]] Result<proto::SnapshotChunk> read_chunk(const ReplicaData& data,
                                                         const proto::SnapshotRequest& request);
+  void set_waiting_for_disk(ShardId shard, bool is_waiting);
 
   Database& database_;
   const std::string cluster_id_;
   RpcClient client_;
   std::atomic<bool> is_stopping_ = false;
   std::map<uint64_t, Transfer> transfers_;  // By transfer ID. Used by the sender's thread only.
+  mutable Mutex mutex_;
+  // Of the running installations that are not waiting for a chunk.
+  std::map<ShardId, TimePoint> disk_wait_start_times_ GUARDED_BY(mutex_);
   ThreadPool sender_{"snapshot-send", 1, set_background_priority};
   ThreadPool receivers_{"snapshot-receive", 2};
 };

@@ -1,0 +1,68 @@
+"""A replica that copies its shard over a slow link."""
+
+import contextlib
+import random
+
+import pytest
+from support.proxy import TcpProxy
+from support.recovery import erase_disks, set_argument
+from support.waiting import wait_until
+
+SOURCE_NODES = ("node-0", "node-1")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(shards=1, controllers=1)
+
+
+@contextlib.contextmanager
+def start_slow_rebuild(cluster, bytes_per_s):
+    """Give node-2 an empty disk, and let it copy a shard of about 2 MB at bytes_per_s."""
+    with contextlib.ExitStack() as stack:
+        proxies = []
+        for name in SOURCE_NODES:
+            proxies.append(
+                stack.enter_context(TcpProxy(f"127.0.0.1:{cluster.get_process(name)['ports'][0]}"))
+            )
+            cluster.kill_processes(name)
+            set_argument(cluster, name, "--advertise", proxies[-1].address)
+            cluster.start_processes(name)
+            cluster.wait_until_verified()
+        generator = random.Random(1)
+        cluster.client.load_passages(
+            [
+                {"id": f"p{index}", "text": "supplier " + generator.randbytes(400).hex(" ", 4)}
+                for index in range(1500)
+            ]
+        )
+        cluster.run_command("erase", "--wait")  # Trims the log, so that the node needs a snapshot.
+        cluster.kill_processes("node-2")
+        erase_disks(cluster, ["node-2"])
+        wait_until(cluster.can_write_all_shards, "node-2 is evicted")
+        for proxy in proxies:
+            proxy.response_bytes_per_s = bytes_per_s
+        cluster.start_processes("node-2")
+        wait_until(
+            lambda: "installing a snapshot" in cluster.read_current_log("node-2"), "the transfer starts"
+        )
+        yield
+
+
+def test_snapshot_finishes_on_a_slow_link(cluster):
+    with start_slow_rebuild(cluster, 120_000):
+        cluster.wait_until_verified()
+
+
+@pytest.mark.parametrize("name", SOURCE_NODES)
+def test_restarted_replica_serves_before_the_rebuild_ends(cluster, name):
+    with start_slow_rebuild(cluster, 10_000):
+        epoch = cluster.client.get_cluster_state()["shards"][0]["epoch"]
+        cluster.kill_processes(name)
+        cluster.wait_for_state(
+            lambda state: state["shards"][0]["epoch"] > epoch, "an epoch depends on node-2"
+        )
+        cluster.start_processes(name)
+        wait_until(cluster.can_write_all_shards, "the shard accepts writes")
+        cluster.wait_for_full_answers()
+        assert cluster.client.get_cluster_state()["shards"][0]["replicas"][2]["state"] == "recovering"
