@@ -7,11 +7,13 @@ import threading
 import time
 
 import pytest
+from support.database_files import get_current_manifest, get_database
 from support.proxy import TcpProxy
 from support.recovery import (
     NODES,
     assert_passage_ids,
     assert_shards_wait,
+    check_full_answer,
     copy_disks,
     erase_disks,
     restore_disks,
@@ -230,3 +232,19 @@ def test_healthy_majority_answers_while_the_controller_reaches_no_node(cluster):
             answer = cluster.client.search("clause", k=100)
             resumption.join()
             assert {hit["id"] for hit in answer["hits"]} == expected_ids, answer["shards"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an unreadable database counts toward no majority"
+)
+def test_last_intact_in_sync_replica_recovers_beside_a_damaged_database(cluster):
+    cluster.kill_processes("node-0")
+    expected_ids = write_passages(cluster, "clause")
+    cluster.kill_processes("node-1", "node-2", signal_number=signal.SIGTERM)
+    manifest = get_current_manifest(get_database(cluster, "node-1"))
+    manifest.write_bytes(b"\xa5" * 64 + manifest.read_bytes()[64:])
+    cluster.start_processes(*NODES)
+    try:
+        wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=20)
+    except TimeoutError:
+        pytest.fail("the shards wait for an operator")
