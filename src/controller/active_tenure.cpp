@@ -15,6 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRoundTimeout = 200ms;
+// A request can wait for two rounds, and a gateway waits 1 s for the response.
+constexpr Duration kUnconfirmedNodeTimeout = 400ms;
 // Rounds are spaced so that requests for the state cause at most 2,000 heartbeats a second.
 constexpr Duration kRoundIntervalPerMember = 500us;
 constexpr Duration kMetricsInterval = 500ms;
@@ -25,6 +27,20 @@ tl::unexpected<Error> make_inactive_error() {
 }
 
 }  // namespace
+
+Status check_stored_cluster_id(const std::filesystem::path& data_directory,
+                               const std::string& stored_cluster_id) {
+  const auto joined_cluster_id =
+      read_cluster_id(data_directory, stored_cluster_id.empty() ? UnknownClusterPolicy::kRefuse
+                                                                : UnknownClusterPolicy::kRejoin);
+  DRIFTLESS_RETURN_IF_ERROR(joined_cluster_id);
+  if (!joined_cluster_id->empty() && *joined_cluster_id != stored_cluster_id) {
+    return make_error(ErrorCode::kConflict, "{} belongs to cluster {}, but etcd holds {}",
+                      data_directory.string(), *joined_cluster_id,
+                      stored_cluster_id.empty() ? "no cluster" : "cluster " + stored_cluster_id);
+  }
+  return {};
+}
 
 ActiveTenure::ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model,
                            EtcdClient& etcd, EtcdRevision leader_revision, RpcClient& rpc)
@@ -63,16 +79,8 @@ void ActiveTenure::stop() {
 Status ActiveTenure::load_records() {
   auto records = store_.load_records();
   DRIFTLESS_RETURN_IF_ERROR(records);
-  const auto joined_cluster_id =
-      read_cluster_id(options_.data_directory,
-                      records->empty() ? UnknownClusterPolicy::kRefuse : UnknownClusterPolicy::kRejoin);
-  DRIFTLESS_RETURN_IF_ERROR(joined_cluster_id);
-  const std::string stored_cluster_id = records->empty() ? "" : records->front().cluster().cluster_id();
-  if (!joined_cluster_id->empty() && *joined_cluster_id != stored_cluster_id) {
-    return make_error(ErrorCode::kConflict, "{} belongs to cluster {}, but etcd holds {}",
-                      options_.data_directory.string(), *joined_cluster_id,
-                      records->empty() ? "no cluster" : "cluster " + stored_cluster_id);
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_stored_cluster_id(
+      options_.data_directory, records->empty() ? "" : records->front().cluster().cluster_id()));
   CoordinatorOptions coordinator_options = options_.coordinator;
   coordinator_options.is_cluster_inherited = !records->empty();
   if (records->empty()) {
@@ -111,6 +119,7 @@ Status ActiveTenure::commit_decisions() {
     return !commands_.empty() && coordinator_->is_accepting_commands();
   };
   while (!is_stopping_) {
+    ++iteration_count_;
     DRIFTLESS_RETURN_IF_ERROR(commit_decision(coordinator_->plan_decision(), lock));
     if (can_run_command()) {
       DRIFTLESS_RETURN_IF_ERROR(run_next_command(lock));
@@ -259,7 +268,14 @@ void ActiveTenure::handle_coordinator_change() {
 
 void ActiveTenure::advance_round() {
   const Duration round_age = Clock::now() - round_start_time_;
-  if (!round_responders_.empty() && (round_age > kRoundTimeout || coordinator_->is_round_complete())) {
+  const auto is_unconfirmed = [&coordinator = *coordinator_](const auto& entry) {
+    return coordinator.is_unconfirmed_node(entry.second);
+  };
+  const Duration timeout =
+      !round_responders_.empty() && std::ranges::any_of(coordinator_->get_model().members, is_unconfirmed)
+          ? kUnconfirmedNodeTimeout
+          : kRoundTimeout;
+  if (!round_responders_.empty() && (round_age > timeout || coordinator_->is_round_complete())) {
     const proto::ClusterStateResponse response = report_cluster_state(*coordinator_, options_.name);
     for (auto& respond : std::exchange(round_responders_, {})) {
       respond(response);

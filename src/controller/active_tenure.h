@@ -22,6 +22,10 @@ namespace driftless {
 // Turns an operator's request into a decision, which may be empty, or refuses it.
 using Command = Callback<Result<Decision>(const ClusterModel&)>;
 
+// Fails if data_directory has joined another cluster than stored_cluster_id, which is empty if etcd has none.
+[[nodiscard]] Status check_stored_cluster_id(const std::filesystem::path& data_directory,
+                                             const std::string& stored_cluster_id);
+
 // Thread-safe. Its own thread loads the records and then commits one decision at a time. Until the records
 // are loaded, and after a failure, requests are refused with kNotPrimary.
 class ActiveTenure {
@@ -33,7 +37,8 @@ class ActiveTenure {
 
   [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);
 
-  // Responds after the members have sent fresh reports, or after 200 ms with the reports at hand.
+  // Responds after the members have sent fresh reports, or with the reports at hand after 200 ms, or after
+  // 400 ms if a node has not answered. The replicas of such a node are unverified.
   void request_cluster_state(Responder<proto::ClusterStateResponse> respond);
 
   // Responds with the ticket for a command on the node, or on the model if node is empty.
@@ -53,6 +58,8 @@ class ActiveTenure {
   bool has_failed() const { return has_failed_; }
   // Whether the records were readable, and of this controller's cluster.
   bool has_loaded_records() const { return has_loaded_records_; }
+  // Rises many times a second, unless the tenure's thread or the caller of advance_time() is blocked.
+  uint64_t get_iteration_count() const { return iteration_count_; }
 
   // Waits for the transaction in progress.
   void stop();
@@ -87,6 +94,7 @@ class ActiveTenure {
   RecordStore store_;  // Used by thread_ only.
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> has_loaded_records_ = false;
+  std::atomic<uint64_t> iteration_count_ = 0;
 
   Mutex mutex_;
   std::condition_variable work_available_;

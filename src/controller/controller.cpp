@@ -31,6 +31,8 @@ constexpr Duration kFailedLoadDelay = 2s;
 constexpr Duration kRenewalInterval = 300ms;
 // Longer than the lease. A controller that is cut off from etcd then makes the members look for another.
 constexpr Duration kRenewalTimeout = 3s;
+// A tenure that makes no progress during this many renewals ends. A pause of the process counts as one.
+constexpr size_t kMaxStalledRenewalCount = 50;
 
 // Returns false if a stop is requested.
 bool sleep_unless_stopped(const std::stop_token& stop, Duration duration) {
@@ -104,11 +106,17 @@ class Controller::State {
     server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
         [this](auto request, auto respond) {
           const auto tenure = find_tenure();
-          if (!tenure && request.member().role() == proto::ROLE_NODE) {
+          if (!tenure && request.member().role() == proto::ROLE_NODE &&
+              !is_foreign_cluster(request.cluster_id())) {
             takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
           }
           respond(tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); }));
         });
+  }
+
+  bool is_foreign_cluster(const std::string& cluster_id) const {
+    const ClusterViewPointer view = control_.get_view();
+    return view && !cluster_id.empty() && cluster_id != view->settings.cluster_id();
   }
 
   bool is_leader_partitioned() const {
@@ -160,7 +168,7 @@ class Controller::State {
     proto::LeaderRecord candidate;
     candidate.set_name(options_.name);
     candidate.set_address(address_);
-    Election election(*etcd_, candidate);
+    Election election(*etcd_, candidate, std::bind_front(check_stored_cluster_id, options_.data_directory));
     TimePoint next_log_time = Clock::now() + 3s;
     EtcdRevision leader_revision = 0;
     do {
@@ -195,9 +203,19 @@ class Controller::State {
     set_tenure(tenure);
     Status renewal;
     TimePoint renewal_time = Clock::now();
+    uint64_t iteration_count = 0;
+    size_t stalled_renewal_count = 0;
     while (sleep_unless_stopped(stop, renewal ? kRenewalInterval : kTimerInterval) && !tenure->has_failed()) {
+      if (const uint64_t count = tenure->get_iteration_count();
+          std::exchange(iteration_count, count) != count) {
+        stalled_renewal_count = 0;
+      } else if (stalled_renewal_count >= kMaxStalledRenewalCount) {
+        spdlog::error("the tenure ends: it made no progress during {} lease renewals", stalled_renewal_count);
+        break;
+      }
       renewal = election.renew_tenure();
       if (renewal) {
+        ++stalled_renewal_count;
         renewal_time = Clock::now();
         key_store_->schedule_reload();
       } else if (renewal.error().code == ErrorCode::kNotPrimary ||
@@ -208,7 +226,7 @@ class Controller::State {
     }
     set_tenure(nullptr);
     tenure->stop();
-    // If this fails, the lease expires.
+    // If this fails, or if stop() blocks, the lease expires.
     std::ignore = election.resign_tenure();
     if (!tenure->has_loaded_records()) {
       sleep_unless_stopped(stop, kFailedLoadDelay);

@@ -4,6 +4,8 @@ import contextlib
 import random
 
 import pytest
+from support.cluster import list_replicas
+from support.disk_faults import DiskFaults
 from support.proxy import TcpProxy
 from support.recovery import erase_disks, set_argument
 from support.waiting import wait_until
@@ -18,7 +20,10 @@ def cluster(start_cluster):
 
 @contextlib.contextmanager
 def start_slow_rebuild(cluster, bytes_per_s):
-    """Give node-2 an empty disk, and let it copy a shard of about 2 MB at bytes_per_s."""
+    """Give node-2 an empty disk, and let it copy a shard of about 2 MB at bytes_per_s.
+
+    Yield the proxies of the other nodes, and the DiskFaults of node-2.
+    """
     with contextlib.ExitStack() as stack:
         proxies = []
         for name in SOURCE_NODES:
@@ -29,6 +34,7 @@ def start_slow_rebuild(cluster, bytes_per_s):
             set_argument(cluster, name, "--advertise", proxies[-1].address)
             cluster.start_processes(name)
             cluster.wait_until_verified()
+        faults = stack.enter_context(DiskFaults(cluster, "node-2"))
         generator = random.Random(1)
         cluster.client.load_passages(
             [
@@ -42,11 +48,11 @@ def start_slow_rebuild(cluster, bytes_per_s):
         wait_until(cluster.can_write_all_shards, "node-2 is evicted")
         for proxy in proxies:
             proxy.response_bytes_per_s = bytes_per_s
-        cluster.start_processes("node-2")
+        faults.start_process()
         wait_until(
             lambda: "installing a snapshot" in cluster.read_current_log("node-2"), "the transfer starts"
         )
-        yield
+        yield proxies, faults
 
 
 def test_snapshot_finishes_on_a_slow_link(cluster):
@@ -66,3 +72,20 @@ def test_restarted_replica_serves_before_the_rebuild_ends(cluster, name):
         wait_until(cluster.can_write_all_shards, "the shard accepts writes")
         cluster.wait_for_full_answers()
         assert cluster.client.get_cluster_state()["shards"][0]["replicas"][2]["state"] == "recovering"
+
+
+def test_replica_is_rebuilt_elsewhere_if_its_snapshot_blocks_on_the_disk(start_cluster):
+    cluster = start_cluster(
+        nodes=4, shards=1, controllers=1, controller_argument="--rebuild-timeout-seconds=3"
+    )
+    cluster.run_command("nodes", "drain", "node-3")  # It receives no replica before the disk blocks.
+    with start_slow_rebuild(cluster, 10_000) as (proxies, faults):
+        faults.set_rule("sync", ".log")
+        for proxy in proxies:
+            proxy.response_bytes_per_s = None
+        faults.wait_for_match()
+        cluster.run_command("nodes", "undrain", "node-3")
+        cluster.wait_for_state(
+            lambda state: [replica["node"] for replica in list_replicas(state)] == [*SOURCE_NODES, "node-3"],
+            "node-3 has replaced node-2",
+        )

@@ -1,9 +1,13 @@
 """The control plane through failures of its own processes."""
 
+import os
 import shutil
+import signal
 import time
+from pathlib import Path
 
 import pytest
+from support.cluster import list_replicas
 from support.waiting import wait_until
 from support.workload import Workload
 
@@ -98,3 +102,40 @@ def test_controller_creates_no_second_cluster_in_empty_etcd(loaded_cluster, samp
         )
     sample_oracle.check_search(loaded_cluster.client, "notice")
     loaded_cluster.client.put_passage("a", "text")
+
+
+def test_controller_with_a_blocked_decision_thread_loses_its_lease(start_cluster):
+    cluster = start_cluster(shards=1, controllers=2)
+    healthy_name = wait_for_controller(cluster)
+    (blocked_name,) = set(cluster.list_names("controller")) - {healthy_name}
+    path = cluster.get_data_directory(blocked_name) / "cluster-id"
+    wait_until(path.exists, "the standby has joined")
+    content = path.read_bytes()
+    path.unlink()
+    os.mkfifo(path)
+    try:
+        # Running nodes would call the other controller, which would then take over in spite of the lease.
+        cluster.kill_processes(healthy_name, *cluster.list_names("node"))
+        # The campaign reads this content. The next read, by the decision thread, blocks.
+        path.write_bytes(content)
+        pid = cluster.get_process(blocked_name)["pid"]
+        wait_until(
+            lambda: any(
+                name.read_text() == "decisions\n" for name in Path(f"/proc/{pid}/task").glob("*/comm")
+            ),
+            "the standby has won the election",
+        )
+        cluster.start_processes(healthy_name)
+        assert wait_for_controller(cluster) == healthy_name
+        assert "it made no progress" in cluster.read_log(blocked_name)
+    finally:
+        cluster.kill_processes(blocked_name)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_state_shows_no_replica_of_a_stopped_node_as_verified(start_cluster, signal_number):
+    cluster = start_cluster(shards=1, controllers=1, controller_argument="--failure-timeout-ms=10000")
+    cluster.kill_processes("node-0", signal_number=signal_number)
+    state = cluster.wait_for_state(lambda _: True, "the controller responds")
+    states = {replica["node"]: replica["state"] for replica in list_replicas(state)}
+    assert states["node-0"] in ("unverified", "unreachable")

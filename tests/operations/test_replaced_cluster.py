@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from support.recovery import set_argument
+from support.recovery import erase_disks, set_argument
 from support.waiting import wait_until
 
 
@@ -45,3 +45,21 @@ def test_gateway_with_the_controllers_of_another_cluster_does_not_serve_its_old_
         assert "another cluster" in old_cluster.get_client(1).send_request(
             method, "/v1/passages/a"
         ).expect_error(503)
+
+
+def test_controller_of_a_replaced_cluster_does_not_depose_the_leader(start_cluster):
+    cluster = start_cluster(shards=1, controllers=2)
+    wait_until((cluster.get_data_directory("controller-0") / "cluster-id").exists, "controller-0 has joined")
+    cluster.kill_processes("controller-0", "controller-1", "etcd-0")
+    erase_disks(cluster, ["controller-1", "etcd-0"])
+    cluster.start_processes("etcd-0", "controller-1")
+    wait_until(
+        lambda: "active for cluster" in cluster.read_current_log("controller-1"), "a new cluster exists"
+    )
+    # The new cluster refuses the old nodes, so they keep calling controller-0, which tries to take over.
+    cluster.start_processes("controller-0")
+    wait_until(
+        lambda: cluster.read_current_log("controller-0").count("but etcd holds cluster") >= 2,
+        "controller-0 has refused etcd twice",
+    )
+    assert "the leader key no longer has revision" not in cluster.read_current_log("controller-1")

@@ -3,6 +3,7 @@
 #include "cli/client/controller_requests.h"
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 #include "common/json.h"
 
 namespace driftless {
@@ -31,10 +32,17 @@ Status check_nodes_exist(GatewayClient& client, const std::vector<std::string>& 
 Status wait_for_drain(GatewayClient& client, const std::string& name) {
   ProgressBar progress("replicas moved");
   uint64_t initial_count = 0;
+  std::string printed_reason;
   const Status status = wait_for_state(client, [&](const json::object& state) -> Result<bool> {
     const json::value* node = find_node(state, name);
     if (node == nullptr || !node->at("draining").as_bool()) {
       return make_error(ErrorCode::kConflict, "the drain of {} was cancelled", name);
+    }
+    if (const json::value* reason = node->as_object().if_contains("blocked_reason");
+        reason != nullptr && reason->as_string() != printed_reason) {
+      printed_reason = reason->as_string().c_str();
+      progress.clear();
+      print_diagnostic("the drain is blocked: {}\n", printed_reason);
     }
     const auto count = node->at("replica_count").to_number<uint64_t>();
     initial_count = std::max({initial_count, count, uint64_t{1}});

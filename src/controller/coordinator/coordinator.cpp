@@ -7,6 +7,7 @@
 
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/repair_grants.h"
+#include "controller/planning/replica_health.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_view.h"
 
@@ -17,6 +18,8 @@ namespace {
 constexpr Duration kTakeoverGracePeriod = std::chrono::milliseconds(500);
 // Gateways and controllers have no record, and are forgotten after being dead for this long.
 constexpr Duration kMemberExpiry = std::chrono::minutes(10);
+// A heartbeat that arrives this long after the start of a round counts as an answer, as a prompt can be lost.
+constexpr Duration kMaxHeartbeatLatency = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -71,6 +74,7 @@ void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
   finish_warm_up();
   if (!is_warming_up_) {
     incidents_.close_abandoned_incidents(model_);
+    track_stalled_replicas(model_, elapsed, options_.rebuild_timeout);
   }
   has_unplanned_changes_ = true;
 }
@@ -148,7 +152,13 @@ std::vector<std::string> Coordinator::take_prompt_addresses() {
 
 void Coordinator::start_round() {
   ++round_;
+  round_start_time_ = model_.observed_time;
   prompt_members();
+}
+
+bool Coordinator::is_unconfirmed_node(const MemberState& state) const {
+  return state.is_node() && state.member.is_alive() && state.round != round_ &&
+         state.last_heartbeat_time <= round_start_time_ + kMaxHeartbeatLatency;
 }
 
 bool Coordinator::is_round_complete() const {

@@ -53,6 +53,8 @@ class Coordinator {
   uint64_t get_round() const { return round_; }
   // Whether all live members have answered the last round, and their incidents are stored.
   bool is_round_complete() const;
+  // Whether the member is a node that counts as alive, but may have stopped before the last round began.
+  bool is_unconfirmed_node(const MemberState& state) const;
 
   // True until every registered node has reported or has been declared dead. Until then a missing report
   // means nothing, so no view is sent and no shard is planned.
@@ -107,7 +109,8 @@ class Coordinator {
   Duration next_periodic_time_{};
   Duration next_commit_record_time_{};
   bool has_unrecorded_commits_ = false;
-  uint64_t round_;  // Starts at the tenure, so that the rounds of different tenures differ.
+  uint64_t round_;               // Starts at the tenure, so that the rounds of different tenures differ.
+  Duration round_start_time_{};  // On ClusterModel::observed_time.
   bool is_warming_up_ = true;
   bool has_unplanned_changes_ = true;
   bool are_grants_stale_ = true;

@@ -21,7 +21,12 @@ ClusterView build_view(const Coordinator& coordinator) {
     view.members[name] = state.member;
   }
   for (const ShardState& shard : coordinator.get_model().shards) {
-    view.routes.push_back(shard.route);
+    for (proto::ReplicaRoute& replica : *view.routes.emplace_back(shard.route).mutable_replicas()) {
+      if (is_searchable(replica) &&
+          coordinator.is_unconfirmed_node(coordinator.get_model().members.at(replica.node()))) {
+        replica.set_state(proto::REPLICA_UNVERIFIED);
+      }
+    }
   }
   return view;
 }
@@ -99,7 +104,7 @@ void add_shard_details(const ClusterModel& model, const ShardState& shard, json:
   }
 }
 
-void add_node_details(const ClusterModel& model, json::array& nodes) {
+void add_node_details(const ClusterModel& model, Duration rebuild_timeout, json::array& nodes) {
   std::map<std::string, size_t> replica_counts = count_hosted_replicas(model);
   for (json::value& node : nodes) {
     const std::string name(node.at("name").as_string());
@@ -107,6 +112,11 @@ void add_node_details(const ClusterModel& model, json::array& nodes) {
     node.as_object()["draining"] = record && record->is_draining();
     node.as_object()["lost"] = record && record->is_lost();
     node.as_object()["replica_count"] = replica_counts[name];
+    if (record && record->is_draining() && replica_counts[name] > 0) {
+      if (const std::string reason = describe_blocked_drain(model, name, rebuild_timeout); !reason.empty()) {
+        node.as_object()["blocked_reason"] = reason;
+      }
+    }
   }
 }
 
@@ -191,7 +201,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   for (size_t shard = 0; shard < model.shards.size(); ++shard) {
     add_shard_details(model, model.shards[shard], state["shards"].at(shard).as_object());
   }
-  add_node_details(model, state["nodes"].as_array());
+  add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
   state["upgrade"] = format_upgrade(model);
   state["last_upgrade"] = format_last_upgrade(model.cluster);
   proto::ClusterStateResponse response;

@@ -8,6 +8,17 @@ namespace {
 // The minimum that etcd grants with its default election timeout.
 constexpr std::chrono::seconds kLeaseTimeToLive(2);
 
+Result<std::string> read_stored_cluster_id(EtcdClient& etcd) {
+  proto::StoredRecord cluster_record;
+  cluster_record.mutable_cluster();
+  const auto entry = etcd.get_entry(make_record_key(cluster_record));
+  DRIFTLESS_RETURN_IF_ERROR(entry);
+  if (!*entry) {
+    return std::string();
+  }
+  return parse_record(**entry).map([](const auto& record) { return record.cluster().cluster_id(); });
+}
+
 }  // namespace
 
 Result<ElectionResult> Election::run_campaign(EtcdRevision deposed_revision) {
@@ -20,6 +31,9 @@ Result<ElectionResult> Election::run_campaign(EtcdRevision deposed_revision) {
     if (record->leader().name() != candidate_.name() || record->leader().address() != candidate_.address()) {
       return ElectionResult{record->leader(), (*entry)->revision};
     }
+  }
+  if (check_cluster_) {
+    DRIFTLESS_RETURN_IF_ERROR(read_stored_cluster_id(etcd_).and_then(check_cluster_));
   }
   const auto lease = etcd_.grant_lease(kLeaseTimeToLive);
   DRIFTLESS_RETURN_IF_ERROR(lease);

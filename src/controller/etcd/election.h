@@ -1,6 +1,8 @@
 // Chooses the active controller through one leased etcd key.
 #pragma once
 
+#include <functional>
+
 #include "membership/etcd_client.h"
 #include "proto/controller.pb.h"
 
@@ -17,7 +19,11 @@ struct ElectionResult {
 // revision. Not thread-safe. Every method blocks.
 class Election {
  public:
-  Election(EtcdClient& etcd, proto::LeaderRecord candidate) : etcd_(etcd), candidate_(std::move(candidate)) {}
+  // Receives the ID of the cluster in etcd, or an empty string. After an error the key is not written.
+  using ClusterCheck = std::function<Status(const std::string&)>;
+
+  Election(EtcdClient& etcd, proto::LeaderRecord candidate, ClusterCheck check_cluster = nullptr)
+      : etcd_(etcd), candidate_(std::move(candidate)), check_cluster_(std::move(check_cluster)) {}
 
   // Writes the key if it is absent, if it names this controller, as after a restart, or if it still has
   // deposed_revision. Each win is a new tenure, which fences the transactions of all earlier ones.
@@ -33,6 +39,7 @@ class Election {
  private:
   EtcdClient& etcd_;
   const proto::LeaderRecord candidate_;
+  const ClusterCheck check_cluster_;
   EtcdLease lease_ = 0;
   EtcdRevision won_revision_ = 0;
 };

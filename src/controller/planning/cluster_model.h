@@ -33,6 +33,9 @@ struct MemberState {
   uint64_t key_revision = 0;
   Duration last_heartbeat_time{};  // On ClusterModel::observed_time.
 
+  // The last observed time at which one of the node's replicas counted as failed. See replica_health.h.
+  std::optional<Duration> last_replica_failure_time;
+
   // A dead node's last reports are kept, but not used.
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
@@ -43,6 +46,12 @@ struct MemberState {
   bool is_node() const { return member.role() == proto::ROLE_NODE; }
   bool is_lost() const { return record && record->is_lost(); }
   bool is_reporting() const { return member.is_alive() && sequence > 0; }
+};
+
+struct ReplicaStall {
+  // For how long the replica has been stalled since it was last in sync, or since max_applied last rose.
+  Duration duration{};
+  LogPoint max_applied;
 };
 
 struct ShardState {
@@ -57,6 +66,7 @@ struct ShardState {
   // The nodes that have the shard in assignment_versions.
   std::set<std::string> subscribers;
   std::set<std::string> repair_grants;
+  std::map<std::string, ReplicaStall> stalls;  // By node.
   // The planner's reason why the shard cannot commit writes, or empty.
   std::string blocked_reason;
   // Declaring these nodes lost would end that wait.

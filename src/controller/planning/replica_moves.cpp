@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "controller/planning/replica_health.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
 
@@ -21,6 +22,8 @@ struct NodeLoad {
   size_t outgoing_count = 0;
   bool is_eligible = false;   // It may receive replicas.
   bool is_displaced = false;  // It has to lose its replicas.
+  // It would be eligible, but a replica has failed on it. It receives only what no eligible node can take.
+  bool is_fallback = false;
 
   bool is_busy() const { return incoming_count >= kMaxMovesPerNode; }
 };
@@ -31,7 +34,8 @@ NodeList list_desired_nodes(const proto::ShardRecord& shard) {
 
 class MovePlanner {
  public:
-  MovePlanner(const ClusterModel& model, Duration rebuild_timeout) : model_(model) {
+  MovePlanner(const ClusterModel& model, Duration rebuild_timeout)
+      : model_(model), rebuild_timeout_(rebuild_timeout) {
     for (const auto& [name, state] : model.members) {
       if (state.record) {
         NodeLoad& load = loads_[name];
@@ -39,7 +43,9 @@ class MovePlanner {
             state.record->is_draining() ||
             (!state.member.is_alive() &&
              (state.is_lost() || model.observed_time - state.last_heartbeat_time > rebuild_timeout));
-        load.is_eligible = state.is_reporting() && !load.is_displaced;
+        const bool is_available = state.is_reporting() && !load.is_displaced;
+        load.is_fallback = is_available && has_recent_replica_failure(model, state, rebuild_timeout);
+        load.is_eligible = is_available && !load.is_fallback;
       }
     }
     for (const ShardState& shard : model.shards) {
@@ -86,8 +92,9 @@ class MovePlanner {
     // A shard moves one replica at a time, but a move to a node that has failed is redirected.
     const NodeList incoming_nodes = list_incoming_nodes(*shard.record);
     const NodeList candidates = incoming_nodes.empty() ? list_desired_nodes(*shard.record) : incoming_nodes;
-    const auto source =
-        std::ranges::find_if(candidates, [&](const auto& node) { return loads_[node].is_displaced; });
+    const auto source = std::ranges::find_if(candidates, [&](const auto& node) {
+      return loads_[node].is_displaced || has_replica_failed(shard, node, rebuild_timeout_);
+    });
     // Without a majority the replica set cannot change, and the failed nodes' disks are needed.
     if (source == candidates.end() || (incoming_nodes.empty() && !can_start_move(shard)) ||
         !decision_.has_capacity() ||
@@ -95,17 +102,19 @@ class MovePlanner {
       return;
     }
     // The least loaded node outside the shard. If that one is busy, the move waits for it.
-    std::optional<std::tuple<size_t, bool, int64_t, std::string_view>> best;
+    std::optional<std::tuple<bool, size_t, bool, int64_t, std::string>> best;
     for (const auto& [name, load] : loads_) {
-      if (load.is_eligible && std::ranges::count(shard.record->desired_nodes(), name) == 0) {
-        const std::tuple rank(load.replica_count, load.is_busy(), -compute_affinity(name, shard, *source),
-                              std::string_view(name));
+      if ((load.is_eligible || load.is_fallback) &&
+          std::ranges::count(shard.record->desired_nodes(), name) == 0 &&
+          !has_replica_failed(shard, name, rebuild_timeout_)) {
+        const std::tuple rank(load.is_fallback, load.replica_count, load.is_busy(),
+                              -compute_affinity(name, shard, *source), name);
         best = std::min(best.value_or(rank), rank);
       }
     }
-    if (best && !std::get<bool>(*best)) {
-      add_move(shard, *source, std::string(std::get<std::string_view>(*best)),
-               model_.is_alive(*source) ? "draining" : "dead");
+    if (best && !loads_[std::get<std::string>(*best)].is_busy()) {
+      const std::string_view condition = loads_[*source].is_displaced ? "draining" : "stalled";
+      add_move(shard, *source, std::get<std::string>(*best), model_.is_alive(*source) ? condition : "dead");
     }
   }
 
@@ -194,10 +203,26 @@ class MovePlanner {
   }
 
   const ClusterModel& model_;
+  const Duration rebuild_timeout_;
   std::map<std::string, NodeLoad> loads_;
   std::set<ShardId> moved_shards_;
   Decision decision_;
 };
+
+Status check_remaining_nodes(const ClusterModel& model, const std::string& drained_node) {
+  const auto remaining_count = std::ranges::count_if(model.members, [&](const auto& entry) {
+    const MemberState& state = entry.second;
+    return entry.first != drained_node && state.record && !state.record->is_draining() &&
+           state.member.is_alive();
+  });
+  if (remaining_count < model.cluster.replica_count()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "draining {} would leave {} running nodes for {} replicas a shard: start or add a node first",
+        drained_node, remaining_count, model.cluster.replica_count());
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -243,18 +268,37 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
 Result<Decision> plan_drain(const ClusterModel& model, const std::string& node, bool is_draining) {
   const auto state = model.find_node(node);
   DRIFTLESS_RETURN_IF_ERROR(state);
-  const auto remaining_count = std::ranges::count_if(model.members, [&](const auto& entry) {
-    return entry.first != node && entry.second.record && !entry.second.record->is_draining();
-  });
-  if (is_draining && remaining_count < model.cluster.replica_count()) {
-    return make_error(ErrorCode::kConflict,
-                      "draining {} would leave {} nodes for {} replicas a shard: add a node first", node,
-                      remaining_count, model.cluster.replica_count());
+  if (is_draining) {
+    DRIFTLESS_RETURN_IF_ERROR(check_remaining_nodes(model, node));
   }
   Decision decision{
       .log_lines = {fmt::format("{} is {}", node, is_draining ? "draining" : "no longer draining")}};
   (*decision.written.emplace_back().mutable_node() = *(*state)->record).set_is_draining(is_draining);
   return decision;
+}
+
+std::string describe_blocked_drain(const ClusterModel& model, const std::string& node,
+                                   Duration rebuild_timeout) {
+  if (const Status status = check_remaining_nodes(model, node); !status) {
+    return status.error().message;
+  }
+  for (const ShardState& shard : model.shards) {
+    if (std::ranges::count(shard.route.replicas(), node, &proto::ReplicaRoute::node) == 0) {
+      continue;
+    }
+    if (!shard.has_serving_majority()) {
+      return fmt::format("shard {} has no serving majority", shard.route.shard());
+    }
+    for (const std::string& destination : list_incoming_nodes(*shard.record)) {
+      if (const auto state = model.find_node(destination);
+          state && has_recent_replica_failure(model, **state, rebuild_timeout)) {
+        return fmt::format(
+            "shard {} moves to {}, on which a replica has stalled: check its disk and its address",
+            shard.route.shard(), destination);
+      }
+    }
+  }
+  return {};
 }
 
 Result<Decision> plan_node_removal(const ClusterModel& model, const std::string& node) {

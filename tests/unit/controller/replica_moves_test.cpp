@@ -99,6 +99,86 @@ TEST(ReplicaMovesTest, redirects_move_whose_destination_dies) {
               testing::ElementsAre(std::set<std::string>{"node-1", "node-2", "node-4"}));
 }
 
+TEST(ReplicaMovesTest, replaces_replicas_that_do_not_open_and_retries_their_node_later) {
+  CoordinatorHarness cluster(8, 3, 4, {.rebuild_timeout = 5s});
+  run_until_settled(cluster);
+  cluster.members["node-0"].edit_report = [](proto::MemberReport& report) { report.clear_replicas(); };
+  cluster.run_for(4s);
+  EXPECT_EQ(count_replicas(cluster)["node-0"], 6);
+  // The node sends heartbeats only while it tries to open its database.
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    cluster.members["node-0"].is_running = false;
+    cluster.run_for(4s);
+    cluster.members["node-0"].is_running = true;
+    cluster.run_for(CoordinatorHarness::kStep);
+  }
+  run_until_settled(cluster);
+  EXPECT_EQ(count_replicas(cluster)["node-0"], 0);
+
+  cluster.start_member("node-0");
+  cluster.run_for(60s);
+  EXPECT_THAT(count_replicas(cluster), testing::Contains(Pair("node-0", 6)));
+}
+
+// Makes every primary report that it receives no progress from stalled_node.
+void report_stalled_node(CoordinatorHarness& cluster, const std::string& stalled_node) {
+  for (auto& [name, member] : cluster.members) {
+    member.edit_report = [stalled_node](proto::MemberReport& report) {
+      for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+        status.mutable_log()->add_stalled_nodes(stalled_node);
+      }
+    };
+  }
+}
+
+TEST(ReplicaMovesTest, redirects_stalled_move_and_rebuilds_dead_node) {
+  CoordinatorHarness cluster(4, 3, 3, {.rebuild_timeout = 3s});
+  run_until_settled(cluster);
+  cluster.start_member("node-3");
+  cluster.start_member("node-4");
+  report_stalled_node(cluster, "node-3");
+  cluster.run_for(1s);
+  ASSERT_GT(count_replicas(cluster)["node-3"], 0);
+  cluster.members["node-2"].is_running = false;
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.get_pending_condition(), "");
+  EXPECT_THAT(list_replica_sets(cluster),
+              testing::ElementsAre(std::set<std::string>{"node-0", "node-1", "node-4"}));
+}
+
+TEST(ReplicaMovesTest, keeps_slow_move_while_its_destination_applies_entries) {
+  CoordinatorHarness cluster(1, 3, 5, {.rebuild_timeout = 3s});
+  run_until_settled(cluster);
+  report_stalled_node(cluster, "node-3");
+  ASSERT_EQ(cluster.run_command(plan_drain, "node-0", true), "");
+  for (uint64_t position = 1; position < 10; ++position) {
+    cluster.members["node-3"].edit_report = [position](proto::MemberReport& report) {
+      for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+        status.mutable_log()->mutable_applied()->set_position(position);
+      }
+    };
+    cluster.run_for(2s);
+    ASSERT_EQ(count_replicas(cluster)["node-3"], 1);
+  }
+}
+
+TEST(ReplicaMovesTest, refuses_drain_without_enough_running_nodes_and_explains_blocked_drain) {
+  CoordinatorHarness cluster(1, 3, 4, {.rebuild_timeout = 3s});
+  run_until_settled(cluster);
+  const auto get_blocked_reason = [&] {
+    return std::string(cluster.get_state().at("nodes").at(0).at("blocked_reason").as_string());
+  };
+  report_stalled_node(cluster, "node-3");
+  ASSERT_EQ(cluster.run_command(plan_drain, "node-0", true), "");
+  cluster.run_for(5s);
+  EXPECT_THAT(get_blocked_reason(), HasSubstr("moves to node-3"));
+  cluster.members["node-3"].is_running = false;
+  cluster.run_for(2s);
+  EXPECT_THAT(get_blocked_reason(), HasSubstr("2 running nodes"));
+  ASSERT_EQ(cluster.run_command(plan_drain, "node-0", false), "");
+  EXPECT_THAT(cluster.run_command(plan_drain, "node-0", true), HasSubstr("2 running nodes"));
+}
+
 TEST(ReplicaMovesTest, drains_through_controller_change_and_removes_stopped_node) {
   CoordinatorHarness cluster(16, 3, 4);
   run_until_settled(cluster);
