@@ -17,4 +17,4 @@ another, and records the remaining ones in `cluster.json`.
 **Cost.** Internal traffic of a local cluster is encrypted, and `cluster.json` has version 2. The metrics ports of nodes and controllers stay
 readable for local users. No real browser was tried.
 
-**Tests.** The first three of `tests/operations/test_local_cluster_safety.py`. The first failed before the fix, and the others use the new flags.
+**Tests.** The first two of `tests/operations/test_local_cluster_safety.py`. The first failed before the fix, and the second uses a new flag.

@@ -16,7 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kAuthorityValidityDays = 3650;
 // Lets a machine whose clock is behind accept a new certificate.
 constexpr int kBackdatingSeconds = 3600;
 
@@ -157,6 +156,11 @@ Status issue_certificate(const CertificateRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(write_certificate(*authority, directory / kAuthorityCertificateFile));
   return write_identity(identity, directory / (is_member ? kMemberCertificateFile : kMetricsCertificateFile),
                         directory / (is_member ? kMemberKeyFile : kMetricsKeyFile));
+}
+
+bool has_certificate_expired(const fs::path& path) {
+  const Handle<X509> certificate = read_certificate(path);
+  return certificate && X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0;
 }
 
 }  // namespace driftless

@@ -9,6 +9,8 @@
 
 namespace driftless {
 
+inline constexpr int kAuthorityValidityDays = 3650;
+
 struct CertificateRequest {
   // Holds the authority's certificate and key, which are created if both are absent.
   std::filesystem::path authority_directory;
@@ -22,5 +24,8 @@ struct CertificateRequest {
 };
 
 [[nodiscard]] Status issue_certificate(const CertificateRequest& request);
+
+// Returns false if the file is no readable certificate.
+bool has_certificate_expired(const std::filesystem::path& path);
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import stat
+import subprocess
 
 import pytest
 from support.binary import run_driftless
@@ -50,6 +51,23 @@ def test_cluster_of_an_earlier_release_closes_its_internal_ports(start_cluster, 
     cluster.stop_all()
     cluster.start_all()
     assert cluster.client.get_passage("a") and cluster.can_write_all_shards()
+
+
+def test_insecure_argument_stops_the_migration_before_it_begins(start_cluster):
+    cluster = start_cluster(**SMALL, insecure=True, gateway_argument=["--insecure"])
+    manifest = cluster.read_manifest()
+    result = run_driftless("cluster", "up", "--directory", cluster.directory, "--insecure=false", check=False)
+    assert "pass --insecure to `cluster up`" in result.stderr
+    assert cluster.read_manifest() == manifest and cluster.can_write_all_shards()
+
+
+def test_up_renews_an_expired_internal_certificate(start_cluster):
+    cluster = start_cluster(**SMALL, timeout_seconds=60)
+    request = "openssl req -new -key member.key -subj /O=member"
+    signing = "openssl x509 -req -CA ca.crt -CAkey ca.key -days 0 -out member.crt"
+    subprocess.run(f"{request} | {signing}", shell=True, cwd=cluster.directory / "tls", check=True)
+    cluster.start_all()
+    assert cluster.can_write_all_shards()
 
 
 def test_plain_http_is_refused_beyond_loopback(tmp_path):

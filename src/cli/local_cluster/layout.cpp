@@ -35,6 +35,14 @@ Status check_options(const LocalClusterOptions& options, const std::optional<Man
   if (options.uses_tls && options.is_insecure) {
     return make_error(ErrorCode::kInvalidArgument, "--tls excludes --insecure");
   }
+  for (const Arguments* arguments :
+       {&options.node_arguments, &options.gateway_arguments, &options.controller_arguments}) {
+    if (!options.is_insecure && std::ranges::count(*arguments, "--insecure") != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a process's extra arguments have --insecure, but the others would use TLS: replace "
+                        "those arguments, or pass --insecure to `cluster up`");
+    }
+  }
   if (!previous) {
     return {};
   }

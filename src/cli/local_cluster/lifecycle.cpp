@@ -280,15 +280,21 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(manifest);
   DRIFTLESS_RETURN_IF_ERROR(check_can_start(*manifest, directory->manifest));
   DRIFTLESS_RETURN_IF_ERROR(prepare_model(request.model_path, *manifest, is_new));
-  if (manifest->needs_tls_migration()) {
+  // Without --tls, only the cluster's own processes know its certificates.
+  const fs::path tls_directory = options.get_tls_directory();
+  const bool needs_renewal =
+      !options.uses_tls && has_certificate_expired(tls_directory / kMemberCertificateFile);
+  if (needs_renewal || manifest->needs_tls_migration() ||
+      (!is_new && directory->manifest->needs_tls_migration())) {
     DRIFTLESS_RETURN_IF_ERROR(stop_processes(*manifest));
   } else if (!is_new) {
     DRIFTLESS_RETURN_IF_ERROR(apply_changed_arguments(*directory->manifest, *manifest));
   }
   DRIFTLESS_RETURN_IF_ERROR(write_manifest(*manifest));
-  if (const fs::path tls_directory = options.get_tls_directory();
-      !options.is_insecure && !fs::exists(tls_directory / kMemberCertificateFile)) {
-    DRIFTLESS_RETURN_IF_ERROR(issue_certificate({tls_directory, tls_directory}));
+  if (!options.is_insecure && (needs_renewal || !fs::exists(tls_directory / kMemberCertificateFile))) {
+    CertificateRequest certificate{tls_directory, tls_directory};
+    certificate.validity_days = options.uses_tls ? certificate.validity_days : kAuthorityValidityDays;
+    DRIFTLESS_RETURN_IF_ERROR(issue_certificate(certificate));
   }
   DRIFTLESS_RETURN_IF_ERROR(secure_etcd_peers(*manifest, request.timeout));
   ReadinessProbe probe(*manifest);
