@@ -22,7 +22,8 @@ constexpr std::chrono::minutes kLogInterval{1};
 // connections, clients react by opening more connections, and the server never recovers.
 constexpr Duration kMaxHandshakeInterval = std::chrono::milliseconds(40);
 
-// Leaves a quarter of the process's descriptors to its files and its other connections, and up to half of few.
+// Leaves a quarter of the process's descriptors to its files and its other connections, and up to half of
+// few.
 size_t get_connection_limit() {
   const size_t limit = get_descriptor_limit();
   return std::min(limit - std::clamp(kReservedDescriptorCount, limit / 4, limit / 2), kMaxConnectionCount);
