@@ -10,7 +10,7 @@ import pytest
 from support.processes import count_thread_ticks
 
 # Compatibility normalization expands this character to 18.
-LONG_FILTER = {"client": {"none_of": ["acme"] + [f"{index}" + "\ufdfa" * 60 for index in range(9000)]}}
+LONG_FILTER = {"client": {"none_of": ["acme"] + [f"{index}" + "\ufdfa" * 12 for index in range(9000)]}}
 
 
 @pytest.mark.parametrize(
@@ -30,7 +30,7 @@ def test_long_filter_occupies_only_its_own_threads(start_cluster, path, fields, 
     initial_ticks = {name: count_thread_ticks(cluster, name) for name in parsing_threads}
 
     start_time = time.monotonic()
-    for _ in range(4):
+    for _ in range(20):
         reply = cluster.client.send_request("POST", path, body).expect_json()
         assert reply == {"count": 1} or [hit["id"] for hit in reply["hits"]] == ["globex"]
 

@@ -7,6 +7,7 @@
 #include "common/limits.h"
 #include "common/passages/document_attributes.h"
 #include "common/passages/equality.h"
+#include "common/passages/filter_cost.h"
 #include "common/passages/range.h"
 #include "common/types.h"
 
@@ -80,6 +81,7 @@ class FilterBuilder {
       for (const auto& [field, operand] : object.get_object()) {
         is_wall_condition_ =
             !is_from_client_ && is_json_object(operand) && find_wall_rules(operand.get_object());
+        equal_fields_.clear();
         DRIFTLESS_RETURN_IF_ERROR(add_conditions(field, operand));
         if (is_from_client_ && requirement_count_ + exclusions_.size() > kMaxFilterConditionCount) {
           return make_error(ErrorCode::kInvalidArgument,
@@ -187,9 +189,18 @@ class FilterBuilder {
     return count_values(1);
   }
 
+  // Folds the name once for all operators of a condition.
+  const AttributeInterval& get_equal_fields(std::string_view field, TextMatch match) {
+    const auto [entry, is_new] = equal_fields_.try_emplace(match);
+    if (is_new) {
+      entry->second = find_equal_fields(field, match);
+    }
+    return entry->second;
+  }
+
   void add_exclusion(std::string_view field, Intervals excluded, TextMatch match = TextMatch::kCanonical) {
     if (!excluded.empty()) {
-      const AttributeInterval fields = find_equal_fields(field, match);
+      const AttributeInterval& fields = get_equal_fields(field, match);
       std::ranges::move(add_document_intervals(fields, std::move(excluded), is_wall_condition_),
                         std::back_inserter(exclusions_[fields]));
     }
@@ -198,7 +209,7 @@ class FilterBuilder {
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
   void add_requirement(std::string_view field, Intervals accepted, TextMatch match = TextMatch::kCanonical,
                        Intervals undecided = {}) {
-    const AttributeInterval fields = find_equal_fields(field, match);
+    const AttributeInterval& fields = get_equal_fields(field, match);
     Condition added{
         .fields = fields,
         .intervals = merge_intervals(add_document_intervals(fields, std::move(accepted), is_wall_condition_)),
@@ -223,7 +234,8 @@ class FilterBuilder {
   }
 
   bool is_from_client_;
-  bool is_wall_condition_ = false;  // Of the one that is being added.
+  bool is_wall_condition_ = false;                       // Of the one that is being added.
+  std::map<TextMatch, AttributeInterval> equal_fields_;  // Of the same condition.
   size_t value_count_ = 0;
   size_t requirement_count_ = 0;
   // Both by Condition::fields.
@@ -296,6 +308,7 @@ bool Filter::matches(std::span<const FieldAttributes> fields) const {
 }
 
 Result<Filter> parse_filter(const json::value& value) {
+  DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length(value));
   return FilterBuilder(/*is_from_client=*/true).build_filter(value);
 }
 
@@ -318,12 +331,21 @@ std::string apply_date_order_to_filter(std::string text, const DateOrderRules& r
   }
   json::value filter = parse_json(text).value();
   visit_conditions(filter, [&](std::string_view field, json::object& operators) {
+    // apply_date_order folds the name for each operand, so it gets a short one, with the field's order.
+    const std::string_view short_name = is_identifier_field(field) ? field : "";
+    DateOrderRules field_rules{.default_order = rules.default_order, .value_rules = rules.value_rules};
+    const std::string encoded_field = encode_field(field);
+    for (const auto& [name, order] : rules.field_orders) {
+      if (name == encoded_field) {
+        field_rules.field_orders.emplace_back(encode_field(short_name), order);
+      }
+    }
     for (json::key_value_pair& member : operators) {
       const auto elements = view_elements(member.value());
       json::array operands(elements.begin(), elements.end());
       for (const json::value& element : elements) {
         // A value that a write would refuse can only be stored as it is.
-        if (const auto date = apply_date_order(field, element, rules).value_or(std::nullopt)) {
+        if (const auto date = apply_date_order(short_name, element, field_rules).value_or(std::nullopt)) {
           operands.push_back(*date);
         }
       }

@@ -1,6 +1,7 @@
 #include "gateway/api/count_request.h"
 
 #include "common/json.h"
+#include "common/passages/filter_cost.h"
 #include "gateway/api/selection_request.h"
 #include "gateway/selection/grouped_count.h"
 #include "gateway/selection/passage_listing.h"
@@ -42,8 +43,8 @@ std::string format_count(const GroupedCount& count, bool has_groups) {
 }  // namespace
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
-  const Result<GroupedCountRequest> parsed =
-      co_await run_request_parser(context, request.http.body.size(), [&] { return parse_count(request); });
+  const Result<GroupedCountRequest> parsed = co_await run_request_parser(
+      context, estimate_filter_bytes(request.http.body), [&] { return parse_count(request); });
   if (!parsed) {
     co_return tl::unexpected(parsed.error());
   }

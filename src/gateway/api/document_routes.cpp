@@ -1,6 +1,7 @@
 // The routes that read documents, or write under their lock.
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "common/passages/filter_cost.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/query_parameters.h"
@@ -62,7 +63,7 @@ Result<MetadataChange> parse_metadata_change(const ApiRequest& request, const Se
 }
 
 Task<Result<std::string>> serve_update(const GatewayContext& context, const ApiRequest& request) {
-  const size_t body_bytes = request.http.body.size();
+  const size_t body_bytes = estimate_filter_bytes(request.http.body);
   const Result<Selection> selection = co_await run_request_parser(context, body_bytes, [&] {
     return parse_change(context, request, {"filter", "set", "remove", "dry_run", "confirm"});
   });

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "common/passages/filter_cost.h"
 #include "common/text.h"
 #include "gateway/limits/route_limiter.h"
 
@@ -12,6 +13,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxQuotedPathBytes = 200;
+// A route that needs no key reads no body, and its callers must not use up the memory budget for bodies.
+constexpr size_t kMaxPublicBodyBytes = 0;
 
 // Returns the still encoded parameter, which is empty for a literal pattern, or nothing without a match.
 std::optional<std::string_view> match_path(std::string_view pattern, std::string_view path) {
@@ -194,7 +197,10 @@ tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpReques
 }
 
 tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) const {
-  return match_request(head).map([](const Match& match) { return match.entry->route.max_body_bytes; });
+  return match_request(head).map([](const Match& match) {
+    const Route& route = match.entry->route;
+    return route.role == Role::kNone ? kMaxPublicBodyBytes : route.max_body_bytes;
+  });
 }
 
 Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
@@ -211,7 +217,7 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   ApiRequest request{std::move(http_request), std::move(match->path_parameter), std::move(query_string),
                      std::move(match->caller)};
   if (route.priority == RoutePriority::kLatencyCritical &&
-      request.http.body.size() <= kMaxInlineFilterBytes) {
+      estimate_filter_bytes(request.http.body) <= kMaxInlineFilterBytes) {
     return add_auditing(std::move(audit), route.audit_durability,
                         add_final_authorization(route, std::move(check_credentials),
                                                 run_api_handler(route.handler, std::move(request))));

@@ -1,4 +1,5 @@
 #include "common/json.h"
+#include "common/passages/filter_cost.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/search/search_service.h"
@@ -21,12 +22,13 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
                                  ApiRequest request) {
   const TimePoint start_time = Clock::now();
   const Caller& caller = request.caller;
-  Result<SearchRequest> search = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
-        .and_then([&](const DateOrderRules& date_order) {
-          return parse_search_request(request.http.body, caller.mandatory_filter, date_order);
-        });
-  });
+  Result<SearchRequest> search =
+      co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
+        return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
+            .and_then([&](const DateOrderRules& date_order) {
+              return parse_search_request(request.http.body, caller.mandatory_filter, date_order);
+            });
+      });
   if (!search) {
     co_return make_error_response(search.error());
   }

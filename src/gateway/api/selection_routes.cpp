@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/json.h"
+#include "common/passages/filter_cost.h"
 #include "embedding/phrases/text_conditions.h"
 #include "gateway/api/count_request.h"
 #include "gateway/api/json_routes.h"
@@ -15,9 +16,10 @@ namespace driftless {
 namespace {
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_selection(request, {"filter", "contains", "excludes", "limit", "cursor"});
-  });
+  const Result<Selection> selection =
+      co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
+        return parse_selection(request, {"filter", "contains", "excludes", "limit", "cursor"});
+      });
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }
@@ -35,9 +37,10 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
 }
 
 Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await run_request_parser(context, request.http.body.size(), [&] {
-    return parse_change(context, request, {"filter", "dry_run", "confirm"});
-  });
+  const Result<Selection> selection =
+      co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
+        return parse_change(context, request, {"filter", "dry_run", "confirm"});
+      });
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }

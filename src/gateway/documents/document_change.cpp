@@ -137,22 +137,23 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   return {};
 }
 
-std::vector<LineResult> apply_document_lines(std::span<const DocumentLine> lines,
-                                             std::span<const std::string> ids,
-                                             std::span<DocumentChange> changes, DocumentRules& rules) {
-  for (size_t index = 0; index < ids.size(); ++index) {
+void apply_document_lines(std::span<const DocumentLine> lines, std::span<const std::string> ids,
+                          std::span<DocumentChange> changes, DocumentRules& rules, TimePoint deadline,
+                          std::vector<LineResult>& results) {
+  for (size_t index = 0; results.empty() && index < ids.size(); ++index) {
     MetadataSet& metadata = changes[index].metadata;
     if (metadata.size() == 2 && check_document_visible(metadata, rules.mandatory_filter)) {
       remove_final_metadata(lines, ids[index], metadata);
     }
   }
-  std::vector<LineResult> results;
-  for (const DocumentLine& line : lines) {
+  for (const DocumentLine& line : lines.subspan(results.size())) {
     results.push_back(apply_document_line(line, ids, changes, rules).map([&]() -> size_t {
       return std::ranges::find(changes, &line, &DocumentChange::line) - changes.begin();
     }));
+    if (Clock::now() > deadline) {
+      return;
+    }
   }
-  return results;
 }
 
 bool has_document_field(std::string_view id, std::string_view metadata) {

@@ -53,11 +53,12 @@ struct DocumentRules {
 // The index in ids of the document that a line changes, or why the line is refused.
 using LineResult = Result<size_t>;
 
-// Calls apply_document_line for each line. The passages that a failed write of the same lines has left do not
-// count as differing from the others.
-std::vector<LineResult> apply_document_lines(std::span<const DocumentLine> lines,
-                                             std::span<const std::string> ids,
-                                             std::span<DocumentChange> changes, DocumentRules& rules);
+// Calls apply_document_line for the lines that results lacks, and appends to it. Returns after the first line
+// that ends after deadline. The passages that a failed write of the same lines has left do not count as
+// differing from the others.
+void apply_document_lines(std::span<const DocumentLine> lines, std::span<const std::string> ids,
+                          std::span<DocumentChange> changes, DocumentRules& rules, TimePoint deadline,
+                          std::vector<LineResult>& results);
 
 // Whether metadata has the field that a write of the document id gives each passage.
 bool has_document_field(std::string_view id, std::string_view metadata);

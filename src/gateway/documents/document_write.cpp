@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kMaxStepBytes = size_t{8} << 20;
 // How often a passage is sent again because another request has just written it.
 constexpr size_t kMaxRetryCount = 32;
+constexpr std::chrono::milliseconds kTaskTimeSlice{20};
 
 // What the groups of one request share.
 struct RequestState {
@@ -112,6 +113,19 @@ class GroupWrite {
     co_return co_await lock_.commit_state(state_.request, std::move(update));
   }
 
+  // Uses several tasks, so that other flows get the workers in between, and a disconnect ends the work.
+  Task<Status> apply_lines(std::span<DocumentChange> changes, std::vector<LineResult>& results) {
+    results.clear();
+    Status status;
+    while (status && results.size() < lines_.size()) {
+      status = co_await run_work(&context_.workers, [&] {
+        apply_document_lines(lines_, ids_, changes, state_.rules, Clock::now() + kTaskTimeSlice, results);
+        return Status();
+      });
+    }
+    co_return status;
+  }
+
   Task<Status> begin_change() {
     const StoredPassageVisitor add_passage = std::bind_front(&GroupWrite::add_stored_passage, this);
     if (const Status status = co_await visit_stored_passages(add_passage); !status) {
@@ -121,9 +135,11 @@ class GroupWrite {
         !status) {
       co_return status;
     }
+    if (const Status status = co_await apply_lines(changes_, results_); !status) {
+      co_return status;
+    }
     std::optional<proto::ReplacedFields> replaced_fields;
     proto::ChangeStateUpdate update = co_await run_work(&context_.workers, [&] {
-      results_ = apply_document_lines(lines_, ids_, changes_, state_.rules);
       replaced_fields = list_replaced_fields(changes_);
       return make_state_update(/*is_finished=*/false);
     });
@@ -152,8 +168,14 @@ class GroupWrite {
     if (const Status status = co_await visit_stored_passages(add_passage); !status) {
       co_return status;
     }
-    results_ = co_await run_work(&context_.workers,
-                                 [&] { return repetition.continue_lines(changes_, state_.rules); });
+    std::vector<DocumentChange> trial_changes =
+        co_await run_work(&context_.workers, [&] { return changes_; });
+    std::vector<LineResult> trial_results;
+    if (const Status status = co_await apply_lines(trial_changes, trial_results); !status) {
+      co_return status;
+    }
+    results_ = co_await run_work(
+        &context_.workers, [&] { return repetition.continue_lines(changes_, trial_results, state_.rules); });
     co_return Status();
   }
 
@@ -210,7 +232,7 @@ class GroupWrite {
         ++state_.result.acknowledged_count;
         state_.passage_count += lines_[index].texts.size();
       } else {
-        state_.result.errors.push_back({lines_[index].line_number, results_[index].error()});
+        append_line_error(state_.result.errors, lines_[index].line_number, results_[index].error());
       }
     }
   }

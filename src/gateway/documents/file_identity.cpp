@@ -24,11 +24,12 @@ bool is_id_visible(std::string_view document_id, const Filter& wall) {
   return check_metadata_visible(format_json(metadata), wall).has_value();
 }
 
-// Returns the fields that a user has set, by their encoded names.
-std::map<std::string, json::value> parse_user_fields(std::string_view metadata) {
+// Returns the fields that a user has set, by their encoded names, except for the keys of skipped_fields.
+std::map<std::string, json::value> parse_user_fields(std::string_view metadata,
+                                                     const json::object& skipped_fields = {}) {
   std::map<std::string, json::value> fields;
   for (const auto& [field, value] : parse_metadata(metadata)) {
-    if (field != kDocumentField && field != kSourceField) {
+    if (field != kDocumentField && field != kSourceField && !skipped_fields.contains(field)) {
       fields.emplace(encode_field(field), value);
     }
   }
@@ -44,7 +45,7 @@ struct IdentityCheck {
           "\"{}\" may be the same file as the document \"{}\", which the API key may not change", id,
           duplicate_id);
     }
-    for (const auto& [field, value] : parse_user_fields(metadata)) {
+    for (const auto& [field, value] : parse_user_fields(metadata, line_metadata)) {
       if (!value.is_null() && !named_fields.contains(field) &&
           (!new_fields.contains(field) || new_fields.at(field) != value)) {
         return make_missing_field_error("the same file as", duplicate_id, field);
@@ -173,6 +174,7 @@ struct IdentityCheck {
   const std::string& id;
   const std::string source;
   const DocumentRules& rules;
+  const json::object line_metadata;
   const std::map<std::string, json::value> named_fields;
   const std::map<std::string, json::value> new_fields;  // Including those that an amendment keeps.
 };
@@ -215,7 +217,11 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
   }
   const std::string& id = ids[target_index];
   const bool is_amendment = !changes[target_index].metadata.empty();
-  const IdentityCheck check{id, get_line_source(line), rules, parse_user_fields(line.metadata),
+  const IdentityCheck check{id,
+                            get_line_source(line),
+                            rules,
+                            parse_metadata(line.metadata),
+                            parse_user_fields(line.metadata),
                             parse_user_fields(new_metadata)};
   for (const std::string& duplicate_id : line.possible_duplicates) {
     // The remaining documents are less likely to be the line's than the one that it amends.

@@ -116,11 +116,10 @@ void GroupRepetition::add_stored_passage(const proto::DocumentPassage& passage, 
 }
 
 std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange> changes,
-                                                        DocumentRules& rules) {
+                                                        std::span<const LineResult> trial_results,
+                                                        const DocumentRules& rules) {
   std::vector<LineResult> results = recorded_results_;
   // A refusal whose cause remains gets its message again.
-  std::vector<DocumentChange> trial_changes(changes.begin(), changes.end());
-  const std::vector<LineResult> trial_results = apply_document_lines(lines_, ids_, trial_changes, rules);
   for (size_t index = 0; index < results.size(); ++index) {
     if (!results[index] && !trial_results[index] &&
         results[index].error().code == trial_results[index].error().code) {

@@ -21,7 +21,10 @@ class GroupRepetition {
   void add_stored_passage(const proto::DocumentPassage& passage, const std::string& metadata);
 
   // changes has the stored state. Sets the remaining work in it, and returns the outcome of each line.
-  std::vector<LineResult> continue_lines(std::span<DocumentChange> changes, DocumentRules& rules);
+  // trial_results are those of apply_document_lines on a copy of changes.
+  std::vector<LineResult> continue_lines(std::span<DocumentChange> changes,
+                                         std::span<const LineResult> trial_results,
+                                         const DocumentRules& rules);
 
  private:
   struct Document {

@@ -1,6 +1,7 @@
 #include "gateway/documents/metadata_update.h"
 
 #include "common/passages/document_attributes.h"
+#include "common/passages/filter_cost.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/target_traversal.h"
 #include "gateway/routing/replica_call.h"
@@ -203,8 +204,9 @@ class MetadataUpdate {
     if (passages.empty()) {
       co_return passages;
     }
-    const Result<Filter> filter = co_await run_request_parser(
-        context_, condition_filter.size(), [&] { return parse_filter_text(condition_filter); });
+    const Result<Filter> filter =
+        co_await run_request_parser(context_, estimate_filter_bytes(condition_filter),
+                                    [&] { return parse_filter_text(condition_filter); });
     co_return filter.map([&](const Filter& condition) {
       std::erase_if(passages, [&](const proto::StoredPassage& passage) {
         return !condition.matches(extract_passage_attributes(passage.id(), passage.metadata()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "gateway/documents/splitting/punctuation.h"
 #include "gateway/selection/shard_selection.h"
 
 namespace driftless {
@@ -19,6 +20,11 @@ constexpr size_t kJsonExpansionFactor = 16;  // "0," becomes a value of 24 bytes
 constexpr size_t kLineExpansionFactor = 2;
 constexpr size_t kLineOverheadBytes = 256;
 
+// The splitter holds copies of a text, a record for each punctuation mark, and more for each line of the
+// text. It works on one document at a time.
+constexpr size_t kSplitterExpansionFactor = 6;
+constexpr size_t kSplitterLineBytes = 64;
+
 // The filter bytes that one request may have in flight to shards, and how often a call copies them.
 constexpr size_t kMaxFanOutBytes = size_t{2} << 20;
 constexpr size_t kFanOutCopyCount = 4;
@@ -31,11 +37,22 @@ size_t count_lines(std::string_view body) {
   return line_count;
 }
 
+size_t estimate_splitter_bytes(std::string_view body) {
+  size_t line_break_count = 0;  // In a JSON string, each is an escape sequence.
+  for (size_t offset = body.find('\\'); offset != std::string_view::npos;
+       offset = body.find('\\', offset + 2)) {
+    line_break_count += starts_with_any(body.substr(offset + 1), {"n", "r", "f", "u000"}) ? 1 : 0;
+  }
+  return kSplitterExpansionFactor * std::min(body.size(), kMaxDocumentBytes) +
+         kSplitterLineBytes * line_break_count;
+}
+
 }  // namespace
 
 RouteLimiter::RouteLimiter(const GatewayContext& context, const Route& route)
     : context_(context),
       has_line_bodies_(route.max_body_bytes > kMaxJsonBodyBytes),
+      splits_documents_(route.path == "/v1/documents"),
       route_hash_(hash_bytes(route.method + route.path)),
       admission_(has_line_bodies_ ? kLineRouteBudgetBytes : kJsonRouteBudgetBytes, kAdmissionTimeout) {}
 
@@ -71,7 +88,7 @@ size_t RouteLimiter::estimate_working_bytes(const ApiRequest& request) const {
   const std::string& body = request.http.body;
   if (has_line_bodies_) {
     return kRequestOverheadBytes + kLineExpansionFactor * body.size() +
-           kLineOverheadBytes * count_lines(body);
+           kLineOverheadBytes * count_lines(body) + (splits_documents_ ? estimate_splitter_bytes(body) : 0);
   }
   const size_t fan_out_bytes =
       std::min(kMaxFanOutBytes, count_filter_bytes(request) * kMaxConcurrentReadCount);

@@ -23,6 +23,7 @@ class RouteLimiter {
 
   const GatewayContext& context_;
   const bool has_line_bodies_;  // Otherwise a body is one JSON value.
+  const bool splits_documents_;
   const uint64_t route_hash_;
   AdmissionQueue admission_;
 };

@@ -8,6 +8,7 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "common/passages/filter_cost.h"
 #include "gateway/selection/passage_listing.h"
 
 namespace driftless {
@@ -168,7 +169,7 @@ Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const st
 
 Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const std::string& requested_filter,
                                           const std::string& mandatory_filter) {
-  const FilterOutline outline = co_await run_request_parser(context, requested_filter.size(),
+  const FilterOutline outline = co_await run_request_parser(context, estimate_filter_bytes(requested_filter),
                                                             [&] { return outline_filter(requested_filter); });
   const std::string filter = combine_filters(requested_filter, mandatory_filter);
   const std::string any_spelling_filter = combine_filters(outline.any_spelling_filter, mandatory_filter);

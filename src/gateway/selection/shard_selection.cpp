@@ -43,9 +43,15 @@ Task<Result<std::string>> send_selection(const GatewayContext& context, ShardId 
   request.set_space(to_underlying(context.topology_source.get_topology().value()->search_space));
   request.set_is_expensive(is_expensive);
   request.set_timeout_ms((is_expensive ? kExpensiveReadLimit : kShardReadTimeout).count());
-  return call_any_replica(context, shard, get_method_id<proto::SelectRequest>(), request.SerializeAsString(),
-                          Clock::now() + (is_expensive ? kExpensiveReadTimeout : kShardReadTimeout),
-                          is_expensive ? kExpensiveReadHedgeDelay : kShardReadHedgeDelay);
+  const TaskExecutor executor = co_await boost::asio::this_coro::executor;
+  if (const RequestScope* scope = find_request_scope(executor)) {
+    request.set_flow_id(to_underlying(scope->flow));
+  }
+  Task<Result<std::string>> call = call_any_replica(
+      context, shard, get_method_id<proto::SelectRequest>(), std::exchange(request, {}).SerializeAsString(),
+      Clock::now() + (is_expensive ? kExpensiveReadTimeout : kShardReadTimeout),
+      is_expensive ? kExpensiveReadHedgeDelay : kShardReadHedgeDelay);
+  co_return co_await std::move(call);
 }
 
 Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& context, ShardId shard,

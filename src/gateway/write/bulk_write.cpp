@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 
 #include "common/json.h"
 #include "gateway/write/shard_write.h"
@@ -10,6 +11,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxConcurrentShardCount = 64;
+constexpr size_t kErrorOverheadBytes = 72;  // The JSON of a line's error, without its message.
 
 // Writes each shard's batches one after another, while a worker witnesses the next. Runs on the cluster loop.
 class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
@@ -18,8 +20,11 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
             Callback<void(BulkResult)> on_result)
       : context_(context),
         connection_(std::move(connection)),
-        errors_(std::move(plan.errors)),
+        plan_errors_(std::move(plan.errors)),
         on_result_(std::move(on_result)) {
+    for (const LineError& line : plan_errors_) {
+      failed_lines_.push_back({line.line_number, &line.error});
+    }
     streams_.reserve(plan.batches.size());
     for (std::vector<BulkBatch>& batches : plan.batches) {
       streams_.push_back({.batches = std::move(batches)});
@@ -49,6 +54,11 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     bool is_writing = false;
     // The error of the batch at completed_count. Later batches are not sent, since that one may still apply.
     std::optional<Error> error;
+  };
+
+  struct FailedLine {
+    uint64_t line_number = 0;
+    const Error* error = nullptr;  // In plan_errors_, rejections_ or streams_.
   };
 
   ShardStream& get_stream(ShardId shard) { return streams_[to_underlying(shard)]; }
@@ -101,10 +111,12 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     }
     const std::vector<uint64_t>& line_numbers = stream.batches[stream.completed_count++].line_numbers;
     for (size_t index = 0; index < line_numbers.size(); ++index) {
-      if (const Status status = check_mutation_applied(result->versions(static_cast<int>(index)))) {
-        versions_.emplace_back(line_numbers[index], result->versions(static_cast<int>(index)));
+      const Version version = result->versions(static_cast<int>(index));
+      if (const Status status = check_mutation_applied(version)) {
+        versions_.emplace_back(line_numbers[index], version);
       } else {
-        errors_.push_back({line_numbers[index], status.error()});
+        const Error& error = rejections_.try_emplace(version, status.error()).first->second;
+        failed_lines_.push_back({line_numbers[index], &error});
       }
     }
   }
@@ -113,24 +125,30 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     for (const ShardStream& stream : streams_) {
       for (const BulkBatch& batch : std::span(stream.batches).subspan(stream.completed_count)) {
         for (const uint64_t line_number : batch.line_numbers) {
-          errors_.push_back({line_number, *stream.error});
+          failed_lines_.push_back({line_number, &*stream.error});
         }
       }
     }
     // A line with a placeholder keeps the plan's error, unless an earlier attempt has applied it.
-    std::ranges::stable_sort(errors_, {}, &LineError::line_number);
-    errors_.erase(std::ranges::unique(errors_, {}, &LineError::line_number).begin(), errors_.end());
+    std::ranges::stable_sort(failed_lines_, {}, &FailedLine::line_number);
+    failed_lines_.erase(std::ranges::unique(failed_lines_, {}, &FailedLine::line_number).begin(),
+                        failed_lines_.end());
     std::ranges::sort(versions_);
-    std::erase_if(errors_, [&](const LineError& line) {
-      return std::ranges::binary_search(versions_, line.line_number, {},
-                                        &std::pair<uint64_t, Version>::first);
-    });
-    on_result_({versions_.size(), std::move(errors_), std::move(versions_)});
+    std::vector<LineError> errors;
+    errors.reserve(failed_lines_.size());
+    for (const auto& [line_number, error] : failed_lines_) {
+      if (!std::ranges::binary_search(versions_, line_number, {}, &std::pair<uint64_t, Version>::first)) {
+        append_line_error(errors, line_number, *error);
+      }
+    }
+    on_result_({versions_.size(), std::move(errors), std::move(versions_)});
   }
 
   const GatewayContext& context_;
   const ClientConnection connection_;
-  std::vector<LineError> errors_;
+  const std::vector<LineError> plan_errors_;
+  std::map<Version, Error> rejections_;  // By the version with which a shard reports each.
+  std::vector<FailedLine> failed_lines_;
   std::vector<ShardStream> streams_;  // Indexed by shard.
   Callback<void(BulkResult)> on_result_;
   uint32_t next_shard_ = 0;
@@ -139,6 +157,11 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
 };
 
 }  // namespace
+
+void append_line_error(std::vector<LineError>& errors, uint64_t line_number, const Error& error) {
+  errors.push_back(
+      {line_number, errors.size() < kMaxInvalidLineCount ? error : Error{error.code, "message omitted"}});
+}
 
 void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection client_connection,
                 Callback<void(BulkResult)> on_result) {
@@ -150,6 +173,11 @@ void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection c
 std::string format_bulk_fields(const BulkResult& result) {
   const auto& [acknowledged_count, errors, versions] = result;
   std::string output = fmt::format(R"("acknowledged":{},"errors":[)", acknowledged_count);
+  size_t capacity_bytes = output.size() + 1;
+  for (const LineError& line : errors) {
+    capacity_bytes += kErrorOverheadBytes + line.error.message.size();
+  }
+  output.reserve(capacity_bytes);
   for (const LineError& line : errors) {
     fmt::format_to(std::back_inserter(output), R"({}{{"line":{},"status":{},"code":"{}","message":)",
                    &line == errors.data() ? "" : ",", line.line_number, get_http_status(line.error.code),

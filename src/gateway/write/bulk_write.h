@@ -12,6 +12,10 @@ struct BulkResult {
   std::vector<std::pair<uint64_t, Version>> versions;  // Of the acknowledged lines, with their numbers.
 };
 
+// Keeps only the code of error once errors has kMaxInvalidLineCount elements, because the messages for
+// millions of short lines would be many times as large as their request.
+void append_line_error(std::vector<LineError>& errors, uint64_t line_number, const Error& error);
+
 // Thread-safe. on_result runs on a worker. See write_to_shard for client_connection.
 void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection client_connection,
                 Callback<void(BulkResult)> on_result);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/concurrency/thread_pool.h"
+#include "common/passages/filter_cost.h"
 #include "index/query.h"
 
 namespace driftless {
@@ -14,7 +15,8 @@ namespace driftless {
 class FilterParser {
  public:
   static bool has_long_unparsed_filter(const IndexQuery& query) {
-    return !query.filter && query.filter_text && query.filter_text->size() > kMaxInlineFilterBytes;
+    return !query.filter && query.filter_text &&
+           estimate_filter_bytes(*query.filter_text) > kMaxInlineFilterBytes;
   }
 
   // on_parsed runs exactly once, on any thread, and gets the query with its filter set.

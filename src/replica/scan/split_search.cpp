@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "common/concurrency/mutex.h"
+#include "common/passages/filter_cost.h"
 #include "embedding/phrases/text_conditions.h"
 
 namespace driftless {
@@ -12,7 +13,8 @@ namespace {
 // Collapsed hits cannot simply be merged. Long filters and text conditions wait for threads of their own.
 bool should_split(const IndexQuery& query) {
   return query.filter_text && !query.collapse && query.group_field.empty() &&
-         query.filter_text->size() <= kMaxInlineFilterBytes && !has_text_conditions(*query.filter_text);
+         estimate_filter_bytes(*query.filter_text) <= kMaxInlineFilterBytes &&
+         !has_text_conditions(*query.filter_text);
 }
 
 // Returns no parts for a dense space, whose circular pass already uses all threads.

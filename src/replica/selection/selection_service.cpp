@@ -147,14 +147,15 @@ void SelectionService::handle_request(proto::SelectRequest request, Responder<st
                  respond = driver->withhold_until_stable(std::move(respond))](
                     Result<ReplicaDataPointer> data) mutable {
     const bool is_expensive = request.is_expensive();
+    const FlowId flow_id{request.flow_id()};
     Callback<void()> task = [this, budget, data = std::move(data), request = std::move(request),
                              memory = std::move(memory), respond = std::move(respond)]() mutable {
       respond(data ? select_passages(text_workers_, *data, request, budget) : tl::unexpected(data.error()));
     };
     if (is_expensive) {
-      text_workers_.submit_request(std::move(task));
+      text_workers_.submit_request(std::move(task), flow_id);
     } else {
-      pool_.submit(std::move(task));
+      pool_.submit(std::move(task), flow_id);
     }
   });
 }

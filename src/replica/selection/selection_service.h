@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/concurrency/memory_budget.h"
+#include "common/concurrency/work_queue.h"
 #include "proto/selection.pb.h"
 #include "replica/replica_host.h"
 #include "replica/selection/text_workers.h"
@@ -22,7 +23,7 @@ class SelectionService {
   ReplicaHost& host_;
   TextWorkers& text_workers_;
   const std::shared_ptr<MemoryBudget> request_budget_;
-  ThreadPool pool_;
+  WorkQueue pool_;
 };
 
 }  // namespace driftless

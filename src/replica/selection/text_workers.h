@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "common/concurrency/parallel.h"
+#include "common/concurrency/work_queue.h"
 #include "drift/drift_service.h"
 #include "embedding/phrases/text_conditions.h"
 #include "replica/replica_host.h"
@@ -19,7 +20,8 @@ class TextWorkers {
       : host_(host),
         drift_(drift),
         core_count_(core_count),
-        pool_("text-conditions", std::max(kMinThreadCount, 2 * core_count), lower_thread_priority) {
+        pool_("text-conditions", std::max<size_t>(2, core_count), lower_thread_priority),
+        request_queue_("text-conditions", std::max(kMinThreadCount, 2 * core_count)) {
     pool_.submit(get_phrase_characters);
     pool_.submit(get_model_characters_checksum);
   }
@@ -32,12 +34,14 @@ class TextWorkers {
                             kMaxRequestCount);
   }
 
-  void submit_request(Callback<void()> request) {
+  void submit_request(Callback<void()> request, FlowId flow_id = FlowId::kDefault) {
     ++request_count_;
-    pool_.submit([this, request = std::move(request)]() mutable {
-      request();
-      --request_count_;
-    });
+    request_queue_.submit(
+        [this, request = std::move(request)]() mutable {
+          request();
+          --request_count_;
+        },
+        flow_id);
   }
 
   // See run_in_parallel. It holds its threads until it returns, so keep each call short.
@@ -48,7 +52,10 @@ class TextWorkers {
   const ReplicaHost& get_host() const { return host_; }
   DriftService& get_drift() const { return drift_; }
   size_t get_core_count() const { return core_count_; }
-  void stop() { pool_.stop(); }
+  void stop() {
+    request_queue_.stop();
+    pool_.stop();
+  }
 
  private:
   static constexpr size_t kMinThreadCount = 8;
@@ -58,7 +65,8 @@ class TextWorkers {
   DriftService& drift_;
   const size_t core_count_;
   std::atomic<size_t> request_count_ = 0;
-  ThreadPool pool_;
+  ThreadPool pool_;  // For run_tasks.
+  WorkQueue request_queue_;
 };
 
 }  // namespace driftless

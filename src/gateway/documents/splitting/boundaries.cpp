@@ -81,7 +81,11 @@ class BoundaryFinder {
 
  private:
   void add_boundary(std::string_view after, BoundaryKind kind) {
-    boundaries_.push_back({static_cast<uint32_t>(after.data() - document_.data()), kind});
+    const char* previous_start = document_.data() + (boundaries_.empty() ? 0 : boundaries_.back().offset);
+    const std::string_view before = trim_white_space({previous_start, after.data()});
+    boundaries_.push_back(Boundary{static_cast<uint32_t>(after.data() - document_.data()),
+                                   static_cast<uint32_t>(after.data() - before.data() - before.size()),
+                                   kind});
   }
 
   void identify_line(BodyLine& line, bool ends_paragraph) {

@@ -20,8 +20,9 @@ enum class BoundaryKind : uint8_t {
 };
 
 struct Boundary {
-  uint32_t offset = 0;  // Of the first byte after the cut, which is no white space.
-  BoundaryKind kind = BoundaryKind::kLine;
+  uint32_t offset = 0;                  // Of the first byte after the cut, which is no white space.
+  uint32_t white_space_bytes : 28 = 0;  // Directly before offset.
+  BoundaryKind kind : 4 = BoundaryKind::kLine;
 };
 
 // The lines of document end with LF or a form feed. The offsets ascend.

@@ -41,18 +41,16 @@ size_t find_cut_within_sentence(std::string_view text) {
 
 // Returns the end of the passage that starts at begin. boundaries are those after begin.
 size_t find_passage_end(std::string_view document, size_t begin, std::span<const Boundary> boundaries) {
-  const auto measure_text = [&](size_t first, size_t last) {
-    return trim_white_space(document.substr(first, last - first)).size();
-  };
   std::optional<size_t> paragraph_offset;
   std::tuple best_cut(BoundaryKind::kLine, false, size_t{0});
   for (size_t index = 0;; ++index) {
     const bool is_end = index == boundaries.size();
     const size_t offset = is_end ? document.size() : boundaries[index].offset;
     const BoundaryKind kind = is_end ? BoundaryKind::kClause : boundaries[index].kind;
-    const size_t size_bytes = measure_text(begin, offset);
+    const size_t text_end = is_end ? offset : offset - boundaries[index].white_space_bytes;
+    const size_t size_bytes = text_end - begin;
     if (size_bytes > kMaxSplitPassageBytes ||
-        (paragraph_offset && measure_text(*paragraph_offset, offset) >= kMinLastParagraphBytes)) {
+        (paragraph_offset && text_end - *paragraph_offset >= kMinLastParagraphBytes)) {
       break;
     }
     if (kind == BoundaryKind::kClause) {

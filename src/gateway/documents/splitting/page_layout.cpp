@@ -24,13 +24,16 @@ constexpr size_t kMaxShortParagraphBytes = 100;
 // A first column up to this size, such as "12.3" or "(a)", is the label of a clause.
 constexpr size_t kMaxLabelBytes = 8;
 
+bool is_line_break(char byte) {
+  return byte == '\n' || byte == '\f';
+}
+
 std::vector<LayoutLine> split_lines(std::string_view document) {
   std::vector<LayoutLine> lines;
+  lines.reserve(std::min<size_t>(std::ranges::count_if(document, is_line_break), document.size() / 2) + 1);
   LayoutLine next{.starts_paragraph = true};
   while (!document.empty()) {
-    const size_t length =
-        std::ranges::find_if(document, [](char byte) { return byte == '\n' || byte == '\f'; }) -
-        document.begin();
+    const size_t length = std::ranges::find_if(document, is_line_break) - document.begin();
     next.text = trim_white_space(document.substr(0, length));
     const bool is_blank_line = next.text.empty();
     if (!is_blank_line) {
@@ -50,15 +53,15 @@ bool ends_paragraph(Lines lines, size_t index) {
 
 // Marks the page numbers, and the lines that stand near several form feeds.
 void mark_recurring_margins(Lines lines) {
-  std::vector<std::pair<size_t, std::string>> candidates;
+  std::vector<bool> is_candidate(lines.size());
   absl::flat_hash_map<std::string, size_t> occurrence_counts;
   const auto add_candidate = [&](size_t index) {
     if (lines[index].text.size() > kMaxMarginLineBytes || parse_clause_marker(lines[index].text)) {
       return;
     }
     if (std::string words = remove_numbers(lines[index].text); !words.empty()) {
-      ++occurrence_counts[words];
-      candidates.emplace_back(index, std::move(words));
+      ++occurrence_counts[std::move(words)];
+      is_candidate[index] = true;
     }
   };
   size_t page_count = 0;
@@ -80,8 +83,8 @@ void mark_recurring_margins(Lines lines) {
   }
   // Odd and even pages may differ, and so may the parts of a document.
   const size_t min_count = std::clamp<size_t>(page_count / 3, 2, 5);
-  for (const auto& [index, words] : candidates) {
-    if (occurrence_counts[words] >= min_count) {
+  for (size_t index = 0; index < lines.size(); ++index) {
+    if (is_candidate[index] && occurrence_counts[remove_numbers(lines[index].text)] >= min_count) {
       lines[index].kind = LineKind::kPageMargin;
     }
   }

@@ -1,0 +1,84 @@
+#include "common/passages/filter_cost.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "common/json.h"
+#include "common/limits.h"
+#include "common/passages/filter.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxDecompositionLength = 18;
+constexpr size_t kMaxCharactersPerByte = 6;
+constexpr size_t kMaxDecomposedFilterLength = kMaxJsonBodyBytes;
+
+size_t get_decomposition_length(int32_t code_point) {
+  std::array<int32_t, kMaxDecompositionLength> parts;
+  const auto options = static_cast<utf8proc_option_t>(UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT);
+  return std::max<utf8proc_ssize_t>(
+      1, utf8proc_decompose_char(code_point, parts.data(), parts.size(), options, nullptr));
+}
+
+// A byte that is not valid UTF-8 counts as one character.
+size_t count_decomposed_characters(std::string_view text) {
+  size_t character_count = 0;
+  while (!text.empty()) {
+    int32_t code_point = 0;
+    const auto byte_count =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), &code_point);
+    character_count += byte_count > 1 ? get_decomposition_length(code_point) : 1;
+    text.remove_prefix(std::max<utf8proc_ssize_t>(byte_count, 1));
+  }
+  return character_count;
+}
+
+size_t count_value_characters(const boost::json::value& value) {
+  size_t character_count = 0;
+  if (value.is_string()) {
+    character_count = count_decomposed_characters(value.get_string());
+  } else if (value.is_array()) {
+    for (const boost::json::value& element : value.get_array()) {
+      character_count += count_value_characters(element);
+    }
+  } else if (is_json_object(value)) {
+    for (const auto& [name, member] : value.get_object()) {
+      character_count += count_decomposed_characters(name) + count_value_characters(member);
+    }
+  }
+  return character_count;
+}
+
+}  // namespace
+
+size_t estimate_filter_bytes(std::string_view json_text) {
+  if (json_text.size() * kMaxCharactersPerByte <= kMaxInlineFilterBytes ||
+      json_text.size() > kMaxInlineFilterBytes) {
+    return json_text.size();
+  }
+  constexpr size_t kEscapeBytes = 6;
+  size_t character_count = count_decomposed_characters(json_text);
+  for (size_t offset = json_text.find("\\u"); offset != std::string_view::npos;
+       offset = json_text.find("\\u", offset + 1)) {
+    const std::string_view digits = json_text.substr(offset + 2, kEscapeBytes - 2);
+    uint16_t code_point = 0;
+    std::from_chars(digits.data(), digits.data() + digits.size(), code_point, 16);
+    character_count += std::max(get_decomposition_length(code_point), kEscapeBytes) - kEscapeBytes;
+  }
+  return std::max(json_text.size(), character_count);
+}
+
+Status check_decomposed_length(const boost::json::value& filter) {
+  if (const size_t length = count_value_characters(filter); length > kMaxDecomposedFilterLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "filter has {} characters after Unicode decomposition (NFKD), the limit is {}", length,
+                      kMaxDecomposedFilterLength);
+  }
+  return {};
+}
+
+}  // namespace driftless

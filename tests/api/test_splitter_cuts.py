@@ -1,0 +1,33 @@
+"""Texts that the splitter cuts at the wrong positions. See journal/bug-5-11-splitter-cuts.md."""
+
+import pytest
+from support.client import encode_json_lines
+
+pytestmark = pytest.mark.xfail(strict=True, reason="the splitter does not recognize this layout")
+
+
+@pytest.fixture
+def split_text(start_cluster):
+    client = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1, etcd_members=1).client
+
+    def store_document(text):
+        body = encode_json_lines([{"id": "a", "text": text}])
+        client.send_request("POST", "/v1/documents", body).expect_json()
+        return [passage["text"] for passage in client.list_passages()]
+
+    return store_document
+
+
+def test_table_with_one_cell_in_each_paragraph_is_cut_between_rows(split_text):
+    rows = [f"Item A{index}x\n\nMaintenance of the production line\n\n{index}00 EUR" for index in range(60)]
+    passages = split_text("\n\n".join(rows))
+    assert all(any(row in passage for passage in passages) for row in rows)
+
+
+def test_clause_after_a_semicolon_on_the_same_line_starts_a_passage(split_text):
+    clauses = [f"1.{index} The buyer pays the fees of each delivery in thirty days;" for index in range(1, 6)]
+    assert split_text(" ".join(clauses)) == clauses
+
+
+def test_chinese_reference_to_the_next_clause_starts_no_passage(split_text):
+    assert len(split_text("3.2.1 甲方应当按期付款。\n3.2.2的期限不适用于本条。")) == 1
