@@ -27,3 +27,15 @@ The timeout is 30 s. A longer timeout alone would only have moved the limit.
 never split, so the largest must pass within 30 s. A link that suddenly becomes many times slower can restart the transfer once.
 
 **Test.** `test_snapshot_finishes_on_a_slow_link` in `tests/cluster/test_slow_rebuild.py`.
+
+## Model downloads
+
+**Found.** An independent reviewer (a model) limited a new gateway to 400 kB/s. It had no model after 80 s.
+
+**Cause.** Each chunk of 1 MiB had to arrive within 2 s.
+
+**Fix.** The first chunk has 4 KiB and 2 s, which finds a dead peer. Each later one has 64 KiB and 10 s, which by calculation needs 7 kB/s.
+
+**Cost.** Sixteen times as many round trips.
+
+**Tests.** `DriftServiceTest.sends_a_bundle_in_chunks_that_fit_a_slow_link`.

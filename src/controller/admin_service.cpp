@@ -9,6 +9,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxQueuedBundleCount = 2;
+// Less than the time for which a gateway waits for the reply.
+constexpr Duration kBundleCopyTimeout = std::chrono::seconds(10);
 
 // The handler gets the active tenure. A standby refuses.
 template <typename Request, typename Response, typename Handler>
@@ -35,22 +37,32 @@ void register_command(RpcServer& server, const TenureFinder& find_tenure, Plan p
       });
 }
 
-// The bundle is durable here before the cluster record names it, so that the members can fetch it.
-void start_upgrade(ActiveTenure& tenure, DriftService& drift, proto::UpgradeRequest request,
-                   Responder<proto::CommandResponse> respond) {
+// The bundle is durable here before the cluster record names it, so that the members can fetch it. Success
+// means that some have done so, and the upgrade thus survives the loss of this controller and of etcd.
+// Blocks.
+Result<proto::CommandResponse> start_upgrade(ActiveTenure& tenure, DriftService& drift,
+                                             proto::UpgradeRequest request) {
   const auto target =
       ModelBundle::parse(std::move(*request.mutable_bundle()))
           .map_error([](const Error& error) {
             return Error{ErrorCode::kInvalidArgument, "the body is not a model bundle: " + error.message};
           })
           .and_then([&](const ModelBundlePointer& bundle) { return drift.add_pending_model(*bundle); });
-  if (!target) {
-    respond(tl::unexpected(target.error()));
-    return;
+  DRIFTLESS_RETURN_IF_ERROR(target);
+  auto response = wait_for_result<proto::CommandResponse>(
+      CommandTickets::kLifetime, [&](Responder<proto::CommandResponse> respond) {
+        tenure.submit_command(
+            request.ticket(),
+            [target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
+            std::move(respond));
+      });
+  if (response && response->spaces().has_target() &&
+      !drift.wait_for_model_copies(response->spaces().target(), kBundleCopyTimeout)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the upgrade has started, but no other process has stored its model yet: repeat the request");
   }
-  tenure.submit_command(
-      request.ticket(), [target](const ClusterModel& model) { return plan_upgrade_start(model, *target); },
-      std::move(respond));
+  return response;
 }
 
 // etcd holds only the anchors' numbers, so their texts disappear with the model.
@@ -87,7 +99,7 @@ void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, 
         }
         bundle_worker.submit(
             [&drift, tenure, request = std::move(request), respond = std::move(respond)]() mutable {
-              start_upgrade(*tenure, drift, std::move(request), std::move(respond));
+              respond(start_upgrade(*tenure, drift, std::move(request)));
             });
       });
   register_command<proto::UpgradeAbortRequest>(

@@ -5,9 +5,11 @@
 #include <map>
 
 #include "common/concurrency/thread_pool.h"
+#include "common/files/file.h"
 #include "common/json.h"
 #include "drift/arbiter.h"
 #include "drift/embedder_registry.h"
+#include "drift/incident_file.h"
 #include "drift/model_collector.h"
 #include "drift/model_store.h"
 #include "drift/peer_client.h"
@@ -19,6 +21,8 @@ namespace {
 constexpr size_t kMaxInlineWitnessBytes = 8192;
 constexpr size_t kMaxQueuedRequestCount = 256;
 constexpr Duration kModelFileCheckInterval = std::chrono::seconds(1);
+// Damage by a disk, and a failed write, leave the modification time as it was.
+constexpr Duration kModelFileReadInterval = std::chrono::seconds(10);
 
 tl::unexpected<Error> make_not_loaded_error(ErrorCode code, SpaceId space) {
   return make_error(code, "the model of space {} is not loaded", format_space_id(space));
@@ -39,7 +43,11 @@ void respond_from_pool(ThreadPool& pool, Responder<Response> respond, Callback<R
 struct DriftService::State {
   explicit State(DriftServiceOptions service_options)
       : options(std::move(service_options)),
-        incidents(options.process_name, [this] { notify_change(); }),
+        incidents(options.process_name,
+                  [this] {
+                    incident_file.schedule_write();
+                    notify_change();
+                  }),
         store(options.model_directory),
         peers(options.credentials),
         witness_pool("drift-witness", options.witness_thread_count),
@@ -48,6 +56,7 @@ struct DriftService::State {
             [this] { notify_change(); }) {
     registry.schedule(kModelFileCheckInterval, [this] {
       arbiter.release_expired_bundle();
+      incident_file.schedule_write();  // After an acknowledgement or a failed write.
       check_model_files();
       delete_retired_models();
     });
@@ -91,8 +100,18 @@ struct DriftService::State {
     return {};
   }
 
+  bool is_file_equal_to_memory(const proto::ModelReference& model) const {
+    const auto loaded = registry.find(SpaceId{model.space()});
+    const auto content = read_file(store.get_path(model.bundle_digest()));
+    return loaded && content && *content == loaded->standby.get_bundle()->get_bytes();
+  }
+
   // Restores a pristine copy that was modified or deleted, before an arbitration or a restart needs it.
   void check_model_files() {
+    if (Clock::now() >= next_model_read_time) {
+      next_model_read_time = Clock::now() + kModelFileReadInterval;
+      checked_write_times.clear();
+    }
     const proto::EmbedderReport report = registry.get_report();
     for (const proto::SpaceReport& space_report : report.spaces()) {
       const SpaceId space{space_report.space()};
@@ -100,7 +119,8 @@ struct DriftService::State {
         std::error_code error;  // A missing file has the minimum time.
         const auto write_time =
             std::filesystem::last_write_time(store.get_path(model->bundle_digest()), error);
-        if (checked_write_times[space] != write_time && load_model(*model)) {
+        if (checked_write_times[space] != write_time &&
+            (is_file_equal_to_memory(*model) || load_model(*model))) {
           checked_write_times[space] = write_time;
         }
       }
@@ -163,11 +183,13 @@ struct DriftService::State {
 
   const DriftServiceOptions options;
   IncidentLog incidents;
+  IncidentFile incident_file{options.model_directory.parent_path() / "incidents", incidents};
   ModelStore store;
   ModelCollector collector{store, options.active_model_copy_path};
   Arbiter arbiter{store};
   PeerClient peers;
   std::map<SpaceId, std::filesystem::file_time_type> checked_write_times;  // Used by check_model_files only.
+  TimePoint next_model_read_time;                                          // Likewise.
   ThreadPool witness_pool;
   ThreadPool backfill_pool{"drift-backfill", 1, set_background_priority};
   // Tasks of this pool never wait for a peer, so processes cannot wait for each other in a cycle.
@@ -228,6 +250,10 @@ Result<proto::ModelReference> DriftService::add_model(const ModelBundle& bundle)
 Result<proto::ModelReference> DriftService::add_pending_model(const ModelBundle& bundle) {
   state_->collector.pin_model(bundle.get_digest());
   return add_model(bundle);
+}
+
+bool DriftService::wait_for_model_copies(const proto::ModelReference& model, Duration timeout) {
+  return state_->peers.wait_for_bundle_copies(model.bundle_digest(), timeout);
 }
 
 Result<ModelBundlePointer> DriftService::load_model(const proto::ModelReference& model) {

@@ -24,7 +24,7 @@ namespace driftless {
 
 struct DriftServiceOptions {
   std::string process_name;
-  // Holds the pristine bundles, such as <data directory>/models.
+  // Holds the pristine bundles, such as <data directory>/models. The file "incidents" is kept beside it.
   std::filesystem::path model_directory;
   // If set, this file is replaced by the active model before a retired one is deleted.
   std::filesystem::path active_model_copy_path;
@@ -51,6 +51,9 @@ class DriftService {
   [[nodiscard]] Result<proto::ModelReference> add_model(const ModelBundle& bundle);
   // The same for an uploaded bundle, which only later settings will name.
   [[nodiscard]] Result<proto::ModelReference> add_pending_model(const ModelBundle& bundle);
+  // Blocks until two peers, or all if there are fewer, have stored the model. Returns false if none has by
+  // the timeout.
+  [[nodiscard]] bool wait_for_model_copies(const proto::ModelReference& model, Duration timeout);
   // Reads the local copy anew, or fetches it from a peer if that is missing or damaged. Blocks.
   [[nodiscard]] Result<ModelBundlePointer> load_model(const proto::ModelReference& model);
 

@@ -73,6 +73,11 @@ void IncidentLog::close(proto::DriftIncident& incident) {
   update(incident);
 }
 
+void IncidentLog::restore_incident(const proto::DriftIncident& incident) {
+  const MutexLock lock(mutex_);
+  unreported_.try_emplace(incident.id(), incident);
+}
+
 std::vector<proto::DriftIncident> IncidentLog::list_unreported() const {
   const MutexLock lock(mutex_);
   std::vector<proto::DriftIncident> incidents;

@@ -47,6 +47,9 @@ class IncidentLog {
   // Sets the time of repair, and updates.
   void close(proto::DriftIncident& incident);
 
+  // Queues an incident of an earlier run of this process, unchanged and without calling on_change.
+  void restore_incident(const proto::DriftIncident& incident);
+
   // Returns the latest revision of each incident that has not been acknowledged, oldest first.
   std::vector<proto::DriftIncident> list_unreported() const;
   // Call it once the controller has stored that revision durably.

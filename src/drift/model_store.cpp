@@ -9,7 +9,9 @@
 namespace driftless {
 namespace {
 
-constexpr uint64_t kChunkBytes = uint64_t{1} << 20;
+// Small enough to cross a slow link within a call's timeout, which is shorter for the first chunk.
+constexpr uint64_t kFirstChunkBytes = uint64_t{4} << 10;
+constexpr uint64_t kChunkBytes = uint64_t{64} << 10;
 constexpr std::string_view kModelExtension = ".model";
 constexpr std::string_view kTombstoneExtension = ".retired";
 
@@ -67,7 +69,8 @@ Result<proto::BundleChunkResponse> ModelStore::read_chunk(const proto::BundleChu
   proto::BundleChunkResponse response;
   response.set_total_size(total_size);
   std::string& data = *response.mutable_data();
-  data.resize(std::min(kChunkBytes, total_size - request.offset()));
+  data.resize(
+      std::min(request.offset() == 0 ? kFirstChunkBytes : kChunkBytes, total_size - request.offset()));
   file.seekg(static_cast<std::streamoff>(request.offset()));
   if (!file.read(data.data(), static_cast<std::streamsize>(data.size()))) {
     return make_error(ErrorCode::kIoError, "cannot read {} bundle bytes at offset {}", data.size(),

@@ -1,6 +1,7 @@
 #include "drift/peer_client.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "common/hash.h"
 #include "rpc/hedged_call.h"
@@ -10,6 +11,26 @@ namespace {
 
 constexpr size_t kMaxAttemptCount = 4;
 constexpr Duration kBlockingTimeout = std::chrono::seconds(2);
+// At first only one process has a new bundle, and the others refuse at once.
+constexpr size_t kMaxBundleSourceCount = 64;
+// For a peer that has already sent a part of the bundle.
+constexpr Duration kNextChunkTimeout = std::chrono::seconds(10);
+constexpr size_t kRequiredCopyCount = 2;
+constexpr Duration kCopyPollInterval = std::chrono::milliseconds(20);
+// A witness embeds this much of any text in a small fraction of kBlockingTimeout.
+constexpr size_t kMaxWitnessRequestBytes = size_t{128} << 10;
+
+// Returns how many of the first texts fit in one request, and at least one.
+size_t count_request_texts(TextSpan texts) {
+  size_t text_count = 1;
+  for (size_t byte_count = texts.front().size(); text_count < texts.size(); ++text_count) {
+    byte_count += texts[text_count].size();
+    if (byte_count > kMaxWitnessRequestBytes) {
+      break;
+    }
+  }
+  return text_count;
+}
 
 Result<std::vector<uint64_t>> read_digests(const proto::WitnessRequest& request,
                                            const Result<proto::WitnessResponse>& response) {
@@ -60,10 +81,10 @@ void PeerClient::send_drift_notice(const std::string& address, SpaceId space) {
 }
 
 template <typename Value>
-Result<Value> PeerClient::try_peers(std::span<const std::string> excluded,
+Result<Value> PeerClient::try_peers(size_t max_attempt_count, std::span<const std::string> excluded,
                                     absl::FunctionRef<Result<Value>(const std::string&)> call) {
   std::string last_error = "no peer is known";
-  for (const std::string& address : selector_.select(kMaxAttemptCount, excluded)) {
+  for (const std::string& address : selector_.select(max_attempt_count, excluded)) {
     if (is_cancelled_) {
       return make_error(ErrorCode::kUnavailable, "the process is stopping");
     }
@@ -79,20 +100,28 @@ Result<Value> PeerClient::try_peers(std::span<const std::string> excluded,
 
 Result<std::vector<uint64_t>> PeerClient::fetch_digests(SpaceId space, TextSpan texts,
                                                         std::span<const std::string> excluded) {
-  proto::WitnessRequest request;
-  request.set_space(to_underlying(space));
-  request.set_is_background(true);
-  set_request_texts(request, texts);
-  return try_peers<std::vector<uint64_t>>(excluded, [&](const std::string& address) {
-    return read_digests(request,
-                        client_.call_blocking<proto::WitnessResponse>(address, request, kBlockingTimeout));
-  });
+  std::vector<uint64_t> digests;
+  while (digests.size() < texts.size()) {
+    const TextSpan remaining_texts = texts.subspan(digests.size());
+    proto::WitnessRequest request;
+    request.set_space(to_underlying(space));
+    request.set_is_background(true);
+    set_request_texts(request, remaining_texts.first(count_request_texts(remaining_texts)));
+    const auto reply =
+        try_peers<std::vector<uint64_t>>(kMaxAttemptCount, excluded, [&](const std::string& address) {
+          return read_digests(
+              request, client_.call_blocking<proto::WitnessResponse>(address, request, kBlockingTimeout));
+        });
+    DRIFTLESS_RETURN_IF_ERROR(reply);
+    digests.insert(digests.end(), reply->begin(), reply->end());
+  }
+  return digests;
 }
 
 Result<std::vector<EncodedVector>> PeerClient::fetch_arbitration(const proto::ArbitrationRequest& request,
                                                                  std::span<const std::string> excluded) {
   return try_peers<std::vector<EncodedVector>>(
-      excluded, [&](const std::string& address) -> Result<std::vector<EncodedVector>> {
+      kMaxAttemptCount, excluded, [&](const std::string& address) -> Result<std::vector<EncodedVector>> {
         const auto response =
             client_.call_blocking<proto::ArbitrationResponse>(address, request, kBlockingTimeout);
         DRIFTLESS_RETURN_IF_ERROR(response);
@@ -105,8 +134,28 @@ Result<std::vector<EncodedVector>> PeerClient::fetch_arbitration(const proto::Ar
 }
 
 Result<ModelBundlePointer> PeerClient::fetch_bundle(const std::string& bundle_digest) {
-  return try_peers<ModelBundlePointer>(
-      {}, [&](const std::string& address) { return download_bundle(address, bundle_digest); });
+  return try_peers<ModelBundlePointer>(kMaxBundleSourceCount, {}, [&](const std::string& address) {
+    return download_bundle(address, bundle_digest);
+  });
+}
+
+bool PeerClient::wait_for_bundle_copies(const std::string& bundle_digest, Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  proto::BundleChunkRequest request;
+  request.set_bundle_digest(bundle_digest);
+  std::vector<std::string> holders;
+  while (!is_cancelled_ && Clock::now() < deadline) {
+    const std::vector<std::string> candidates = selector_.select(1, holders);
+    if (candidates.empty() || holders.size() >= kRequiredCopyCount) {
+      return true;
+    }
+    if (client_.call_blocking<proto::BundleChunkResponse>(candidates.front(), request, kBlockingTimeout)) {
+      holders.push_back(candidates.front());
+    } else {
+      std::this_thread::sleep_for(kCopyPollInterval);
+    }
+  }
+  return !holders.empty();
 }
 
 Result<ModelBundlePointer> PeerClient::download_bundle(const std::string& address,
@@ -115,8 +164,12 @@ Result<ModelBundlePointer> PeerClient::download_bundle(const std::string& addres
   request.set_bundle_digest(bundle_digest);
   std::string bytes;
   for (uint64_t total_size = 1; bytes.size() < total_size;) {
+    if (is_cancelled_) {
+      return make_error(ErrorCode::kUnavailable, "the process is stopping");
+    }
     request.set_offset(bytes.size());
-    const auto chunk = client_.call_blocking<proto::BundleChunkResponse>(address, request, kBlockingTimeout);
+    const auto chunk = client_.call_blocking<proto::BundleChunkResponse>(
+        address, request, bytes.empty() ? kBlockingTimeout : kNextChunkTimeout);
     DRIFTLESS_RETURN_IF_ERROR(chunk);
     total_size = chunk->total_size();
     if (total_size > kMaxBundleBytes || chunk->data().empty()) {

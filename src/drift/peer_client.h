@@ -41,12 +41,14 @@ class PeerClient {
   // Tells a witness that it lost an arbitration.
   void send_drift_notice(const std::string& address, SpaceId space);
 
-  // These three block.
+  // These four block.
   [[nodiscard]] Result<std::vector<uint64_t>> fetch_digests(SpaceId space, TextSpan texts,
                                                             std::span<const std::string> excluded);
   [[nodiscard]] Result<std::vector<EncodedVector>> fetch_arbitration(const proto::ArbitrationRequest& request,
                                                                      std::span<const std::string> excluded);
   [[nodiscard]] Result<ModelBundlePointer> fetch_bundle(const std::string& bundle_digest);
+  // See DriftService::wait_for_model_copies.
+  [[nodiscard]] bool wait_for_bundle_copies(const std::string& bundle_digest, Duration timeout);
 
   // Makes blocking calls fail after their current attempt.
   void cancel() { is_cancelled_ = true; }
@@ -54,7 +56,7 @@ class PeerClient {
 
  private:
   template <typename Value>
-  Result<Value> try_peers(std::span<const std::string> excluded,
+  Result<Value> try_peers(size_t max_attempt_count, std::span<const std::string> excluded,
                           absl::FunctionRef<Result<Value>(const std::string&)> call);
   Result<ModelBundlePointer> download_bundle(const std::string& address, const std::string& bundle_digest);
 

@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "gateway/api/routes.h"
+#include "membership/initial_model.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -130,7 +131,7 @@ void Gateway::apply_view(const ClusterViewPointer& view) {
 }
 
 Result<std::string> Gateway::start() {
-  if (!options_.model_path.empty()) {
+  if (should_load_initial_model(options_.model_path, options_.data_directory)) {
     const Result<ModelBundlePointer> bundle = ModelBundle::load(options_.model_path);
     DRIFTLESS_RETURN_IF_ERROR(bundle);
     DRIFTLESS_RETURN_IF_ERROR(drift_.add_model(**bundle));

@@ -11,6 +11,7 @@
 #include "membership/cluster_state.h"
 #include "membership/report_encoder.h"
 #include "proto/access.pb.h"
+#include "proto/admin.pb.h"
 #include "rpc/client.h"
 
 namespace driftless {
@@ -21,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr Duration kMinHeartbeatInterval = 5ms;
 constexpr Duration kHeartbeatTimeout = 1s;
+// Short, because trying a node delays the search for a new active controller.
+constexpr Duration kFirstRelayTimeout = 300ms;
 // After every controller has been tried once.
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDisconnectionTimeout = 3s;
@@ -63,6 +66,7 @@ class ControlClient::State {
     return published_view_;
   }
 
+  bool is_node() const { return options_.role == proto::ROLE_NODE; }
   bool is_connected() const { return is_connected_; }
   bool is_cluster_replaced() const { return has_cluster_mismatch_ && !is_connected_; }
 
@@ -159,15 +163,18 @@ class ControlClient::State {
     request.set_key_revision(keys_.get_revision());
     view_store_.retry_write();
     keys_.retry_write();
-    const std::string address = addresses[failure_count_ % addresses.size()];
+    const bool is_relayed = !relay_address_.empty();
+    const std::string address = is_relayed ? relay_address_ : addresses[failure_count_ % addresses.size()];
+    const Duration timeout =
+        is_relayed && address != last_success_address_ ? kFirstRelayTimeout : kHeartbeatTimeout;
     rpc_.call<proto::HeartbeatResponse>(
-        address, request, kHeartbeatTimeout, [this, address](Result<proto::HeartbeatResponse> response) {
+        address, request, timeout, [this, address, is_relayed](Result<proto::HeartbeatResponse> response) {
           const Status status =
               response.and_then([this](const auto& reply) { return apply_response(reply); });
           if (status) {
-            handle_success(address);
+            handle_success(address, is_relayed);
           } else {
-            handle_failure(address, status.error());
+            handle_failure(address, is_relayed, status.error());
           }
         });
   }
@@ -241,23 +248,59 @@ class ControlClient::State {
     }
   }
 
-  void handle_success(const std::string& address) {
-    if (active_address_ != address || !is_connected_) {
-      spdlog::info("the active controller is {}", address);
+  // Returns the address of the next node in turn, or an empty string if this member uses no relay.
+  std::string choose_relay_address() {
+    if (options_.role != proto::ROLE_GATEWAY || !view_) {
+      return {};
     }
-    active_address_ = address;
+    const auto nodes = view_->list_member_addresses(proto::ROLE_NODE);
+    if (nodes.empty()) {
+      return {};
+    }
+    const auto next_node = nodes.upper_bound(last_relay_name_);
+    last_relay_name_ = (next_node == nodes.end() ? nodes.begin() : next_node)->first;
+    return get_peer_address(*view_->find_member(last_relay_name_));
+  }
+
+  // Leaves the relay once the active controller answers directly. A request for a ticket changes nothing.
+  void probe_controllers() {
+    for (const std::string& address : options_.controller_addresses) {
+      rpc_.call<proto::CommandResponse>(
+          address, proto::CommandTicketRequest(), kHeartbeatTimeout,
+          [this, address](const Result<proto::CommandResponse>& response) {
+            if (response && !relay_address_.empty()) {
+              const std::vector<std::string>& addresses = options_.controller_addresses;
+              failure_count_ = std::ranges::find(addresses, address) - addresses.begin();
+              active_address_ = address;
+              relay_address_.clear();
+              request_heartbeat();
+            }
+          });
+    }
+  }
+
+  void handle_success(const std::string& address, bool is_relayed) {
+    if (std::exchange(last_success_address_, address) != address || !is_connected_) {
+      spdlog::info("the active controller is {}{}", is_relayed ? "reachable only through " : "", address);
+    }
+    if (!is_relayed) {
+      active_address_ = address;
+    } else if (!relay_address_.empty()) {
+      active_address_.clear();
+      probe_controllers();
+    }
     has_cluster_mismatch_ = false;
     last_success_time_ = Clock::now();
     consecutive_failure_count_ = 0;
     set_connected(true);
-    if (view_) {
+    if (view_ && !is_relayed) {
       keys_.synchronize_if_stale();
     }
     is_idle_ = true;
     schedule_heartbeat(is_heartbeat_requested_ ? kMinHeartbeatInterval : kHeartbeatInterval);
   }
 
-  void handle_failure(const std::string& address, const Error& error) {
+  void handle_failure(const std::string& address, bool is_relayed, const Error& error) {
     const TimePoint now = Clock::now();
     has_cluster_mismatch_ = has_cluster_mismatch_ || error.code == ErrorCode::kClusterMismatch;
     if (now - last_success_time_ > kDisconnectionTimeout) {
@@ -266,17 +309,23 @@ class ControlClient::State {
         publish_stored_routes();
       }
       TimePoint& next_log_time = next_log_times_[address];
-      if (now >= next_log_time) {
+      if (!is_relayed && now >= next_log_time) {
         spdlog::warn("heartbeat to controller {} failed: {}", address, error.message);
         next_log_time = now + 10s;
       }
+    }
+    if (is_relayed) {
+      relay_address_.clear();
+      schedule_heartbeat(kRetryInterval);
+      return;
     }
     ++failure_count_;
     const bool has_tried_all = ++consecutive_failure_count_ >= options_.controller_addresses.size();
     if (has_tried_all) {
       consecutive_failure_count_ = 0;
+      relay_address_ = choose_relay_address();
     }
-    schedule_heartbeat(has_tried_all ? kRetryInterval : Duration::zero());
+    schedule_heartbeat(has_tried_all && relay_address_.empty() ? kRetryInterval : Duration::zero());
   }
 
   void set_connected(bool is_connected) {
@@ -304,7 +353,11 @@ class ControlClient::State {
   proto::ClusterTotals totals_;
   // False while view_ holds the stored routes, which have no totals and replica states of unknown age.
   bool has_received_view_ = false;
-  std::string active_address_;
+  std::string active_address_;  // Empty while a node relays the heartbeats.
+  std::string last_success_address_;
+  // The node that forwards the heartbeats of a gateway that reaches no controller, or empty.
+  std::string relay_address_;
+  std::string last_relay_name_;
   size_t failure_count_ = 0;  // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;
   uint64_t timer_count_ = 0;
@@ -323,6 +376,12 @@ ControlClient::ControlClient(ControlClientOptions options)
 ControlClient::~ControlClient() = default;
 
 void ControlClient::register_methods(RpcServer& server) {
+  if (state_->is_node()) {
+    server.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
+        [this](const proto::HeartbeatRequest& request, Responder<proto::HeartbeatResponse> respond) {
+          call_controller<proto::HeartbeatResponse>(request, kHeartbeatTimeout, std::move(respond));
+        });
+  }
   server.register_notification<proto::HeartbeatPrompt>(
       [this](const proto::HeartbeatPrompt& prompt) { state_->handle_prompt(prompt); });
   server.register_method<proto::KeyPollRequest, proto::KeyTableUpdate>(

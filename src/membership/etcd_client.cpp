@@ -130,6 +130,9 @@ Result<json::value> EtcdClient::post(const std::string& path, const json::value&
   }
   if (!reply) {
     endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
+    // A token ends in a Raft index, and a restored etcd holds each request until it has reached that index.
+    const MutexLock lock(token_mutex_);
+    token_.clear();
     return make_error(ErrorCode::kUnavailable, "etcd {}{}: {}", endpoint.url, path, reply.error().message);
   }
   return reply;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "embedding/model/model_builder.h"
+#include "membership/initial_model.h"
 #include "replica/scan/scan_service.h"
 
 namespace driftless {
@@ -59,7 +60,7 @@ NodeInstance::~NodeInstance() {
 }
 
 Result<std::string> NodeInstance::start() {
-  if (!options_.model_path.empty()) {
+  if (should_load_initial_model(options_.model_path, options_.data_directory)) {
     DRIFTLESS_RETURN_IF_ERROR(
         load_model_or_default(options_.model_path).and_then([this](const ModelBundlePointer& bundle) {
           return drift_.add_model(*bundle);

@@ -1,9 +1,12 @@
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
 #include "cli/servers/server_options.h"
 #include "common/passages/line_reader.h"
 #include "controller/controller.h"
+#include "membership/initial_model.h"
 
 namespace driftless {
 namespace {
@@ -28,6 +31,17 @@ Status read_password(const std::filesystem::path& path, std::string& password) {
   return {};
 }
 
+// An erasure waits until the copy has been replaced.
+Status check_model_copy_path(const std::filesystem::path& path) {
+  if (!path.empty() && access((path.parent_path() / ".").c_str(), W_OK) != 0) {
+    const std::error_code error(errno, std::generic_category());
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--active-model-copy {} must be in a writable directory: {}", path.string(),
+                      error.message());
+  }
+  return {};
+}
+
 Status run_controller(ControllerArguments& arguments) {
   auto& [server, options, etcd_password_file] = arguments;
   if (!etcd_password_file.empty()) {
@@ -44,7 +58,10 @@ Status run_controller(ControllerArguments& arguments) {
   options.listen_address = server.listen_address;
   options.advertised_address = server.advertised_address;
   options.data_directory = server.data_directory;
-  options.model_path = server.model_path;
+  if (should_load_initial_model(server.model_path, server.data_directory)) {
+    options.model_path = server.model_path;
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check_model_copy_path(options.active_model_copy_path));
   options.credentials.tls = server.tls;
   const auto controller = Controller::start(options);
   DRIFTLESS_RETURN_IF_ERROR(controller);

@@ -231,8 +231,8 @@ MemberState& Coordinator::add_node(const std::string& name, const std::string& a
 
 void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inherited) {
   if (record.has_cluster()) {
-    const bool have_spaces_changed =
-        model_.shards.empty() || record.cluster().spaces().revision() != model_.cluster.spaces().revision();
+    const bool have_spaces_changed = model_.shards.empty() || record.cluster().spaces().SerializeAsString() !=
+                                                                  model_.cluster.spaces().SerializeAsString();
     model_.cluster = record.cluster();
     model_.shards.resize(model_.cluster.shard_count());
     if (const auto& nodes = model_.cluster.initial_nodes(); initial_placement_.empty() && !nodes.empty()) {

@@ -29,6 +29,15 @@ bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) 
   return !record || is_later_decision(known, record->configuration());
 }
 
+// Nodes know only part of a revision, so a record that was recovered from them can lack a model.
+bool is_lost(const proto::SpaceSettings& known, const ClusterModel& model) {
+  const proto::SpaceSettings& stored = model.cluster.spaces();
+  if (known.revision() != stored.revision()) {
+    return known.revision() > stored.revision();
+  }
+  return (known.has_target() && !stored.has_target()) || (known.has_previous() && !stored.has_previous());
+}
+
 Epoch compute_epoch_jump(const ClusterModel& model, Epoch floor) {
   return Epoch{std::max(to_underlying(floor), model.unix_time_ms * kEpochsPerMillisecond) +
                hash_bytes(std::to_string(model.tenure)) % kEpochJumpRange};
@@ -54,7 +63,11 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
     }
   }
   const proto::SpaceSettings& known = request.known_spaces();
-  if (known.revision() > spaces_.value_or(model.cluster.spaces()).revision()) {
+  if (!spaces_ && is_lost(known, model)) {
+    spaces_ = model.cluster.spaces();
+    is_target_published_ = model.cluster.is_target_published();
+  }
+  if (spaces_ && known.revision() > spaces_->revision()) {
     spaces_ = known;
     is_target_published_ = false;
   }
@@ -109,7 +122,7 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
 void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   std::erase_if(configurations_, [&](const auto& entry) { return !is_lost(entry.second, model); });
   std::erase_if(node_addresses_, [&](const auto& entry) { return model.members.contains(entry.first); });
-  if (spaces_ && spaces_->revision() <= model.cluster.spaces().revision()) {
+  if (spaces_ && !is_lost(*spaces_, model)) {
     spaces_.reset();
   }
 }

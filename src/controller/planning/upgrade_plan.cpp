@@ -1,6 +1,7 @@
 #include "controller/planning/upgrade_plan.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "replication/configuration.h"
 
@@ -14,12 +15,36 @@ std::string format_model(const proto::ModelReference& model) {
   return format_space_id(SpaceId{model.space()});
 }
 
-// The revision follows the clock, so that it exceeds those in the shards' logs even if etcd was restored.
-Decision make_space_decision(const ClusterModel& model, proto::ClusterRecord cluster, std::string log_line) {
-  cluster.mutable_spaces()->set_revision(std::max(cluster.spaces().revision() + 1, model.unix_time_ms));
+// A command passes the time as min_revision, so that it exceeds the revisions in the shards' logs even if
+// etcd was restored. A step passes zero, so that the steps of a restored upgrade never outrank a later
+// command.
+Decision make_space_decision(uint64_t min_revision, proto::ClusterRecord cluster, std::string log_line) {
+  cluster.mutable_spaces()->set_revision(std::max(cluster.spaces().revision() + 1, min_revision));
   Decision decision{.log_lines = {std::move(log_line)}};
   *decision.written.emplace_back().mutable_cluster() = std::move(cluster);
   return decision;
+}
+
+// Until a majority of each shard has reported in this tenure, the record may predate a switch that etcd has
+// lost.
+Status check_spaces_confirmed(const ClusterModel& model) {
+  const auto has_reported = [&](const proto::ShardMember& member) {
+    const auto found = model.members.find(member.node());
+    return member.is_voter() && found != model.members.end() && found->second.sequence > 0;
+  };
+  for (const ShardState& shard : model.shards) {
+    if (!shard.record) {
+      continue;
+    }
+    const MemberList& members = shard.record->configuration().activated().members();
+    if (!members.empty() &&
+        std::cmp_less(std::ranges::count_if(members, has_reported), compute_majority(members))) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no majority of the nodes of shard {} has reported to this controller",
+                        shard.route.shard());
+    }
+  }
+  return {};
 }
 
 std::string find_member_without_settings(const ClusterModel& model) {
@@ -61,6 +86,16 @@ std::string find_replica_with_space(const ClusterModel& model, uint64_t space) {
   return {};
 }
 
+// Replicas that do not report may still be running, and demand the space's digest in every write.
+std::string find_unretired_shard(const ClusterModel& model, uint64_t space) {
+  for (const ShardState& shard : model.shards) {
+    if (!shard.has_serving_majority()) {
+      return fmt::format("shard {} has no reporting majority", shard.route.shard());
+    }
+  }
+  return find_replica_with_space(model, space);
+}
+
 // A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity.
 std::string find_unready_shard(const ClusterModel& model, uint64_t space) {
   for (const ShardState& shard : model.shards) {
@@ -87,7 +122,7 @@ std::string find_pending_condition(const ClusterModel& model) {
   }
   if (cluster.spaces().has_previous()) {
     if (cluster.is_previous_withdrawn()) {
-      return find_replica_with_space(model, cluster.spaces().previous().space());
+      return find_unretired_shard(model, cluster.spaces().previous().space());
     }
     return model.observed_time - model.settings_change_time < kRetirementDelay ? "searches are finishing"
                                                                                : "";
@@ -145,7 +180,7 @@ Decision plan_upgrade_step(const ClusterModel& model) {
     *spaces.mutable_active() = spaces.target();
     end_upgrade(cluster, /*is_aborted=*/false, model.unix_time_ms);
   }
-  return make_space_decision(model, std::move(cluster), std::move(log_line));
+  return make_space_decision(/*min_revision=*/0, std::move(cluster), std::move(log_line));
 }
 
 Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::ModelReference& target) {
@@ -157,9 +192,10 @@ Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::Mode
     return make_error(ErrorCode::kConflict, "an upgrade to space {} is in progress: wait for it, or abort it",
                       format_model(spaces.target()));
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_spaces_confirmed(model));
   proto::ClusterRecord cluster = model.cluster;
   *cluster.mutable_spaces()->mutable_target() = target;
-  return make_space_decision(model, std::move(cluster),
+  return make_space_decision(model.unix_time_ms, std::move(cluster),
                              fmt::format("preparing space {}", format_model(target)));
 }
 
@@ -170,13 +206,14 @@ Result<Decision> plan_upgrade_abort(const ClusterModel& model) {
     return make_error(ErrorCode::kConflict, "no upgrade is before its switch: the active space is {}",
                       format_model(spaces.active()));
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_spaces_confirmed(model));
   std::string log_line = fmt::format("aborting the upgrade to space {}", format_model(spaces.target()));
   if (cluster.is_target_published()) {
     *spaces.mutable_previous() = spaces.target();
     cluster.set_is_previous_withdrawn(true);
   }
   end_upgrade(cluster, /*is_aborted=*/true, model.unix_time_ms);
-  return make_space_decision(model, std::move(cluster), std::move(log_line));
+  return make_space_decision(model.unix_time_ms, std::move(cluster), std::move(log_line));
 }
 
 proto::SpaceSettings select_spaces(const proto::ClusterRecord& cluster, proto::MemberRole role) {

@@ -21,8 +21,11 @@ std::vector<size_t> find_mismatches(std::span<const EncodedVector> embedded,
   return mismatches;
 }
 
-tl::unexpected<Error> make_refusal(const Error& cause) {
-  return make_error(ErrorCode::kOverloaded, "cannot check the digests now: {}", cause.message);
+tl::unexpected<Error> make_refusal(SpaceVectors& vectors, const Error& cause) {
+  // A node unloads a retired model before its shards have logged the retirement.
+  const bool has_model = vectors.get_replica().node.drift.is_ready(vectors.get_space());
+  return make_error(has_model ? ErrorCode::kOverloaded : ErrorCode::kSpaceMismatch,
+                    "cannot check the digests now: {}", cause.message);
 }
 
 // Succeeds if the arbiter confirms the digests of the first disputed texts.
@@ -37,7 +40,7 @@ Status arbitrate_mismatches(SpaceVectors& vectors, TextSpan texts, std::span<con
   const auto embedded =
       vectors.get_replica().node.drift.arbitrate(vectors.get_space(), disputed_texts, TextRole::kPassage);
   if (!embedded) {
-    return make_refusal(embedded.error());
+    return make_refusal(vectors, embedded.error());
   }
   if (const auto wrong = find_mismatches(*embedded, disputed_digests); !wrong.empty()) {
     return make_error(ErrorCode::kDrifted, "the digest of text {} differs from the arbiter's in space {}",
@@ -71,12 +74,12 @@ Result<std::vector<EncodedVector>> verify_digests(SpaceVectors& vectors, TextSpa
   // Writes continue on a drifted replica: the node's witness stands in for the replica's embedder.
   auto embedded = node.drift.embed_verified(vectors.get_space(), texts);
   if (!embedded) {
-    return make_refusal(embedded.error());
+    return make_refusal(vectors, embedded.error());
   }
   if (const auto mismatches = find_mismatches(*embedded, digests); !mismatches.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(arbitrate_mismatches(vectors, texts, digests, mismatches));
     node.drift.report_drift(vectors.get_space(), evidence);
-    return make_refusal({ErrorCode::kDrifted, "the node's embedder is being reinstalled"});
+    return make_refusal(vectors, {ErrorCode::kDrifted, "the node's embedder is being reinstalled"});
   }
   return embedded;
 }

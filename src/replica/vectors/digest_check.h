@@ -10,7 +10,8 @@ namespace driftless {
 
 // The primary's half of the write witness. Succeeds if the digests may be logged, and then returns their
 // codes. A disagreement is arbitrated: if the digests lose it fails with kDrifted, and if the replica's
-// embedder loses, that is marked drifted. Fails with kOverloaded if the check cannot be made now.
+// embedder loses, that is marked drifted. Fails with kSpaceMismatch if the node lacks the model, and with
+// kOverloaded if the check cannot be made now for another reason.
 [[nodiscard]] Result<std::vector<EncodedVector>> verify_digests(SpaceVectors& vectors, TextSpan texts,
                                                                 std::span<const uint64_t> digests);
 

@@ -30,6 +30,12 @@ class UpgradePlanTest : public testing::Test {
     return cluster.run_command(plan_upgrade_start, target);
   }
 
+  void set_nodes_running(bool is_running) {
+    for (const char* name : {"node-0", "node-1", "node-2"}) {
+      cluster.members[name].is_running = is_running;
+    }
+  }
+
   // Keeps the node's replica of shard 0 unverified in the target space.
   void delay_backfill(const std::string& node) {
     cluster.members[node].edit_report = [](proto::MemberReport& report) {
@@ -139,6 +145,54 @@ TEST_F(UpgradePlanTest, aborts_before_switch_only) {
   run_and_check(2s);
   EXPECT_THAT(cluster.run_command(plan_upgrade_abort), HasSubstr("no upgrade"));
   EXPECT_EQ(get_active_space(), 0xc3);
+}
+
+TEST_F(UpgradePlanTest, keeps_previous_space_while_nodes_do_not_report) {
+  ASSERT_EQ(start_upgrade(kTargetSpace), "");
+  run_and_check(1500ms);
+  set_nodes_running(false);
+  cluster.run_for(10s);
+  EXPECT_THAT(get_progress().waiting_for, HasSubstr("no reporting majority"));
+  EXPECT_TRUE(list_spaces(cluster.members["gateway-0"]).contains(kReferenceSpace));
+  set_nodes_running(true);
+  run_and_check(10s);
+  EXPECT_EQ(get_progress().stage, "");
+}
+
+TEST_F(UpgradePlanTest, restored_upgrade_does_not_outrank_a_later_one) {
+  ASSERT_EQ(start_upgrade(kTargetSpace), "");
+  run_and_check(1500ms);
+  ASSERT_EQ(get_progress().stage, "retiring");
+  const auto snapshot = cluster.records;
+  ASSERT_EQ(start_upgrade(0xc3), "");
+  run_and_check(10s);
+
+  set_nodes_running(false);
+  cluster.members["gateway-0"].is_running = false;
+  cluster.records = snapshot;
+  cluster.start_tenure();
+  cluster.run_for(10s);
+  EXPECT_THAT(start_upgrade(0xd4), HasSubstr("no majority"));
+  set_nodes_running(true);
+  cluster.run_for(10s);
+  EXPECT_EQ(get_active_space(), 0xc3);
+}
+
+TEST_F(UpgradePlanTest, recovers_target_from_gateway_that_reports_after_the_nodes) {
+  const auto snapshot = cluster.records;
+  SimulatedMember& gateway = cluster.members["gateway-0"];
+  gateway.edit_report = [](proto::MemberReport& report) { report.clear_embedder(); };
+  ASSERT_EQ(start_upgrade(kTargetSpace), "");
+  run_and_check(1s);
+
+  gateway.is_running = false;
+  cluster.records = snapshot;
+  cluster.start_tenure();
+  cluster.run_for(5s);
+  gateway.is_running = true;
+  gateway.edit_report = nullptr;
+  cluster.run_for(10s);
+  EXPECT_EQ(get_active_space(), kTargetSpace);
 }
 
 TEST_F(UpgradePlanTest, returns_to_previous_space_while_it_is_being_retired) {

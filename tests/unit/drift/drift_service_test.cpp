@@ -49,6 +49,39 @@ class DriftServiceTest : public testing::Test {
   RpcClient client{first.get_loop()};
 };
 
+TEST_F(DriftServiceTest, splits_a_backfill_of_large_texts_into_small_requests) {
+  EventLoop loop("witness");
+  RpcServer witness(loop);
+  witness.register_method<proto::WitnessRequest, proto::WitnessResponse>(
+      [](const auto& request, auto respond) {
+        EXPECT_LE(request.texts_size(), 2);
+        proto::WitnessResponse response;
+        for (const std::string& text : request.texts()) {
+          response.add_code_digests(text.size());
+        }
+        respond(response);
+      });
+  first.get_drift().set_peers({witness.listen("127.0.0.1:0").value()});
+  const std::string text(64000, 'a');
+  std::vector<std::string_view> texts;
+  std::vector<uint64_t> expected_digests;
+  for (size_t size = 63000; size < 63009; ++size) {
+    texts.emplace_back(text.data(), size);
+    expected_digests.push_back(size);
+  }
+  EXPECT_EQ(first.get_drift().fetch_witnessed_digests(space, texts, {}).value(), expected_digests);
+  loop.stop();
+}
+
+TEST_F(DriftServiceTest, sends_a_bundle_in_chunks_that_fit_a_slow_link) {
+  proto::BundleChunkRequest request;
+  request.set_bundle_digest(get_default_model()->get_digest());
+  const ModelStore store(first.get_directory() / "models");
+  EXPECT_LE(store.read_chunk(request).value().data().size(), 4096);
+  request.set_offset(4096);
+  EXPECT_LE(store.read_chunk(request).value().data().size(), 65536);
+}
+
 TEST_F(DriftServiceTest, refuses_a_space_that_is_not_loaded) {
   EXPECT_EQ(first.get_drift().embed_verified(SpaceId{7}, kTexts).error().code, ErrorCode::kUnavailable);
   first.get_drift().set_spaces({});

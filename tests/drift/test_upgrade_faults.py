@@ -1,0 +1,94 @@
+"""An upgrade refuses no write, and ends despite a crashed controller or a gateway that cannot reach one."""
+
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.binary import get_model_space
+from support.proxy import TcpProxy
+from support.recovery import assert_passage_ids, check_full_answer, set_argument, write_passages
+from support.waiting import wait_until
+
+
+def put_passage(client, passage_id="a"):
+    return client.send_request("PUT", f"/v1/passages/{passage_id}", {"text": "notice"}).status
+
+
+@contextlib.contextmanager
+def disconnect_from_controller(cluster, gateway_name):
+    argv = cluster.get_process(gateway_name)["argv"]
+    with TcpProxy(argv[argv.index("--controllers") + 1]) as proxy:
+        cluster.kill_processes(gateway_name)
+        set_argument(cluster, gateway_name, "--controllers", proxy.address)
+        cluster.start_processes(gateway_name)
+        cluster.wait_until_verified()
+        proxy.is_disconnected = True
+        yield proxy
+
+
+def test_upgrade_refuses_no_put(start_cluster, model_path, other_model_path):
+    cluster = start_cluster(shards=4, gateways=2)
+    is_finished = threading.Event()
+
+    def collect_put_statuses(gateway_index):
+        statuses = []
+        while not is_finished.is_set():
+            statuses.append(put_passage(cluster.get_client(gateway_index), len(statuses) % 100))
+        return set(statuses)
+
+    with ThreadPoolExecutor() as executor:
+        results = executor.map(collect_put_statuses, range(2))
+        try:
+            for path in (other_model_path, model_path):
+                cluster.run_command("space", "upgrade", "--model", path, "--wait")
+                cluster.wait_for_state(lambda state: not state["previous_space"], "the space is retired")
+        finally:
+            is_finished.set()
+        assert list(results) == [{200}, {200}]
+
+
+def test_acknowledged_upgrade_survives_the_active_controller(start_cluster, other_model_path):
+    cluster = start_cluster(shards=1, controllers=2)
+    active_name = cluster.wait_until_verified()["active_controller"]
+    response = cluster.client.send_request("POST", "/v1/space/upgrade", other_model_path.read_bytes())
+    cluster.kill_processes(active_name)
+    assert response.status == 200
+    expected_space = get_model_space(other_model_path)
+    cluster.wait_for_state(lambda state: state["space"] == expected_space, "the upgrade switches")
+
+
+def test_gateway_without_controller_link_follows_upgrade_and_failover(start_cluster, other_model_path):
+    cluster = start_cluster(shards=1, controllers=1, gateways=2)
+    expected_ids = write_passages(cluster, "old")
+    with disconnect_from_controller(cluster, "gateway-1") as proxy:
+        client = cluster.get_client(1)
+        cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+        state = cluster.wait_for_state(lambda state: not state["previous_space"], "the space is retired")
+        answer = client.search("clause", k=100)
+        assert answer["space"] == get_model_space(other_model_path)
+        assert {hit["id"] for hit in answer["hits"]} == expected_ids
+
+        cluster.kill_processes(
+            next(entry["node"] for entry in state["shards"][0]["replicas"] if entry["primary"])
+        )
+        wait_until(lambda: put_passage(client) == 200, "the gateway finds the new primary")
+
+        proxy.is_disconnected = False
+        wait_until(
+            lambda: client.send_request("GET", "/v1/incidents").status == 200,
+            "the gateway calls the controller directly",
+        )
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a restarted replica acts only in a new epoch, which needs a controller"
+)
+def test_restarted_node_serves_without_a_controller(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    assert_passage_ids(cluster, expected_ids)
+    node_names = cluster.list_names("node")
+    cluster.kill_processes("controller-0", *node_names)
+    cluster.start_processes(*node_names)
+    wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=10)
