@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
@@ -14,6 +16,11 @@ namespace {
 
 // Usually long enough for all replicas to apply an entry. An earlier write-back would make them repeat scans.
 constexpr std::chrono::milliseconds kWriteBackDelay{5};
+
+// False for the entry that begins an epoch.
+bool has_record(const proto::LogEntry& entry) {
+  return !entry.payload().empty();
+}
 
 }  // namespace
 
@@ -94,7 +101,10 @@ void ReplicaDriver::perform_actions() {
   replica_->set_unconfirmed_pause(environment_.options.find_unconfirmed_pause());
   ReplicaActions actions = replica_->take_actions();
   for (OutgoingMessage& message : actions.messages) {
-    environment_.peers.enqueue(std::move(message));
+    if (!has_differing_peer() ||
+        std::ranges::none_of(message.message.append_request().entries(), has_record)) {
+      environment_.peers.enqueue(std::move(message));
+    }
   }
   reads_.finish_reads(actions, Clock::now());
   writes_.finish_writes(actions);
@@ -103,6 +113,11 @@ void ReplicaDriver::perform_actions() {
     data_->vectors->release_snapshots(position);
   }
   if (actions.log_write) {
+    if (!is_unconfirmed_copy_ && !is_serving() &&
+        std::ranges::any_of(actions.log_write->entries,
+                            [](const auto& entry) { return has_record(*entry); })) {
+      set_unconfirmed_copy(true);
+    }
     write_log(std::move(*actions.log_write));
   }
   if (actions.published_position) {
@@ -149,6 +164,13 @@ void ReplicaDriver::update_vector_role() {
       role.peer_addresses.push_back(get_peer_address(*peer));
     }
   }
+  for (const std::string& node : list_hosting_nodes(replica_->get_configuration())) {
+    if (const proto::Member* peer = view.find_member(node);
+        peer != nullptr && node != environment_.options.name) {
+      role.hosting_peer_addresses.push_back(get_peer_address(*peer));
+    }
+  }
+  role.is_unconfirmed_copy = is_unconfirmed_copy_;
   if (const proto::ActivatedEpoch& activated = replica_->get_configuration().activated(); is_serving()) {
     role.serving_epoch = Epoch{activated.epoch()};
     role.majority = compute_majority(activated.members());
@@ -159,10 +181,24 @@ void ReplicaDriver::update_vector_role() {
   }
 }
 
+void ReplicaDriver::set_unconfirmed_copy(bool is_unconfirmed, Callback<void()> on_stored) {
+  is_unconfirmed_copy_ = is_unconfirmed;
+  environment_.storage->log_writer.submit(
+      [&database = *environment_.storage->database, shard = shard_, is_unconfirmed] {
+        return database.set_unconfirmed_copy(shard, is_unconfirmed);
+      },
+      std::move(on_stored));
+  update_vector_role();
+}
+
 void ReplicaDriver::apply_comparison(ComparisonResult result) {
   comparison_ = result;
-  const bool is_disputed =
-      result == ComparisonResult::kInconclusive ? is_disputed_ : result != ComparisonResult::kConfirmed;
+  if (is_unconfirmed_copy_ && result == ComparisonResult::kConfirmed && is_serving()) {
+    set_unconfirmed_copy(false);
+  }
+  const bool is_disputed = result == ComparisonResult::kInconclusive
+                               ? is_disputed_
+                               : result == ComparisonResult::kDisputed || is_outvoted();
   if (std::exchange(is_disputed_, is_disputed) == is_disputed && !is_outvoted()) {
     return;
   }

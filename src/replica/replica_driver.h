@@ -100,7 +100,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // Its records have differed from a peer's, and no majority has confirmed them since. It still replicates,
   // but refuses reads and writes.
   bool is_disputed() const { return is_disputed_; }
-  // A snapshot of such a replica would create a majority for records that may be the wrong ones.
+  // Such a replica sends neither snapshots nor log records, which would spread passages that may be wrong.
   bool has_differing_peer() const { return is_disputed_ && comparison_ != ComparisonResult::kInconclusive; }
   // It has left the shard, and waits for its eviction in order to be rebuilt.
   bool is_outvoted() const { return comparison_ == ComparisonResult::kOutvoted; }
@@ -122,6 +122,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void schedule_actions();
   void update_vector_role();
   void apply_comparison(ComparisonResult result);
+  // Stores the mark before any later log write. Runs on_stored on the log writer's thread.
+  void set_unconfirmed_copy(
+      bool is_unconfirmed, Callback<void()> on_stored = [] {});
   // Fails with code unless the replica accepts reads and writes.
   [[nodiscard]] Status check_availability(ErrorCode code) const;
   void fail_requests();
@@ -173,6 +176,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   LogPosition released_position_{};         // The last one passed to VectorReplica::release_snapshots().
   std::atomic<bool> is_stopped_ = false;
   bool is_disputed_ = false;
+  bool is_unconfirmed_copy_ = false;  // See ReplicaRole.
   ComparisonResult comparison_ = ComparisonResult::kInconclusive;
   bool has_pending_actions_ = false;
   bool is_purging_ = false;

@@ -82,7 +82,9 @@ void ReplicaDriver::prepare_snapshot(const std::shared_ptr<ShardStore>& store,
   hand_over_texts(store, {.addresses = {address}}, [this, store, source_node, address](bool has_succeeded) {
     const proto::ShardConfiguration& configuration = replica_->get_configuration();
     if (has_succeeded) {
-      receive_snapshot(address);
+      set_unconfirmed_copy(true, [this, self = shared_from_this(), address] {
+        environment_.loop.post([self, address] { self->receive_snapshot(address); });
+      });
     } else if (configuration.primary() == source_node &&
                find_member(configuration.members(), environment_.options.name) != nullptr) {
       prepare_snapshot(store, source_node);
@@ -157,7 +159,8 @@ void ReplicaDriver::prepare_rebuild() {
 void ReplicaDriver::delete_shard(Callback<void()> on_deleted) {
   if (const Status status = environment_.view_store.sync(); !status) {
     environment_.on_failure(status.error());
-  } else if (environment_.storage->database->remove_shard(shard_)) {
+  } else if (Database& database = *environment_.storage->database;
+             database.remove_shard(shard_) && database.set_unconfirmed_copy(shard_, false)) {
     environment_.loop.post(
         [self = shared_from_this(), on_deleted = std::move(on_deleted)]() mutable { on_deleted(); });
   }

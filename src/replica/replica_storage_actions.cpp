@@ -19,18 +19,22 @@ void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_load
                                           .and_then([&] { return log->load_state(); });
   const Result<bool> is_disputed = stored.and_then(
       [&](const StoredReplicaState& /*state*/) { return database.is_shard_disputed(shard_); });
-  if (!is_disputed) {
-    environment_.on_failure(is_disputed.error());
+  const Result<bool> is_unconfirmed_copy =
+      is_disputed.and_then([&](bool /*is_disputed*/) { return database.is_unconfirmed_copy(shard_); });
+  if (!is_unconfirmed_copy) {
+    environment_.on_failure(is_unconfirmed_copy.error());
     return;
   }
   data->vectors = environment_.options.open_vectors(data->store, create_vector_hooks());
   environment_.loop.post([this, self = shared_from_this(), log = std::move(log), data = std::move(data),
                           stored = std::move(*stored), is_disputed = *is_disputed,
+                          is_unconfirmed_copy = *is_unconfirmed_copy,
                           on_loaded = std::move(on_loaded)]() mutable {
     log_ = std::move(log);
     data_ = std::move(data);
     vector_role_.reset();
     is_disputed_ = is_disputed;
+    is_unconfirmed_copy_ = is_unconfirmed_copy;
     comparison_ = is_disputed ? ComparisonResult::kDisputed : ComparisonResult::kInconclusive;
     if (!is_stopped_) {
       on_loaded(stored);

@@ -17,6 +17,20 @@ Key make_dispute_key(ShardId shard) {
   return std::move(Key().append(kDisputePrefix).append(to_underlying(shard)));
 }
 
+Key make_unconfirmed_copy_key(ShardId shard) {
+  return std::move(Key().append(kUnconfirmedCopyPrefix).append(to_underlying(shard)));
+}
+
+Status write_flag_row(const Tables& tables, const Key& key, bool is_set) {
+  RowBatch batch(tables);
+  if (is_set) {
+    batch.put(Table::kNode, key, "");
+  } else {
+    batch.remove(Table::kNode, key);
+  }
+  return batch.write(WriteKind::kLogAppend);
+}
+
 Status write_node_row(const Tables& tables, const Key& key, std::string_view value) {
   RowBatch batch(tables);
   batch.put(Table::kNode, key, value);
@@ -210,13 +224,16 @@ Result<bool> Database::is_shard_disputed(ShardId shard) const {
 }
 
 Status Database::set_shard_disputed(ShardId shard, bool is_disputed) {
-  RowBatch batch(*tables_);
-  if (is_disputed) {
-    batch.put(Table::kNode, make_dispute_key(shard), "");
-  } else {
-    batch.remove(Table::kNode, make_dispute_key(shard));
-  }
-  return batch.write(WriteKind::kLogAppend);
+  return write_flag_row(*tables_, make_dispute_key(shard), is_disputed);
+}
+
+Result<bool> Database::is_unconfirmed_copy(ShardId shard) const {
+  rocksdb::PinnableSlice value;
+  return tables_->read_row(Table::kNode, make_unconfirmed_copy_key(shard), value);
+}
+
+Status Database::set_unconfirmed_copy(ShardId shard, bool is_unconfirmed) {
+  return write_flag_row(*tables_, make_unconfirmed_copy_key(shard), is_unconfirmed);
 }
 
 Status Database::sync_logs() {

@@ -44,6 +44,9 @@ class Database {
   // sync_logs, and ends with the shard's removal or replacement.
   [[nodiscard]] Result<bool> is_shard_disputed(ShardId shard) const;
   [[nodiscard]] Status set_shard_disputed(ShardId shard, bool is_disputed);
+  // See ReplicaRole::is_unconfirmed_copy. The mark outlasts a snapshot, and is durable after sync_logs().
+  [[nodiscard]] Result<bool> is_unconfirmed_copy(ShardId shard) const;
+  [[nodiscard]] Status set_unconfirmed_copy(ShardId shard, bool is_unconfirmed);
 
   // Makes the earlier calls of ShardLog::write_entries durable.
   [[nodiscard]] Status sync_logs();

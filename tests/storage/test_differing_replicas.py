@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from support.database_files import get_database, scan_state_rows
 from support.waiting import wait_until
 
@@ -11,10 +12,10 @@ def copy_directory(source, destination):
     shutil.copytree(source, destination)
 
 
-def install_differing_database(cluster, name):
+def install_differing_database(cluster, name, lagging_name=None):
     """Runs the cluster repeatedly from one backup of its directories, with another write each time, until two runs
     end in the same epoch and log position. Leaves it stopped, with the earlier run's database on the named node.
-    Returns the text that the other nodes have.
+    Returns the text that the other nodes have. The node lagging_name misses the write.
     """
     directories = [cluster.get_data_directory(process) for process in cluster.list_names()]
     cluster.kill_processes(*cluster.list_names())
@@ -26,8 +27,10 @@ def install_differing_database(cluster, name):
         cluster.start_all()
         cluster.wait_until_verified()
         text = f"The notice period is {len(databases_by_state)} days."
+        if lagging_name:
+            cluster.kill_processes(lagging_name)
         cluster.client.put_passage("notice", text)
-        cluster.kill_processes(*cluster.list_names())
+        cluster.kill_processes(*(process for process in cluster.list_names() if process != lagging_name))
         state = scan_state_rows(database)[bytes(8) + b"s"]
         if state in databases_by_state:
             copy_directory(databases_by_state[state], database)
@@ -99,4 +102,36 @@ def test_two_differing_replicas_wait_for_the_operator(start_cluster):
     cluster.kill_processes("node-1")
     shutil.rmtree(get_database(cluster, "node-1"))
     cluster.start_processes("node-1")
+    check_every_replica(cluster, text)
+
+
+@pytest.mark.parametrize("is_disputed_first", [False, True])
+def test_replica_that_catches_up_from_one_side_has_no_vote(start_cluster, is_disputed_first):
+    def count_differences(name):
+        return cluster.read_log(name).count("differ from those")
+
+    def is_outvoted(name):
+        return "until it is rebuilt" in cluster.read_log(name)
+
+    cluster = start_cluster(shards=1, gateways=1)
+    text = install_differing_database(cluster, "node-0", lagging_name="node-2")
+    cluster.start_processes(*(name for name in cluster.list_names() if name != "node-2"))
+    if is_disputed_first:
+        wait_for_dispute(cluster, "node-0", "node-1")
+    cluster.start_processes("node-2")
+    names = ("node-0", "node-1")
+    expected_count = count_differences("node-1") + 3
+    wait_until(
+        lambda: any(map(is_outvoted, names)) or count_differences("node-1") >= expected_count,
+        "node-1 has compared repeatedly",
+    )
+    assert not any(map(is_outvoted, names))
+    wait_for_dispute(cluster, *names)
+
+    cluster.kill_processes("node-0", "node-2")
+    for name in ("node-0", "node-2"):
+        shutil.rmtree(get_database(cluster, name))
+    cluster.wait_for_state(lambda state: sum(node["alive"] for node in state["nodes"]) == 1, "both are dead")
+    cluster.run_command("nodes", "remove", "node-0", "node-2", "--lost")
+    cluster.start_processes("node-0", "node-2")
     check_every_replica(cluster, text)

@@ -104,3 +104,101 @@ def test_erasure_waits_until_read_errors_end(start_cluster, passages, is_restart
     assert get_pack_path(cluster, name).read_bytes() != content
     check_texts(cluster, passages[1:])
     assert "taking all replicas out" not in cluster.read_log(name)
+
+
+def test_partial_handover_is_stored_despite_read_errors(start_cluster, passages):
+    cluster = start_cluster(shards=1, gateways=1)
+    with DiskFaults(cluster, "node-0") as faults:
+        cluster.client.load_passages(passages[:4000])
+        cluster.kill_processes("node-2")
+        cluster.client.load_passages(passages[4000:])
+        pack_path = get_pack_path(cluster, "node-0")
+        wait_until(pack_path.exists, "the pack exists")
+        write_and_trim_log(cluster, "node-0", "node-1")
+        cluster.kill_processes("node-1")
+        faults.set_rule("read", ".pack", errno.EIO)
+        cluster.start_processes("node-2")
+        wait_for_log_line(cluster, "node-2", "the snapshot ended")
+        path = f"/v1/passages/{passages[0]['id']}"
+        wait_until(lambda: cluster.client.send_request("GET", path).status == 200, "the shard serves")
+        assert cluster.client.get_passage(passages[0]["id"])["text"] == passages[0]["text"]
+        # After this, only the stored copy of the first text is intact.
+        cluster.kill_processes("node-0", "node-2")
+        for name in ("node-0", "node-2"):
+            flip_bit(get_pack_path(cluster, name), 8)
+    cluster.start_processes("node-0", "node-2")
+    wait_until(lambda: not pack_path.with_suffix(".patch").exists(), "the patch is merged into the pack")
+    flip_bit(get_pack_path(cluster, "node-1"), 8)
+    cluster.start_processes("node-1")
+    check_texts(cluster, passages)
+
+
+def start_move_with_read_errors(cluster, faults, source):
+    """Returns the destination, once it has a snapshot that lacks the texts of the pack."""
+    (destination,) = set(cluster.list_names("node")) - {source}
+    write_and_trim_log(cluster, source)
+    faults.set_rule("read", ".pack", errno.EIO)
+    cluster.run_command("nodes", "drain", source)
+    wait_for_log_line(cluster, destination, "await a copy")
+    cluster.wait_for_state(
+        lambda state: any(
+            replica["node"] == destination and replica["state"] in ("unverified", "verified")
+            for replica in state["shards"][0]["replicas"]
+        ),
+        "the destination is in sync",
+    )
+    return destination
+
+
+def test_move_takes_writes_and_ends_after_read_errors(start_cluster, passages):
+    cluster = start_cluster(shards=1, replicas=1, nodes=2)
+    (source,) = load_shard(cluster, passages)
+    with DiskFaults(cluster, source) as faults:
+        start_move_with_read_errors(cluster, faults, source)
+        for passage in passages[-20:]:
+            cluster.client.put_passage(passage["id"], passage["text"])
+    cluster.run_command("nodes", "drain", source, "--wait")
+    cluster.kill_processes(source)
+    check_texts(cluster, passages)
+
+
+@pytest.mark.parametrize(
+    "is_node_starting",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=False, reason="a restarted node reports a replica only once it has opened it"
+            ),
+        ),
+    ],
+)
+def test_drained_node_hosts_its_replica_until_the_handover_ends(start_cluster, passages, is_node_starting):
+    def get_source(state):
+        return next(node for node in state["nodes"] if node["name"] == source)
+
+    cluster = start_cluster(shards=1, replicas=1, nodes=2)
+    (source,) = load_shard(cluster, passages)
+    with DiskFaults(cluster, source) as faults:
+        start_move_with_read_errors(cluster, faults, source)
+        faults.restart_process()  # The move ends, because it removes no searchable replica.
+        wait_for_log_line(cluster, source, "keeping the replica")
+        assert get_source(cluster.wait_for_state(get_source, "the state is known"))["replica_count"] == 1
+        cluster.kill_processes(source)
+        state = cluster.wait_for_state(lambda state: not get_source(state)["alive"], "the source is dead")
+        assert get_source(state)["replica_count"] == 1
+    cluster.start_processes(source)
+    if not is_node_starting:
+        wait_for_log_line(cluster, source, "opened with")
+        cluster.wait_for_state(
+            lambda state: (
+                (get_source(state)["alive"] and get_source(state)["replica_count"] == 1)
+                or "deleting the replica" in cluster.read_log(source)
+            ),
+            "the replica has been reported",
+        )
+    cluster.run_command("nodes", "drain", source, "--wait")
+    cluster.kill_processes(source)
+    assert "deleting the replica" in cluster.read_log(source)
+    check_texts(cluster, passages)

@@ -23,9 +23,8 @@ constexpr Duration kCommitRecordInterval = std::chrono::milliseconds(500);
 
 // A replica that has caught up with the log may still be loading its model or its vectors.
 bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto::ShardConfiguration& next) {
-  const auto hosting_nodes = list_hosting_nodes(next);
   const auto stays_searchable = [&](const proto::ReplicaRoute& replica) {
-    return is_searchable(replica) && std::ranges::count(hosting_nodes, replica.node()) != 0;
+    return is_searchable(replica) && find_member(next.members(), replica.node()) != nullptr;
   };
   return std::ranges::any_of(route.replicas(), is_searchable) &&
          std::ranges::none_of(route.replicas(), stays_searchable);

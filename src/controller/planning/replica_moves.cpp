@@ -258,6 +258,14 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     if (const std::string& forked_node = shard.record->configuration().forked_node(); !forked_node.empty()) {
       nodes.insert(forked_node);
     }
+    // A moved replica is reported until it has handed over its texts. If it was the shard's only one, that
+    // report counts even after its node has stopped.
+    for (const auto& [name, state] : model.members) {
+      if (state.replicas.contains(shard.get_id()) && !state.is_lost() &&
+          (state.member.is_alive() || model.cluster.replica_count() == 1)) {
+        nodes.insert(name);
+      }
+    }
     for (const std::string& node : nodes) {
       ++counts[node];
     }

@@ -43,7 +43,7 @@ bool TextRepair::run_step() {
 Result<std::vector<Version>> TextRepair::repair_texts(std::span<const Version> damaged_versions) const {
   Result<TextReplacement> replacement = TextReplacement::create(*replica_.store, damaged_versions);
   DRIFTLESS_RETURN_IF_ERROR(replacement);
-  for (const std::string& address : replica_.get_role().peer_addresses) {
+  for (const std::string& address : replica_.get_role().hosting_peer_addresses) {
     fetch_copies(address, replacement->list_missing_versions(), *replacement);
   }
   return replacement->write_copies().map([&] { return replacement->list_missing_versions(); });

@@ -17,6 +17,10 @@ constexpr Duration kSlowRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kApplyLag = std::chrono::milliseconds(200);
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
 
+bool is_agreement(ComparisonResult result) {
+  return result == ComparisonResult::kConfirmed || result == ComparisonResult::kUncontested;
+}
+
 }  // namespace
 
 SourceComparison::SourceComparison(ReplicaContext& replica)
@@ -74,9 +78,10 @@ bool SourceComparison::run_comparison_step() {
     return false;
   }
   const ReplicaRole role = replica_.get_role();
-  const bool is_result_outdated = result_ == ComparisonResult::kConfirmed
-                                      ? has_peer_found_difference_.load()
-                                      : role.serving_epoch != compared_epoch_;
+  const bool is_result_outdated =
+      (is_agreement(result_) && has_peer_found_difference_) ||
+      (result_ != ComparisonResult::kConfirmed && role.serving_epoch != compared_epoch_) ||
+      (result_ == ComparisonResult::kConfirmed && role.is_unconfirmed_copy);
   if (Clock::now() < next_comparison_time_ && (comparison_position_ || !is_result_outdated)) {
     return false;
   }
@@ -109,29 +114,41 @@ ComparisonResult SourceComparison::compare_with_peers(const ReplicaRole& role, L
   request.set_position(to_underlying(position));
   request.set_serving_epoch(to_underlying(role.serving_epoch));
   const Duration timeout = std::exchange(has_timed_out_, false) ? kSlowRequestTimeout : kRequestTimeout;
-  size_t equal_count = 1;  // Includes this replica.
+  size_t equal_count = 1;                                // Includes this replica.
+  size_t vote_count = role.is_unconfirmed_copy ? 0 : 1;  // The equal replicas that are no unconfirmed copies.
   size_t timeout_count = 0;
   std::map<std::vector<uint64_t>, size_t> differing_root_counts;
-  for (size_t index = 0; index < role.peer_addresses.size() && equal_count < role.majority; ++index) {
-    const auto difference = find_difference(role.peer_addresses[index], request, timeout);
+  for (size_t index = 0; index < role.peer_addresses.size() && vote_count < role.majority; ++index) {
+    const std::string& address = role.peer_addresses[index];
+    bool has_vote = false;
+    const auto difference = find_difference(address, request, timeout, has_vote);
     if (!difference) {
       timeout_count += difference.error().code == ErrorCode::kTimeout ? 1 : 0;
     } else if (!*difference) {
       get_counter("source_comparisons_total", "Merkle comparisons that found equal passage records.")
           .Increment();
+      differing_peers_.erase(address);
       ++equal_count;
+      vote_count += has_vote ? 1 : 0;
     } else {
       spdlog::error(
           "shard {}: the passage records of versions {} to {} differ from those of {} at log position {}",
-          to_underlying(replica_.shard), (*difference)->range.begin, (*difference)->range.end - 1,
-          role.peer_addresses[index], position);
-      if (++differing_root_counts[(*difference)->peer_roots] >= role.majority) {
+          to_underlying(replica_.shard), (*difference)->range.begin, (*difference)->range.end - 1, address,
+          position);
+      differing_peers_.insert(address);
+      size_t& differing_vote_count = differing_root_counts[(*difference)->peer_roots];
+      differing_vote_count += has_vote ? 1 : 0;
+      if (differing_vote_count >= role.majority) {
         return ComparisonResult::kOutvoted;
       }
     }
   }
-  if (equal_count >= role.majority) {
+  if (vote_count >= role.majority || equal_count >= std::max(role.majority, role.peer_addresses.size() + 1)) {
     return ComparisonResult::kConfirmed;
+  }
+  if (equal_count >= role.majority &&
+      std::ranges::find_first_of(role.peer_addresses, differing_peers_) == role.peer_addresses.end()) {
+    return ComparisonResult::kUncontested;
   }
   has_timed_out_ = timeout_count > 0;
   if (has_timed_out_) {
@@ -155,6 +172,7 @@ Result<proto::SourceTreeResponse> SourceComparison::get_hashes(
 
 Result<proto::SourceTreeResponse> SourceComparison::read_hashes(
     const proto::SourceTreeRequest& request) const {
+  const bool is_unconfirmed_copy = replica_.get_role().is_unconfirmed_copy;
   const MutexLock lock(tree_mutex_);
   const auto hashes =
       tree_.get_hashes(LogPosition{request.position()}, request.level(), request.first_index());
@@ -165,6 +183,7 @@ Result<proto::SourceTreeResponse> SourceComparison::read_hashes(
   }
   proto::SourceTreeResponse response;
   response.mutable_hashes()->Add(hashes->begin(), hashes->end());
+  response.set_is_unconfirmed_copy(is_unconfirmed_copy);
   return response;
 }
 
@@ -174,7 +193,7 @@ void SourceComparison::close() {
 }
 
 Result<std::optional<SourceComparison::Difference>> SourceComparison::find_difference(
-    const std::string& address, proto::SourceTreeRequest request, Duration timeout) const {
+    const std::string& address, proto::SourceTreeRequest request, Duration timeout, bool& has_vote) const {
   Difference difference;
   uint64_t differing_index = 0;
   for (uint32_t level = SourceTree::kLevelCount; level-- > 0;) {
@@ -187,6 +206,7 @@ Result<std::optional<SourceComparison::Difference>> SourceComparison::find_diffe
       return difference;
     }
     DRIFTLESS_RETURN_IF_ERROR(other);
+    has_vote = !other->is_unconfirmed_copy();
     const auto mismatch = std::ranges::mismatch(own->hashes(), other->hashes()).in1;
     if (mismatch == own->hashes().end()) {
       return std::nullopt;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "common/concurrency/mutex.h"
@@ -41,8 +42,10 @@ class SourceComparison {
 
   ComparisonResult compare_with_peers(const ReplicaRole& role, LogPosition position)
       EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  // Sets has_vote unless the peer is an unconfirmed copy.
   Result<std::optional<Difference>> find_difference(const std::string& address,
-                                                    proto::SourceTreeRequest request, Duration timeout) const;
+                                                    proto::SourceTreeRequest request, Duration timeout,
+                                                    bool& has_vote) const;
   [[nodiscard]] Result<proto::SourceTreeResponse> read_hashes(const proto::SourceTreeRequest& request) const;
 
   ReplicaContext& replica_;
@@ -57,6 +60,8 @@ class SourceComparison {
   ComparisonResult result_ GUARDED_BY(step_mutex_) = ComparisonResult::kInconclusive;
   Epoch compared_epoch_ GUARDED_BY(step_mutex_){};
   bool has_timed_out_ GUARDED_BY(step_mutex_) = false;
+  // The addresses of the peers whose last reply differed.
+  std::set<std::string> differing_peers_ GUARDED_BY(step_mutex_);
   mutable std::atomic<bool> has_peer_found_difference_ = false;
 
   mutable Mutex tree_mutex_;

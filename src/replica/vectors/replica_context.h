@@ -19,6 +19,7 @@ namespace driftless {
 enum class ComparisonResult : uint8_t {
   kConfirmed,     // A majority of the voters has these records.
   kOutvoted,      // A majority agrees on other records.
+  kUncontested,   // No peer differs, but the equal replicas are a majority only with unconfirmed copies.
   kDisputed,      // A peer has other records, and no majority agrees.
   kInconclusive,  // Too few peers have replied, and none of them differs.
 };
@@ -40,11 +41,16 @@ struct ReplicaRole {
   // The RPC addresses of the shard's other members, in their order, and where this one comes among them.
   std::vector<std::string> peer_addresses;
   size_t member_index = 0;
+  // Also has the nodes that only the activated epoch still names.
+  std::vector<std::string> hosting_peer_addresses;
   // True if the controller has granted a repair, and also while no controller is reachable.
   bool may_repair = true;
   // The activated epoch in which this replica is in sync, or zero, and the size of a majority of its voters.
   Epoch serving_epoch{};
   size_t majority = 1;
+  // It has caught up from one peer, and no comparison has confirmed it since. Its records only repeat that
+  // peer's, so it has no vote between replicas that differ.
+  bool is_unconfirmed_copy = false;
 
   ChunkRanking get_ranking() const { return {member_index, peer_addresses.size() + 1}; }
   bool operator==(const ReplicaRole&) const = default;

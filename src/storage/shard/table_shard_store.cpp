@@ -149,6 +149,9 @@ class TableShardStore final : public ShardStore {
   }
 
   Status purge_superseded_versions() override {
+    for (const auto& [space, file] : tables_.find_scarce_free_bytes() ? VectorFiles() : get_vector_files()) {
+      DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->compact_if_fragmented()));
+    }
     const MutexLock lock(maintenance_mutex_);
     const proto::ShardState state = get_state();
     const LogPosition end_position =
@@ -183,6 +186,9 @@ class TableShardStore final : public ShardStore {
     }
     const MutexLock lock(maintenance_mutex_);
     DRIFTLESS_RETURN_IF_ERROR(purge_until(position + 1));
+    for (const auto& [space, file] : get_vector_files()) {
+      DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->clear_unreferenced_data()));
+    }
     return texts_.schedule_erasure().map([] { return true; });
   }
 
@@ -207,7 +213,7 @@ class TableShardStore final : public ShardStore {
 
   Status replace_texts(const TextReplacements& replacements) override {
     const MutexLock lock(maintenance_mutex_);
-    return texts_.rewrite_pack(replacements.begin()->first / kPackVersionCount, replacements);
+    return texts_.replace_texts(replacements.begin()->first / kPackVersionCount, replacements);
   }
 
  private:

@@ -68,11 +68,12 @@ inline Key make_version_key(ShardId shard, Version version) {
 }
 
 // The rows of Table::kNode: the identity, the erasure schedule, and for each shard one of two values. A
-// disputed shard has a further, empty row.
+// disputed shard and an unconfirmed copy each have a further, empty row.
 inline constexpr std::string_view kIdentityKey = "identity";
 inline constexpr std::string_view kErasureKey = "erasure";
 inline constexpr std::string_view kShardListPrefix = "shard";
 inline constexpr std::string_view kDisputePrefix = "disputed";
+inline constexpr std::string_view kUnconfirmedCopyPrefix = "unconfirmed";
 inline constexpr std::string_view kShardComplete = "complete";
 inline constexpr std::string_view kShardInstalling = "installing";
 

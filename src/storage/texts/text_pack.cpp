@@ -42,6 +42,10 @@ int choose_cached_read_flags(const std::string& directory) {
   return statfs(directory.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC ? 0 : RWF_NOWAIT;
 }
 
+bool is_path_missing(const std::string& path) {
+  return access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+}
+
 std::string_view get_block_content(std::string_view block) {
   return block.substr(0, block.size() - std::min(block.size(), kBlockChecksumBytes));
 }
@@ -63,6 +67,10 @@ std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard) {
 
 std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index) {
   return get_pack_directory(tables, shard) / fmt::format("{:06}.pack", pack_index);
+}
+
+std::filesystem::path get_patch_path(const Tables& tables, ShardId shard, uint64_t pack_index) {
+  return get_pack_path(tables, shard, pack_index).replace_extension("patch");
 }
 
 Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
@@ -90,11 +98,11 @@ void append_checked_block(std::string& output, std::string_view content, uint64_
   output.append(content).append(Key().append(hash_bytes(content, seed)).view());
 }
 
-TextPack::TextPack(const Tables& tables, ShardId shard, uint64_t pack_index)
+TextPack::TextPack(const Tables& tables, ShardId shard, uint64_t pack_index, std::string path)
     : tables_(tables),
       shard_(shard),
       first_version_(pack_index * kPackVersionCount),
-      path_(get_pack_path(tables, shard, pack_index)),
+      path_(std::move(path)),
       cached_read_flags_(choose_cached_read_flags(tables.get_database().GetName())) {}
 
 TextPack::~TextPack() {
@@ -103,7 +111,46 @@ TextPack::~TextPack() {
 
 Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, ShardId shard,
                                                        uint64_t pack_index) {
-  std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index));
+  auto pack = open_file(tables, shard, pack_index, get_pack_path(tables, shard, pack_index));
+  DRIFTLESS_RETURN_IF_ERROR(pack);
+  DRIFTLESS_RETURN_IF_ERROR((*pack)->load_patch());
+  return pack;
+}
+
+Result<std::shared_ptr<const TextPack>> TextPack::open_patch() const {
+  const uint64_t pack_index = first_version_ / kPackVersionCount;
+  const std::string path = get_patch_path(tables_, shard_, pack_index);
+  if (is_path_missing(path)) {
+    return nullptr;
+  }
+  return open_file(tables_, shard_, pack_index, path);
+}
+
+Status TextPack::load_patch() const {
+  const auto patch = open_patch();
+  DRIFTLESS_RETURN_IF_ERROR(patch);
+  if (!*patch) {
+    return {};
+  }
+  has_patch_ = true;
+  std::optional<TextCompressor> compressor;
+  if (dictionary_) {
+    compressor.emplace(*dictionary_);
+  }
+  std::string row;
+  for (size_t slot = 0; slot < (*patch)->get_text_count(); ++slot) {
+    if (const Version version = (*patch)->get_version(slot); (*patch)->read_row(version, row)) {
+      const MutexLock lock(mutex_);
+      patched_rows_.try_emplace(version, compressor ? std::string(compressor->compress_row(row)) : row);
+      damaged_versions_.erase(version);
+    }
+  }
+  return {};
+}
+
+Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables& tables, ShardId shard,
+                                                            uint64_t pack_index, std::string path) {
+  std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index, std::move(path)));
   proto::PackDirectory directory;
   const rocksdb::Status status = pack->load_directory(directory);
   if (status.IsCorruption() || status.IsTryAgain()) {
@@ -140,7 +187,8 @@ std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables,
                                                            uint64_t pack_index,
                                                            TextDictionaryPointer dictionary,
                                                            const TextFrames& frames) {
-  std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index));
+  std::shared_ptr<TextPack> pack(
+      new TextPack(tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
   pack->dictionary_ = std::move(dictionary);
   pack->offsets_.reserve(frames.size());
   pack->relative_versions_.reserve(frames.size());
@@ -187,7 +235,7 @@ rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const 
 }
 
 bool TextPack::is_file_missing() const {
-  return access(path_.c_str(), F_OK) != 0 && errno == ENOENT;
+  return is_path_missing(path_);
 }
 
 std::optional<size_t> TextPack::find_slot(Version version) const {
@@ -262,7 +310,7 @@ Status TextPack::read_stored_row(size_t slot, std::optional<std::string_view>& c
   const Version version = get_version(slot);
   if (!is_readable_) {
     content = has_open_read_error_ ? std::nullopt : std::optional(std::string_view());
-    return report_damage(version, "its pack cannot be read");
+    return read_patched_row(version, "its pack cannot be read", content);
   }
   const rocksdb::Status status =
       read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), version, content.emplace());
@@ -270,9 +318,20 @@ Status TextPack::read_stored_row(size_t slot, std::optional<std::string_view>& c
     content.reset();
   }
   if (status.IsCorruption() || status.IsTryAgain()) {
-    return report_damage(version, status.getState());
+    return read_patched_row(version, status.getState(), content);
   }
   return tables_.check_status(status);
+}
+
+Status TextPack::read_patched_row(Version version, std::string_view damage_cause,
+                                  std::optional<std::string_view>& content) const {
+  MutexLock lock(mutex_);
+  if (const auto row = patched_rows_.find(version); row != patched_rows_.end()) {
+    content = row->second;
+    return {};
+  }
+  lock.unlock();
+  return report_damage(version, damage_cause);
 }
 
 rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed,

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -28,6 +29,9 @@ void append_checked_block(std::string& output, std::string_view content, uint64_
 std::filesystem::path get_pack_root(const Tables& tables);
 std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard);
 std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index);
+// A patch is an uncompressed pack with copies of damaged texts. It exists while read errors prevent the
+// rewrite of their pack.
+std::filesystem::path get_patch_path(const Tables& tables, ShardId shard, uint64_t pack_index);
 
 // Deletes everything in directory except kept_paths.
 [[nodiscard]] Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
@@ -48,6 +52,11 @@ class TextPack {
   // damaged text.
   [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open(const Tables& tables, ShardId shard,
                                                                     uint64_t pack_index);
+  // Returns null if the pack has no patch.
+  [[nodiscard]] Result<std::shared_ptr<const TextPack>> open_patch() const;
+  // Reads the patch into memory, from where its texts replace the damaged ones.
+  [[nodiscard]] Status load_patch() const;
+  bool has_patch() const { return has_patch_; }
   // Writes a pack without a name or a directory, which vanishes with the object. frames are compressed with
   // dictionary, and ascend. Returns null if the file cannot be written.
   static std::shared_ptr<const TextPack> create_temporary(const Tables& tables, ShardId shard,
@@ -97,7 +106,13 @@ class TextPack {
  private:
   class CachedRowReader;
 
-  TextPack(const Tables& tables, ShardId shard, uint64_t pack_index);
+  TextPack(const Tables& tables, ShardId shard, uint64_t pack_index, std::string path);
+  [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open_file(const Tables& tables, ShardId shard,
+                                                                         uint64_t pack_index,
+                                                                         std::string path);
+  // Sets content to the patch's copy of a damaged text. Without one, it reports the damage.
+  [[nodiscard]] Status read_patched_row(Version version, std::string_view damage_cause,
+                                        std::optional<std::string_view>& content) const;
   rocksdb::Status load_directory(proto::PackDirectory& directory);
   rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
                              std::string_view& content) const;
@@ -114,7 +129,10 @@ class TextPack {
   bool is_readable_ = true;
   bool has_open_read_error_ = false;
   mutable std::atomic<bool> has_damaged_texts_ = false;
+  mutable std::atomic<bool> has_patch_ = false;
   mutable Mutex mutex_;
+  // In the stored form of this pack. No entry is changed or removed.
+  mutable std::map<Version, std::string> patched_rows_ GUARDED_BY(mutex_);
   mutable std::set<Version> damaged_versions_ GUARDED_BY(mutex_);
 };
 

@@ -13,22 +13,34 @@ Status create_directory_durably(const Tables& tables, const std::filesystem::pat
 
 }  // namespace
 
-Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create(const Tables& tables, ShardId shard,
-                                                               uint64_t pack_index,
-                                                               TextDictionaryPointer dictionary) {
+Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create_file(const Tables& tables, ShardId shard,
+                                                                    uint64_t pack_index,
+                                                                    TextDictionaryPointer dictionary,
+                                                                    const std::filesystem::path& path) {
   // Packs are first written in ascending order. A repair may find the directory deleted.
   if (std::error_code ignored; pack_index == 0 || !exists(get_pack_directory(tables, shard), ignored)) {
     DRIFTLESS_RETURN_IF_ERROR(create_directory_durably(tables, get_pack_root(tables)));
     DRIFTLESS_RETURN_IF_ERROR(create_directory_durably(tables, get_pack_directory(tables, shard)));
   }
-  std::unique_ptr<TextPackWriter> writer(
-      new TextPackWriter(tables, get_pack_path(tables, shard, pack_index), std::move(dictionary)));
+  std::unique_ptr<TextPackWriter> writer(new TextPackWriter(tables, path, std::move(dictionary)));
   writer->directory_.set_format_version(kPackFormatVersion);
   writer->directory_.set_shard(to_underlying(shard));
   writer->directory_.set_pack_index(pack_index);
   DRIFTLESS_RETURN_IF_ERROR(tables.check_status(
       rocksdb::Env::Default()->NewWritableFile(writer->get_temporary_path(), &writer->file_, {})));
   return writer;
+}
+
+Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create(const Tables& tables, ShardId shard,
+                                                               uint64_t pack_index,
+                                                               TextDictionaryPointer dictionary) {
+  return create_file(tables, shard, pack_index, std::move(dictionary),
+                     get_pack_path(tables, shard, pack_index));
+}
+
+Result<std::unique_ptr<TextPackWriter>> TextPackWriter::create_patch(const Tables& tables, ShardId shard,
+                                                                     uint64_t pack_index) {
+  return create_file(tables, shard, pack_index, nullptr, get_patch_path(tables, shard, pack_index));
 }
 
 TextPackWriter::~TextPackWriter() {

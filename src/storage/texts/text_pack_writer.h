@@ -14,6 +14,10 @@ class TextPackWriter {
   [[nodiscard]] static Result<std::unique_ptr<TextPackWriter>> create(const Tables& tables, ShardId shard,
                                                                       uint64_t pack_index,
                                                                       TextDictionaryPointer dictionary);
+  // See get_patch_path. A patch has no dictionary, so append_row must not be called.
+  [[nodiscard]] static Result<std::unique_ptr<TextPackWriter>> create_patch(const Tables& tables,
+                                                                            ShardId shard,
+                                                                            uint64_t pack_index);
   // Deletes an unfinished file, which may hold the last free disk space.
   ~TextPackWriter();
 
@@ -29,6 +33,10 @@ class TextPackWriter {
   [[nodiscard]] Status finish();
 
  private:
+  [[nodiscard]] static Result<std::unique_ptr<TextPackWriter>> create_file(const Tables& tables,
+                                                                           ShardId shard, uint64_t pack_index,
+                                                                           TextDictionaryPointer dictionary,
+                                                                           const std::filesystem::path& path);
   TextPackWriter(const Tables& tables, std::filesystem::path path, TextDictionaryPointer dictionary)
       : tables_(tables), path_(std::move(path)), dictionary_(std::move(dictionary)) {}
   [[nodiscard]] Status append_block(std::string_view content, uint64_t seed);

@@ -61,7 +61,7 @@ Status TextStore::open_texts() {
     DRIFTLESS_RETURN_IF_ERROR(pack);
     record_purged_count(pack_index, purged->versions_size(), **pack);
     packs->push_back(std::move(*pack));
-    paths.insert(get_pack_path(tables_, shard_, pack_index));
+    paths.insert({get_pack_path(tables_, shard_, pack_index), get_patch_path(tables_, shard_, pack_index)});
   }
   DRIFTLESS_RETURN_IF_ERROR(rows.finish());
   DRIFTLESS_RETURN_IF_ERROR(remove_other_files(tables_, get_pack_directory(tables_, shard_), paths));
@@ -69,9 +69,9 @@ Status TextStore::open_texts() {
   packs_ = std::move(packs);
   for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
     if (const TextPack& pack = *(*packs_)[pack_index];
-        pack.has_open_read_error() ||
+        pack.has_open_read_error() || pack.has_patch() ||
         (pack.is_readable() && pack.get_text_count() > 0 && !pack.get_dictionary())) {
-      packs_to_rewrite_.insert(pack_index);  // Opens it again, or compresses a pack of format version 1.
+      packs_to_rewrite_.insert(pack_index);  // Reopens it, merges its patch, or compresses format version 1.
     }
   }
   return {};
@@ -236,7 +236,9 @@ std::vector<Version> TextStore::list_damaged_texts(Version begin) const {
        ++pack_index) {
     if (const TextPack& pack = *(*packs)[pack_index]; pack.has_damaged_texts()) {
       pack.check_rows(pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount);
-      return pack.list_damaged_versions();
+      if (std::vector<Version> versions = pack.list_damaged_versions(); !versions.empty()) {
+        return versions;
+      }
     }
   }
   return {};
@@ -492,13 +494,39 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
       batch);
 }
 
-Status TextStore::rewrite_pack(uint64_t pack_index, TextReplacements replacements) {
+Status TextStore::replace_texts(uint64_t pack_index, TextReplacements replacements) {
   // An erasure may have removed a text since its copy was fetched, and nothing would remove it again.
   for (auto& [version, row] : replacements) {
     const Result<bool> is_version_live = is_live(version);
     DRIFTLESS_RETURN_IF_ERROR(is_version_live);
     row.resize(*is_version_live ? row.size() : 0);
   }
+  const Status status = rewrite_pack(pack_index, replacements);
+  return status || !is_text_damage(status.error()) ? status : extend_patch(pack_index, replacements);
+}
+
+Status TextStore::extend_patch(uint64_t pack_index, const TextReplacements& replacements) {
+  const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
+  const auto old_patch = pack->open_patch();
+  DRIFTLESS_RETURN_IF_ERROR(old_patch);
+  const auto writer = TextPackWriter::create_patch(tables_, shard_, pack_index);
+  DRIFTLESS_RETURN_IF_ERROR(writer);
+  for (Version version = pack_index * kPackVersionCount; version < (pack_index + 1) * kPackVersionCount;
+       ++version) {
+    if (const auto copy = replacements.find(version); copy != replacements.end() && !copy->second.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, copy->second));
+    } else if (const auto slot = *old_patch ? (*old_patch)->find_slot(version) : std::nullopt) {
+      DRIFTLESS_RETURN_IF_ERROR((*writer)->copy_row(**old_patch, *slot));
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR((*writer)->finish());
+  DRIFTLESS_RETURN_IF_ERROR(pack->load_patch());
+  const MutexLock lock(mutex_);
+  packs_to_rewrite_.insert(pack_index);
+  return {};
+}
+
+Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& replacements) {
   Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
   DRIFTLESS_RETURN_IF_ERROR(purged);
   std::ranges::sort(*purged->mutable_versions());
@@ -566,6 +594,11 @@ Status TextStore::copy_row(const TextPack& pack, size_t slot, TextPackWriter& wr
 Status TextStore::publish_pack(TextPackWriter& writer) {
   DRIFTLESS_RETURN_IF_ERROR(writer.finish());
   const uint64_t pack_index = writer.get_pack_index();
+  if (const auto packs = get_packs(); pack_index < packs->size() && (*packs)[pack_index]->has_patch()) {
+    DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(
+        rocksdb::Env::Default()->DeleteFile(get_patch_path(tables_, shard_, pack_index))));
+    DRIFTLESS_RETURN_IF_ERROR(tables_.sync_directory(get_pack_directory(tables_, shard_)));
+  }
   auto pack = TextPack::open(tables_, shard_, pack_index);
   DRIFTLESS_RETURN_IF_ERROR(pack);
   if (!(*pack)->is_readable()) {

@@ -66,11 +66,14 @@ class TextStore {
   bool has_pack_to_write(Version last_version) const;
   // Creates or rewrites one pack, if there is one to write.
   [[nodiscard]] Status write_next_pack(Version last_version);
-  // Writes the pack again, without its purged texts. If the disk fails the read of a live text that has no
-  // replacement, it leaves the file as it is, and fails with kUnavailable.
-  [[nodiscard]] Status rewrite_pack(uint64_t pack_index, TextReplacements replacements = {});
+  // Stores the replacements durably: in a rewritten pack or, if read errors prevent that, in its patch.
+  [[nodiscard]] Status replace_texts(uint64_t pack_index, TextReplacements replacements);
 
  private:
+  // Writes the pack again, without its purged texts. If the disk fails the read of a live text that has no
+  // replacement, it leaves the file as it is, and fails with kUnavailable.
+  [[nodiscard]] Status rewrite_pack(uint64_t pack_index, const TextReplacements& replacements = {});
+  [[nodiscard]] Status extend_patch(uint64_t pack_index, const TextReplacements& replacements);
   [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
   [[nodiscard]] Result<std::string> read_sample(Version version) const;
   bool read_block_row(Version version, std::string& row) const;

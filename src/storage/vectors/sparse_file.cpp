@@ -1,6 +1,7 @@
 #include "storage/vectors/sparse_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -49,6 +50,11 @@ rocksdb::Status SparseFile::open_file() {
   }
   writeback_offset_ = size_bytes_ = size_bytes;
   return {};
+}
+
+uint64_t SparseFile::get_allocated_bytes() const {
+  struct stat file_status = {};
+  return fstat(descriptor_, &file_status) == 0 ? file_status.st_blocks * S_BLKSIZE : 0;
 }
 
 rocksdb::Status SparseFile::read_bytes(uint64_t offset, std::span<std::byte> bytes) const {

@@ -35,6 +35,8 @@ class SparseFile {
   // Call it first. Creates the file if it is missing.
   rocksdb::Status open_file();
   uint64_t get_size() const { return size_bytes_; }
+  // Returns the disk space that the file takes, or zero if that is unknown.
+  uint64_t get_allocated_bytes() const;
   const std::filesystem::path& get_path() const { return path_; }
 
   // Leaves the bytes beyond the end of the file as they are.

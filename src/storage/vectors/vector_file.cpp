@@ -20,6 +20,10 @@ constexpr Version kSlotsPerRead = 8192;
 // (journal/vector-files.md).
 constexpr uint64_t kMinFreedBytes = uint64_t{8} << 20;
 constexpr uint64_t kFileBytesPerFreedByte = 64;
+// A data file is compacted when it takes more than twice the size of its records, plus this.
+constexpr uint64_t kCompactionSlackBytes = uint64_t{256} << 10;
+// Writes wait for one step of a compaction, or of the clearing of gaps.
+constexpr size_t kRecordsPerStep = 1024;
 
 uint32_t compute_checksum(Version version, std::string_view record) {
   return hash_bytes(record, version);
@@ -59,9 +63,14 @@ struct __attribute__((packed)) VectorFile::Slot {
 
 rocksdb::Status VectorFile::open_files() {
   static_assert(std::endian::native == std::endian::little && sizeof(Slot) == 12);
-  const MutexLock lock(mutex_);
   rocksdb::Status status = slots_.open_file();
   status = status.ok() ? data_.open_file() : status;
+  return status.ok() ? clear_unreferenced_data() : status;
+}
+
+rocksdb::Status VectorFile::list_gaps(std::vector<Extent>& gaps) const {
+  const MutexLock lock(mutex_);
+  rocksdb::Status status;
   const Version slot_count = slots_.get_size() / sizeof(Slot);
   std::vector<Extent> extents = {{data_.get_size(), data_.get_size()}};
   std::vector<Slot> slots;
@@ -70,19 +79,68 @@ rocksdb::Status VectorFile::open_files() {
     Slot::append_extents(slots, extents);
   }
   std::ranges::sort(extents, {}, &Extent::begin);
-  std::vector<Extent> gaps;
+  gaps.clear();
   for (uint64_t covered_end = 0; const Extent& extent : extents) {
     if (covered_end < extent.begin) {
       gaps.push_back({covered_end, extent.begin});
     }
     covered_end = std::max(covered_end, extent.end);
   }
-  status = status.ok() ? data_.clear_extents(gaps) : status;
+  return status;
+}
+
+rocksdb::Status VectorFile::clear_unreferenced_data() {
+  std::vector<Extent> gaps;  // Records are only appended, so a gap stays one.
+  rocksdb::Status status = list_gaps(gaps);
+  for (size_t index = 0; status.ok() && index < gaps.size(); index += kRecordsPerStep) {
+    const MutexLock lock(mutex_);
+    status =
+        data_.clear_extents(std::span(gaps).subspan(index, std::min(kRecordsPerStep, gaps.size() - index)));
+  }
   return status.ok() && data_.get_size() > 0 ? data_.sync_file() : status;
+}
+
+rocksdb::Status VectorFile::compact_if_fragmented() {
+  if (const MutexLock lock(mutex_); !std::exchange(may_be_fragmented_, false)) {
+    return {};
+  }
+  std::vector<Extent> gaps;
+  rocksdb::Status status = list_gaps(gaps);
+  uint64_t record_bytes = data_.get_size();
+  for (const Extent gap : gaps) {
+    record_bytes -= gap.get_size();
+  }
+  // On a file system that cannot free blocks, a compaction would only enlarge the file.
+  if (!status.ok() || gaps.empty() ||
+      data_.get_allocated_bytes() <= 2 * record_bytes + kCompactionSlackBytes ||
+      !data_.free_blocks(gaps.front())) {
+    return status;
+  }
+  // The old blocks may be freed only at the end.
+  if (std::error_code error; space(data_.get_path(), error).available < 2 * record_bytes || error) {
+    const MutexLock lock(mutex_);
+    may_be_fragmented_ = true;
+    return {};
+  }
+  const Version slot_count = slots_.get_size() / sizeof(Slot);
+  for (Version version = 0; status.ok() && version < slot_count; version += kRecordsPerStep) {
+    const MutexLock lock(mutex_);
+    const bool has_other_replacements = may_be_fragmented_;
+    std::vector<StoredVector> vectors;
+    status = read_vectors({version, version + kRecordsPerStep}, vectors);
+    status = status.ok() ? write_batches(vectors) : status;
+    may_be_fragmented_ = has_other_replacements;
+  }
+  status = status.ok() ? clear_unreferenced_data() : status;
+  return status.ok() ? slots_.sync_file() : status;
 }
 
 rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors) {
   const MutexLock lock(mutex_);
+  return write_batches(vectors);
+}
+
+rocksdb::Status VectorFile::write_batches(std::span<const StoredVector> vectors) {
   std::vector<const StoredVector*> batch;
   for (const StoredVector& vector : vectors) {
     if (!batch.empty() && (vector.version <= batch.back()->version ||
@@ -130,6 +188,26 @@ rocksdb::Status VectorFile::write_batch(std::span<const StoredVector* const> bat
 
 rocksdb::Status VectorFile::visit_vectors(VersionRange range,
                                           absl::FunctionRef<void(const StoredVector&)> visitor) const {
+  rocksdb::Status retry_status;
+  // A concurrent write may have moved the record since its slot was read.
+  const rocksdb::Status status = visit_records(range, visitor, [&](Version version) {
+    std::vector<StoredVector> vectors;
+    if (const MutexLock lock(mutex_); retry_status.ok()) {
+      retry_status = read_vectors({version, version + 1}, vectors);
+    }
+    std::ranges::for_each(vectors, visitor);
+  });
+  return status.ok() ? retry_status : status;
+}
+
+rocksdb::Status VectorFile::read_vectors(VersionRange range, std::vector<StoredVector>& vectors) const {
+  return visit_records(
+      range, [&](const StoredVector& vector) { vectors.push_back(vector); }, [](Version /*version*/) {});
+}
+
+rocksdb::Status VectorFile::visit_records(VersionRange range,
+                                          absl::FunctionRef<void(const StoredVector&)> visitor,
+                                          absl::FunctionRef<void(Version)> on_mismatch) const {
   std::vector<Slot> slots;
   rocksdb::Status status = read_slots(range, slots);
   std::string records;
@@ -151,6 +229,8 @@ rocksdb::Status VectorFile::visit_vectors(VersionRange range,
         stored.measured_space = space_;
         std::memcpy(&stored.measured_space, record.data() + stored.vector.size(), space_bytes);
         visitor(stored);
+      } else {
+        on_mismatch(stored.version);
       }
     }
   }
@@ -192,6 +272,7 @@ rocksdb::Status VectorFile::read_slots(VersionRange range, std::vector<Slot>& sl
 rocksdb::Status VectorFile::clear_replaced_records(std::span<const Slot> slots) {
   std::vector<Extent> extents;
   Slot::append_extents(slots, extents);
+  may_be_fragmented_ |= !extents.empty();
   std::vector<Extent> zero_blocks;
   rocksdb::Status status = data_.overwrite_extents(std::move(extents), zero_blocks);
   for (Extent range : zero_blocks) {

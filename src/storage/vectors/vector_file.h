@@ -24,9 +24,12 @@ class VectorFile {
         slots_(std::move(slot_path), [this] { remove_files(); }),
         data_(std::move(data_path), [this] { remove_files(); }) {}
 
-  // Call it first. Creates missing files. Clears the data that a crash has left without a slot, which no
-  // erasure could find.
+  // Call it first. Creates missing files. Clears unreferenced data.
   rocksdb::Status open_files();
+  // Durably clears the data that no slot locates, which a crash or a damaged slot has left behind.
+  rocksdb::Status clear_unreferenced_data();
+  // Moves all records to the end of the data file if replaced records have left its blocks half empty.
+  rocksdb::Status compact_if_fragmented();
 
   // Replaces earlier vectors, and skips the versions that have been erased. Not durable until sync_files().
   rocksdb::Status write_vectors(std::span<const StoredVector> vectors);
@@ -44,6 +47,15 @@ class VectorFile {
   void remove_files() const;
   // A slot that points beyond the data is returned as an empty one.
   rocksdb::Status read_slots(VersionRange range, std::vector<Slot>& slots) const;
+  // Sets gaps to the ascending extents of the data file that no slot locates.
+  rocksdb::Status list_gaps(std::vector<Extent>& gaps) const;
+  // Like visit_vectors. Calls on_mismatch for each version whose record fails its checksum.
+  rocksdb::Status visit_records(VersionRange range, absl::FunctionRef<void(const StoredVector&)> visitor,
+                                absl::FunctionRef<void(Version)> on_mismatch) const;
+  // Appends the intact vectors of range to vectors.
+  rocksdb::Status read_vectors(VersionRange range, std::vector<StoredVector>& vectors) const
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  rocksdb::Status write_batches(std::span<const StoredVector> vectors) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The versions of the batch ascend, with small gaps at most.
   rocksdb::Status write_batch(std::span<const StoredVector* const> batch) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   rocksdb::Status clear_replaced_records(std::span<const Slot> slots) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -52,12 +64,13 @@ class VectorFile {
   }
 
   const SpaceId space_;
-  Mutex mutex_;  // Serializes the changes of both files.
+  mutable Mutex mutex_;  // Serializes the changes of both files.
   SparseFile slots_;
   SparseFile data_;
   // The begin and the end of each range of data blocks that is zero, but too small to be worth freeing yet.
   // The next start frees what is left.
   std::map<uint64_t, uint64_t> zero_ranges_ GUARDED_BY(mutex_);
+  bool may_be_fragmented_ GUARDED_BY(mutex_) = true;
   // By version. A repair or a backfill may write from a view that is older than the purge. No view is older
   // than this object.
   std::vector<bool> are_erased_ GUARDED_BY(mutex_);

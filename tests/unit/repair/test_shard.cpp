@@ -277,6 +277,7 @@ void TestShard::assign_role(size_t index) {
   for (const auto& node : nodes_) {
     if (node != nodes_[index]) {
       role.peer_addresses.push_back(node->process.get_address());
+      role.hosting_peer_addresses.push_back(node->process.get_address());
     }
   }
   get_node(index).replica->set_role(std::move(role));

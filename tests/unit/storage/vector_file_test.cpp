@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 #include <random>
+#include <thread>
 
 #include "common/files/file.h"
 #include "unit/storage/storage_fixture.h"
@@ -60,6 +61,40 @@ class VectorFileTest : public testing::Test {
   const std::filesystem::path data_path = directory.get_path() / "data";
   std::optional<VectorFile> file;
 };
+
+TEST_F(VectorFileTest, compaction_bounds_the_size_and_hides_no_vector_from_readers) {
+  constexpr size_t kVectorCount = 5000;
+  constexpr size_t kVectorBytes = 200;
+  std::vector<StoredVector> vectors;
+  vectors.reserve(kVectorCount);
+  for (Version version = 0; version < kVectorCount; ++version) {
+    vectors.push_back({version, kFirstSpace, EncodedVector(kVectorBytes, static_cast<char>(version | 1))});
+  }
+  ASSERT_TRUE(file->write_vectors(vectors).ok());
+  const auto check_vectors = [&] {
+    std::vector<StoredVector> actual;
+    EXPECT_TRUE(
+        file->visit_vectors({0, kVectorCount}, [&](const StoredVector& vector) { actual.push_back(vector); })
+            .ok());
+    EXPECT_TRUE(actual == vectors);
+  };
+  const std::jthread reader([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      check_vectors();
+    }
+  });
+  std::mt19937 generator(1);
+  for (int repair_index = 0; repair_index < 15; ++repair_index) {
+    std::vector<StoredVector> repaired;
+    std::sample(vectors.begin(), vectors.end(), std::back_inserter(repaired), kVectorCount / 3, generator);
+    ASSERT_TRUE(file->write_vectors(repaired).ok());
+    ASSERT_TRUE(file->compact_if_fragmented().ok());
+    SparseFile data(data_path);
+    ASSERT_TRUE(data.open_file().ok());
+    EXPECT_LT(data.get_allocated_bytes(), kVectorCount * kVectorBytes * 5 / 2);
+  }
+  check_vectors();
+}
 
 TEST_F(VectorFileTest, a_damaged_or_truncated_vector_is_missing) {
   EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90));
