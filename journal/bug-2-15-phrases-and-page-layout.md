@@ -18,12 +18,16 @@ word, where the whole word is both, and parts that are stop words are passed ove
 **Cost.** More candidates, and only the four rarest words of a request select them. A text with a gap that lacks the plain phrase is passed over
 twice. A number that stands alone between blank lines after an unfinished sentence counts as a page number, even if it is a table's cell.
 
+**Partly undone.** The rule for margins also skipped words of the contract ([bug 15.1](bug-15-01-phrase-skipped-contract-words.md)). Only a page
+label such as `Page 3 of 12` is still skipped, and a bare number is not.
+
 **Still open.**
 
 - **A phrase across two passages.** This needs a sentence that is too long for one passage. Three designs were worked through, and none was built.
   Overlapping passages would repeat text in document reads and counts. A hidden copy of the neighbor's last words would go stale after a put, and
   survive the neighbor's erasure or wall. A join at the gateway needs a new request between shards, a consistent read of both passages, and a rule
   for which of them is the hit, which is a new feature.
+- **A numbered margin that is not just a page label.** See [bug 15.2](bug-15-02-phrase-misses-numbered-margin.md).
 - **A margin without a page number.** A stored passage has lost its form feeds. Skipping every short paragraph would skip whole lines of
   double-spaced contracts, and so count phrases that they do not have.
 

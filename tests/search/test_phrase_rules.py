@@ -36,7 +36,16 @@ def count_contracts(client, phrase):
         ("A third-\nparty change-of-con-\n" + " " * 80 + "trol.", "third party change of control", 1),
         ("It shall in-\ndemnify with-\nout delay.", "indemnify without delay", 1),
         (f"{SENTENCE_START}\n\n          Page 1 of 2\n\fcontrol of the buyer.", "change of control", 1),
-        (f"{SENTENCE_START} con-\n\n7\n\fACME LEASE\n\ntrol of the buyer.", "change of control", 1),
+        (f"{SENTENCE_START} con-\n\n- 7 -\n\ftrol of the buyer.", "change of control", 1),
+        ("All fees shall be paid in U.S.\n\nPage 7\n\fDollars by wire transfer.", "U.S. Dollars", 1),
+        (
+            "THE SUPPLIER AND ITS AFFILIATES SHALL\n\n7\n\fNOT, IN ANY CASE,\n\nBE LIABLE.",
+            "shall be liable",
+            0,
+        ),
+        ("THE SUPPLIER AND ITS AFFILIATES SHALL\n\nPage 7\n\fNOT\n\nBE LIABLE.", "shall be liable", 0),
+        ("THE SUPPLIER AND ITS AFFILIATES SHALL\n\nNOT\n\nPage 7\n\fBE LIABLE.", "shall be liable", 0),
+        ("The buyer shall pay the price within\n\n30\n\ndays.", "within days", 0),
     ],
 )
 def test_count_follows_the_phrase_rules(cluster, text, phrase, expected_count):
@@ -60,7 +69,26 @@ def test_count_finds_a_phrase_across_two_passages(cluster):
     assert count_contracts(cluster.client, " ".join(words[cut_index - 1 : cut_index + 1])) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only its page number identifies a margin in a stored passage")
+@pytest.mark.xfail(strict=True, reason="a footer cannot be told from contract text")
 def test_count_finds_a_phrase_around_a_footer_without_a_page_number(cluster):
     write_contract(cluster.client, f"{SENTENCE_START}\n\n     Confidential\n\fcontrol of the buyer.")
+    assert count_contracts(cluster.client, "change of control") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a bare number or a margin's words cannot be told from contract text")
+@pytest.mark.parametrize(
+    "margin",
+    [
+        "7\n\f",
+        "7\n\fACME LEASE\n\n",
+        "Confidential\nPage 3 of 12\n\f",
+        "Page 3 of 12 - Confidential\n\f",
+        "www.acme.example\nPage 3 of 12\n\f",
+        "Page 3 of 12\neBay Confidential\n\f",
+        "Page 3 of 12\nCopyright 2020 Acme. All rights reserved.\n\f",
+        "Page 3 of 12\nAcme Holdings, Inc.\n\f",
+    ],
+)
+def test_count_finds_a_phrase_around_a_numbered_margin(cluster, margin):
+    write_contract(cluster.client, f"{SENTENCE_START}\n\n{margin}control of the buyer.")
     assert count_contracts(cluster.client, "change of control") == 1

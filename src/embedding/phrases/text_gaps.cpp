@@ -4,17 +4,10 @@
 
 #include <algorithm>
 
-#include "common/page_number.h"
 #include "embedding/text/normalized_text.h"
 
 namespace driftless {
 namespace {
-
-// Of a footer and the following header together.
-constexpr size_t kMaxMarginLineCount = 6;
-constexpr size_t kMaxMarginLineBytes = 160;
-// A shorter line is more likely a heading or a table's cell than a part of a sentence.
-constexpr size_t kMinSentenceLineBytes = 20;
 
 // A line that is not blank.
 struct Line {
@@ -47,31 +40,25 @@ bool is_hyphenated(std::string_view line, std::string_view next_line) {
          is_letter(next_line.front());
 }
 
-bool ends_within_sentence(std::string_view line) {
-  return line.size() >= kMinSentenceLineBytes && line.find_last_of(".;:!?") != line.size() - 1;
-}
-
-// True for "the Buyer.", but not for "ACME INC.".
-bool ends_sentence(std::string_view line) {
-  const size_t last_index = line.find_last_not_of(".,;:!?\")");
-  return last_index < line.size() - 1 && absl::ascii_islower(line[last_index]);
-}
-
-bool may_be_margin(std::string_view line) {
-  return (line.size() <= kMaxMarginLineBytes && !absl::ascii_islower(line.front())) || is_page_number(line);
-}
-
-// True for a page number alone, and for a line such as "Lease of 1 May    Page 3 of 12".
-bool has_page_number(std::string_view line) {
-  for (const std::string_view label : {"Page ", "PAGE ", "Seite "}) {
-    if (const size_t begin = line.find(label); begin != std::string_view::npos) {
-      return is_page_number(
-          line.substr(begin, std::min(line.find("  ", begin), line.find('|', begin)) - begin));
+// True if the whole line is a number that is marked as a page's. Unlike is_page_number, false for a bare
+// number, which may be an amount or a table's cell.
+bool is_page_label(std::string_view line) {
+  constexpr size_t kMaxLabelBytes = 48;
+  if (line.size() > kMaxLabelBytes) {
+    return false;
+  }
+  std::string pattern;  // line with "0" for each run of digits.
+  for (const char byte : line) {
+    if (absl::ascii_isdigit(byte)) {
+      pattern += pattern.ends_with('0') ? "" : "0";
+    } else if (byte != kUnspacedBegin && byte != kUnspacedEnd) {
+      pattern += byte;
     }
   }
-  std::string text(line);
-  std::erase_if(text, [](char byte) { return byte == kUnspacedBegin || byte == kUnspacedEnd; });
-  return is_page_number(text);
+  const std::initializer_list<std::string_view> label_patterns{
+      "- 0 -",   "-0-",           "Page 0", "PAGE 0",  "Page 0 of 0", "PAGE 0 OF 0",    "Page 0 sur 0",
+      "Seite 0", "Seite 0 von 0", "第0页",  "第 0 页", "第0页 共0页", "第 0 页 共 0 页"};
+  return std::ranges::count(label_patterns, pattern) != 0;
 }
 
 }  // namespace
@@ -89,25 +76,9 @@ std::vector<TextGap> find_text_gaps(std::string_view text) {
     if (is_hyphenated(previous_line, lines[first].text)) {
       add_gap(lines[first].text);
     }
-    if (!ends_within_sentence(previous_line)) {
-      continue;
-    }
-    // A margin has a page number, and a blank line on at least one side.
-    bool has_number = false;
-    const size_t max_end = std::min(lines.size() - 1, first + kMaxMarginLineCount);
-    for (size_t end = first + 1; end <= max_end && may_be_margin(lines[end - 1].text); ++end) {
-      const bool ends_with_number = has_page_number(lines[end - 1].text);
-      if (has_number && ends_sentence(lines[end - 1].text)) {
-        break;  // The line is no header, but the rest of the sentence.
-      }
-      has_number |= ends_with_number;
-      if (has_number &&
-          (lines[end].starts_paragraph || (ends_with_number && lines[end - 1].starts_paragraph))) {
-        add_gap(lines[end].text);
-      }
-      if (!has_number && !lines[first].starts_paragraph) {
-        break;  // The line continues the sentence.
-      }
+    if (first + 1 < lines.size() && lines[first].starts_paragraph && lines[first + 1].starts_paragraph &&
+        is_page_label(lines[first].text)) {
+      add_gap(lines[first + 1].text);
     }
   }
   return gaps;

@@ -17,7 +17,7 @@ struct TextGap {
 };
 
 // text is that of a NormalizedText, with the phrases' character table and with its ASCII case. Returns the
-// line breaks after a hyphen, and the page margins that interrupt a sentence, ordered by begin.
+// line breaks after a hyphen, and the lines that hold only a page label, ordered by begin.
 std::vector<TextGap> find_text_gaps(std::string_view text);
 
 }  // namespace driftless

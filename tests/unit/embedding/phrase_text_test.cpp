@@ -52,8 +52,7 @@ TEST(PhraseTextTest, each_hyphen_at_a_line_end_either_joins_or_separates) {
 TEST(PhraseTextTest, a_phrase_skips_a_margin_with_a_page_number) {
   const std::string start = "The supplier may terminate upon a change of";
   for (const std::string margin :
-       {"\n\n    Page 1 of 2\n\n", "\n7\n\n", "\n\n- 7 -\n", "\n\nAcme Lease   Page 3\n\nCONFIDENTIAL\n\n",
-        "\n\nAll rights reserved.\n12\fACME INC.\n\n", "\n\n第 1 页 共 2 页\n\n"}) {
+       {"\n\n    Page 1 of 2\n\n", "\n\n- 7 -\n\n", "\n\nSeite 12\n\f", "\n\n第 1 页 共 2 页\n\n"}) {
     EXPECT_TRUE(has_phrase(fmt::format("{}{}control of it.", start, margin), "change of control")) << margin;
     EXPECT_TRUE(has_phrase(fmt::format("{} con-{}trol.", start, margin), "change of control")) << margin;
   }
@@ -61,6 +60,13 @@ TEST(PhraseTextTest, a_phrase_skips_a_margin_with_a_page_number) {
 }
 
 TEST(PhraseTextTest, a_phrase_skips_no_words_of_the_contract) {
+  for (const std::string_view lines :
+       {"7\n\fNOT", "Page 7\n\fNOT", "NOT\n\nPage 7", "NOT\nPage 7", "NOT   Page 7", "Page 7   NOT", "30",
+        "10/12/2020", "5/page", "-    30    -", "page 7"}) {
+    EXPECT_FALSE(has_phrase(fmt::format("THE SUPPLIER AND ITS AFFILIATES SHALL\n\n{}\n\nBE LIABLE.", lines),
+                            "shall be liable"))
+        << lines;
+  }
   EXPECT_FALSE(has_phrase("The buyer shall pay the price within\n30\ndays.", "within days"));
   EXPECT_FALSE(has_phrase("Term\n\n12\n\nMonths", "term months"));
   EXPECT_FALSE(
