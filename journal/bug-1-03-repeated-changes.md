@@ -29,3 +29,6 @@ lock and one more round of barriers. A shard stores 8 bytes for each passage of 
 conservative: an amendment of any document counts as a possible copy. A request that an earlier release applied left no record, and is applied again.
 
 **Test.** `tests/api/test_repeated_changes.py`.
+
+**Later.** The tracking of copied fields and the merging of a later update were wrong. See [13.1](bug-13-01-unchanged-matches.md),
+[13.2](bug-13-02-overwritten-update.md) and [13.3](bug-13-03-undone-passage-writes.md) for the rules that replaced them.

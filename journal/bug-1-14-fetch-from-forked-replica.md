@@ -14,3 +14,5 @@ list.
 **Cost.** Each such fetch waits for a fence, which is one round trip among the replicas.
 
 **Test.** `tests/cluster/test_forked_replica_reads.py`.
+
+The tester's script fails in its setup, because its fork no longer forms since the fixes of recovery. The test has the same trigger.

@@ -19,3 +19,5 @@ the pages with documents. Reading a changed document takes its lock, so all shar
 
 **Tests.** The first two of `tests/backup/test_overlapping_changes.py`, and `test_restored_mixture_is_not_read_as_the_document` in
 `tests/api/test_repeated_changes.py`.
+
+**Later.** [13.5](bug-13-05-backup-needed-writes.md) avoids the lock for idle documents, and [13.7](bug-13-07-backup-omits-document.md) is open.

@@ -24,3 +24,5 @@ listed. Making an amendment atomic would need a commit across shards in every se
 
 **Test.** `test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it` in `tests/api/test_repeated_changes.py`, and
 `tests/unit/replication/document_locks_test.cpp`.
+
+**Later.** [13.6](bug-13-06-mixed-document-read.md) changed the read, and [13.8](bug-13-08-unreadable-intact-documents.md) is a further cost.

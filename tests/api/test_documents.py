@@ -240,7 +240,7 @@ def test_load_reads_text_files_as_users_save_them_and_json_lines(cluster, tmp_pa
         input=encode_json_lines([make_document("lease", clauses, client="acme")]).decode(),
     )
     for document_id in (*files[1:], "lease"):
-        check_document(cluster, document_id, clauses, client="acme")
+        check_document(cluster, document_id, clauses, has_source=document_id != "lease", client="acme")
 
 
 def test_load_of_a_directory_amends_its_documents_and_keeps_their_metadata(cluster, tmp_path):
@@ -255,7 +255,7 @@ def test_load_of_a_directory_amends_its_documents_and_keeps_their_metadata(clust
         assert (
             "supply.pdf" in cluster.run_command("load", "--documents", "matter/", *flags, cwd=tmp_path).stderr
         )
-        check_document(cluster, "matter/2024/supply.txt", clauses, client="acme")
+        check_document(cluster, "matter/2024/supply.txt", clauses, has_source=True, client="acme")
     assert "needs --documents" in cluster.run_command("load", path, check=False).stderr
 
 
@@ -331,7 +331,7 @@ def test_different_files_with_one_name_stay_separate_documents(cluster, tmp_path
     result = cluster.run_command("load", "--documents", "nda.txt", cwd=tmp_path / "globex", check=False)
     assert result.returncode != 0 and 'the document "globex/nda.txt"' in result.stderr
     for path, client in clients.items():
-        check_document(cluster, path, [f"Version 1 for {client}"], client=client)
+        check_document(cluster, path, [f"Version 1 for {client}"], has_source=True, client=client)
 
 
 def read_document(cluster, query):

@@ -207,13 +207,36 @@ def test_completed_amendment_keeps_later_writes_of_single_passages(cluster):
     assert counts == (len(NEW_CLAUSES), len(NEW_CLAUSES) - 3)
 
 
-def test_completed_amendment_keeps_a_later_update(cluster):
+def test_repeated_amendment_keeps_a_later_put_and_update(cluster):
     document_id, request = interrupt_amendment(cluster, {"client": "public", "state": "signed", "tier": 2})
+    metadata = cluster.client.get_passage(f"{document_id}#{LAST_INDEX}")["metadata"]
+    cluster.client.put_passage(f"{document_id}#{LAST_INDEX}", "Edited.", metadata)
     change_by_filter(cluster, "/v1/update", document_id, set={"client": "globex"}, remove=["tier"])
+    assert [error["status"] for error in request.send().expect_json()["errors"]] == [409]
+    assert get_text(cluster, document_id, LAST_INDEX) == "Edited."
+    updated_filter = {"document": document_id, "client": "globex", "tier": {"exists": False}}
+    assert cluster.client.count_passages(updated_filter) == len(OLD_CLAUSES)
     read_document(cluster, document_id).expect_error(503)
-    assert request.send().expect_json()["errors"] == []
-    counts = count_new_passages(cluster, document_id, client="globex", state="signed", tier={"exists": False})
-    assert counts == (len(NEW_CLAUSES),) * 2
+
+
+def test_repeated_amendment_keeps_a_later_delete_of_a_pending_passage(cluster):
+    document_id, request = interrupt_amendment(cluster, {})
+    cluster.client.delete_passage(f"{document_id}#{LAST_INDEX}")
+    assert [error["status"] for error in request.send().expect_json()["errors"]] == [409]
+    assert get_text(cluster, document_id, LAST_INDEX) is None
+
+
+@pytest.mark.xfail(strict=True, reason="a group marks all its documents as unfinished before its first write")
+def test_document_that_an_interrupted_request_has_not_reached_is_readable(cluster):
+    def try_interruption():
+        first_id, last_id = sorted(uuid.uuid4().hex for _ in range(2))
+        write_documents(cluster, make_document(last_id, ["Old."]))
+        lines = [make_document(first_id, NEW_CLAUSES, note=NOTE), make_document(last_id, ["New."])]
+        Request(cluster, "/v1/documents", *lines).abandon_when(lambda: get_text(cluster, first_id, 0))
+        response = read_document(cluster, last_id)
+        return get_text(cluster, last_id, 0) == "Old." and response.status
+
+    assert wait_until(try_interruption, "a request is interrupted") == 200
 
 
 @pytest.mark.parametrize("later_write", ["amendment", "delete", "filter"])
@@ -256,34 +279,80 @@ def interrupt_change(cluster, path, **fields):
     return wait_until(try_interruption, "a change is interrupted")
 
 
-def test_completed_delete_counts_all_attempts_and_keeps_later_documents(cluster):
+def check_refused(request):
+    for status in (503, 409, 409):
+        response = request.send()
+        assert response.status in (status, 409)  # A 503 means that this attempt has changed passages too.
+        assert "send a request with a new key" in response.expect_error(response.status)
+
+
+@pytest.mark.parametrize("name", ["update", "delete"])
+def test_completed_change_counts_all_attempts(cluster, name):
+    fields = {"set": {"client": "globex"}} if name == "update" else {}
+    matter_filter, _, _, request = interrupt_change(cluster, f"/v1/{name}", **fields)
+    write_documents(cluster, make_document(uuid.uuid4().hex, ["Unrelated."]))
+    assert request.send().expect_json() == {f"{name}d_count": DOCUMENT_COUNT}
+    assert cluster.client.count_passages(matter_filter | {"client": "acme"}) == 0
+
+
+def test_repeated_delete_keeps_later_documents(cluster):
     matter_filter, deleted_id, _, request = interrupt_change(cluster, "/v1/delete")
     write_documents(
         cluster, *(make_document(each, ["Later."], **matter_filter) for each in (deleted_id, "z"))
     )
-    assert request.send().expect_json() == {"deleted_count": DOCUMENT_COUNT}
+    check_refused(request)
     assert [each["id"] for each in cluster.client.list_passages(matter_filter)] == [f"{deleted_id}#0", "z#0"]
 
 
-def test_completed_update_keeps_the_values_of_later_writes(cluster):
-    matter_filter, updated_id, other_id, request = interrupt_change(
-        cluster, "/v1/update", set={"client": "public"}
-    )
-    change_by_filter(cluster, "/v1/update", updated_id, set={"client": "globex"})
-    write_documents(cluster, make_document(other_id, ["Later."], client="globex"))
-    assert request.send().expect_json() == {"updated_count": DOCUMENT_COUNT - 1}
-    for client, expected_count in (("public", DOCUMENT_COUNT - 2), ("globex", 2)):
-        assert cluster.client.count_passages(matter_filter | {"client": client}) == expected_count
+@pytest.mark.parametrize("client", ["acme", "globex"])
+def test_repeated_update_keeps_the_values_of_a_later_update(cluster, client):
+    """With `acme`, the later update writes only the passages that the first attempt has changed."""
+    matter_filter, _, _, request = interrupt_change(cluster, "/v1/update", set={"client": "public"})
+    Request(cluster, "/v1/update", {"filter": matter_filter, "set": {"client": client}}).send().expect_json()
+    check_refused(request)
+    assert cluster.client.count_passages(matter_filter | {"client": client}) == DOCUMENT_COUNT
+
+
+@pytest.mark.parametrize("later_write", ["update", "amendment", "put"])
+@pytest.mark.parametrize("path", ["/v1/update", "/v1/delete"])
+def test_repetition_reports_no_success_if_a_later_write_has_copied_what_it_had_to_change(
+    cluster, path, later_write
+):
+    fields = {"set": {"client": "globex"}} if path == "/v1/update" else {}
+    matter_filter, _, other_id, request = interrupt_change(cluster, path, **fields)
+    if later_write == "update":
+        change_by_filter(cluster, "/v1/update", other_id, set={"state": "signed"})
+    elif later_write == "amendment":
+        write_documents(cluster, make_document(other_id, ["Later."]))
+    else:
+        cluster.client.put_passage(f"{other_id}#0", "Later.", matter_filter | {"client": "acme"})
+    expected = cluster.client.get_passage(f"{other_id}#0")
+    check_refused(request)
+    assert cluster.client.get_passage(f"{other_id}#0") == expected
 
 
 @pytest.mark.parametrize("path", ["/v1/update", "/v1/delete"])
-def test_repetition_reports_no_success_if_a_later_write_has_copied_what_it_had_to_change(cluster, path):
-    fields = {"set": {"client": "globex"}} if path == "/v1/update" else {}
-    matter_filter, _, other_id, request = interrupt_change(cluster, path, **fields)
-    change_by_filter(cluster, "/v1/update", other_id, set={"state": "signed"})
-    for status in (503, 409, 409):
-        assert "send a request with a new key" in request.send().expect_error(status)
-    assert cluster.client.count_passages(matter_filter | {"client": "acme"}) == 1
+def test_repetition_reports_no_success_after_an_update_of_plain_passages(cluster, path):
+    def try_interruption():
+        matter_filter = {"matter": f"m{uuid.uuid4().hex}"}
+        metadata = matter_filter | {"client": "acme"}
+        passages = [{"id": uuid.uuid4().hex, "text": "Old.", "metadata": metadata} for _ in range(6000)]
+        cluster.client.load_passages(passages)
+        fields = {"set": {"client": "globex"}} if path == "/v1/update" else {}
+        request = Request(cluster, path, {"filter": matter_filter, **fields})
+        request.abandon_when(lambda: cluster.client.count_passages(metadata) < len(passages))
+        Request(cluster, "/v1/update", {"filter": matter_filter, "set": {"tier": 2}}).send().expect_json()
+        return cluster.client.count_passages(metadata) and request
+
+    check_refused(wait_until(try_interruption, "a change is interrupted"))
+
+
+def test_backup_of_a_mixture_needs_no_write(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    interrupt_amendment(cluster, {})
+    cluster.kill_processes(*cluster.list_names("controller"), "node-1")
+    cluster.run_command("backup", tmp_path)
+    assert len(json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]) == 1
 
 
 def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):

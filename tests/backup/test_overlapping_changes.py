@@ -4,6 +4,7 @@ import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.binary import get_model_space, run_driftless
 from support.client import Client, encode_json_lines
 from support.documents import check_document, make_clauses, make_document, write_documents
@@ -76,6 +77,29 @@ def test_documents_that_change_during_a_backup_are_restored_whole(start_cluster,
     for document_id, clauses in expected_clauses.items():
         check_document(target, document_id, clauses)
     check_document(target, "updated", draft, client="acme")
+
+
+@pytest.mark.xfail(strict=True, reason="only documents with an exported passage are checked for changes")
+def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=2)
+    ids = [f"lease-{index}" for index in range(50)]
+    write_documents(source, *(make_document(each, make_clauses(2)) for each in ids))
+    document_id = next(
+        each
+        for each in ids
+        if all(source.client.get_passage(f"{each}#{index}")["shard"] == index for index in (0, 1))
+    )
+    source.client.delete_passage(f"{document_id}#0")
+
+    def select_url(path):
+        if path.startswith("/v1/export/passages?shard=1&"):
+            write_documents(source, make_document(document_id, make_clauses(1, "Vendor")))
+        return source.urls[0]
+
+    with run_http_proxy(select_url) as url:
+        run_driftless("backup", tmp_path, "--concurrency", 1, "--url", url)
+    target.run_command("restore", tmp_path)
+    assert target.client.count_passages({"document": document_id}) == 1
 
 
 def test_backup_beside_a_stream_of_amendments_has_whole_documents(start_cluster, tmp_path):

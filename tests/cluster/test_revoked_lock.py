@@ -38,7 +38,8 @@ def test_change_that_an_amendment_overtakes_is_not_acknowledged(start_cluster, p
             # It is refused if only some passages have lost the field.
             errors = write_documents(cluster, amendment)["errors"]
             if errors:
-                write_documents(cluster, amendment | {"client": "vandelay"})
+                assert [error["status"] for error in errors] == [409]
+                assert write_documents(cluster, amendment | {"client": "vandelay"})["errors"] == []
         finally:
             cluster.resume_processes("gateway-1")
     assert change.result().status == 503 or not has_client_field(cluster)

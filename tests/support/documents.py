@@ -18,10 +18,11 @@ def write_documents(cluster, *lines):
     return cluster.client.send_request("POST", "/v1/documents", encode_json_lines(lines)).expect_json()
 
 
-def check_document(cluster, document_id, clauses, **metadata):
+def check_document(cluster, document_id, clauses, *, has_source=False, **metadata):
     stored = list(cluster.client.list_passages({"document": document_id}))
     for passage in stored:
-        passage["metadata"].pop("document_source", None)  # It depends on the host and the test's directory.
+        # The value depends on the host and the test's directory.
+        assert (passage["metadata"].pop("document_source", None) is not None) == has_source
     assert {passage["id"]: (passage["text"], passage["metadata"]) for passage in stored} == {
         f"{document_id}#{index}": (text, metadata | {"document": document_id})
         for index, text in enumerate(clauses)

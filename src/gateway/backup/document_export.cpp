@@ -48,6 +48,27 @@ Task<Status> list_versions(const GatewayContext& context, std::span<const std::s
   co_return co_await visit_shards(context, kMaxConcurrentReadCount, read_shard);
 }
 
+// Whether no document is locked, and `unfinished` and `documents` are still their state.
+Task<Result<bool>> are_documents_idle(const GatewayContext& context,
+                                      std::span<const std::string> document_ids,
+                                      const UnfinishedDocuments& unfinished,
+                                      const std::vector<VersionsByShard>& documents) {
+  ExportState state;
+  if (const Status status = co_await add_changing_documents(context, state); !status) {
+    co_return tl::unexpected(status.error());
+  }
+  if (std::ranges::any_of(document_ids, [&](const std::string& id) {
+        return state.locked_id_hashes.contains(hash_bytes(id)) ||
+               unfinished.contains(id) !=
+                   state.unfinished_id_digests.contains(encode_hex(compute_id_digest(id)));
+      })) {
+    co_return false;
+  }
+  std::vector<VersionsByShard> current(document_ids.size());
+  const Status status = co_await list_versions(context, document_ids, current);
+  co_return status.map([&] { return current == documents; });
+}
+
 Task<Status> append_lines(const GatewayContext& context, const VersionsByShard& document,
                           std::string& lines) {
   const ShardVisitor fetch_shard = [&](ShardId shard) -> Task<Status> {
@@ -101,8 +122,21 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
     unfinished_documents = std::move(state->unfinished_documents);
     co_return co_await list_versions(context, document_ids, documents);
   };
-  DocumentLock lock(context, document_ids);
-  Status status = co_await lock.run_locked(request, read_documents);
+  Status status = co_await read_documents();
+  if (!status) {
+    co_return tl::unexpected(status.error());
+  }
+  // Taking a lock is a write, which a degraded cluster may not accept.
+  const Result<bool> is_idle =
+      co_await are_documents_idle(context, document_ids, unfinished_documents, documents);
+  if (!is_idle) {
+    co_return tl::unexpected(is_idle.error());
+  }
+  if (!*is_idle) {
+    documents.assign(document_ids.size(), {});
+    DocumentLock lock(context, document_ids);
+    status = co_await lock.run_locked(request, read_documents);
+  }
 
   ExportedDocuments exported;
   while (status && exported.document_count < documents.size() && exported.lines.size() < kFullReplyBytes) {

@@ -57,21 +57,15 @@ Task<Result<bool>> is_document_unfinished(const GatewayContext& context, const s
   co_return state.map([](const LockShardState& found) { return !found.unfinished_documents.empty(); });
 }
 
-// Fails with kConflict if the document is unfinished before or after the selection. A hidden document is not
-// found, whatever its state.
+// Fails with kConflict if the document is unfinished after the selection. A hidden document is not found,
+// whatever its state.
 Task<Result<PassagePage>> select_finished_passages(const GatewayContext& context, const DocumentRange& range,
                                                    const Filter& mandatory_filter) {
-  Result<bool> is_unfinished = co_await is_document_unfinished(context, range.document_id);
-  if (!is_unfinished) {
-    co_return tl::unexpected(is_unfinished.error());
-  }
   Result<PassagePage> page = co_await select_passages(context, range, mandatory_filter);
   if (!page) {
     co_return page;
   }
-  if (!*is_unfinished) {
-    is_unfinished = co_await is_document_unfinished(context, range.document_id);
-  }
+  const Result<bool> is_unfinished = co_await is_document_unfinished(context, range.document_id);
   if (is_unfinished && *is_unfinished) {
     co_return make_error(
         ErrorCode::kConflict,
@@ -82,12 +76,32 @@ Task<Result<PassagePage>> select_finished_passages(const GatewayContext& context
   co_return is_unfinished.map([&](bool) { return std::move(*page); });
 }
 
+// Also fails with kConflict if a second selection differs. Versions never recur, so equal selections are the
+// state at the time between them at which the document was finished.
+Task<Result<PassagePage>> select_stable_passages(const GatewayContext& context, const DocumentRange& range,
+                                                 const Filter& mandatory_filter) {
+  Result<PassagePage> first = co_await select_finished_passages(context, range, mandatory_filter);
+  if (!first) {
+    co_return first;
+  }
+  Result<PassagePage> second = co_await select_passages(context, range, mandatory_filter);
+  const auto is_same = [](const proto::StoredPassage& left, const proto::StoredPassage& right) {
+    return left.id() == right.id() && left.version() == right.version();
+  };
+  if (second && (first->is_last != second->is_last ||
+                 !std::ranges::equal(first->passages, second->passages, is_same))) {
+    co_return make_error(ErrorCode::kConflict, "the document \"{}\" changed during the read",
+                         range.document_id);
+  }
+  co_return second;
+}
+
 }  // namespace
 
 Task<Result<PassagePage>> read_document(const GatewayContext& context, const ApiRequest& request,
                                         const DocumentRange& range, const Filter& mandatory_filter,
                                         MemoryReservation& memory) {
-  Result<PassagePage> page = co_await select_finished_passages(context, range, mandatory_filter);
+  Result<PassagePage> page = co_await select_stable_passages(context, range, mandatory_filter);
   // Only under the lock is it certain that the write is not still running.
   if (!page && page.error().code == ErrorCode::kConflict) {
     DocumentLock lock(context, std::span(&range.document_id, 1));

@@ -194,6 +194,9 @@ class GroupWrite {
             is_finished ? *update.add_finished_documents() : *update.add_unfinished_documents();
         document.set_id_digest(compute_id_digest(ids_[index]));
         document.set_change_id(owner_id_);
+        for (const auto& [passage_index, version] : change.stored_versions) {
+          document.set_stored_end_index(std::max<uint64_t>(document.stored_end_index(), passage_index + 1));
+        }
         document.set_metadata_hash(
             is_finished || change.metadata.empty() ? 0 : hash_metadata(*change.metadata.begin()));
       }

@@ -1,10 +1,22 @@
 #include "gateway/documents/filter_change.h"
 
+#include "common/hash.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/write/shard_write.h"
 #include "replication/document_locks.h"
 
 namespace driftless {
+namespace {
+
+// Returns a pseudo-field that only the change with change_id replaces. The lock table therefore counts every
+// other update or amendment as a copy of it.
+proto::ReplacedFields make_change_field(std::string_view change_id) {
+  proto::ReplacedFields fields;
+  fields.add_hashes(hash_bytes(change_id));
+  return fields;
+}
+
+}  // namespace
 
 Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std::string& change_id) {
   if (change_id.empty()) {
@@ -25,6 +37,7 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   } else {
     DocumentLock& lock = lock_.emplace(context_, lock_ids);
     lock.set_progress_id(derive_progress_id(change_id_));
+    register_update(lock);
     const std::function<Task<Status>()> run = [&]() -> Task<Status> {
       Task<Status> task = change_id_.empty() ? work() : run_recorded(lock, work);
       const Status outcome = co_await std::move(task);
@@ -37,12 +50,11 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   const uint64_t passage_count =
       record_.is_finished() ? record_.passage_count() : earlier_count_ + changes_.get_passage_count();
   if (status && record_.is_ambiguous()) {
-    status =
-        make_error(ErrorCode::kConflict,
-                   "the {} with this Idempotency-Key was interrupted, and has changed {} passages but not "
-                   "the matches that other requests wrote meanwhile: check the remaining matches, and "
-                   "send a request with a new key to change them",
-                   name, passage_count);
+    status = make_error(ErrorCode::kConflict,
+                        "the {} with this Idempotency-Key was interrupted, and has changed {} passages, but "
+                        "completing it could undo later writes: check the remaining matches, and "
+                        "send a request with a new key to change them",
+                        name, passage_count);
   }
   if (status) {
     co_return passage_count;
@@ -54,6 +66,12 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   }
   co_return make_error(ErrorCode::kUnavailable, "the {} stopped after {} or more passages, so repeat it: {}",
                        name, passage_count, status.error().message);
+}
+
+void FilterChange::register_update(DocumentLock& lock) const {
+  if (replaced_fields_) {
+    lock.set_replaced_fields(make_change_field(change_id_));
+  }
 }
 
 bool FilterChange::is_later_write(ShardId shard, Version version) const {
@@ -78,9 +96,11 @@ Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<
     if (is_cancellation(request_)) {
       co_return co_await cancel_change(lock);
     }
-    status = co_await work();
+    if (!record_.is_ambiguous()) {
+      status = co_await work();
+    }
     if (status) {
-      status = co_await finish_attempt(lock);
+      finish_attempt(lock);
     }
   }
   co_return status;
@@ -103,7 +123,7 @@ Task<Status> FilterChange::begin_attempt(DocumentLock& lock) {
     earlier_count_ += shard.progress().applied_count();
   }
   if (is_continued()) {
-    co_return Status();
+    co_return co_await detect_later_changes();
   }
   record_.set_start_position(to_underlying(state->position));
   record_.clear_last_versions();
@@ -129,26 +149,23 @@ Task<Status> FilterChange::cancel_change(DocumentLock& lock) {
   co_return co_await lock.commit_state(request_, std::move(update));
 }
 
-Task<Status> FilterChange::finish_attempt(DocumentLock& lock) {
-  if (has_left_match_) {
-    proto::ChangeStateRequest request;
-    request.set_includes_lock_table(true);
-    const Result<proto::ChangeState> state =
-        co_await read_change_state(context_, kLockShard, std::move(request));
-    if (!state) {
-      co_return tl::unexpected(state.error());
-    }
-    // After a delete, only a write with its own text could have brought the passage back.
-    proto::ReplacedFields text;
-    text.add_hashes(kTextFieldHash);
-    record_.set_is_ambiguous(may_have_copied_fields(state->lock_table(), replaced_fields_.value_or(text),
+Task<Status> FilterChange::detect_later_changes() {
+  proto::ChangeStateRequest request;
+  request.set_includes_lock_table(true);
+  const Result<proto::ChangeState> state =
+      co_await read_change_state(context_, kLockShard, std::move(request));
+  co_return state.map([this](const proto::ChangeState& found) {
+    record_.set_is_ambiguous(may_have_copied_fields(found.lock_table(), make_change_field(change_id_),
                                                     LogPosition{record_.start_position()}));
-  }
+  });
+}
+
+void FilterChange::finish_attempt(DocumentLock& lock) {
+  record_.set_is_ambiguous(record_.is_ambiguous() || has_left_match_);
   record_.set_is_finished(true);
   record_.clear_last_versions();
   record_.set_passage_count(earlier_count_ + changes_.get_passage_count());
   lock.set_final_state(make_state_update());
-  co_return Status();
 }
 
 proto::ChangeStateUpdate FilterChange::make_state_update() const {

@@ -1,9 +1,9 @@
 // Applies an update or a delete by filter once, however many attempts its idempotency key takes.
 //
 // The attempts exclude each other by a lock. The first records each shard's last version. A later one changes
-// only the matches up to that version, so it undoes no write that has followed. Such a write may be an
-// amendment or update that has merely copied what this change had to replace. If that is possible, and a
-// match is left, the change is not reported as successful.
+// only the matches up to that version, and succeeds only if no other match needs the change. It changes
+// nothing after another update or amendment, because versions do not show what that has confirmed or removed
+// from the matches.
 #pragma once
 
 #include "gateway/documents/document_lock.h"
@@ -36,6 +36,8 @@ class FilterChange {
   // The other functions are for work.
   const ApiRequest& get_request() const { return request_; }
   const std::optional<proto::ReplacedFields>& get_replaced_fields() const { return replaced_fields_; }
+  // Makes the lock table record that this change held lock, if it is an update. Call it before run_locked.
+  void register_update(DocumentLock& lock) const;
   // Null if no lock is held for the whole attempt.
   DocumentLock* get_lock() { return lock_ ? &*lock_ : nullptr; }
   // Whether an earlier attempt has changed passages.
@@ -50,7 +52,8 @@ class FilterChange {
   Task<Status> run_recorded(DocumentLock& lock, const std::function<Task<Status>()>& work);
   Task<Status> begin_attempt(DocumentLock& lock);
   Task<Status> cancel_change(DocumentLock& lock);
-  Task<Status> finish_attempt(DocumentLock& lock);
+  Task<Status> detect_later_changes();
+  void finish_attempt(DocumentLock& lock);
   proto::ChangeStateUpdate make_state_update() const;
 
   const GatewayContext& context_;

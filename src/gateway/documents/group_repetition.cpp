@@ -45,31 +45,12 @@ std::optional<std::string> restore_metadata(std::span<const DocumentLine* const>
   const auto is_planned = [&](std::string_view text) {
     return hash_metadata(text) == unfinished.metadata_hash();
   };
-  if (unfinished.updated_field_hashes().empty()) {
-    const auto written = std::find_if(stored_metadata.begin(), stored_metadata.end(), is_planned);
-    if (pending_metadata.empty() && written != stored_metadata.end()) {
-      return *written;
-    }
-    const Result<std::string> metadata = build_final_metadata(lines, id, pending_metadata);
-    return metadata && is_planned(*metadata) ? std::optional(*metadata) : std::nullopt;
+  const auto written = std::find_if(stored_metadata.begin(), stored_metadata.end(), is_planned);
+  if (pending_metadata.empty() && written != stored_metadata.end()) {
+    return *written;
   }
-  // The update came later than the lines, so its fields keep their stored values.
-  const auto is_updated = [&](std::string_view field) {
-    return std::ranges::count(unfinished.updated_field_hashes(), hash_field_name(field)) != 0;
-  };
-  Result<json::object> fields = find_common_fields(stored_metadata, is_updated);
-  const Result<std::string> planned =
-      build_final_metadata(lines, id, pending_metadata.empty() ? stored_metadata : pending_metadata);
-  if (stored_metadata.empty() || !fields || !planned) {
-    return std::nullopt;
-  }
-  for (const auto& [field, value] : parse_metadata(*planned)) {
-    if (!is_updated(field)) {
-      fields->emplace(field, value);
-    }
-  }
-  std::string metadata = format_json(*fields);
-  return metadata.size() <= kMaxMetadataBytes ? std::optional(std::move(metadata)) : std::nullopt;
+  const Result<std::string> metadata = build_final_metadata(lines, id, pending_metadata);
+  return metadata && is_planned(*metadata) ? std::optional(*metadata) : std::nullopt;
 }
 
 }  // namespace
@@ -189,7 +170,18 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
     if (is_applied(index, passage_index)) {
       kept_indexes.insert(passage_index);
     }
-    has_pending_put |= !kept_indexes.contains(passage_index);
+    if (kept_indexes.contains(passage_index)) {
+      continue;
+    }
+    // A later request may have deleted this passage.
+    if (passage_index < unfinished.stored_end_index() && !change.stored_versions.contains(passage_index)) {
+      return make_overtaken_error(ids_[index]);
+    }
+    has_pending_put = true;
+  }
+  // After an update, versions do not distinguish the old text from that of a later put.
+  if (!unfinished.updated_field_hashes().empty() && (has_pending_put || !document.pending_metadata.empty())) {
+    return make_overtaken_error(ids_[index]);
   }
   if (has_pending_put) {
     const std::optional<std::string> metadata =

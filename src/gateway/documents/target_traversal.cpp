@@ -158,9 +158,7 @@ class TargetTraversal {
         status = co_await visit_group(group, nullptr);
       } else {
         DocumentLock lock(context_, group, outer_lock_);
-        if (const auto& fields = change_->get_replaced_fields()) {
-          lock.set_replaced_fields(*fields);
-        }
+        change_->register_update(lock);
         const std::function<Task<Status>()> visit = [&] {
           return visit_locked_group(group, lock, visit_group);
         };
