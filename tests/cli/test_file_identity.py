@@ -286,6 +286,33 @@ def test_walled_key_does_not_learn_the_text_of_a_hidden_document(workspace):
     assert workspace.load_files("guess.txt", api_key=secret).stderr == ""
 
 
+@pytest.mark.parametrize("is_verified", [True, False], ids=["index", "records"])
+def test_hidden_documents_do_not_displace_visible_copies(start_cluster, tmp_path, is_verified):
+    cluster = start_cluster(shards=1)
+    workspace = Workspace(cluster, create_admin_key(cluster), tmp_path)
+    secret = workspace.create_key("walled-writer", "write", client="acme")
+    # A line is compared with 8 documents, and a shard reports 16 for one text.
+    texts_by_hidden_count = {count: f"The price is {count} million." for count in (0, 1, 16)}
+    for hidden_count, text in texts_by_hidden_count.items():
+        for index in range(hidden_count):
+            workspace.write_document(f"hidden-{hidden_count}-{index}", text, client="acme")
+        workspace.write_document(f"copy-{hidden_count}-0", text, review="open")
+        for index in range(1, 8):
+            workspace.write_document(f"copy-{hidden_count}-{index}", text)
+    if not is_verified:
+        workspace.admin.inject_fault(
+            kind="weights", shard=0, magnitude=0.02, stored_fraction=1, hold_repair_seconds=1800
+        )
+        wait_until(
+            lambda: workspace.admin.send_request("POST", "/v1/count", {}).status == 503,
+            "no replica is verified",
+        )
+    for hidden_count, text in texts_by_hidden_count.items():
+        workspace.write_file("guess.txt", text)
+        result = workspace.load_files("guess.txt", api_key=secret, check=False)
+        assert result.returncode == 1 and f'"copy-{hidden_count}-0"' in result.stderr
+
+
 def test_copy_is_recognized_while_no_replica_is_verified(start_cluster, tmp_path):
     cluster = start_cluster(shards=1)
     workspace = Workspace(cluster, create_admin_key(cluster), tmp_path)

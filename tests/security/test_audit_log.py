@@ -151,6 +151,73 @@ def test_line_names_the_passage_that_an_error_discloses(cluster, secret):
     assert read_audit_lines(cluster, "root")[-1]["error"] == message
 
 
+@pytest.mark.parametrize(("path", "fields"), [("/v1/delete", {}), ("/v1/update", {"set": {"matter": 9}})])
+def test_line_repeats_the_refusal_of_a_dry_run(cluster, secret, path, fields):
+    client = connect(cluster, secret)
+    client.load_passages([{"id": "merger", "text": "notice", "client": "Acme, Inc."}])
+    body = {"filter": {"client": "acme inc"}, "dry_run": True, **fields}
+    refusal = client.send_request("POST", path, body).expect_json()["refusal"]
+    assert "Acme, Inc." in refusal
+    assert read_audit_lines(cluster, "root")[-1]["refusal"] == refusal
+
+
+def test_line_repeats_the_messages_of_failed_lines(cluster, secret, tmp_path):
+    client = connect(cluster, secret)
+    document = {"id": "merger", "text": "A clause.", "metadata": {"client": "acme"}}
+    client.send_request("POST", "/v1/documents", document).expect_json()
+    (tmp_path / "copy.txt").write_text(document["text"])
+    result = cluster.run_command(
+        "load", "--documents", "copy.txt", "--api-key", secret, cwd=tmp_path, check=False
+    )
+    (message,) = collect_ids(read_audit_lines(cluster, "root"), "line_errors")
+    assert '"merger"' in message and message in result.stderr
+    body = encode_json_lines([{"id": "valid", "text": "notice"}, {"id": "invalid"}])
+    (error,) = client.send_request("POST", "/v1/bulk", body).expect_json()["errors"]
+    assert read_audit_lines(cluster, "root")[-1]["line_errors"] == [error["message"]]
+
+
+def test_stored_key_keeps_its_secret_if_its_outcome_cannot_be_recorded(cluster, faults, secret):
+    client = connect(cluster, secret)
+    cluster.pause_processes("gateway-1")  # The creation waits for its lease.
+    with ThreadPoolExecutor(1) as executor:
+        creation = executor.submit(
+            client.send_request, "POST", "/v1/keys", {"name": "successor", "role": "admin"}
+        )
+        wait_until(
+            lambda: any(
+                "API key successor" in cluster.read_log(name) for name in cluster.list_names("controller")
+            ),
+            "the key is stored",
+            interval_s=0.01,
+        )
+        faults.set_rule("write", ".jsonl", errno.ENOSPC)
+        cluster.resume_processes("gateway-1")
+    reply = creation.result().expect_json(503)
+    assert "audit log" in reply["error"]["message"]
+    faults.clear_rule()
+    wait_for_access_status(connect(cluster, reply["secret"]), 200)
+    assert reply["secret"] not in str(read_audit_lines(cluster, "root"))
+
+
+def test_every_read_except_a_search_waits_for_its_sync(cluster, faults, secret):
+    client = connect(cluster, secret)
+    for request in [
+        ("GET", "/v1/passages/stored-0"),
+        ("POST", "/v1/count", {}),
+        ("POST", "/v1/list", {}),
+        ("GET", "/v1/export/passages?shard=0"),
+        ("GET", "/v1/keys"),
+        ("GET", "/v1/cluster"),
+        ("GET", "/metrics"),
+    ]:
+        # Each request meets the first failure, since even a search waits for its sync after one.
+        faults.set_rule("sync", ".jsonl", errno.EIO)
+        assert "cannot sync its audit log" in client.send_request(*request).expect_error(503), request
+        faults.clear_rule()
+        wait_for_readiness_status(cluster, 200)
+        client.send_request("GET", "/v1/passages/stored-1").expect_json()
+
+
 def test_lines_name_exported_passages(cluster, secret):
     client = connect(cluster, secret)
     expected_ids = [passage["id"] for passage in STORED_PASSAGES]

@@ -8,6 +8,7 @@
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
+#include "gateway/write/line_error_audit.h"
 
 namespace driftless {
 namespace {
@@ -26,7 +27,7 @@ Status audit_lines(const ApiRequest& request, std::span<const AuditedLine> lines
   for (const ChangeAudit* audit : {&ids, &deleted_ids, &unacknowledged_ids}) {
     audit->finish_audit();
   }
-  return {};
+  return audit_line_errors(request, result.errors);
 }
 
 Result<BulkPlan> add_restore_attempt(const ApiRequest& request, BulkPlan plan) {

@@ -1,6 +1,7 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "gateway/access/key_change.h"
+#include "gateway/api/key_response.h"
 #include "gateway/api/routes.h"
 #include "gateway/backup/export_response.h"
 #include "security/api_key.h"
@@ -17,14 +18,8 @@ HttpResponse make_change_response(json::object body, const KeyChangeOutcome& out
     body["unconfirmed_gateways"] = json::value_from(*outcome.unconfirmed_names);
     return {.body = format_json(body)};
   }
-  HttpResponse response = make_error_response(outcome.unconfirmed_names.error());
-  // Otherwise the only admin key could be one whose secret nobody has.
-  if (outcome.may_be_stored && body.contains("secret")) {
-    json::value error_body = parse_json(response.body).value();
-    error_body.as_object()["secret"] = body.at("secret");
-    response.body = format_json(error_body);
-  }
-  return response;
+  const Error& error = outcome.unconfirmed_names.error();
+  return outcome.may_be_stored ? make_error_response_with_secret(error, body) : make_error_response(error);
 }
 
 // Responds with body and the field unconfirmed_gateways.

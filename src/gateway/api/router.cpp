@@ -7,6 +7,7 @@
 
 #include "common/passages/filter_cost.h"
 #include "common/text.h"
+#include "gateway/api/key_response.h"
 #include "gateway/limits/route_limiter.h"
 
 namespace driftless {
@@ -62,7 +63,7 @@ HttpResponse make_no_route_response(std::string_view method, std::string_view pa
 }
 
 Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
-                                          Task<HttpResponse> handler) {
+                                          Task<HttpResponse> handler, bool may_have_secret) {
   HttpResponse response = co_await std::move(handler);
   // A message can name a stored passage, and quote its metadata.
   if (response.status >= get_http_status(ErrorCode::kInvalidArgument)) {
@@ -70,12 +71,16 @@ Task<HttpResponse> withhold_until_audited(std::shared_ptr<AuditRecord> audit, Au
   }
   const Status status = co_await await_callback<Status>(
       [&](auto on_done) { audit->finish(response.status, durability, std::move(on_done)); });
-  co_return status ? std::move(response) : make_error_response(status.error());
+  if (!status) {
+    co_return make_error_response_with_secret(
+        status.error(), may_have_secret ? parse_json(response.body).value_or(nullptr) : nullptr);
+  }
+  co_return response;
 }
 
 Task<HttpResponse> add_auditing(std::shared_ptr<AuditRecord> audit, AuditDurability durability,
-                                Task<HttpResponse> handler) {
-  return audit ? withhold_until_audited(std::move(audit), durability, std::move(handler))
+                                Task<HttpResponse> handler, bool may_have_secret = false) {
+  return audit ? withhold_until_audited(std::move(audit), durability, std::move(handler), may_have_secret)
                : std::move(handler);
 }
 
@@ -230,7 +235,8 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   return run_on_executor(
       std::move(executor),
       add_auditing(std::move(audit), route.audit_durability,
-                   add_final_authorization(route, std::move(check_credentials), std::move(handler))));
+                   add_final_authorization(route, std::move(check_credentials), std::move(handler)),
+                   is_admin_command(route)));
 }
 
 HttpResponse make_json_response(Result<std::string> body) {

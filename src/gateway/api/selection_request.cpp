@@ -141,6 +141,9 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
     co_return tl::unexpected(match_count.error());
   }
   if (selection.is_dry_run) {
+    if (const std::optional<std::string>& refusal = *mistake; refusal && request.caller.audit) {
+      request.caller.audit->add_string("refusal", *refusal);
+    }
     co_return format_json(json::object{{count_field, *match_count},
                                        {"dry_run", true},
                                        {"refusal", *mistake ? json::value(**mistake) : json::value()}});

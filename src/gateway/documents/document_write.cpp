@@ -11,6 +11,7 @@
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/bulk_write.h"
+#include "gateway/write/line_error_audit.h"
 
 namespace driftless {
 namespace {
@@ -431,7 +432,9 @@ Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> gr
     if (lines.empty()) {
       continue;
     }
-    if (const Status status = co_await find_stored_copies(state.context, lines); !status) {
+    if (const Status status =
+            co_await find_stored_copies(state.context, lines, state.request.caller.mandatory_filter);
+        !status) {
       co_return status;
     }
     GroupWrite write(state, group, lines);
@@ -442,8 +445,9 @@ Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> gr
   co_return Status();
 }
 
-std::string format_reply(RequestState& state) {
+Result<std::string> format_reply(RequestState& state) {
   std::ranges::sort(state.result.errors, {}, &LineError::line_number);
+  DRIFTLESS_RETURN_IF_ERROR(audit_line_errors(state.request, state.result.errors));
   return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(state.result), state.passage_count);
 }
 

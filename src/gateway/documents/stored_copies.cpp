@@ -24,8 +24,9 @@ absl::flat_hash_set<ValueDigest> hash_texts(std::span<const std::string> texts) 
   return text_digests;
 }
 
-proto::SelectRequest build_request(std::span<const DocumentLine> lines) {
+proto::SelectRequest build_request(std::span<const DocumentLine> lines, const std::string& mandatory_filter) {
   proto::SelectRequest request;
+  request.set_filter(mandatory_filter);
   for (const DocumentLine& line : lines) {
     if (std::string source = get_line_source(line); !source.empty()) {
       proto::CopySearch& search = *request.mutable_copy_search();
@@ -125,9 +126,10 @@ class CandidateTable {
 
 }  // namespace
 
-Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines) {
+Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines,
+                                const std::string& mandatory_filter) {
   const proto::SelectRequest request =
-      co_await run_work(&context.workers, [&] { return build_request(lines); });
+      co_await run_work(&context.workers, [&] { return build_request(lines, mandatory_filter); });
   if (!request.has_copy_search()) {
     co_return Status();
   }

@@ -8,7 +8,9 @@
 
 namespace driftless {
 
-// Sets the stored_copies of each line that comes from a file. The context must have a topology.
-Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines);
+// Sets the stored_copies of each line that comes from a file. Only passages that match mandatory_filter
+// count. The context must have a topology.
+Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines,
+                                const std::string& mandatory_filter);
 
 }  // namespace driftless

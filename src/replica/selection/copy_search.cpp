@@ -12,10 +12,25 @@
 namespace driftless {
 namespace {
 
+Status visit_matching_rows(const IndexSnapshot& index, const Filter& filter, TimePoint deadline,
+                           absl::FunctionRef<void(std::string_view id, ValueDigest text_digest)> visitor) {
+  const Result<SegmentRows> rows = select_rows(index, filter, deadline);
+  DRIFTLESS_RETURN_IF_ERROR(rows);
+  for (size_t segment_index = 0; const SegmentView& view : index.get_segments()) {
+    (*rows)[segment_index++].visit_rows([&](uint32_t row) {
+      if (is_row_visible(view, row)) {
+        visitor(view.segment->get_id(row), view.segment->get_text_digest(row));
+      }
+    });
+  }
+  return {};
+}
+
 class CandidateCollector {
  public:
-  explicit CandidateCollector(const proto::CopySearch& search)
-      : max_document_count_(search.max_document_count()),
+  CandidateCollector(const proto::CopySearch& search, Filter mandatory_filter)
+      : mandatory_filter_(std::move(mandatory_filter)),
+        max_document_count_(search.max_document_count()),
         sources_(search.sources().begin(), search.sources().end()) {
     for (const std::string& text_digest : search.text_digests()) {
       candidates_by_text_digest_[decode_value_digest(text_digest)];
@@ -25,8 +40,11 @@ class CandidateCollector {
   Status scan_records(const ShardView& view, TimePoint deadline) {
     Status status;
     DRIFTLESS_RETURN_IF_ERROR(view.visit_records({}, [&](PassageRecord& record) {
-      add_text(record.id, record.text_digest);
-      add_source(record);
+      if (mandatory_filter_.conditions.empty() ||
+          mandatory_filter_.matches(extract_attributes(record.metadata))) {
+        add_text(record.id, record.text_digest);
+        add_source(record);
+      }
       if (Clock::now() > deadline) {
         status = make_error(ErrorCode::kTimeout, "the deadline passed during a search for copies");
       }
@@ -36,23 +54,21 @@ class CandidateCollector {
   }
 
   Status scan_index(const IndexSnapshot& index, const ShardView& view, TimePoint deadline) {
-    index.visit_rows(
-        [this](std::string_view id, const RowValues& values) { add_text(id, values.text_digest); });
+    DRIFTLESS_RETURN_IF_ERROR(visit_matching_rows(
+        index, mandatory_filter_, deadline,
+        [this](std::string_view id, ValueDigest text_digest) { add_text(id, text_digest); }));
     boost::json::object conditions;
     conditions[kSourceField] = boost::json::array(sources_.begin(), sources_.end());
-    const Result<SegmentRows> rows = parse_filter(conditions).and_then([&](const Filter& filter) {
-      return select_rows(index, filter, deadline);
-    });
-    DRIFTLESS_RETURN_IF_ERROR(rows);
+    Result<Filter> source_filter = parse_filter(conditions);
+    DRIFTLESS_RETURN_IF_ERROR(source_filter);
+    std::ranges::copy(mandatory_filter_.conditions, std::back_inserter(source_filter->conditions));
     absl::flat_hash_map<std::string_view, std::string_view> passage_ids_by_document;
-    for (size_t segment_index = 0; const SegmentView& segment : index.get_segments()) {
-      (*rows)[segment_index++].visit_rows([&](uint32_t row) {
-        const std::string_view id = segment.segment->get_id(row);
-        if (const auto location = parse_passage_id(id); location && is_row_visible(segment, row)) {
-          passage_ids_by_document.emplace(location->document_id, id);
-        }
-      });
-    }
+    DRIFTLESS_RETURN_IF_ERROR(
+        visit_matching_rows(index, *source_filter, deadline, [&](std::string_view id, ValueDigest) {
+          if (const auto location = parse_passage_id(id)) {
+            passage_ids_by_document.emplace(location->document_id, id);
+          }
+        }));
     for (const auto& [document_id, passage_id] : passage_ids_by_document) {
       const Result<std::optional<PassageRecord>> result = view.find_record(passage_id);
       DRIFTLESS_RETURN_IF_ERROR(result);
@@ -103,6 +119,7 @@ class CandidateCollector {
     }
   }
 
+  const Filter mandatory_filter_;
   const size_t max_document_count_;
   const absl::flat_hash_set<std::string> sources_;
   proto::SelectResponse response_;  // Owns the candidates.
@@ -116,7 +133,10 @@ class CandidateCollector {
 
 Result<proto::SelectResponse> search_copies(const ReplicaData& data, const proto::SelectRequest& request,
                                             TimePoint deadline) {
-  CandidateCollector collector(request.copy_search());
+  // A hidden passage must count toward no limit, or the outcome of a load would confirm a guess of its text.
+  Result<Filter> mandatory_filter = parse_filter_text(request.filter());
+  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
+  CandidateCollector collector(request.copy_search(), std::move(*mandatory_filter));
   const auto snapshot = data.vectors->acquire_snapshot(SpaceId{request.space()});
   const std::shared_ptr<const ShardView> view = data.store->create_view();
   DRIFTLESS_RETURN_IF_ERROR(snapshot ? collector.scan_index(*snapshot->index, *view, deadline)
