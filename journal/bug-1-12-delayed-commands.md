@@ -21,6 +21,10 @@ same node or for the model. Drains and the start of an upgrade take the same pat
 
 Comparing the revision of the spaces was rejected, because an upgrade's own steps change it, and would refuse a valid abort.
 
+An independent tester of these fixes (a model) then delayed the request for the ticket, and closed the client's connection. The ticket was
+issued after the operator's later commands, so the abandoned abort cancelled a later upgrade (bug 12.7). The gateway checks the connection
+once it has the ticket, so a command's ticket always precedes the close.
+
 ## Cost
 
 One more round trip for each command. Of two concurrent commands for one node, the earlier can get a 409.

@@ -24,6 +24,14 @@ a majority of the epoch that the reader knew.
 - If a gateway reports a dropped entry later, the shard stops until the absent node returns or is declared lost.
 - A node notices a pause of over 1.5 s. Until a controller answers it, its fences need a peer that was not paused, or all in-sync peers.
 
+An independent tester of these fixes (a model) found two faults in the last rule:
+
+- A controller that was paused with the nodes answered their heartbeats before it noticed its deposition (bug 12.3). Its answer confirms a
+  view only if its last successful renewal began less than 1 s ago. The lease's 2 s were rejected as the limit, because a standby can take
+  over before the lease expires. While etcd takes longer than that to renew, resumed nodes depend on their peers.
+- Only a read started the fence that confirms a pause, so two pauses 10 s apart counted as one of the majority (bug 12.9). A replica starts
+  that fence when it resumes, and repeats it until it succeeds.
+
 ## Cost
 
 A restart of a shard with one dead machine takes 5 s longer. A gateway under writes rewrites `view` once a second. If a bare majority was
@@ -42,4 +50,4 @@ declared lost. They must serve if they were not. A pause that stops the monotoni
 ## Tests
 
 `tests/cluster/test_lost_disks.py` has the fixed cases, and both open ones as expected failures. `tests/simulator/lost_disk_test.cpp` has
-the wait and the pauses.
+the wait and the pauses. `tests/cluster/test_paused_majority.py` has the deposed controller and the separate pauses.

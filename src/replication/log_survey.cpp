@@ -48,7 +48,18 @@ bool LogSurvey::is_replaced(const std::string& node) const {
   }
   const auto* report = find_report(node);
   return member->is_replaced() || (report != nullptr && report->epoch() >= activated_.epoch() &&
-                                   report->last_epoch() < activated_.epoch());
+                                   get_log_end(*report) < compute_min_restarted_log_end());
+}
+
+LogPoint LogSurvey::compute_min_restarted_log_end() const {
+  // Every in-sync member has logged what the activated epoch committed. If all of them have restarted,
+  // outdated logs count as rolled-back disks, and the shard recovers from the complete one.
+  const bool have_all_restarted = std::ranges::all_of(list_serving_nodes(current_), [&](const auto& node) {
+    return find_report(node) != nullptr && !is_serving(node);
+  });
+  const LogPoint committed = get_committed_point();
+  const Epoch epoch{activated_.epoch()};
+  return committed.epoch == epoch && !have_all_restarted ? committed : LogPoint{.epoch = epoch};
 }
 
 bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const {

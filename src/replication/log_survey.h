@@ -23,7 +23,7 @@ class LogSurvey {
   // Whether an epoch that was never activated continues the node's log before the committed point. Such a log
   // is outdated, however great its last epoch is.
   bool has_obsolete_log(const std::string& node) const;
-  // Whether a process without the log of the activated epoch has reported under this in-sync member's name.
+  // Whether a process whose log lacks committed entries has reported under this in-sync member's name.
   bool is_replaced(const std::string& node) const;
   // Whether the in-sync incarnations of the activated epoch can still form a read quorum after in_sync_nodes
   // have learned of the next one. A restart on the same data directory shows that an incarnation has stopped.
@@ -48,6 +48,8 @@ class LogSurvey {
  private:
   bool has_forked_log(const proto::ReplicaReport& report) const;
   bool is_declared_lost(const std::string& node) const;
+  // Returns the log end below which a new incarnation may be running on another data directory.
+  LogPoint compute_min_restarted_log_end() const;
 
   const proto::ShardConfiguration& current_;
   const proto::ActivatedEpoch& activated_;

@@ -187,8 +187,10 @@ void ReadQuorum::collect_actions(LogPosition indexed_position, ReplicaActions& a
   // With a majority of three or more, a position learned from one peer needs a second round to be published.
   const bool has_position_to_publish =
       committed_position_ > std::max(published_position_, sent_committed_position_);
-  // Only the responses to a new round show what the peers know after the pause.
-  if (is_waiting_for_peers() && last_fence_before_pause_ == sent_fence_) {
+  // Only the responses to a new round show what the peers know after the pause. It starts without a
+  // read, and again after a timeout, because the peers that can confirm the pause may be paused later.
+  if (is_member_ && is_after_pause() &&
+      (last_fence_before_pause_ == sent_fence_ || confirmed_fence_ == sent_fence_)) {
     started_fence_ = sent_fence_ + 1;
   }
   if (started_fence_ > sent_fence_ ||

@@ -9,6 +9,7 @@ import pytest
 from support.recovery import (
     NODES,
     assert_passage_ids,
+    copy_disks,
     set_argument,
     wait_for_blocked_shards,
     write_passages,
@@ -82,11 +83,12 @@ def replace_paused_node(cluster, name, directory):
 
 
 @pytest.mark.parametrize(
-    "is_directory_copied",
+    "directory_state",
     [
-        False,
+        "empty",
+        "outdated",
         pytest.param(
-            True,
+            "current",
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=pytest.fail.Exception,
@@ -95,12 +97,15 @@ def replace_paused_node(cluster, name, directory):
         ),
     ],
 )
-def test_replacement_of_a_paused_node_forms_no_second_majority(start_cluster, is_directory_copied):
+def test_replacement_of_a_paused_node_forms_no_second_majority(start_cluster, directory_state):
     cluster = start_cluster(shards=1, controllers=1)
     expected_ids = write_passages(cluster, "old")
+    directory = cluster.directory / "replacement" / "node-1"
+    if directory_state == "outdated":
+        copy_disks(cluster, directory.parent, ["node-1"])
+        expected_ids |= write_passages(cluster, "later")
     cluster.pause_processes("node-1", "node-2")
-    directory = cluster.directory / "replacement"
-    if is_directory_copied:
+    if directory_state == "current":
         shutil.copytree(cluster.get_data_directory("node-1"), directory)
     with replace_paused_node(cluster, "node-1", directory):
         wait_until(lambda: cluster.read_log("node-1").count("opened with") == 2, "the replacement reports")

@@ -104,6 +104,12 @@ bool Cluster::can_lose_disk(const std::string& node) const {
          (lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2);
 }
 
+bool Cluster::is_outdated_copy(const DiskImage& image) const {
+  const Epoch last_epoch = image.entries.empty() ? image.trimmed.epoch : Epoch{image.entries.back()->epoch()};
+  return LogPoint{last_epoch, image.get_last_position()} <
+         std::max(recorded_commit_, get_activated_point(configuration_));
+}
+
 void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
   if (const Replica* replica = get_node(node).get_replica()) {
     replaced_incarnations_[node].insert(replica->get_report().incarnation());
@@ -111,7 +117,8 @@ void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
   get_node(node).kill_process();
   if (image.get_last_position() == LogPosition{}) {
     control_plane_->erase_stored_view(node);
-  } else {
+  } else if (!is_outdated_copy(image) || !can_lose_disk(node)) {
+    // A current copy looks like a restart, and a majority of outdated ones like a rollback.
     replaced_incarnations_.erase(node);
   }
   replaced_nodes_.insert(node);

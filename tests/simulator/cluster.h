@@ -98,6 +98,7 @@ class Cluster {
   // The remaining methods serve Node and ControlPlane.
   Incarnation allocate_incarnation() { return ++last_incarnation_; }
   void record_configuration(const proto::ShardConfiguration& configuration);
+  void record_commit(LogPoint point) { recorded_commit_ = point; }
   // Like record_configuration, for one that etcd has held before.
   void restore_configuration(const proto::ShardConfiguration& configuration);
   // Requires that the entry is durable on a majority, of which some disks may since have been lost.
@@ -106,6 +107,7 @@ class Cluster {
  private:
   // Only declared losses can make it less than the option.
   size_t count_replicas() const;
+  bool is_outdated_copy(const DiskImage& image) const;
   void check_transition(const proto::ShardConfiguration& next);
   void check_old_read_quorum(const proto::ShardConfiguration& next);
 
@@ -121,12 +123,13 @@ class Cluster {
   std::unique_ptr<ControlPlane> control_plane_;
 
   proto::ShardConfiguration configuration_;
+  LogPoint recorded_commit_;  // As in etcd.
   Incarnation last_incarnation_ = 0;
   // For each lost disk, last_incarnation_ at the loss. It is lost until a later incarnation is activated.
   std::map<std::string, Incarnation> lost_disks_;
   // A restore of etcd can make a disk that was lost at any earlier time count as lost again.
   std::set<std::string> replaced_nodes_;
-  // By node, while it has only received empty disks. They stand for processes that are paused elsewhere.
+  // By node, while it has only received empty or outdated disks. They stand for processes paused elsewhere.
   std::map<std::string, std::set<Incarnation>> replaced_incarnations_;
   std::vector<std::string> declared_nodes_;
   bool has_declared_loss_ = false;

@@ -318,6 +318,9 @@ class CoordinatorControlPlane : public ControlPlane {
   void store_record(const proto::StoredRecord& record, bool is_recovery = false) {
     const auto [entry, is_new] = records_.try_emplace(make_record_key(record));
     const proto::StoredRecord previous = std::exchange(entry->second, record);
+    if (!record.commits().points().empty()) {
+      cluster_.record_commit(decode_log_point(record.commits().points(0)));
+    }
     if (!record.has_shard()) {
       return;
     }

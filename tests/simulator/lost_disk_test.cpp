@@ -206,6 +206,37 @@ TEST_F(LostDisk, empty_replacement_completes_no_majority_until_its_predecessor_i
   expect_recovery_with({"initial", "x"});
 }
 
+TEST_F(LostDisk, outdated_replacement_completes_no_majority_until_its_predecessor_is_declared_lost) {
+  cluster->run_for(seconds(1));
+  const DiskImage old_image = get_image("b");
+  ASSERT_TRUE(write_to("a", "x"));
+  cluster->run_for(seconds(1));
+  get_node("c").pause_process();
+  cluster->replace_disk("b", old_image);
+  get_node("b").start_process();
+  cluster->run_for(seconds(5));
+  EXPECT_FALSE(write_to("a", "refused"));
+  cluster->declare_lost("b");
+  wait_for_serving_nodes({"a", "b"});
+  EXPECT_TRUE(write_to_primary("y"));
+  expect_recovery_with({"initial", "x", "y"});
+}
+
+TEST_F(LostDisk, separate_pauses_of_a_bare_majority_need_no_controller) {
+  for (const auto& node : cluster->get_node_names()) {
+    cluster->cut_controller_links(node);
+  }
+  get_node("a").kill_process();
+  for (const auto& node : {"b", "c"}) {
+    get_node(node).pause_process();
+    cluster->run_for(seconds(2));
+    get_node(node).resume_process();
+    cluster->run_for(seconds(1));
+  }
+  EXPECT_TRUE(read_from("b"));
+  EXPECT_TRUE(read_from("c"));
+}
+
 TEST_F(LostDisk, renamed_nodes_keep_the_only_copies) {
   for (const auto& node : cluster->get_node_names()) {
     get_node(node).run_under_other_name();

@@ -4,6 +4,7 @@
 #include "embedding/model/model_bundle.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
+#include "gateway/write/shard_write.h"
 #include "membership/cluster_state.h"
 #include "membership/control_client.h"
 #include "proto/admin.pb.h"
@@ -39,7 +40,7 @@ void forward_request(ControlClient& control_client, const Request& request, Form
 
 // node is empty for a command on the model. The ticket keeps a delayed command from changing a later state.
 template <typename Request>
-void forward_command(ControlClient& control_client, const std::string& node, Request request,
+void forward_command(ControlClient& control_client, const ApiRequest& api_request, const std::string& node, Request request,
                      HttpResponder respond) {
   const auto format = [](const proto::CommandResponse& response) {
     return json::object{{"space", format_optional_space(response.spaces().active().space())},
@@ -49,10 +50,16 @@ void forward_command(ControlClient& control_client, const std::string& node, Req
   ticket_request.set_node(node);
   control_client.call_controller<proto::CommandResponse>(
       ticket_request, kControllerTimeout,
-      [&control_client, format, request = std::move(request),
+      [&control_client, format, connection = make_client_connection(api_request), request = std::move(request),
        respond = std::move(respond)](Result<proto::CommandResponse> response) mutable {
         if (!response) {
           respond(make_error_response(translate_controller_error(response.error())));
+          return;
+        }
+        // A ticket that was issued after the close may be newer than those of the client's later commands.
+        if (has_client_left(connection)) {
+          respond(make_error_response(
+              {ErrorCode::kUnavailable, "the command was not applied: the client has closed its connection"}));
           return;
         }
         *request.mutable_ticket() = response->ticket();
@@ -69,18 +76,18 @@ void handle_upgrade(ControlClient& control_client, ApiRequest request, HttpRespo
   }
   proto::UpgradeRequest upgrade;
   upgrade.set_bundle(std::move(request.http.body));
-  forward_command(control_client, "", std::move(upgrade), std::move(respond));
+  forward_command(control_client, request, "", std::move(upgrade), std::move(respond));
 }
 
-void handle_abort(ControlClient& control_client, const ApiRequest& /*request*/, HttpResponder respond) {
-  forward_command(control_client, "", proto::UpgradeAbortRequest(), std::move(respond));
+void handle_abort(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  forward_command(control_client, request, "", proto::UpgradeAbortRequest(), std::move(respond));
 }
 
 void handle_drain(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
   proto::DrainRequest drain;
   drain.set_node(make_printable(request.path_parameter));
   drain.set_is_draining(request.http.method == "PUT");
-  forward_command(control_client, drain.node(), drain, std::move(respond));
+  forward_command(control_client, request, drain.node(), drain, std::move(respond));
 }
 
 Result<bool> parse_lost_parameter(const std::string& query_string) {
@@ -103,7 +110,7 @@ void handle_removal(ControlClient& control_client, const ApiRequest& request, Ht
   proto::NodeRemovalRequest removal;
   removal.set_is_lost(*is_lost);
   removal.set_node(make_printable(request.path_parameter));
-  forward_command(control_client, removal.node(), removal, std::move(respond));
+  forward_command(control_client, request, removal.node(), removal, std::move(respond));
 }
 
 Result<proto::IncidentListRequest> parse_incident_query(const std::string& query_string,

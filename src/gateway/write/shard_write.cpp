@@ -124,7 +124,7 @@ class ShardWrite {
         co_return reply;
       }
       cause = std::move(reply.error());
-      if (!is_retryable(cause.code) || has_lost_access_ || has_client_left()) {
+      if (!is_retryable(cause.code) || has_lost_access_ || has_client_left(client_connection_)) {
         break;
       }
       if (Clock::now() + backoff >= deadline_) {
@@ -167,7 +167,7 @@ class ShardWrite {
     }
     // Checked after the ticket was issued. See replication/write_sequencer.h.
     const Duration remaining = deadline_ - Clock::now();
-    if (remaining <= Duration::zero() || has_client_left()) {
+    if (remaining <= Duration::zero() || has_client_left(client_connection_)) {
       context_.write_client.send(address, *ticket);
       co_return make_error(ErrorCode::kUnavailable,
                            "the timeout has passed, or the client has closed its connection");
@@ -253,14 +253,6 @@ class ShardWrite {
     return has_put && client_connection_.check_walls ? client_connection_.check_walls() : Status();
   }
 
-  bool has_client_left() const {
-    if (!client_connection_.stream) {
-      return false;
-    }
-    const std::shared_ptr<const Stream> connection = client_connection_.stream->lock();
-    return !connection || connection->has_peer_closed();
-  }
-
   const GatewayContext& context_;
   const ShardId shard_;
   const ClientConnection client_connection_;
@@ -287,6 +279,14 @@ ClientConnection make_client_connection(const ApiRequest& request) {
     connection.check_walls = request.caller.check_walls;
   }
   return connection;
+}
+
+bool has_client_left(const ClientConnection& client_connection) {
+  if (!client_connection.stream) {
+    return false;
+  }
+  const std::shared_ptr<const Stream> stream = client_connection.stream->lock();
+  return !stream || stream->has_peer_closed();
 }
 
 void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch) {

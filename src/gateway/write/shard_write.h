@@ -23,6 +23,9 @@ struct ClientConnection {
 
 ClientConnection make_client_connection(const ApiRequest& request);
 
+// Thread-safe. False for a write of the gateway itself.
+bool has_client_left(const ClientConnection& client_connection);
+
 // Witnesses and compresses a large batch ahead of write_to_shard. Call it on a worker.
 void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch);
 
