@@ -23,3 +23,6 @@ controller ends that. The cost: a gateway whose addresses have all changed needs
 
 A gateway cannot notice that an unchanged address leads to another cluster until something answers there. A directory of an earlier release
 has no such file, so its first list is trusted. The tests are in `tests/operations/test_moved_gateway.py`.
+
+An independent tester of access control (a model) found that a member certificate, which needs no key lease, skipped the check (bug 14.2).
+The authorization of each request makes it, except for the requests for monitoring and recovery.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <stop_token>
 
@@ -31,6 +32,8 @@ constexpr Duration kFailedLoadDelay = 2s;
 constexpr Duration kRenewalInterval = 300ms;
 // Longer than the lease. A controller that is cut off from etcd then makes the members look for another.
 constexpr Duration kRenewalTimeout = 3s;
+// Below the default failure timeout, before which a successor declares no node lost.
+constexpr Duration kViewConfirmationDuration = 1s;
 // A tenure that makes no progress during this many renewals ends. A pause of the process counts as one.
 constexpr size_t kMaxStalledRenewalCount = 50;
 
@@ -110,7 +113,12 @@ class Controller::State {
               !is_foreign_cluster(request.cluster_id())) {
             takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
           }
-          respond(tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); }));
+          auto response = tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); });
+          // After a pause, this controller may have been deposed without knowing it.
+          if (response && Clock::now() >= view_confirmation_deadline_.load()) {
+            response->set_is_view_withheld(true);
+          }
+          respond(std::move(response));
         });
   }
 
@@ -213,8 +221,10 @@ class Controller::State {
         spdlog::error("the tenure ends: it made no progress during {} lease renewals", stalled_renewal_count);
         break;
       }
+      const TimePoint renewal_start_time = Clock::now();
       renewal = election.renew_tenure();
       if (renewal) {
+        view_confirmation_deadline_ = renewal_start_time + kViewConfirmationDuration;
         ++stalled_renewal_count;
         renewal_time = Clock::now();
         key_store_->schedule_reload();
@@ -252,6 +262,8 @@ class Controller::State {
 
   ThreadPool bundle_worker_{"bundles", 1};
   TakeoverMonitor takeover_monitor_;
+  // Until then, a heartbeat's response confirms that the member's view is current.
+  std::atomic<TimePoint> view_confirmation_deadline_{TimePoint()};
 
   mutable Mutex tenure_mutex_;
   std::shared_ptr<ActiveTenure> tenure_ GUARDED_BY(tenure_mutex_);  // Null on a standby.

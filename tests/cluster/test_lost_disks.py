@@ -54,7 +54,7 @@ def roll_back_unrecorded_writes(cluster, directory, erased_names=(), entry_count
     copy_disks(cluster, directory, NODES[:2])
     for _ in range(entry_count):
         expected_ids |= write_passages(cluster, "new")
-    cluster.kill_processes(*NODES, *erased_names, signal_number=signal.SIGTERM)
+    cluster.kill_processes(*NODES, *erased_names)
     restore_disks(cluster, directory, NODES[:2])
     erase_disks(cluster, erased_names)
     cluster.start_processes("controller-0", *erased_names, *NODES[:2])

@@ -5,6 +5,7 @@ import signal
 import pytest
 from support.proxy import TcpProxy
 from support.recovery import set_argument
+from support.secured import SecuredCluster
 from support.waiting import wait_until
 
 
@@ -52,3 +53,12 @@ def test_gateway_without_a_controller_serves_only_if_it_keeps_a_known_address(st
     assert_gateway_refuses(old_cluster)
     restart_gateway(old_cluster, f"{new_address},{old_address}")
     old_cluster.wait_for_full_answers()
+
+
+def test_moved_gateway_refuses_a_member_certificate(start_cluster):
+    secured = SecuredCluster(cluster := start_cluster(tls=True, shards=1, controllers=1))
+    restart_gateway(cluster, get_controller_address(start_cluster(shards=1, controllers=1)))
+    wait_until(lambda: "stored routes" in cluster.read_current_log("gateway-1"), "gateway-1 has routes")
+    member = secured.connect_as_member(cluster.get_process("gateway-1")["ports"][0])
+    for method in ("GET", "DELETE"):
+        assert "another cluster" in member.send_request(method, "/v1/passages/a").expect_error(503)

@@ -114,6 +114,8 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
     return Caller{};
   }
   DRIFTLESS_RETURN_IF_ERROR(authentication);
+  // A certificate is authenticated without the key lease, which includes this check.
+  DRIFTLESS_RETURN_IF_ERROR(is_recovery_request(request) ? Status() : keys_.check_cluster());
   const KeyGrant* grant = authentication->get();
   if (grant == nullptr) {
     return is_recovery_request(request)

@@ -57,10 +57,14 @@ void KeyCache::record_renewal(const Timestamp& start_time) {
   }
 }
 
+Status KeyCache::check_cluster() const {
+  return control_client_.check_cluster();
+}
+
 Status KeyCache::check_lease() const {
   // The nodes of the stored routes may still renew the lease, but for the keys and passages of another
   // cluster.
-  DRIFTLESS_RETURN_IF_ERROR(control_client_.check_cluster());
+  DRIFTLESS_RETURN_IF_ERROR(check_cluster());
   return get_lease_age() < kKeyLeaseDuration ? Status() : tl::unexpected(make_lease_error());
 }
 

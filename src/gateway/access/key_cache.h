@@ -19,6 +19,8 @@ class KeyCache {
   // Call it with every view, in order. The first one starts the renewals.
   void apply_view(ClusterViewPointer view);
 
+  // See ControlClient::check_cluster. check_lease() includes it.
+  [[nodiscard]] Status check_cluster() const;
   [[nodiscard]] Status check_lease() const;
 
   // Returns read(table), or kUnavailable without a lease.
