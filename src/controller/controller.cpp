@@ -106,20 +106,20 @@ class Controller::State {
         server_, [this] { return find_tenure(); }, drift_, bundle_worker_);
     server_.allow_without_membership<proto::HeartbeatRequest>();
     server_.allow_without_membership<proto::ClusterStateRequest>();  // For `cluster up`.
-    server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
-        [this](auto request, auto respond) {
-          const auto tenure = find_tenure();
-          if (!tenure && request.member().role() == proto::ROLE_NODE &&
-              !is_foreign_cluster(request.cluster_id())) {
-            takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
-          }
-          auto response = tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); });
-          // After a pause, this controller may have been deposed without knowing it.
-          if (response && Clock::now() >= view_confirmation_deadline_.load()) {
-            response->set_is_view_withheld(true);
-          }
-          respond(std::move(response));
-        });
+    server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>([this](auto request,
+                                                                                      auto respond) {
+      const auto tenure = find_tenure();
+      if (!tenure && request.member().role() == proto::ROLE_NODE &&
+          !is_foreign_cluster(request.cluster_id())) {
+        takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
+      }
+      auto response = tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); });
+      // After a pause, this controller may have been deposed without knowing it.
+      if (response && Clock::now() >= view_confirmation_deadline_.load()) {
+        response->set_is_view_withheld(true);
+      }
+      respond(std::move(response));
+    });
   }
 
   bool is_foreign_cluster(const std::string& cluster_id) const {

@@ -14,7 +14,9 @@ def test_deposed_controller_does_not_confirm_a_majority_that_was_declared_lost(s
         cluster.kill_processes("controller-1", *NODES[1:])
         proxies = []
         for name in NODES[1:]:
-            proxies.append(stack.enter_context(TcpProxy(f"127.0.0.1:{cluster.get_process(name)['ports'][0]}")))
+            proxies.append(
+                stack.enter_context(TcpProxy(f"127.0.0.1:{cluster.get_process(name)['ports'][0]}"))
+            )
             set_argument(cluster, name, "--advertise", proxies[-1].address)
         cluster.start_processes(*NODES[1:])
         cluster.wait_until_verified()

@@ -40,8 +40,8 @@ void forward_request(ControlClient& control_client, const Request& request, Form
 
 // node is empty for a command on the model. The ticket keeps a delayed command from changing a later state.
 template <typename Request>
-void forward_command(ControlClient& control_client, const ApiRequest& api_request, const std::string& node, Request request,
-                     HttpResponder respond) {
+void forward_command(ControlClient& control_client, const ApiRequest& api_request, const std::string& node,
+                     Request request, HttpResponder respond) {
   const auto format = [](const proto::CommandResponse& response) {
     return json::object{{"space", format_optional_space(response.spaces().active().space())},
                         {"target_space", format_optional_space(response.spaces().target().space())}};
@@ -50,7 +50,8 @@ void forward_command(ControlClient& control_client, const ApiRequest& api_reques
   ticket_request.set_node(node);
   control_client.call_controller<proto::CommandResponse>(
       ticket_request, kControllerTimeout,
-      [&control_client, format, connection = make_client_connection(api_request), request = std::move(request),
+      [&control_client, format, connection = make_client_connection(api_request),
+       request = std::move(request),
        respond = std::move(respond)](Result<proto::CommandResponse> response) mutable {
         if (!response) {
           respond(make_error_response(translate_controller_error(response.error())));
@@ -58,8 +59,8 @@ void forward_command(ControlClient& control_client, const ApiRequest& api_reques
         }
         // A ticket that was issued after the close may be newer than those of the client's later commands.
         if (has_client_left(connection)) {
-          respond(make_error_response(
-              {ErrorCode::kUnavailable, "the command was not applied: the client has closed its connection"}));
+          respond(make_error_response({ErrorCode::kUnavailable,
+                                       "the command was not applied: the client has closed its connection"}));
           return;
         }
         *request.mutable_ticket() = response->ticket();
