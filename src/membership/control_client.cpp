@@ -9,6 +9,7 @@
 #include "common/random_id.h"
 #include "membership/cluster_identity.h"
 #include "membership/cluster_state.h"
+#include "membership/controller_addresses.h"
 #include "membership/report_encoder.h"
 #include "proto/access.pb.h"
 #include "proto/admin.pb.h"
@@ -68,7 +69,7 @@ class ControlClient::State {
 
   bool is_node() const { return options_.role == proto::ROLE_NODE; }
   bool is_connected() const { return is_connected_; }
-  bool is_cluster_replaced() const { return has_cluster_mismatch_ && !is_connected_; }
+  Status check_cluster() const { return known_addresses_.check_cluster(); }
 
   ViewStore& get_view_store() { return view_store_; }
   KeyReplica& get_keys() { return keys_; }
@@ -116,6 +117,9 @@ class ControlClient::State {
   Status load_state(const std::string& cluster_id) {
     DRIFTLESS_RETURN_IF_ERROR(view_store_.load(cluster_id));
     DRIFTLESS_RETURN_IF_ERROR(keys_.load(cluster_id));
+    if (options_.role == proto::ROLE_GATEWAY) {
+      DRIFTLESS_RETURN_IF_ERROR(known_addresses_.load(cluster_id));
+    }
     cluster_id_ = cluster_id;
     options_.credentials.membership.set_cluster_id(cluster_id);
     return {};
@@ -289,7 +293,9 @@ class ControlClient::State {
       active_address_.clear();
       probe_controllers();
     }
-    has_cluster_mismatch_ = false;
+    if (!is_relayed) {
+      known_addresses_.record_success();
+    }
     last_success_time_ = Clock::now();
     consecutive_failure_count_ = 0;
     set_connected(true);
@@ -302,7 +308,7 @@ class ControlClient::State {
 
   void handle_failure(const std::string& address, bool is_relayed, const Error& error) {
     const TimePoint now = Clock::now();
-    has_cluster_mismatch_ = has_cluster_mismatch_ || error.code == ErrorCode::kClusterMismatch;
+    known_addresses_.record_failure(address, error);
     if (now - last_success_time_ > kDisconnectionTimeout) {
       set_connected(false);
       if (!view_ && options_.role == proto::ROLE_GATEWAY) {
@@ -337,9 +343,10 @@ class ControlClient::State {
   ControlClientOptions options_;
   const uint64_t incarnation_ = generate_random_id();
   std::atomic<bool> is_connected_ = false;
-  std::atomic<bool> has_cluster_mismatch_ = false;  // Since the last successful heartbeat.
   std::atomic<bool> is_heartbeat_requested_ = false;
   std::atomic<uint64_t> round_ = 0;
+  ControllerAddresses known_addresses_{options_.data_directory, options_.controller_addresses,
+                                       kDisconnectionTimeout};
   ViewStore view_store_{options_.data_directory};
   KeyReplica keys_{options_.data_directory, std::bind_front(&State::request_keys, this)};
   mutable Mutex view_mutex_;
@@ -405,11 +412,7 @@ bool ControlClient::is_connected() const {
 }
 
 Status ControlClient::check_cluster() const {
-  if (state_->is_cluster_replaced()) {
-    return make_error(ErrorCode::kClusterMismatch,
-                      "the controllers belong to another cluster than this gateway's data directory");
-  }
-  return {};
+  return state_->check_cluster();
 }
 
 ViewStore& ControlClient::get_view_store() {
