@@ -13,4 +13,5 @@ deleted between the attempts leaves no trace, and is still written.
 
 **Cost.** Such an amendment needs a new key, as does one of a document with a gap that the first attempt had not filled.
 
-**Test.** The two `test_repeated_amendment_keeps_...` in `tests/api/test_repeated_changes.py`.
+**Test.** The three `test_repeated_amendment_keeps_...` in `tests/api/test_repeated_changes.py`. Of these,
+`test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end` shows the open case, and is an expected failure.

@@ -58,6 +58,11 @@ def change_by_filter(cluster, path, document_id, **fields):
     return cluster.client.send_request("POST", path, body).expect_json()
 
 
+def wait_for_document_lock(cluster, document_id):
+    # A refused line waits for the document's lock, and changes nothing.
+    assert write_documents(cluster, make_document(document_id, ["Text."], document="other"))["errors"]
+
+
 def interrupt_amendment(cluster, *line_metadata):
     """Return a document's ID, and the request that has left it a mixture."""
 
@@ -69,8 +74,7 @@ def interrupt_amendment(cluster, *line_metadata):
         lines = [make_document(document_id, NEW_CLAUSES, note=NOTE, **fields) for fields in line_metadata]
         request = Request(cluster, "/v1/documents", *lines)
         request.abandon_when(lambda: get_text(cluster, document_id, 0) == NEW_CLAUSES[0])
-        # A refused line waits for the document's lock, and changes nothing.
-        assert write_documents(cluster, make_document(document_id, ["Text."], document="other"))["errors"]
+        wait_for_document_lock(cluster, document_id)
         return get_text(cluster, document_id, LAST_INDEX) == OLD_CLAUSES[LAST_INDEX] and (
             document_id,
             request,
@@ -224,6 +228,29 @@ def test_repeated_amendment_keeps_a_later_delete_of_a_pending_passage(cluster):
     cluster.client.delete_passage(f"{document_id}#{LAST_INDEX}")
     assert [error["status"] for error in request.send().expect_json()["errors"]] == [409]
     assert get_text(cluster, document_id, LAST_INDEX) is None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a deleted passage beyond the old end looks like one that the amendment adds",
+)
+def test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end(cluster):
+    def try_interruption():
+        document_id = uuid.uuid4().hex
+        write_documents(cluster, make_document(document_id, ["Old."]))
+        request = Request(cluster, "/v1/documents", make_document(document_id, NEW_CLAUSES, note=NOTE))
+        request.abandon_when(lambda: get_text(cluster, document_id, 0) == NEW_CLAUSES[0])
+        wait_for_document_lock(cluster, document_id)
+        return get_text(cluster, document_id, LAST_INDEX) is None and (document_id, request)
+
+    document_id, request = wait_until(try_interruption, "an amendment is interrupted")
+    cluster.client.put_passage(f"{document_id}#{LAST_INDEX}", "Edited.", {"document": document_id})
+    cluster.client.delete_passage(f"{document_id}#{LAST_INDEX}")
+    assert get_text(cluster, document_id, LAST_INDEX) is None
+    assert [error["status"] for error in request.send().expect_json()["errors"]] in ([], [409])
+    if get_text(cluster, document_id, LAST_INDEX) is not None:
+        pytest.fail(f"the repetition wrote the deleted passage {LAST_INDEX}")
 
 
 @pytest.mark.xfail(strict=True, reason="a group marks all its documents as unfinished before its first write")
