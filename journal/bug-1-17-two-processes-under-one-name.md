@@ -43,3 +43,7 @@ not noticed.
 
 `test_replacement_of_a_paused_node_forms_no_second_majority` in `tests/cluster/test_node_names.py`, whose variant with a current copy is an expected
 failure. The simulator checks each activation for a surviving read quorum.
+
+`test_majority_replaced_by_outdated_copies_gives_no_outdated_answer`, in the same file, is the expected failure for outdated copies.
+One replaced node is paused, and the other is only partitioned. With both paused, the replacements acknowledged a delete too, but the resumed
+pair gave no outdated answer within 20 s: a majority that was paused as a whole waits for a controller or for the other in-sync replicas.

@@ -4,8 +4,10 @@ import contextlib
 import os
 import shutil
 import signal
+import time
 
 import pytest
+from support.proxy import TcpProxy
 from support.recovery import (
     NODES,
     assert_passage_ids,
@@ -114,3 +116,61 @@ def test_replacement_of_a_paused_node_forms_no_second_majority(start_cluster, di
     wait_for_blocked_shards(cluster, "unblock_command", "driftless nodes remove node-1 --lost")
     cluster.run_command("nodes", "remove", "node-1", "--lost")
     assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="outdated copies look like rolled-back disks once every in-sync node has restarted",
+)
+def test_majority_replaced_by_outdated_copies_gives_no_outdated_answer(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1)
+    replaced_names, directory = NODES[1:], cluster.directory / "replacement"
+    with contextlib.ExitStack() as stack:
+        proxies = {
+            name: stack.enter_context(TcpProxy(f"127.0.0.1:{cluster.get_process(name)['ports'][0]}"))
+            for name in ("controller-0", *NODES)
+        }
+        cluster.kill_processes(*NODES, "gateway-1")
+        for name in (*NODES, "gateway-1"):
+            original_argv = cluster.get_process(name)["argv"]
+            set_argument(cluster, name, "--controllers", proxies["controller-0"].address)
+            if name in NODES:
+                set_argument(cluster, name, "--advertise", proxies[name].address)
+            cluster.start_processes(name)
+            cluster.update_process(name, argv=original_argv)  # Its next process uses no proxy.
+        cluster.wait_until_verified()
+        write_passages(cluster, "old")
+        copy_disks(cluster, directory, replaced_names)
+        write_passages(cluster, "later")
+        cluster.wait_until_verified()
+
+        # node-2 is only partitioned, because a majority that was paused as a whole waits for a controller.
+        paused_pid = cluster.get_process("node-1")["pid"]
+        cluster.pause_processes("node-1", "gateway-1")
+        for proxy in proxies.values():
+            proxy.is_disconnected = True
+        cluster.kill_processes("node-0")
+        cluster.start_processes("node-0")
+        for name in replaced_names:
+            stack.enter_context(replace_paused_node(cluster, name, directory / name))
+        wait_until(
+            lambda: all(cluster.read_log(name).count("opened with") >= 3 for name in NODES),
+            "the third process of each node has opened its replica",
+        )
+        response = cluster.client.send_request("DELETE", "/v1/passages/old0")
+        if response.status == 503:
+            return  # Without an acknowledged write, the replaced majority is not outdated.
+        response.expect_json()
+
+        # The replaced processes reach each other, but no process that knows of the delete.
+        cluster.kill_processes("controller-0", "gateway-0", *NODES)
+        for name in replaced_names:
+            proxies[name].is_disconnected = False
+        os.kill(paused_pid, signal.SIGCONT)
+        cluster.resume_processes("gateway-1")
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline:
+            if cluster.get_client(1).send_request("GET", "/v1/passages/old0").status == 200:
+                pytest.fail("the replaced majority served a deleted passage")
+            time.sleep(0.1)
