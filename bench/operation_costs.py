@@ -89,6 +89,7 @@ def main() -> None:
             figures = measure_writes(binary, directory, port)
             # The added passages are outside the corpus, so the answers cannot be checked against it.
             search_arguments = [
+                f"--url=http://127.0.0.1:{port}",  # `bench run` of 183e2a3 ignores DRIFTLESS_URL.
                 "--find-capacity",
                 "--rate=6000",
                 "--duration=3",
