@@ -77,23 +77,30 @@ def test_up_changes_fault_injection_of_running_cluster(start_cluster):
     cluster.client.send_request("POST", "/v1/faults", fault).expect_error(403)
 
 
-@pytest.mark.xfail(reason="the nodes relay the heartbeats, so this proxy does not cut the gateway off")
-def test_up_waits_for_gateway_that_has_not_reached_restarted_controller(start_cluster):
-    cluster = start_cluster(controllers=1)
-    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
-        argv = cluster.get_process("gateway-1")["argv"]
-        argv[argv.index("--controllers") + 1] = proxy.address
-        cluster.kill_processes("gateway-1")
-        cluster.update_process("gateway-1", argv=argv)
+@pytest.mark.parametrize("can_relay", [False, True])
+def test_up_waits_for_gateway_that_has_not_reached_restarted_controller(start_cluster, can_relay):
+    cluster = start_cluster(controllers=1, nodes=1)
+    with (
+        TcpProxy(cluster.get_process("controller-0")["address"]) as controller_proxy,
+        TcpProxy(cluster.get_process("node-0")["address"]) as node_proxy,
+    ):
+        gateway_argv = cluster.get_process("gateway-1")["argv"]
+        gateway_argv[gateway_argv.index("--controllers") + 1] = controller_proxy.address
+        node_argv = [*cluster.get_process("node-0")["argv"], "--advertise", node_proxy.address]
+        cluster.stop_all()
+        cluster.update_process("gateway-1", argv=gateway_argv)
+        cluster.update_process("node-0", argv=node_argv)
         cluster.start_all()
 
-        proxy.pause()
+        controller_proxy.pause()
+        if not can_relay:
+            node_proxy.disconnected_pid = cluster.get_process("gateway-1")["pid"]
         command = [BINARY, "cluster", "up", "--directory", cluster.directory, "--disable-fault-injection"]
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as up:
-            has_waited = any("gateway-1 has not reached the active controller" in line for line in up.stderr)
-            proxy.resume()
+            has_waited = any(line.startswith("waiting: gateway-1") for line in up.stderr)
+            node_proxy.disconnected_pid = None
             up.communicate()
-        assert has_waited and up.returncode == 0
+        assert (can_relay or has_waited) and up.returncode == 0
         fault = {"kind": "jitter", "shard": 0, "magnitude": 1e-7}
         cluster.get_client(1).send_request("POST", "/v1/faults", fault).expect_error(403)
 

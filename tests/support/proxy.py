@@ -4,11 +4,18 @@ import contextlib
 import select
 import socket
 import socketserver
+import subprocess
 import threading
 import time
 
 
 class ForwardingHandler(socketserver.BaseRequestHandler):
+    def is_disconnected(self):
+        if pid := self.server.disconnected_pid:
+            ports = f"sport = :{self.client_address[1]} and dport = :{self.server.server_address[1]}"
+            return f"pid={pid}," in subprocess.check_output(["ss", "-Htnp", ports], text=True)
+        return self.server.is_disconnected
+
     def handle(self):
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
             peers = {self.request: upstream, upstream: self.request}
@@ -16,7 +23,7 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
             while True:
                 source = select.select(list(peers), [], [])[0][0]
                 self.server.is_forwarding.wait()
-                if self.server.is_disconnected or not (data := source.recv(65536)):
+                if self.is_disconnected() or not (data := source.recv(65536)):
                     return
                 if source is upstream and loss_epoch != self.server.loss_epoch:
                     return
@@ -38,6 +45,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.is_forwarding = threading.Event()
         self.loss_epoch = self.silence_epoch = 0
         self.is_disconnected = False  # While set, every connection closes instead of forwarding.
+        self.disconnected_pid = None  # The same, for the connections of one process.
         self.response_bytes_per_s = None  # Limits the responses on each connection.
         self.resume()
 
