@@ -22,17 +22,22 @@ constexpr std::chrono::minutes kLogInterval{1};
 // connections, clients react by opening more connections, and the server never recovers.
 constexpr Duration kMaxHandshakeInterval = std::chrono::milliseconds(40);
 
-// Leaves a quarter of the process's descriptors to its files and its other connections, and up to half of
-// few.
-size_t get_connection_limit() {
+// Both listeners together, with their unfinished TLS handshakes, leave a quarter of the process's descriptors
+// to its files and its other connections, and up to half of few.
+size_t get_connection_limit(HttpListenerKind kind) {
   const size_t limit = get_descriptor_limit();
-  return std::min(limit - std::clamp(kReservedDescriptorCount, limit / 4, limit / 2), kMaxConnectionCount);
+  const size_t http_count = limit - std::clamp(kReservedDescriptorCount, limit / 4, limit / 2);
+  const size_t metrics_count = limit / 16;
+  const size_t handshake_count = 2 * (limit / 16);  // Listener enforces a sixteenth for each port.
+  return std::min(
+      kind == HttpListenerKind::kMetrics ? metrics_count : http_count - metrics_count - handshake_count,
+      kMaxConnectionCount);
 }
 
 // The sessions of one loop. Used on that loop's thread only.
 class SessionList {
  public:
-  explicit SessionList(size_t loop_count) : loop_count_(loop_count) {}
+  SessionList(HttpListenerKind kind, size_t loop_count) : kind_(kind), loop_count_(loop_count) {}
 
   static Task<void> run_session(std::shared_ptr<SessionList> list, std::shared_ptr<HttpSession> session) {
     const auto entry = list->sessions_.insert(list->sessions_.end(), session);
@@ -53,7 +58,7 @@ class SessionList {
  private:
   // Closes the session that has waited longest for a request. If all others are busy, that is the newest.
   void enforce_connection_limit() {
-    const size_t connection_limit = get_connection_limit();
+    const size_t connection_limit = get_connection_limit(kind_);
     if (sessions_.size() * loop_count_ <= connection_limit) {
       return;
     }
@@ -67,11 +72,13 @@ class SessionList {
     if (const TimePoint now = Clock::now(); now >= next_log_time_) {
       next_log_time_ = now + kLogInterval;
       spdlog::warn(
-          "closing idle HTTP connections: the limit is {} (up to 3/4 of the limit on open files, at most {})",
+          "closing idle HTTP connections: the limit is {} (this port's share of the limit on open files, at "
+          "most {})",
           connection_limit, kMaxConnectionCount);
     }
   }
 
+  const HttpListenerKind kind_;
   const size_t loop_count_;
   std::list<std::weak_ptr<HttpSession>> sessions_;
   TimePoint next_log_time_;
@@ -95,10 +102,10 @@ HttpServer::HttpServer(std::vector<EventLoop*> loops, HttpHandler handler, TlsCo
 
 HttpServer::~HttpServer() = default;
 
-Result<std::string> HttpServer::listen(const std::string& address) {
+Result<std::string> HttpServer::listen(const std::string& address, HttpListenerKind kind) {
   std::vector<std::shared_ptr<SessionList>> session_lists;
   for (EventLoop* loop : state_->loops) {
-    session_lists.push_back(std::make_shared<SessionList>(state_->loops.size()));
+    session_lists.push_back(std::make_shared<SessionList>(kind, state_->loops.size()));
     loop->post_periodically(kTimeoutCheckInterval,
                             [list = session_lists.back()] { list->close_timed_out_sessions(); });
   }

@@ -25,6 +25,9 @@ using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const Htt
 // response to send. head may be incomplete, and is valid only during the call.
 using HttpRefusalHandler = std::function<Task<HttpResponse>(const HttpRequest& head, HttpResponse refusal)>;
 
+// Selects a listener's share of the file descriptors. A process has at most one listener of each kind.
+enum class HttpListenerKind { kApi, kMetrics };
+
 // Spreads connections over the loops, in proportion to how often each is listed. It answers 413 itself for a
 // body above its limit, which is at most kMaxRequestBodyBytes, and 429 when requests or responses exceed
 // their memory budget. It closes the connections of slow clients when a budget runs low, and idle ones when
@@ -38,7 +41,8 @@ class HttpServer {
   ~HttpServer();
 
   // Binds "host:port" and returns the bound address. Port 0 selects a free port.
-  [[nodiscard]] Result<std::string> listen(const std::string& address);
+  [[nodiscard]] Result<std::string> listen(const std::string& address,
+                                           HttpListenerKind kind = HttpListenerKind::kApi);
 
  private:
   struct State;

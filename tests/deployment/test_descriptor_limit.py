@@ -3,7 +3,10 @@
 import contextlib
 import resource
 import socket
+from urllib.parse import urlsplit
 
+from support.client import Client
+from support.recovery import set_argument
 from support.secured import SecuredCluster
 from support.waiting import wait_until
 
@@ -51,3 +54,20 @@ def test_unfinished_handshakes_yield_their_descriptors(start_cluster):
             stack.enter_context(socket.create_connection(address))
         secured.connect(secured.admin_secret).put_passage("a", "audit rights")
     assert "Too many open files" not in secured.cluster.read_log("gateway-0")
+
+
+def test_both_http_listeners_together_leave_descriptors(start_cluster):
+    cluster = start_cluster(shards=1, gateways=2)
+    cluster.kill_processes("gateway-0", "gateway-1")
+    api_url, metrics_url = map(urlsplit, cluster.urls)
+    set_argument(cluster, "gateway-0", "--metrics-listen", metrics_url.netloc)
+    cluster.start_processes("gateway-0")
+    wait_until(cluster.can_write_all_shards, "the gateway writes")
+    with limit_descriptors(cluster, "gateway-0", 256), contextlib.ExitStack() as stack:
+        for url in (api_url, metrics_url):
+            for _ in range(200):
+                stack.enter_context(socket.create_connection((url.hostname, url.port)))
+        for url in cluster.urls:
+            assert Client(url, timeout_s=20).send_request("GET", "/metrics").status == 200
+        Client(cluster.urls[0]).put_passage("a", "audit rights")
+    assert "Too many open files" not in cluster.read_log("gateway-0")

@@ -161,7 +161,8 @@ Status serve_until_terminated(const ServerOptions& options) {
   HttpServer server({&loop}, serve_metrics, *tls);
   Status status;
   if (!options.metrics_address.empty()) {
-    status = server.listen(options.metrics_address).map([](const std::string& /*address*/) {});
+    status = server.listen(options.metrics_address, HttpListenerKind::kMetrics)
+                 .map([](const std::string& /*address*/) {});
   }
   if (status) {
     spdlog::info("{} is running", options.name);
