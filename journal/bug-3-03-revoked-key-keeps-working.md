@@ -58,6 +58,17 @@ outdated disks, that etcd is not restored while a voter's disk is outdated (2), 
 - With most nodes down, a gateway keeps its lease across a controller outage of 4 s, instead of 10 s.
 - Keys can be changed only once the shards are placed.
 
+## Still open: less availability than `183e2a3` promised
+
+That release promised a lease from a controller or half of the nodes, and that a member certificate works without one. Three cases get a 503
+instead. Each has an expected-failure test.
+
+| Case | Why it stays | Test |
+|---|---|---|
+| The half includes a node that restarted without a controller. | The gateway sees the same replies as in `test_revocation_holds_with_an_outdated_disk`. An even number of voters would allow a little more within the fault model, but with two voters one old disk would then revive a key. | `test_half_of_the_nodes_renew_a_lease_although_one_has_restarted` |
+| A controller returns after over 4 s, while most nodes are down. | Another controller may have acknowledged a revocation meanwhile, and etcd may have been restored since. | `test_returning_controller_renews_a_lease_without_the_nodes` |
+| A member certificate puts a passage. | The put could remove a wall that the gateway does not know. One that creates a passage or keeps its metadata would be safe, but the shard would have to decide that, which was not built. | `test_member_certificate_can_put_without_a_lease` |
+
 ## Tests
 
 `tests/security/test_key_quorums.py` and `tests/unit/gateway/key_quorum_test.cpp`. The seeded simulator has no gateways and no keys.

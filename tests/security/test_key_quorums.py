@@ -184,3 +184,27 @@ def test_revocation_succeeds_once_most_nodes_are_declared_lost(start_cluster):
     wait_until(lambda: cluster.run_command(*command, check=False).returncode == 0, "the nodes are lost")
     revoke_former_key(admin)
     wait_for_access_status(former, 401)
+
+
+def mark_missing_lease(reason):
+    return pytest.mark.xfail(strict=True, raises=TimeoutError, reason=reason)
+
+
+@mark_missing_lease("a restarted node cannot prove that its disk is current")
+def test_half_of_the_nodes_renew_a_lease_although_one_has_restarted(start_cluster):
+    cluster = start_cluster()
+    admin, _ = create_clients(cluster)
+    cluster.kill_processes(*cluster.list_names("controller", "etcd"), "node-1", "node-2")
+    cluster.start_processes("node-1")
+    time.sleep(LEASE_S)
+    wait_until(lambda: get_access_status(admin) == 200, "two nodes renew the lease", timeout_s=10)
+
+
+@mark_missing_lease("a returning controller cannot prove that etcd was not restored")
+def test_returning_controller_renews_a_lease_without_the_nodes(start_cluster):
+    cluster = start_cluster(controllers=1)
+    admin, _ = create_clients(cluster)
+    cluster.kill_processes("controller-0", "node-1", "node-2")
+    time.sleep(2 * LEASE_S)
+    cluster.start_processes("controller-0")
+    wait_until(lambda: get_access_status(admin) == 200, "the controller renews the lease", timeout_s=15)

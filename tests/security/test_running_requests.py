@@ -87,3 +87,13 @@ def test_put_with_a_member_certificate_keeps_a_wall_that_its_gateway_missed(star
         cluster.resume_processes("gateway-1")
         member.send_request("PUT", "/v1/passages/a", {"text": "exposed"}).expect_error(409, 503)
         assert not walled.get_passage("a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a lease, the walls are unknown")
+def test_member_certificate_can_put_without_a_lease(start_cluster):
+    secured = SecuredCluster(cluster := start_cluster(tls=True, controllers=1, shards=3, replicas=1))
+    member = secured.connect_as_member(cluster.get_process("gateway-0")["ports"][0])
+    cluster.kill_processes("controller-0", "node-1", "node-2")
+    wait_for_access_status(secured.admin, 503)
+    lines = encode_json_lines([{"id": str(index), "text": "notice"} for index in range(30)])
+    assert b"cannot verify that its API keys" not in member.send_request("POST", "/v1/bulk", lines).body
