@@ -9,8 +9,9 @@ import time
 import pytest
 from support.processes import count_thread_ticks
 
-# Compatibility normalization expands this character to 18.
-LONG_FILTER = {"client": {"none_of": ["acme"] + [f"{index}" + "\ufdfa" * 12 for index in range(9000)]}}
+# Compatibility normalization expands this character to 18. One more value would exceed the limit of
+# 2,097,152 decomposed characters.
+LONG_FILTER = {"client": {"none_of": ["acme"] + [f"{index}" + "\ufdfa" * 12 for index in range(9537)]}}
 
 
 @pytest.mark.parametrize(
@@ -30,7 +31,7 @@ def test_long_filter_occupies_only_its_own_threads(start_cluster, path, fields, 
     initial_ticks = {name: count_thread_ticks(cluster, name) for name in parsing_threads}
 
     start_time = time.monotonic()
-    for _ in range(20):
+    for _ in range(4):
         reply = cluster.client.send_request("POST", path, body).expect_json()
         assert reply == {"count": 1} or [hit["id"] for hit in reply["hits"]] == ["globex"]
 

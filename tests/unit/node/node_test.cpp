@@ -24,13 +24,31 @@ void write_numbered_passages(TestCluster& cluster, int count) {
   }
 }
 
+// Scans with the default objective. Like a gateway, it repeats the scan with the search's age if the fence of
+// a shard other than failed_shard is late, but only for 800 ms, after which a default search is refused.
+auto scan_shards(TestCluster& cluster, int node, proto::ScanRequest request,
+                 std::optional<uint32_t> failed_shard = std::nullopt) {
+  const TimePoint start_time = Clock::now();
+  while (true) {
+    auto reply = cluster.call<proto::ScanResponse>(node, request).value().replies(0);
+    const Duration age = Clock::now() - start_time;
+    const bool is_delayed = std::ranges::any_of(reply.excluded(), [&](const auto& exclusion) {
+      return exclusion.shard() != failed_shard && exclusion.reason() == proto::EXCLUSION_DELAYED;
+    });
+    if (!is_delayed || age >= std::chrono::milliseconds(800)) {
+      return reply;
+    }
+    request.set_search_age_us(age / std::chrono::microseconds(1));
+  }
+}
+
 // Returns the IDs of the hits, concatenated in their order.
 std::string scan_ids(TestCluster& cluster, int node, std::string_view query,
                      const std::vector<uint32_t>& shards) {
-  const auto response = cluster.call<proto::ScanResponse>(node, cluster.make_scan(query, shards)).value();
-  EXPECT_THAT(response.replies(0).excluded(), IsEmpty());
+  const auto response = scan_shards(cluster, node, cluster.make_scan(query, shards));
+  EXPECT_THAT(response.excluded(), IsEmpty());
   std::string ids;
-  for (const proto::ScanHit& hit : response.replies(0).hits()) {
+  for (const proto::ScanHit& hit : response.hits()) {
     EXPECT_GT(hit.text_bytes(), 0);
     ids += hit.id();
   }
@@ -81,7 +99,7 @@ TEST(NodeTest, refuses_invalid_requests_without_applying_them) {
   EXPECT_EQ(cluster.get_text(0, 0, "a").value(), "");
 
   proto::ScanRequest scan = cluster.make_scan("indemnity", {0, 7});
-  const auto response = cluster.call<proto::ScanResponse>(0, scan).value().replies(0);
+  const auto response = scan_shards(cluster, 0, scan);
   ASSERT_EQ(response.excluded_size(), 1);
   EXPECT_EQ(response.excluded(0).shard(), 7);
   scan.mutable_queries(0)->set_filter_number(1);
@@ -144,8 +162,7 @@ TEST(NodeTest, serves_healthy_shards_while_another_has_no_majority) {
   EXPECT_EQ(scan_ids(cluster, 0, "audit", {0, 1}), "bc");
   cluster.stop_node(2);
   cluster.stop_node(3);
-  const auto response =
-      cluster.call<proto::ScanResponse>(0, cluster.make_scan("audit", {0, 1})).value().replies(0);
+  const auto response = scan_shards(cluster, 0, cluster.make_scan("audit", {0, 1}), /*failed_shard=*/1);
   ASSERT_EQ(response.hits_size(), 1);
   EXPECT_EQ(response.hits(0).id(), "c");
   ASSERT_EQ(response.excluded_size(), 1);

@@ -211,7 +211,6 @@ proto::ScanRequest TestCluster::make_scan(std::string_view query, const std::vec
   request.set_space(to_underlying(get_space()));
   request.mutable_shards()->Add(shards.begin(), shards.end());
   request.set_timeout_ms(20'000);
-  request.set_objective_us(2'000'000);  // By default, a shard whose fence takes 20 ms is left out.
   proto::ScanQuery& scan_query = *request.add_queries();
   scan_query.set_k(10);
   scan_query.set_text_count(10);

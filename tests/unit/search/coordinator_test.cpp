@@ -236,7 +236,7 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
     EXPECT_GE(total_delays[request.query], request.timeout / 2) << request.query;
     ++refusal_count;
   }
-  EXPECT_LE(refusal_count, GetParam() ? 750 : 50);  // A wide search has more calls that can be late.
+  EXPECT_LE(refusal_count, GetParam() ? 100 : 35);  // A wide search has more calls that can be late.
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
