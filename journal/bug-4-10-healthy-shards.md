@@ -25,12 +25,23 @@
 | Move, only its part with one replica | | 4 failures in 7 | 6 passes |
 | Saturation | pass | pass, pass, pass, **fail**, pass | |
 
+Each script then ran five more times on `5f9e8d0`, which has all of these fixes. Two ran at a time on three cores that other tests also used, and the
+load average of the 32 cores was 12 to 27:
+
+| Trigger | Runs |
+|---|---|
+| Paused gateway | 5 passes |
+| Idle-class worker | 5 passes |
+| Move | 5 passes |
+| Saturation | 5 passes |
+
 **Cost.** [repair-throttle.md](repair-throttle.md) measured a p99 of 24 to 32 ms during a repair at nice 10, and 10 to 14 ms in the idle class. A
 starved gateway takes longer to notice a dead node.
 
 **Still open.** The failed run under saturation had one partial answer. Its nodes shared one core at nice 19 with busy processes, so the likely cause
 is that they were silent for a second. A gateway cannot tell that from a frozen machine. Asking the controller would not help, because it also
 judges by silence, and a longer timeout only moves the limit while it lengthens the 429s after a real failure. Neither was built.
+Waiting until each search's own deadline was rejected too: with one frozen machine, every search would take its whole timeout.
 
 **Test.** `tests/search/test_healthy_shards.py`, with an expected failure for a starved node. `tests/unit/search/coordinator_test.cpp` has the pause and
 the added replica, and `tests/unit/gateway/search_test.cpp` the end of a move. The workers' stall is random, so a test checks their class.
