@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from support.binary import run_driftless
+from support.client import Client
 from support.recovery import set_argument
 from support.waiting import wait_until
 
@@ -24,19 +25,63 @@ def read_peak_bytes(cluster, name):
     return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
 
-@pytest.mark.parametrize("character", ["\u4e2d", mark_bug("\ufdfa", "17.1")])
-def test_metadata_takes_bounded_node_memory(start_cluster, character):
+@pytest.mark.parametrize(("character", "length"), [("\u4e2d", 5000), ("\ufdfa", 5000), ("\ufdfa", 500)])
+def test_metadata_takes_bounded_node_memory(start_cluster, character, length):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     initial_bytes = read_peak_bytes(cluster, "node-0")
     cluster.client.send_bulk(
-        [{"id": str(i), "text": "x", "metadata": {"f": str(i) + character * 5000}} for i in range(520)]
+        [
+            {"id": str(i), "text": "x", "metadata": {"f": str(i) + character * length}}
+            for i in range(2_600_000 // length)
+        ]
     )
     growth_mib = (read_peak_bytes(cluster, "node-0") - initial_bytes) >> 20
     print(f"{character!a} node {growth_mib=} processor_s={read_processor_seconds(cluster, 'node-0')}")
     assert growth_mib < 120  # 16 times the body.
 
 
-@pytest.mark.parametrize("character", ["\u4e2d", mark_bug("\ufdfa", "17.2")])
+def test_metadata_is_limited_by_its_decomposed_length(start_cluster):
+    client = start_cluster(shards=1, controllers=1, gateways=1).client
+    metadata = {"f": "\ufdfa" * 17}
+    client.put_passage("a", "x", metadata)
+    for refused in ({"f": "\ufdfa" * 18}, {"\ufdfa" * 18: 1}, {"f": ["\u3316"] * 100}):
+        for method, path, body in [
+            ("PUT", "/v1/passages/a", {"text": "x", "metadata": refused}),
+            ("POST", "/v1/update", {"filter": metadata, "set": refused}),
+        ]:
+            response = client.send_request(method, path, body)
+            assert response.status == 400 and b"Unicode decomposition" in response.body
+    assert client.get_passage("a")["metadata"] == metadata
+
+
+def test_only_a_restore_accepts_metadata_beyond_the_decomposed_limit(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    passage = {"id": "a", "text": "x", "metadata": {"f": "\ufdfa" * 5000}}
+    restorer = Client(cluster.urls[0], headers={"Driftless-Restore-Attempt": "1"})
+    restorer.send_request("POST", "/v1/bulk", passage)
+    assert not cluster.client.get_passage("a")
+    cluster.client.send_request("POST", "/v1/restore/begin?backup=1&attempt=1&resume=0").expect_json()
+    assert not restorer.send_request("POST", "/v1/bulk", passage).expect_json()["errors"]
+    cluster.client.send_request("POST", "/v1/restore/finish?attempt=1").expect_json()
+
+    cluster.run_command("backup", tmp_path / "backup")
+    target = start_cluster(shards=1, controllers=1, gateways=1)
+    target.run_command("restore", tmp_path / "backup")
+    assert target.client.get_passage("a")["metadata"] == passage["metadata"]
+
+
+def test_oversized_metadata_is_refused_before_it_is_decomposed(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    initial_bytes = read_peak_bytes(cluster, "gateway-0")
+    client = Client(cluster.urls[0], headers={"Date-Order": "signed=dmy"})
+    text = "1/2/2024 " + "\ufdfa" * 690_000
+    for metadata in ({"f": text}, {text: "1/2/2024"}):
+        body = json.dumps({"text": "x", "metadata": metadata}, ensure_ascii=False).encode()
+        client.send_request("PUT", "/v1/passages/a", body).expect_error(400)
+        assert (read_peak_bytes(cluster, "gateway-0") - initial_bytes) >> 20 < 80
+
+
+@pytest.mark.parametrize("character", ["\u4e2d", "\ufdfa"])
 def test_removed_field_name_takes_bounded_gateway_memory(start_cluster, character):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     cluster.client.put_passage("a", "x", {"a": 1})

@@ -76,6 +76,7 @@ Status restore_passages(GatewayClient& client, const RestoreOptions& options, co
   // A later line of the backup may stem from an update that removed a field.
   load_options.may_remove_walls = true;
   load_options.skips_invalid_lines = options.skips_invalid_lines;
+  load_options.is_restore = true;
   load_options.extra_headers.emplace_back(kRestoreAttemptHeader, std::to_string(attempt_id));
   for (const BackupFile& file : manifest.passage_files) {
     load_options.files.push_back(options.directory / file.name);

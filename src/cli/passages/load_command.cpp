@@ -110,7 +110,8 @@ class FileLoader {
     const uint64_t previous_count = submitted_count_;
     bool has_valid_line = false;
     const PassageSyntax syntax{.ignored_fields = options_.ignored_fields,
-                               .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes};
+                               .max_text_bytes = options_.has_documents ? kMaxDocumentBytes : kMaxTextBytes,
+                               .is_restore = options_.is_restore};
     return visit_file_lines(file, [&](const InputLine& line) -> Status {
       count_submission(line.file_offset);
       const BulkSender::LineLocation location{file, line.number};

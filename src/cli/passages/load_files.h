@@ -15,6 +15,7 @@ struct FileLoadOptions {
   std::string date_order;  // The input of parse_date_order().
   bool may_remove_walls = false;
   bool skips_invalid_lines = false;  // A line that cannot be parsed then does not fail the load.
+  bool is_restore = false;           // As in PassageSyntax.
   HttpHeaders extra_headers;
   bool has_documents = false;
   bool allows_source_change = false;   // See kSourceChangeHeader.

@@ -308,7 +308,7 @@ bool Filter::matches(std::span<const FieldAttributes> fields) const {
 }
 
 Result<Filter> parse_filter(const json::value& value) {
-  DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length(value));
+  DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length("filter", value));
   return FilterBuilder(/*is_from_client=*/true).build_filter(value);
 }
 

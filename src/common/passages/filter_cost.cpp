@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxDecompositionLength = 18;
 constexpr size_t kMaxCharactersPerByte = 6;
 constexpr size_t kMaxDecomposedFilterLength = kMaxJsonBodyBytes;
+constexpr size_t kMaxMetadataExpansion = 256;
 
 size_t get_decomposition_length(int32_t code_point) {
   std::array<int32_t, kMaxDecompositionLength> parts;
@@ -72,11 +73,23 @@ size_t estimate_filter_bytes(std::string_view json_text) {
   return std::max(json_text.size(), character_count);
 }
 
-Status check_decomposed_length(const boost::json::value& filter) {
-  if (const size_t length = count_value_characters(filter); length > kMaxDecomposedFilterLength) {
+Status check_decomposed_length(std::string_view field_name, const boost::json::value& value) {
+  if (const size_t length = count_value_characters(value); length > kMaxDecomposedFilterLength) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "filter has {} characters after Unicode decomposition (NFKD), the limit is {}", length,
-                      kMaxDecomposedFilterLength);
+                      "{} has {} characters after Unicode decomposition (NFKD), the limit is {}", field_name,
+                      length, kMaxDecomposedFilterLength);
+  }
+  return {};
+}
+
+Status check_metadata_expansion(std::string_view metadata) {
+  const size_t max_length = metadata.size() + kMaxMetadataExpansion;
+  if (const size_t length = count_decomposed_characters(metadata); length > max_length) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "metadata has {} characters after Unicode decomposition (NFKD), the limit for its {} bytes "
+        "is {}; write ligatures such as U+FDFA as letters",
+        length, metadata.size(), max_length);
   }
   return {};
 }

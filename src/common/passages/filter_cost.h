@@ -1,5 +1,5 @@
-// Bounds the work of parsing a filter. It depends on the length of the text after Unicode decomposition,
-// which turns the 3 bytes of U+FDFA into 18 characters.
+// Bounds the work of parsing a filter and of indexing metadata. It depends on the length of the text after
+// Unicode decomposition, which turns the 3 bytes of U+FDFA into 18 characters.
 #pragma once
 
 #include <boost/json/fwd.hpp>
@@ -12,7 +12,11 @@ namespace driftless {
 // Returns the size of json_text for a comparison with kMaxInlineFilterBytes. json_text may be invalid.
 size_t estimate_filter_bytes(std::string_view json_text);
 
-// Fails if the decomposed field names and strings of filter have more characters than a body can have bytes.
-[[nodiscard]] Status check_decomposed_length(const boost::json::value& filter);
+// Fails if the decomposed field names and strings of value have more characters than a body can have bytes.
+// The error calls it field_name.
+[[nodiscard]] Status check_decomposed_length(std::string_view field_name, const boost::json::value& value);
+
+// Fails if decomposed metadata has far more characters than metadata has bytes, by which writes are admitted.
+[[nodiscard]] Status check_metadata_expansion(std::string_view metadata);
 
 }  // namespace driftless

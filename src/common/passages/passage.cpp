@@ -4,6 +4,7 @@
 
 #include "common/json.h"
 #include "common/limits.h"
+#include "common/passages/filter_cost.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -136,6 +137,12 @@ bool is_metadata_value(const json::value& value) {
 
 Status append_member(std::string& output, std::string_view field, const json::value& value,
                      const DateOrderRules& date_order) {
+  // apply_date_order() decomposes field.
+  if (field.size() > kMaxMetadataBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata has a field name of {} bytes, the limit is {} (16 KiB)", field.size(),
+                      kMaxMetadataBytes);
+  }
   const auto rewritten = apply_date_order(field, value, date_order);
   DRIFTLESS_RETURN_IF_ERROR(rewritten);
   output += output.empty() ? '{' : ',';
@@ -211,6 +218,7 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
         "metadata has {} bytes, the limit is {} (16 KiB); it includes every field but id and text",
         output.size(), kMaxMetadataBytes);
   }
+  DRIFTLESS_RETURN_IF_ERROR(syntax.is_restore ? Status() : check_metadata_expansion(output));
   return output;
 }
 

@@ -39,6 +39,7 @@ struct PassageSyntax {
   size_t max_text_bytes = kMaxTextBytes;
   DateOrderRules date_order{DateOrder::kKeep};
   bool allows_id_list = false;  // And the field possible_duplicates beside such a list.
+  bool is_restore = false;      // Stored metadata is exempt from check_metadata_expansion().
 };
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.

@@ -52,7 +52,8 @@ Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& r
   DRIFTLESS_RETURN_IF_ERROR(refuse_write_condition(request));
   return parse_write_origin(request)
       .and_then([&](const WriteOrigin& origin) {
-        return plan_bulk(request.http.body, (*topology)->shards.size(), origin);
+        return plan_bulk(request.http.body, (*topology)->shards.size(), origin,
+                         /*is_restore=*/!find_header(request.http.headers, kRestoreAttemptHeader).empty());
       })
       .and_then(std::bind_front(add_restore_attempt, std::cref(request)));
 }

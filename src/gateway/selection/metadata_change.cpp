@@ -2,6 +2,7 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "common/passages/filter_cost.h"
 
 namespace driftless {
 
@@ -24,6 +25,7 @@ Result<MetadataChange> MetadataChange::parse(const json::object& fields, const W
       return make_error(ErrorCode::kInvalidArgument, "remove is {}: expected a list of field names",
                         abbreviate_json(*removals));
     }
+    DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length("remove", *removals));
     for (const json::value& field : removals->get_array()) {
       DRIFTLESS_RETURN_IF_ERROR(change.add_field(field.get_string()));
     }

@@ -23,9 +23,10 @@ size_t get_payload_bytes(const Passage& passage) {
   return passage.id.size() + passage.text.size() + passage.metadata.size();
 }
 
-Status plan_line(BulkPlan& plan, const InputLine& input, const WriteOrigin& origin,
+Status plan_line(BulkPlan& plan, const InputLine& input, const WriteOrigin& origin, bool is_restore,
                  const Filter& mandatory_filter, const std::optional<IdentifiedLine>& identified) {
-  Result<PassageLine> line = parse_passage_line(input.text, {.date_order = origin.date_order});
+  Result<PassageLine> line =
+      parse_passage_line(input.text, {.date_order = origin.date_order, .is_restore = is_restore});
   if (line && origin.caller.audit) {
     plan.audited_lines.push_back({input.number, line->passage.id, line->is_delete});
   }
@@ -76,7 +77,8 @@ Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVi
   return errors;
 }
 
-Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const WriteOrigin& origin) {
+Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const WriteOrigin& origin,
+                           bool is_restore) {
   const Result<Filter> mandatory_filter = parse_filter_text(origin.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   BulkPlan plan;
@@ -85,7 +87,7 @@ Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const Wr
   DRIFTLESS_RETURN_IF_ERROR(identity);
   const bool has_key = !origin.idempotency_key.empty();
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    return plan_line(plan, input, origin, *mandatory_filter,
+    return plan_line(plan, input, origin, is_restore, *mandatory_filter,
                      has_key ? identity->add_bulk_line(input) : std::nullopt);
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);

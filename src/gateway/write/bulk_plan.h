@@ -46,6 +46,6 @@ inline constexpr size_t kMaxInvalidLineCount = 100000;
 // The batches depend on the arguments alone, so a repeated request has the same request IDs on any gateway.
 // Fails if more than kMaxInvalidLineCount lines are invalid.
 [[nodiscard]] Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count,
-                                         const WriteOrigin& origin);
+                                         const WriteOrigin& origin, bool is_restore = false);
 
 }  // namespace driftless
