@@ -7,7 +7,12 @@ exported yet.
 
 **Cause.** Only documents with an exported passage are checked for changes.
 
-**Open.** No fix was attempted before the release. The command would also have to list the IDs between each shard's versions at the start and at
-the end.
+**Fix.** The command also lists each shard's passages that are newer than the start, and exports their documents whole. The listing has no upper
+bound: with the versions at the end of the export as the bound, a second amendment would hide the document again.
 
-**Test.** `test_document_that_moves_to_an_exported_shard_is_saved` in `tests/backup/test_overlapping_changes.py`, an expected failure.
+**Limit.** The shards are listed one after another. By reasoning, a document could still be missed if, during that listing too, it moves to a
+listed shard, which takes a put and a delete of single passages. That was not tried.
+
+**Cost.** If anything is written during a backup, each shard gets one more listing, and documents created meanwhile can be exported twice.
+
+**Test.** `test_document_that_moves_to_an_exported_shard_is_saved` in `tests/backup/test_overlapping_changes.py`.

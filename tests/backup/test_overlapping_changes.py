@@ -79,8 +79,8 @@ def test_documents_that_change_during_a_backup_are_restored_whole(start_cluster,
     check_document(target, "updated", draft, client="acme")
 
 
-@pytest.mark.xfail(strict=True, reason="only documents with an exported passage are checked for changes")
-def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_amended_again", [False, True])
+def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path, is_amended_again):
     source, target = start_cluster(shards=2), start_cluster(shards=2)
     ids = [f"lease-{index}" for index in range(50)]
     write_documents(source, *(make_document(each, make_clauses(2)) for each in ids))
@@ -94,6 +94,8 @@ def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_pa
     def select_url(path):
         if path.startswith("/v1/export/passages?shard=1&"):
             write_documents(source, make_document(document_id, make_clauses(1, "Vendor")))
+        if is_amended_again and path.startswith("/v1/export/ids"):
+            write_documents(source, make_document(document_id, make_clauses(1, "Buyer")))
         return source.urls[0]
 
     with run_http_proxy(select_url) as url:

@@ -11,6 +11,8 @@ namespace {
 
 // Their writers wait while the gateway lists their passages.
 constexpr size_t kMaxRequestedDocumentCount = 100;
+// The largest value that the gateway accepts.
+constexpr Version kMaxExportCursor = std::numeric_limits<int64_t>::max();
 
 // By document ID: the N of each exported passage ID#N.
 using ExportedIndexes = std::map<std::string, std::vector<uint64_t>, std::less<>>;
@@ -67,6 +69,23 @@ Result<ExportedIndexes> find_changed_documents(const ExportClient& client, const
   return documents;
 }
 
+// No page has a passage of a document that a write has moved from later pages to a shard whose export had
+// ended. The listing has no upper bound, because another write may have replaced those passages since.
+Status add_written_documents(const ExportClient& client, const ClusterWriteState& start,
+                             ExportedIndexes& documents) {
+  for (uint32_t shard = 0; shard < start.last_versions.size(); ++shard) {
+    const Result<std::set<std::string>> ids =
+        client.fetch_live_ids(ShardId{shard}, start.last_versions[shard], kMaxExportCursor);
+    DRIFTLESS_RETURN_IF_ERROR(ids);
+    for (const std::string& passage_id : *ids) {
+      if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
+        documents.try_emplace(std::string(location->document_id));
+      }
+    }
+  }
+  return {};
+}
+
 Status collect_exported_indexes(const PassageExport& exported, ExportedIndexes& documents) {
   return visit_exported_ids(exported, [&](const std::string& passage_id) {
     if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
@@ -118,6 +137,7 @@ Status export_changed_documents(const ExportClient& client, const PassageExport&
   }
   Result<ExportedIndexes> documents = find_changed_documents(client, exported);
   DRIFTLESS_RETURN_IF_ERROR(documents);
+  DRIFTLESS_RETURN_IF_ERROR(add_written_documents(client, exported.start, *documents));
   DRIFTLESS_RETURN_IF_ERROR(documents->empty() ? Status() : collect_exported_indexes(exported, *documents));
   while (!documents->empty()) {
     Result<std::string> lines = export_leading_documents(client, *documents, manifest);
