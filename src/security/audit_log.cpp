@@ -45,6 +45,7 @@ void AuditLog::stop() {
   timer_loop_.stop();
   write_loop_.stop();
   sync_loop_.stop();
+  sync_files();  // Finds the lines that need another write.
   write_lines();
   sync_files();
 }
@@ -136,6 +137,9 @@ void AuditLog::write_lines() {
   MutexLock lock(mutex_);
   std::vector<Line> lines = std::exchange(failed_lines_, {});
   std::ranges::move(std::exchange(unwritten_lines_, {}), std::back_inserter(lines));
+  for (Line& line : lines) {
+    line.failed_sync_count = failed_sync_count_;
+  }
   lock.unlock();
   std::map<std::string, std::string> texts_by_date;
   for (const Line& line : lines) {
@@ -193,14 +197,30 @@ Status AuditLog::write_text(const std::string& date, std::string_view text) {
 void AuditLog::sync_files() {
   MutexLock lock(mutex_);
   const auto files = std::exchange(unsynced_files_, {});
-  std::vector<Line> lines = std::exchange(unsynced_lines_, {});
+  // A failed sync may also have dropped the lines that were written while it ran, and the kernel reports
+  // that only once.
+  std::vector<Line> lines;
+  std::vector<Line> dropped_lines;
+  for (Line& line : std::exchange(unsynced_lines_, {})) {
+    (line.failed_sync_count == failed_sync_count_ ? lines : dropped_lines).push_back(std::move(line));
+  }
+  const Status sync_error = last_sync_error_;
   lock.unlock();
+  if (!dropped_lines.empty()) {
+    finish_lines(std::move(dropped_lines), sync_error);
+  }
   if (lines.empty()) {
     return;
   }
   Status status;
   for (const std::shared_ptr<AuditFile>& file : files) {
     status = status.and_then([&] { return file->sync_lines(); });
+  }
+  if (!status) {
+    lock.lock();
+    ++failed_sync_count_;
+    last_sync_error_ = status;
+    lock.unlock();
   }
   finish_lines(std::move(lines), status);
 }

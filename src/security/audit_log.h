@@ -42,7 +42,8 @@ class AuditLog {
     std::string date;
     std::string text;
     AuditDurability durability = AuditDurability::kSynced;
-    bool is_acknowledged = false;  // Its caller has proceeded, so no failure may drop it.
+    bool is_acknowledged = false;    // Its caller has proceeded, so no failure may drop it.
+    uint64_t failed_sync_count = 0;  // failed_sync_count_ before its last write.
   };
   struct Waiter {
     TimePoint start_time;
@@ -71,6 +72,8 @@ class AuditLog {
   mutable Mutex mutex_;
   Status last_status_ GUARDED_BY(mutex_);
   uint64_t line_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t failed_sync_count_ GUARDED_BY(mutex_) = 0;
+  Status last_sync_error_ GUARDED_BY(mutex_);
   // By line number, until the line is synced or has failed.
   std::map<uint64_t, Waiter> waiters_ GUARDED_BY(mutex_);
   std::vector<Line> unwritten_lines_ GUARDED_BY(mutex_);

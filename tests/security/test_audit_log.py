@@ -227,3 +227,34 @@ def test_lines_name_exported_passages(cluster, secret):
     client.send_request("POST", "/v1/documents", {"id": "lease", "text": "notice"}).expect_json()
     client.send_request("POST", "/v1/export/documents", json.dumps(["lease"]).encode()).expect_json()
     assert read_audit_lines(cluster, "root")[-1]["ids"] == ["lease#0"]
+
+
+def test_line_written_during_a_failed_sync_does_not_count_as_synced(cluster, faults, secret):
+    paths = ["/v1/export/passages?shard=0", "/v1/export/ids?shard=0"]
+
+    def count_lines(path):
+        return sum(line["path"] == path for line in read_audit_lines(cluster, "root"))
+
+    faults.set_rule("sync", ".jsonl")
+    with ThreadPoolExecutor() as executor:
+        responses = []
+        for path in paths:
+            responses.append(executor.submit(connect(cluster, secret).send_request, "GET", path))
+            wait_until(lambda path=path: count_lines(path), "the line is written")
+            faults.wait_for_match()
+        faults.set_rule("sync", ".jsonl", errno.EIO, is_one_shot=True)
+    assert [response.result().status for response in responses] == [503, 503]
+    wait_for_readiness_status(cluster, 200)
+    assert connect(cluster, secret).send_request("GET", paths[1]).status == 200
+
+
+def test_intent_names_a_new_key(cluster, secret):
+    client = connect(cluster, secret)
+    client.send_request("POST", "/v1/keys", {"name": "ann", "role": "read"}).expect_json()
+    key_lines = client.send_request("GET", "/v1/export/keys").body
+    client.send_request("DELETE", "/v1/keys/ann").expect_json()
+    client.send_request("POST", "/v1/import/keys", key_lines).expect_json()
+    intents = [line for line in read_audit_lines(cluster, "root") if line["status"] == 100]
+    created_keys = [line["created_key"] for line in intents if "created_key" in line]
+    assert [(key["name"], key["role"]) for key in created_keys] == [("ann", "read")]
+    assert {key["name"] for line in intents for key in line.get("imported_keys", [])} == {"ann", "root"}

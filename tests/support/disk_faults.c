@@ -17,16 +17,19 @@
 static int match_rule(const char* operation, int descriptor) {
   const char* rule_path = getenv("DISK_FAULT_RULE");
   char rule[256] = "", rule_operation[16], pattern[128], link[64], path[PATH_MAX] = "";
-  int error_number = 0;
+  int error_number = 0, is_one_shot = 0;
   snprintf(link, sizeof(link), "/proc/self/fd/%d", descriptor);
   if (descriptor <= STDERR_FILENO || readlink(rule_path, rule, sizeof(rule) - 1) < 0 ||
-      sscanf(rule, "%15s %127s %d", rule_operation, pattern, &error_number) != 3 ||
+      sscanf(rule, "%15s %127s %d %d", rule_operation, pattern, &error_number, &is_one_shot) < 3 ||
       strcmp(operation, rule_operation) != 0 || readlink(link, path, sizeof(path) - 1) < 0 ||
       strstr(basename(path), pattern) == NULL) {
     return -1;
   }
   snprintf(path, sizeof(path), "%s matched %s", rule_path, rule);
   mkdir(path, S_IRWXU);
+  if (is_one_shot) {
+    unlink(rule_path);
+  }
   return error_number;
 }
 

@@ -37,12 +37,12 @@ class DiskFaults:
             monkeypatch.setenv("DISK_FAULT_RULE", str(self._directory / "rule"))
             self._cluster.start_processes(self._name)
 
-    def set_rule(self, operation, name_part, error_number=0):
+    def set_rule(self, operation, name_part, error_number=0, is_one_shot=False):
         """Replace the rule. Each "read", "write" or "sync" of a file with name_part in its name then fails with
         error_number. Without error_number, it blocks until the rule changes. With "space", such a directory
-        reports no free space.
+        reports no free space. With is_one_shot, the first match clears the rule.
         """
-        (self._directory / "next_rule").symlink_to(f"{operation} {name_part} {error_number}")
+        (self._directory / "next_rule").symlink_to(f"{operation} {name_part} {error_number} {is_one_shot:d}")
         (self._directory / "next_rule").replace(self._directory / "rule")
 
     def clear_rule(self):

@@ -33,6 +33,24 @@ void commit_and_respond(const GatewayContext& context, KeyCache& keys, const Cal
       });
 }
 
+// Like commit_and_respond, but first records an intent whose field field_name is keys_json, because the
+// gateway may stop before it records the outcome.
+Task<> commit_new_keys(const GatewayContext& context, KeyCache& keys, Caller caller, std::string field_name,
+                       std::string keys_json, proto::KeyTableRequest change, json::object body,
+                       HttpResponder respond) {
+  if (caller.audit) {
+    caller.audit->add_json(field_name, keys_json);
+    const Status status = co_await await_callback<Status>([&](auto on_done) {
+      caller.audit->record_intent(fmt::format(",\"{}\":{}", field_name, keys_json), std::move(on_done));
+    });
+    if (!status) {
+      respond(make_error_response(status.error()));
+      co_return;
+    }
+  }
+  commit_and_respond(context, keys, caller, std::move(change), std::move(body), std::move(respond));
+}
+
 void handle_create(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
                    HttpResponder respond) {
   Result<proto::ApiKey> key = parse_key_definition(request.http.body);
@@ -41,15 +59,15 @@ void handle_create(const GatewayContext& context, KeyCache& keys, const ApiReque
     return;
   }
   json::object body = format_key(*key);
-  if (request.caller.audit) {
-    request.caller.audit->add_json("created_key", format_json(body));
-  }
+  std::string key_json = format_json(body);
   const std::string secret = generate_key_secret();
   body["secret"] = secret;
   key->set_secret_sha256(compute_sha256(secret));
   proto::KeyTableRequest change;
   *change.mutable_created_key() = std::move(*key);
-  commit_and_respond(context, keys, request.caller, std::move(change), std::move(body), std::move(respond));
+  spawn_task(context.cluster_loop,
+             commit_new_keys(context, keys, request.caller, "created_key", std::move(key_json),
+                             std::move(change), std::move(body), std::move(respond)));
 }
 
 void handle_revoke(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
@@ -94,14 +112,13 @@ void handle_import(const GatewayContext& context, KeyCache& keys, const ApiReque
     respond(make_error_response(errors.front()));
     return;
   }
-  if (request.caller.audit) {
-    json::array entries;
-    std::ranges::transform(list.keys(), std::back_inserter(entries), format_key);
-    request.caller.audit->add_json("imported_keys", format_json(entries));
-  }
+  json::array entries;
+  std::ranges::transform(list.keys(), std::back_inserter(entries), format_key);
   proto::KeyTableRequest change;
   *change.mutable_imported_keys() = std::move(list);
-  commit_and_respond(context, keys, request.caller, std::move(change), {}, std::move(respond));
+  spawn_task(context.cluster_loop,
+             commit_new_keys(context, keys, request.caller, "imported_keys", format_json(entries),
+                             std::move(change), {}, std::move(respond)));
 }
 
 }  // namespace
