@@ -76,6 +76,25 @@ TEST(DatabaseTest, recovers_a_state_that_matches_its_position_from_any_log_prefi
   }
 }
 
+TEST(DatabaseTest, keeps_a_sealed_write_ahead_log_across_a_power_loss) {
+  const TemporaryDirectory original;
+  const TemporaryDirectory copy;
+  const auto tables = Tables::open(original.get_path(), {}).value();
+  rocksdb::DB& raw = tables->get_database();
+  ASSERT_TRUE(raw.PauseBackgroundWork().ok());  // The flush would make the row durable too.
+  ASSERT_TRUE(raw.Put({}, "sealed", "value").ok());
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;
+  ASSERT_TRUE(raw.Flush(options).ok());
+  std::filesystem::copy(original.get_path(), copy.get_path(), std::filesystem::copy_options::recursive);
+  ASSERT_TRUE(raw.ContinueBackgroundWork().ok());
+
+  drop_unsynced_log_records(copy.get_path());
+  std::string value;
+  EXPECT_TRUE(Tables::open(copy.get_path(), {}).value()->get_database().Get({}, "sealed", &value).ok());
+}
+
 TEST(DatabaseTest, reports_a_damaged_file_instead_of_a_wrong_text) {
   TestStorage storage;
   storage.commit(make_open_space(kFirstSpace));

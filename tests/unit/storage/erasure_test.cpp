@@ -111,6 +111,47 @@ TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
   EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - numbers.size());
 }
 
+TEST_F(ErasureTest, keeps_the_text_of_a_record_that_a_read_misses) {
+  const LogPosition position{store->get_state().applied_position()};
+  ASSERT_TRUE(log->trim_entries({Epoch{1}, position}));
+  close();
+  {
+    const auto tables = Tables::open(get_path(), {}).value();
+    ASSERT_TRUE(tables->get_database()
+                    .Delete({}, tables->get_family(Table::kRecords), make_version_key(kShard, 5))
+                    .ok());
+  }
+  reopen();
+  const Result<bool> scheduled = store->schedule_pack_erasure(position);
+  ASSERT_FALSE(scheduled.has_value());
+  EXPECT_EQ(scheduled.error().code, ErrorCode::kCorruption);
+  write_packs();
+  EXPECT_EQ(store->fetch_passage(5).value().value_or(proto::StoredPassage()).text(), make_secret("text", 5));
+}
+
+TEST_F(ErasureTest, survives_a_power_loss_after_each_stage) {
+  const auto simulate_power_loss = [&] {
+    close();
+    drop_unsynced_log_records(get_path());
+    reopen();
+  };
+  reopen();
+  commit(make_write("", {{make_secret("id", 9001), ""}}));
+  const LogPosition position{store->get_state().applied_position()};
+  ASSERT_TRUE(log->trim_entries({Epoch{1}, position}));
+  ASSERT_TRUE(store->schedule_pack_erasure(position).value());
+  write_packs();
+  simulate_power_loss();
+  ASSERT_EQ(read_all_texts(*store).size(), kPassageCount - 1);
+
+  commit(make_write("", {{make_secret("id", kPassageCount), ""}}));
+  erase_files();
+  simulate_power_loss();
+  EXPECT_THAT(find_files(9001), IsEmpty());
+  EXPECT_THAT(find_files(kPassageCount), IsEmpty());
+  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - 2);
+}
+
 TEST_F(ErasureTest, finishes_after_a_restart_with_an_empty_write_ahead_log) {
   for (int round = 0; round < 2; ++round) {
     reopen();

@@ -7,8 +7,10 @@
 #include <fstream>
 #include <map>
 
+#include "common/files/file.h"
 #include "common/hash.h"
 #include "storage/database.h"
+#include "storage/tables/tables.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {
@@ -61,6 +63,17 @@ inline void flip_bit(const std::filesystem::path& path, uint64_t offset) {
   std::fstream file(path);
   const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
   file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
+}
+
+// Cuts each write-ahead log to the size in its sync marker, as a power loss may.
+inline void drop_unsynced_log_records(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == ".log") {
+      const std::string marker =
+          read_file((directory / "synced" / entry.path().filename()).concat(".prefix")).value_or("");
+      resize_file(entry.path(), decode_trailing_number(marker.substr(0, sizeof(uint64_t))));
+    }
+  }
 }
 
 // One replica's files.
