@@ -11,8 +11,8 @@ bound showed them.
 2199. The same holds for a stored year under a bound such as `20200101`. A wall and `skip_unreadable` exclude these values. `"202403"`
 counts as a strong resemblance.
 
-Under a single year bound, `"240301"` and the JSON number `20032024` still compare as amounts, for the reason given for bug 2.12.
-`test_a_single_year_bound_matches_no_earlier_date_that_resembles_an_amount` is expected to fail.
+`"240301"` and the JSON number `20032024` are undecided under a single year bound too, unless it is a round number such as 2000. See
+[bug 2.12](bug-2-12-ranges-skip-dates.md) for that open part. A wall can only hide more by this rule.
 
 **Cost.** More ranges get a 400, such as `signed>=2020` over `"20032024"`, which matched by luck. A wall or `skip_unreadable` leaves out a
 passage with such a value even if another element of its list matches.

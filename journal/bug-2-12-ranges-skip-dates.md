@@ -10,9 +10,12 @@
 | `07:00 GMT +8` was read as UTC. | Any six bytes after a zone were dropped as its name. | An offset there is read. Other digits, or `PM`, make the value unreadable. |
 
 Under bounds that are numbers too, failing on every number with the digits of a date would break `amount>=2000`: `"12.50"` and `"150125"`
-are dates in some format. So a number has a weak or a strong resemblance, and a weak one counts only if both bounds look like dates. With
-one year as the only bound, `"240301"` is still compared as a number. That part is open, and
-`test_a_single_year_bound_skips_no_date_of_six_digits` is expected to fail.
+are dates in some format. So a number has a weak or a strong resemblance, and a weak one counts only if the bounds look like dates:
+two years from 1800 to 2199, or a single one that is no multiple of 50. So `signed<=2024` refuses `"240301"`, and so does `amount<=1999`.
+
+**Still open.** `{"gte": 2000}` over `"991231"` must match if the value is an amount, and must not if it is a day of 1999. The request and the
+stored value are the same in both cases, so no rule answers both rightly, and a refusal would fail ordinary ranges over amounts. Only a declared
+type for the field could decide, which is a new feature. `test_a_round_year_bound_matches_no_earlier_date_of_six_digits` is expected to fail.
 
 **Cost.** More ranges get a 400, such as four-digit bounds over the text `USD 500`. `skip_unreadable` gives the former answer.
 

@@ -278,14 +278,19 @@ def test_a_wall_hides_an_unreadable_date_without_naming_it(start_cluster):
     assert [json.loads(line)["id"] for line in output.splitlines()] == ["signed-0"]
 
 
-@pytest.mark.xfail(strict=True, reason="With one year as the only bound, six digits count as an amount")
+@pytest.mark.xfail(strict=True, reason="The same request and value may be a range over an ordinary amount")
+def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
+    cluster.client.load_passages(make_passages("round", ["991231"]))
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"round": {"gte": 2000}}})
+    assert response.status == 400 or response.expect_json()["count"] == 0
+
+
 def test_a_single_year_bound_skips_no_date_of_six_digits(cluster):
     cluster.client.load_passages(make_passages("compact", ["240301"]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"compact": {"lte": 2024}}})
     assert response.status == 400 or response.expect_json()["count"] == 1
 
 
-@pytest.mark.xfail(strict=True, reason="With one year as the only bound, these values count as amounts")
 @pytest.mark.parametrize("value", ["240301", 20032024])
 def test_a_single_year_bound_matches_no_earlier_date_that_resembles_an_amount(cluster, value):
     cluster.client.load_passages(make_passages("earlier", [value]))

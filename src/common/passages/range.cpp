@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kFirstFourDigitYear = 1000;
 constexpr int kLastFourDigitYear = 9999;
+constexpr int kRoundAmountStep = 50;
 
 AttributeInterval change_type(AttributeInterval interval, AttributeType type) {
   interval.begin.front() = interval.end.front() = to_underlying(type);
@@ -75,7 +76,9 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
   }
   has_upper_bound_ |= name.starts_with('l');
   has_year_bound_ |= bound.year.has_value();
-  recent_year_bound_count_ += bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear ? 1 : 0;
+  const bool is_recent_year = bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear;
+  recent_year_bound_count_ += is_recent_year ? 1 : 0;
+  has_amount_bound_ |= !is_recent_year || bound.year.value_or(0) % kRoundAmountStep == 0;
   return {};
 }
 
@@ -158,7 +161,8 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
 // less a value has to.
 void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
                                       const std::vector<AttributeInterval>& numbers) const {
-  const bool includes_weak_resemblance = !has_year_bound_ || recent_year_bound_count_ > 1;
+  const bool includes_weak_resemblance =
+      !has_year_bound_ || recent_year_bound_count_ > 1 || !has_amount_bound_;
   for (const auto& [begin, end] : numbers) {
     for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
       if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {
