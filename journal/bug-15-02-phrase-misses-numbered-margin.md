@@ -1,4 +1,4 @@
-# Bug 15.2: a phrase is missed at a margin with a page number (open)
+# Bug 15.2: a phrase is missed at a margin with a page number
 
 **Found by** an independent tester of the search fixes (a model).
 
@@ -7,8 +7,26 @@ seven numbered margins that the manual said were skipped.
 
 **Cause.** The fix of bug 2.15 guessed margins from the length, case and punctuation of lines, under conditions that the manual did not state.
 
-**Why it stays open.** The same guess matched phrases across words of the contract ([bug 15.1](bug-15-01-phrase-skipped-contract-words.md)), and a
-wider one would do so more often. It was removed, so every margin but a lone page label interrupts a phrase, even a bare page number. The manual says so.
-A fix needs evidence from the whole document, such as lines that repeat at each form feed, stored with each passage. That was not built.
+That guess also matched phrases across words of the contract ([bug 15.1](bug-15-01-phrase-skipped-contract-words.md)), so it was removed.
 
-**Test.** The expected failure `test_count_finds_a_phrase_around_a_numbered_margin` in `tests/search/test_phrase_rules.py`.
+**Fix.** Only the splitter sees the whole document. It finds the lines that successive pages repeat at the same position, apart from a number
+that counts the pages, and appends the space character U+205F to each. The matcher may skip such lines. A marker in the text survives backups
+and needs no new stored field. Keeping the form feeds was rejected, because they do not say where a margin ends.
+
+**Check.** Three CUAD contracts were printed by Chromium and converted by `pdftotext`. The phrases are the four words around a page break inside
+a sentence. No line of a contract's body was marked.
+
+| Margins | Phrases | Found before | With `-layout` | Without |
+|---|---|---|---|---|
+| A bare page number | 34 | 12 | 34 | 34 |
+| Two headers and two footers, side by side | 22 | 1 | 22 | 5 |
+| None | 46 | 46 | 46 | 46 |
+
+**Cost.** A passage with a margin is no longer an exact substring of its file. Stored documents gain only when they are loaded again. The copy
+check splits each file a third time, as `183e2a3` did. A line of the contract that three successive pages repeat at their edge counts as a margin.
+
+**Still open.** A margin on one page only, or in a text without form feeds: `within`, `30`, `days` looks the same. Also Roman page numbers, and
+margins that `pdftotext` without `-layout` prints at varying positions.
+
+**Test.** `test_count_finds_a_phrase_around_a_running_margin` and `test_phrase_skips_no_word_beside_a_running_margin` in
+`tests/search/test_phrase_rules.py`. `test_count_finds_a_phrase_around_a_numbered_margin` has the margins of one page, and is expected to fail.

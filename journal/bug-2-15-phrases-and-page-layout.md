@@ -27,8 +27,8 @@ label such as `Page 3 of 12` is still skipped, and a bare number is not.
   Overlapping passages would repeat text in document reads and counts. A hidden copy of the neighbor's last words would go stale after a put, and
   survive the neighbor's erasure or wall. A join at the gateway needs a new request between shards, a consistent read of both passages, and a rule
   for which of them is the hit, which is a new feature.
-- **A numbered margin that is not just a page label.** See [bug 15.2](bug-15-02-phrase-misses-numbered-margin.md).
-- **A margin without a page number.** A stored passage has lost its form feeds. Skipping every short paragraph would skip whole lines of
-  double-spaced contracts, and so count phrases that they do not have.
+  Better cuts cannot help, since a passage has at most 2,000 bytes and any two adjacent words are a phrase.
+- **A margin that successive pages do not repeat.** Running margins are skipped, with or without a number: see
+  [bug 15.2](bug-15-02-phrase-misses-numbered-margin.md).
 
 **Test.** `tests/search/test_phrase_rules.py`, with an expected failure for each open part, and `tests/unit/embedding/phrase_text_test.cpp`.

@@ -1,4 +1,4 @@
-# Bug 5.11: the splitter cuts rows and misses clauses (open)
+# Bug 5.11: the splitter cuts rows and misses clauses (partly open)
 
 It was a known issue, and **was reproduced by** an independent tester of the clients (a model). No text is lost.
 
@@ -10,11 +10,19 @@ It was a known issue, and **was reproduced by** an independent tester of the cli
 
 The script's further case, a phrase around a page footer, passes.
 
-## Why it is open
+## Fix
 
-No fix was built. The first text does not say which cells form a row. The other two need only small rules, in `add_inner_boundaries` and
-`parse_numbered_clause`. But `load` recognizes a copy of a stored contract by the digests of its passages. With other cuts, it could miss the
-copy of a contract that release 183e2a3 has stored, and store it outside that contract's wall. A fix must therefore also search for the
-passages of that release, as `released_splitter.cpp` does for 5c69bda.
+After a semicolon, a number starts a clause if the line already has a clause of that depth, the number continues the numbering, and the item is
+longer than a heading. A number before a particle such as `的` is a reference.
 
-**Tests:** `tests/api/test_splitter_cuts.py` has an expected failure for each row.
+`load` recognizes a copy of a stored contract by the digests of its passages. The splitter therefore keeps the rules of `183e2a3` as an option,
+and the copy check also looks up those passages. That costs a third split of each loaded file.
+
+On the 350 CUAD contracts, 45 of 32,406 passages changed, and 62 were added. Each of 30 sampled new passages starts with a clause's or an item's number.
+
+## Still open
+
+The table's text does not say which cells form a row, and no fix was built. `pdftotext -layout` keeps the rows.
+
+**Tests:** `tests/api/test_splitter_cuts.py`, with an expected failure for the table, and
+`test_copy_is_recognized_in_the_passages_of_release_183e2a3` in `tests/cli/test_file_identity.py`.

@@ -10,6 +10,7 @@ passage can have too.
 
 **Why it is not fixed.** Both rules are part of the format's specification, so a change would alter the vectors or the distances of existing
 models. That needs a new model format. Ordering the hits by anything but their distance would break the promise of an exact answer.
+Adding an implicit `contains` would do so too, since it drops the nearer passages.
 `contains` with the same word gives only passages that have it.
 
 **Test.** `tests/search/test_one_word_queries.py`, whose two cases are expected to fail.

@@ -1,9 +1,7 @@
-"""Texts that the splitter cuts at the wrong positions. See journal/bug-5-11-splitter-cuts.md."""
+"""Where the splitter cuts texts whose layout hardly shows their rows and clauses."""
 
 import pytest
 from support.client import encode_json_lines
-
-pytestmark = pytest.mark.xfail(strict=True, reason="the splitter does not recognize this layout")
 
 
 @pytest.fixture
@@ -18,6 +16,7 @@ def split_text(start_cluster):
     return store_document
 
 
+@pytest.mark.xfail(strict=True, reason="the text does not show which cells form a row")
 def test_table_with_one_cell_in_each_paragraph_is_cut_between_rows(split_text):
     rows = [f"Item A{index}x\n\nMaintenance of the production line\n\n{index}00 EUR" for index in range(60)]
     passages = split_text("\n\n".join(rows))
@@ -27,6 +26,11 @@ def test_table_with_one_cell_in_each_paragraph_is_cut_between_rows(split_text):
 def test_clause_after_a_semicolon_on_the_same_line_starts_a_passage(split_text):
     clauses = [f"1.{index} The buyer pays the fees of each delivery in thirty days;" for index in range(1, 6)]
     assert split_text(" ".join(clauses)) == clauses
+
+
+def test_list_of_references_starts_no_passage(split_text):
+    text = "1.1 These clauses survive the end of this agreement: Term; 1.2 Fees; 1.3 Taxes; 1.4 Audits."
+    assert split_text(text) == [text]
 
 
 def test_chinese_reference_to_the_next_clause_starts_no_passage(split_text):

@@ -245,6 +245,23 @@ def test_copy_is_recognized_in_the_passages_of_release_5c69bda(workspace):
     assert '"lease.txt"' in workspace.expect_refusal("copy.txt")
 
 
+def test_copy_is_recognized_in_the_passages_of_release_183e2a3(workspace):
+    clauses = [
+        f"{index}. The Supplier shall deliver\n\n{index}\n\fthe {item} in May."
+        for index, item in enumerate(["bolts", "nuts", "pipes", "valves", "pumps", "seals"], 1)
+    ]
+    # That release marked no page numbers.
+    for index, clause in enumerate(clauses):
+        metadata = {"document": "lease.txt", "client": "acme"}
+        workspace.admin.put_passage(f"lease.txt#{index}", clause.replace("\f", "\n"), metadata)
+    for name in ("copy.txt", "lease.txt"):
+        workspace.write_file(name, "\n\n".join(clauses))
+    assert '"lease.txt"' in workspace.expect_refusal("copy.txt")
+    workspace.load_files("lease.txt")
+    assert workspace.admin.count_passages({"client": "acme"}, contains=["deliver the"]) == len(clauses)
+    assert '"lease.txt"' in workspace.expect_refusal("copy.txt")
+
+
 def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
     workspace.write_document("lease.txt", CONTRACT, client="acme")
     workspace.write_file("notes.txt", "Public notes.")

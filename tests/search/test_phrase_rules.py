@@ -54,6 +54,45 @@ def test_count_follows_the_phrase_rules(cluster, text, phrase, expected_count):
     assert cluster.client.count_passages(excludes=[phrase]) == 1 - expected_count
 
 
+def format_pages(header, footer, end=SENTENCE_START, start="control of the buyer.", page_count=5):
+    bodies = [f"The parties agree on {subject}." for subject in ("rent", "fees", "tax")][: page_count - 2]
+    bodies += [f"It ends in May.\n{end}", f"{start}\nNotice is due."]
+    return "".join(f"{header}{body}\n\n{footer}\n\f".format(page) for page, body in enumerate(bodies, 8))
+
+
+@pytest.mark.parametrize("page_count", [2, 5])
+@pytest.mark.parametrize(
+    ("header", "footer"),
+    [
+        ("", "{0}"),
+        ("", "     Confidential"),
+        ("ACME LEASE\nExecution Version\n\n", "{0}"),
+        ("Lease, sheet {0}\n\n", ""),
+        ("", "Page {0} of 12 - Confidential"),
+        ("", "www.acme.example\nPage {0} of 12\nCopyright 2020 Acme. All rights reserved."),
+    ],
+)
+def test_count_finds_a_phrase_around_a_running_margin(cluster, header, footer, page_count):
+    write_contract(cluster.client, format_pages(header, footer, page_count=page_count))
+    assert count_contracts(cluster.client, "change of control") == 1
+
+
+@pytest.mark.parametrize(
+    ("end", "start"),
+    [("SHALL\n\nNOT", "BE LIABLE."), ("SHALL", "NOT\n\nBE LIABLE."), ("SHALL\n\n30", "BE LIABLE.")],
+)
+def test_phrase_skips_no_word_beside_a_running_margin(cluster, end, start):
+    write_contract(cluster.client, format_pages("ACME LEASE\n\n", "{0}", end, start))
+    assert count_contracts(cluster.client, "shall be liable") == 0
+    assert count_contracts(cluster.client, f"{end} {start}") == 1
+    assert count_contracts(cluster.client, "acme lease") == 1
+
+
+def test_phrase_skips_no_line_that_a_soft_hyphen_joins_to_a_margin(cluster):
+    write_contract(cluster.client, format_pages("", "{0}", "SHALL\nNOT\u00ad", "BE LIABLE."))
+    assert count_contracts(cluster.client, "shall be liable") == 0
+
+
 def test_phrase_of_one_symbol_is_refused(cluster):
     assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
         400
@@ -69,13 +108,13 @@ def test_count_finds_a_phrase_across_two_passages(cluster):
     assert count_contracts(cluster.client, " ".join(words[cut_index - 1 : cut_index + 1])) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a footer cannot be told from contract text")
+@pytest.mark.xfail(strict=True, reason="a footer on one page only cannot be told from contract text")
 def test_count_finds_a_phrase_around_a_footer_without_a_page_number(cluster):
     write_contract(cluster.client, f"{SENTENCE_START}\n\n     Confidential\n\fcontrol of the buyer.")
     assert count_contracts(cluster.client, "change of control") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a bare number or a margin's words cannot be told from contract text")
+@pytest.mark.xfail(strict=True, reason="a margin on one page only cannot be told from contract text")
 @pytest.mark.parametrize(
     "margin",
     [

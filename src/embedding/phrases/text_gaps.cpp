@@ -9,6 +9,9 @@
 namespace driftless {
 namespace {
 
+// A footer and a header have at most this many lines together.
+constexpr size_t kMaxGapLineCount = 12;
+
 // A line that is not blank.
 struct Line {
   std::string_view text;  // Without surrounding spaces.
@@ -61,6 +64,11 @@ bool is_page_label(std::string_view line) {
   return std::ranges::count(label_patterns, pattern) != 0;
 }
 
+bool is_margin_line(const Line& line, const Line& next_line) {
+  return line.text.ends_with(kNormalizedMarginMarker) ||
+         (line.starts_paragraph && next_line.starts_paragraph && is_page_label(line.text));
+}
+
 }  // namespace
 
 std::vector<TextGap> find_text_gaps(std::string_view text) {
@@ -76,9 +84,10 @@ std::vector<TextGap> find_text_gaps(std::string_view text) {
     if (is_hyphenated(previous_line, lines[first].text)) {
       add_gap(lines[first].text);
     }
-    if (first + 1 < lines.size() && lines[first].starts_paragraph && lines[first + 1].starts_paragraph &&
-        is_page_label(lines[first].text)) {
-      add_gap(lines[first + 1].text);
+    // A phrase may resume at each line, in case that one repeats on every page but belongs to the contract.
+    const size_t end = std::min(first + kMaxGapLineCount, lines.size() - 1);
+    for (size_t index = first; index < end && is_margin_line(lines[index], lines[index + 1]); ++index) {
+      add_gap(lines[index + 1].text);
     }
   }
   return gaps;

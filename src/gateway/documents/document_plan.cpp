@@ -64,7 +64,10 @@ std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const
                        std::move(line->possible_duplicates), std::move(line->passage.metadata),
                        split_document(line->passage.text)});
       if (!lines.back().possible_duplicates.empty()) {
-        lines.back().released_texts = split_document_as_released(line->passage.text);
+        lines.back().released_texts.push_back(split_document_as_released(line->passage.text));
+        lines.back().released_texts.push_back(
+            split_document(line->passage.text, SplitRules::kRelease183e2a3));
+        std::erase(lines.back().released_texts, lines.back().texts);
       }
     }
     return Status();

@@ -23,8 +23,9 @@ struct DocumentLine {
   std::string metadata;                          // As the line gives it.
   std::vector<std::string> texts;                // Of the passages. Empty for a delete.
   std::vector<StoredCopy> stored_copies;         // Set by find_stored_copies.
-  // From split_document_as_released, if the line has possible_duplicates. find_stored_copies clears it.
-  std::vector<std::string> released_texts;
+  // The texts under each earlier release's splitter, if the line has possible_duplicates. find_stored_copies
+  // clears it.
+  std::vector<std::vector<std::string>> released_texts;
 };
 
 // Consecutive lines of the body, which are written under one lock.

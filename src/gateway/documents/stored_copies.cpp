@@ -33,7 +33,9 @@ proto::SelectRequest build_request(std::span<const DocumentLine> lines, const st
       search.set_max_document_count(kStandardTextDocumentCount);
       search.add_sources(std::move(source));
       absl::flat_hash_set<ValueDigest> text_digests = hash_texts(line.texts);
-      text_digests.merge(hash_texts(line.released_texts));
+      for (const std::vector<std::string>& texts : line.released_texts) {
+        text_digests.merge(hash_texts(texts));
+      }
       for (const ValueDigest text_digest : text_digests) {
         search.add_text_digests(encode_value_digest(text_digest));
       }
@@ -58,11 +60,15 @@ class CandidateTable {
 
   std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source) {
     std::vector<StoredCopy> copies = match_texts(line.texts, source);
-    for (StoredCopy& copy : match_texts(line.released_texts, source)) {
-      // Identical documents must rank alike, whichever release has split them. Rounding up keeps it above 0.
-      const size_t released_count = line.released_texts.size();
-      copy.rare_text_count = (copy.rare_text_count * line.texts.size() + released_count - 1) / released_count;
-      copies.push_back(std::move(copy));
+    for (const std::vector<std::string>& texts : line.released_texts) {
+      for (StoredCopy& copy : match_texts(texts, source)) {
+        // Identical documents must rank alike, whichever release has split them. Rounding up keeps it above
+        // 0.
+        const size_t released_count = texts.size();
+        copy.rare_text_count =
+            (copy.rare_text_count * line.texts.size() + released_count - 1) / released_count;
+        copies.push_back(std::move(copy));
+      }
     }
     // Keeps the better match of each document.
     std::ranges::sort(copies, std::greater(), [](const StoredCopy& copy) {

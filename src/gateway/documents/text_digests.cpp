@@ -1,8 +1,10 @@
 #include "gateway/documents/text_digests.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "common/hash.h"
+#include "common/page_number.h"
 #include "common/passages/document_id.h"
 #include "gateway/documents/file_identity.h"
 #include "gateway/selection/passage_fetch.h"
@@ -59,8 +61,9 @@ Task<Result<std::vector<std::string>>> fetch_texts(const GatewayContext& context
 std::string compute_text_digest(std::span<const std::string> texts) {
   std::string words;
   for (const std::string& text : texts) {
+    const std::string unmarked_text = absl::StrReplaceAll(text, {{std::string(kMarginMarker), " "}});
     for (const absl::string_view word :
-         absl::StrSplit(text, absl::ByAnyChar(" \t\r\n\f"), absl::SkipEmpty())) {
+         absl::StrSplit(unmarked_text, absl::ByAnyChar(" \t\r\n\f"), absl::SkipEmpty())) {
       words.append(word.data(), word.size()) += ' ';
     }
   }

@@ -35,6 +35,12 @@ bool starts_list_item(std::string_view text) {
   return starts_with_any(text, {"(", "- ", "* ", "•"}) || starts_with_lowercase(text);
 }
 
+// True for "4.2 Taxes; 4.3 Audits", and for "4.3 Audits." at the end of a line.
+bool starts_with_short_item(std::string_view text) {
+  return text.size() < kMaxPunctuatedHeadingBytes ||
+         text.substr(0, kMaxPunctuatedHeadingBytes).find(';') != std::string_view::npos;
+}
+
 bool is_subordinate(const ClauseMarker& clause, const ClauseMarker& heading) {
   const bool is_other_clause =
       clause.number.size() > 1 && !heading.number.empty() && clause.number.front() != heading.number.front();
@@ -54,7 +60,7 @@ std::optional<BoundaryKind> classify_running_text(Ending ending, std::string_vie
 
 class BoundaryFinder {
  public:
-  explicit BoundaryFinder(std::string_view document) : document_(document) {}
+  BoundaryFinder(std::string_view document, SplitRules rules) : document_(document), rules_(rules) {}
 
   std::vector<Boundary> find_all_boundaries() && {
     bool follows_margin = false;
@@ -80,6 +86,11 @@ class BoundaryFinder {
   }
 
  private:
+  std::optional<ClauseMarker> find_clause_marker(std::string_view text) const {
+    const std::optional<ClauseMarker> marker = parse_clause_marker(text);
+    return marker && marker->is_reference && rules_ == SplitRules::kCurrent ? std::nullopt : marker;
+  }
+
   void add_boundary(std::string_view after, BoundaryKind kind) {
     const char* previous_start = document_.data() + (boundaries_.empty() ? 0 : boundaries_.back().offset);
     const std::string_view before = trim_white_space({previous_start, after.data()});
@@ -99,7 +110,7 @@ class BoundaryFinder {
                                 !previous_.is_in_table() && previous_.ending != Ending::kSentence &&
                                 previous_.ending != Ending::kItem &&
                                 (!line.layout->starts_paragraph || line.follows_page_break);
-    if (const auto marker = parse_clause_marker(text)) {
+    if (const auto marker = find_clause_marker(text)) {
       const bool is_after_reference = is_in_sentence && ends_with_reference_word(previous_.layout->text);
       if (!is_after_reference && clauses_.accept_marker(*marker, is_in_sentence)) {
         line.clause = *marker;
@@ -196,9 +207,13 @@ class BoundaryFinder {
       auto kind = is_separated && !after.empty() && measure_punctuation(after, 0) == 0
                       ? classify_running_text(classify_ending(text.substr(0, offset)), after)
                       : std::nullopt;
-      if (kind == BoundaryKind::kSentence && absl::ascii_isdigit(after.front())) {
-        const auto marker = parse_clause_marker(after);
-        if (marker && !marker->is_doubtful && clauses_.accept_marker(*marker, true)) {
+      // An item of a list of cross-references, such as "4.1 Fees; 4.2 Taxes", is as short as a heading.
+      const bool follows_item = kind == BoundaryKind::kPhrase && rules_ == SplitRules::kCurrent &&
+                                clause_offset != SIZE_MAX && !starts_with_short_item(after);
+      if ((kind == BoundaryKind::kSentence || follows_item) && absl::ascii_isdigit(after.front())) {
+        const auto marker = find_clause_marker(after);
+        if (marker && !marker->is_doubtful && (!follows_item || marker->depth == clause_depth) &&
+            clauses_.accept_marker(*marker, true)) {
           const bool follows_title = clause_offset != SIZE_MAX &&
                                      offset - clause_offset < kMaxPunctuatedHeadingBytes &&
                                      marker->depth > clause_depth;
@@ -215,6 +230,7 @@ class BoundaryFinder {
   }
 
   const std::string_view document_;
+  const SplitRules rules_;
   const std::vector<LayoutLine> lines_ = analyze_layout(document_);
   std::vector<Boundary> boundaries_;
   ClauseSequence clauses_;
@@ -228,8 +244,8 @@ class BoundaryFinder {
 
 }  // namespace
 
-std::vector<Boundary> find_boundaries(std::string_view document) {
-  return BoundaryFinder(document).find_all_boundaries();
+std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules) {
+  return BoundaryFinder(document, rules).find_all_boundaries();
 }
 
 }  // namespace driftless

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/documents/splitting/document_splitter.h"
+
 namespace driftless {
 
 // In ascending order of preference.
@@ -26,6 +28,6 @@ struct Boundary {
 };
 
 // The lines of document end with LF or a form feed. The offsets ascend.
-std::vector<Boundary> find_boundaries(std::string_view document);
+std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules);
 
 }  // namespace driftless

@@ -73,6 +73,9 @@ std::optional<ClauseMarker> parse_numbered_clause(std::string_view text) {
   marker.depth = kDepthPerLevel * static_cast<int>(marker.number.size()) + 1;
   marker.is_doubtful =
       title.empty() || resembles_price || !is_separated || absl::ascii_isdigit(title.front());
+  marker.is_reference =
+      starts_with_any(title, {"的", "中的", "所述", "项下", "項下", "条的", "條的", "款的", "条规定",
+                              "條規定", "条约定", "條約定", "の", "に定め", "に規定"});
   return marker;
 }
 

@@ -16,6 +16,7 @@ struct ClauseMarker {
   int depth = 0;        // Positive, and greater for a subordinate clause.
   // It may be an amount or a cross-reference, unless it continues the numbering.
   bool is_doubtful = false;
+  bool is_reference = false;  // A particle follows the number, as in "3.2.2的期限" (the term of 3.2.2).
 };
 
 // Parses the start of text, which ends at the end of its line. Returns nothing for an evident amount, date or

@@ -9,6 +9,7 @@
 #include "common/text.h"
 #include "gateway/documents/splitting/boundaries.h"
 #include "gateway/documents/splitting/punctuation.h"
+#include "gateway/documents/splitting/running_margins.h"
 
 namespace driftless {
 namespace {
@@ -69,10 +70,13 @@ size_t find_passage_end(std::string_view document, size_t begin, std::span<const
 
 }  // namespace
 
-std::vector<std::string> split_document(std::string_view document) {
+std::vector<std::string> split_document(std::string_view document, SplitRules rules) {
   std::string normalized(remove_byte_order_mark(document));
   absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &normalized);
-  const std::vector<Boundary> boundaries = find_boundaries(normalized);
+  if (rules == SplitRules::kCurrent) {
+    normalized = mark_running_margins(normalized);
+  }
+  const std::vector<Boundary> boundaries = find_boundaries(normalized, rules);
   std::vector<std::string> passages;
   auto next_boundary = boundaries.begin();
   std::string_view rest = trim_white_space(normalized);

@@ -9,8 +9,15 @@ namespace driftless {
 
 inline constexpr size_t kMaxSplitPassageBytes = 2000;
 
+enum class SplitRules {
+  // Finds the passages as which release 183e2a3 stored a file, so its results must never change.
+  kRelease183e2a3,
+  kCurrent,
+};
+
 // document is UTF-8: plain text as pdftotext writes it, or Markdown. The passages hold all its text in order,
-// except for the white space between them. CRLF, CR and form feeds become LF.
-std::vector<std::string> split_document(std::string_view document);
+// except for the white space between them. CRLF, CR and form feeds become LF, and running margins get
+// kMarginMarker.
+std::vector<std::string> split_document(std::string_view document, SplitRules rules = SplitRules::kCurrent);
 
 }  // namespace driftless

@@ -28,25 +28,6 @@ bool is_line_break(char byte) {
   return byte == '\n' || byte == '\f';
 }
 
-std::vector<LayoutLine> split_lines(std::string_view document) {
-  std::vector<LayoutLine> lines;
-  lines.reserve(std::min<size_t>(std::ranges::count_if(document, is_line_break), document.size() / 2) + 1);
-  LayoutLine next{.starts_paragraph = true};
-  while (!document.empty()) {
-    const size_t length = std::ranges::find_if(document, is_line_break) - document.begin();
-    next.text = trim_white_space(document.substr(0, length));
-    const bool is_blank_line = next.text.empty();
-    if (!is_blank_line) {
-      next.indentation = std::min<size_t>(next.text.data() - document.data(), UINT16_MAX);
-      lines.push_back(std::exchange(next, {}));
-    }
-    next.starts_page |= document.substr(length).starts_with('\f');
-    next.starts_paragraph |= is_blank_line || next.starts_page;
-    document.remove_prefix(std::min(length + 1, document.size()));
-  }
-  return lines;
-}
-
 bool ends_paragraph(Lines lines, size_t index) {
   return index + 1 == lines.size() || lines[index + 1].starts_paragraph;
 }
@@ -195,6 +176,25 @@ void mark_tables(Lines lines) {
 }
 
 }  // namespace
+
+std::vector<LayoutLine> split_lines(std::string_view document) {
+  std::vector<LayoutLine> lines;
+  lines.reserve(std::min<size_t>(std::ranges::count_if(document, is_line_break), document.size() / 2) + 1);
+  LayoutLine next{.starts_paragraph = true};
+  while (!document.empty()) {
+    const size_t length = std::ranges::find_if(document, is_line_break) - document.begin();
+    next.text = trim_white_space(document.substr(0, length));
+    const bool is_blank_line = next.text.empty();
+    if (!is_blank_line) {
+      next.indentation = std::min<size_t>(next.text.data() - document.data(), UINT16_MAX);
+      lines.push_back(std::exchange(next, {}));
+    }
+    next.starts_page |= document.substr(length).starts_with('\f');
+    next.starts_paragraph |= is_blank_line || next.starts_page;
+    document.remove_prefix(std::min(length + 1, document.size()));
+  }
+  return lines;
+}
 
 std::vector<LayoutLine> analyze_layout(std::string_view document) {
   std::vector<LayoutLine> lines = split_lines(document);

@@ -25,6 +25,9 @@ struct LayoutLine {
 };
 
 // The lines of document end with LF or a form feed. The result points into it.
+std::vector<LayoutLine> split_lines(std::string_view document);
+
+// Like split_lines, and also sets the kind of each line.
 std::vector<LayoutLine> analyze_layout(std::string_view document);
 
 }  // namespace driftless
