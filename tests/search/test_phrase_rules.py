@@ -93,6 +93,11 @@ def test_phrase_skips_no_line_that_a_soft_hyphen_joins_to_a_margin(cluster):
     assert count_contracts(cluster.client, "shall be liable") == 0
 
 
+def test_count_finds_a_phrase_around_a_footer_that_touches_the_body(cluster):
+    write_contract(cluster.client, format_pages("", "Confidential").replace("\n\n", "\n"))
+    assert count_contracts(cluster.client, "change of control") == 1
+
+
 def test_phrase_of_one_symbol_is_refused(cluster):
     assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
         400

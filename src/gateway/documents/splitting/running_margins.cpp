@@ -86,10 +86,8 @@ class MarginFinder {
     return text.size() <= kMaxRunningLineBytes ? text : std::string_view();
   }
 
-  // True if three successive pages have the line, or three successive odd or even ones. Two suffice if at
-  // most a cover page remains.
-  bool is_running_line(int page, PageEdge edge, size_t depth) const {
-    const int min_page_count = get_page_count() <= 3 ? 2 : 3;
+  // True if min_page_count successive pages have the line, or as many successive odd or even ones.
+  bool is_running_line(int page, PageEdge edge, size_t depth, int min_page_count) const {
     return std::ranges::any_of(std::initializer_list<int>{1, 2}, [&](int step) {
       const auto is_repeated = [&](int earlier_page) {
         if (earlier_page < 0 || earlier_page + step >= get_page_count()) {
@@ -111,8 +109,9 @@ class MarginFinder {
   }
 
   size_t count_margin_lines(int page, PageEdge edge) const {
+    const int min_page_count = get_page_count() <= 3 ? 2 : 3;  // A cover page may have no margin.
     size_t line_count = 0;
-    for (size_t depth = 0; is_running_line(page, edge, depth); ++depth) {
+    for (size_t depth = 0; is_running_line(page, edge, depth, min_page_count); ++depth) {
       const size_t index = get_line_index(page, edge, depth);
       const std::string_view text = lines_[index].text;
       // A text that its page has twice may be a table's cell.
@@ -123,8 +122,9 @@ class MarginFinder {
       if (depth == kMaxRunningLineCount) {
         return 0;  // The pages repeat their body, as copies of a form do.
       }
-      // The body may repeat its outermost line by chance, so a margin ends at a blank line or a page number.
-      if (lines_[edge == PageEdge::kTop ? index + 1 : index].starts_paragraph || is_page_number(text)) {
+      // The body may repeat its outermost line by chance, so a line that touches it needs more pages.
+      if (lines_[edge == PageEdge::kTop ? index + 1 : index].starts_paragraph || is_page_number(text) ||
+          is_running_line(page, edge, depth, std::clamp(get_page_count(), 3, 5))) {
         line_count = depth + 1;
       }
     }
