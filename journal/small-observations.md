@@ -1,0 +1,33 @@
+# The testers' small observations
+
+The testers' reports end with things that they saw once, without a script. Their leads from reading the code alone are not listed here.
+
+## Tried again
+
+| Observation | Result |
+|---|---|
+| `--start 010` and `--k 010` mean 8. | Fixed: both mean 10. |
+| `update --remove --dry-run` is no dry run. | Fixed: it is refused (bug 2.8). |
+| `--metadata client=null` stores the text `null`. | Reproduced. The flag takes a literal value. |
+| `update --remove client=acme` reports updated passages, although none has a field of that name. | Reproduced, and not fixed. The number is that of the filter's matches. |
+| With exactly 65,536 values, the last page of `collapse` by field gets a 400. | Reproduced with pages of 1,000, and not fixed. It is a refusal at the stated limit, and no wrong answer. |
+
+## Not tried again
+
+| Observation | Described under |
+|---|---|
+| NFC drops U+11A7, and `[7, "7"]` collapses apart from `7`. | Bug 2.22 |
+| A dry run or `write_documents` stalls at a paused gateway. Revocations stall after a restore of 9,000 keys. | Bug 4.21 |
+| The Python client drops a dry run's `refusal`. | Bug 5.4 |
+| A killed `restore` leaves its temporary key. | Bug 3.5 |
+| A put with `1.0` is applied again after an upgrade. | Bug 1.5 |
+| A filter of U+FDFA exhausts a gateway. | Bugs 4.7 and 4.8 |
+| A phrase search gets a 400 on busy cores. | Bug 4.19 |
+| A mistyped `--authority` overwrites `ca.crt`. | Bug 5.14 |
+| nginx refuses the ID `../../../x.txt#0`. | The README's known issues |
+| `load` fails at once while nginx answers 502. | No verdict |
+| A delete with an undecidable range gets a 503 during concurrent writes. | No verdict |
+| Without a controller, a paused replica slows a backup. | No verdict |
+| `restore --tls-directory` gets a 401 if an admin key is given too. | No verdict |
+| A client that pauses for 15 s in a reply is reset. | No verdict |
+| A gateway that is cut from a primary raises no alert. | No verdict |
