@@ -10,10 +10,13 @@ the node still kept its replica for the handover. After `nodes remove`, 8,191 te
 **Fix.** It also counts a replica that a running node still reports. With one replica a shard, a stopped node's last report counts too,
 unless the node is declared lost.
 
-**Cost.** A drain lasts until the handover has reread the shard's texts.
+That first fix left two gaps: a restarted node reports a replica only once it has opened it, and a new controller has no report of a stopped
+node. So each heartbeat also has the number of replicas on the node's disk, or says that the database is not open yet. The controller keeps
+the last number across a restart of the node. Without one, it counts one replica for a node that is draining or stopped.
 
-**Limits.** Reports are not stored, so a new controller does not know a stopped node's, and a restarted node reports a replica only once it
-has opened it. With several replicas, a stopped node is drained without a handover, because a dead machine must be replaceable.
+**Cost.** A drain lasts until the handover has reread the shard's texts. A running node that cannot open its database must be stopped before
+its drain ends. With one replica a shard, a stopped node that the active controller has never heard from must be started or declared lost.
 
-**Test.** `test_drained_node_hosts_its_replica_until_the_handover_ends` in `tests/storage/test_last_text_copy.py`. Its case with a
-starting node is an expected failure.
+**Limits.** With several replicas, a dead node is drained without a handover. Waiting for it would keep a failed machine from being replaced.
+
+**Test.** `test_drained_node_hosts_its_replica_until_the_handover_ends` in `tests/storage/test_last_text_copy.py`.

@@ -256,6 +256,8 @@ void ReplicaHost::run_replica_timers() {
   secondary_gauge.Set(secondary_count);
   recovering_gauge.Set(static_cast<double>(drivers_.size()) - primary_count - secondary_count);
   lag_gauge.Set(unapplied_count);
+  const MutexLock lock(published_mutex_);
+  stored_replica_count_ = drivers_.size();
 }
 
 void ReplicaHost::purge_replicas() {
@@ -295,6 +297,8 @@ void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
   const std::map<ShardId, PublishedReplica> replicas = published_;
   // The controller then evicts the unreported replicas without waiting for a write.
   report.set_has_corrupt_database(is_database_corrupt_ || !outvoted_shards_.empty());
+  report.set_stored_replica_count(stored_replica_count_.value_or(0));
+  report.set_is_opening_database(!stored_replica_count_);
   lock.unlock();
   for (const auto& [shard, replica] : replicas) {
     proto::ReplicaStatus& status = *report.add_replicas();

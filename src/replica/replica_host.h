@@ -90,6 +90,8 @@ class ReplicaHost {
   mutable Mutex published_mutex_;
   std::map<ShardId, PublishedReplica> published_ GUARDED_BY(published_mutex_);
   std::set<ShardId> outvoted_shards_ GUARDED_BY(published_mutex_);
+  // Unset until the database is open.
+  std::optional<size_t> stored_replica_count_ GUARDED_BY(published_mutex_);
 };
 
 }  // namespace driftless

@@ -163,18 +163,11 @@ def test_move_takes_writes_and_ends_after_read_errors(start_cluster, passages):
 
 
 @pytest.mark.parametrize(
-    "is_node_starting",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=False, reason="a restarted node reports a replica only once it has opened it"
-            ),
-        ),
-    ],
+    ("is_node_starting", "is_controller_new"), [(False, False), (True, False), (True, True)]
 )
-def test_drained_node_hosts_its_replica_until_the_handover_ends(start_cluster, passages, is_node_starting):
+def test_drained_node_hosts_its_replica_until_the_handover_ends(
+    start_cluster, passages, is_node_starting, is_controller_new
+):
     def get_source(state):
         return next(node for node in state["nodes"] if node["name"] == source)
 
@@ -187,6 +180,14 @@ def test_drained_node_hosts_its_replica_until_the_handover_ends(start_cluster, p
         assert get_source(cluster.wait_for_state(get_source, "the state is known"))["replica_count"] == 1
         cluster.kill_processes(source)
         state = cluster.wait_for_state(lambda state: not get_source(state)["alive"], "the source is dead")
+        assert get_source(state)["replica_count"] == 1
+    if is_controller_new:
+        cluster.kill_processes(*cluster.list_names("controller"))
+        cluster.start_processes(*cluster.list_names("controller"))
+        state = cluster.wait_for_state(
+            lambda state: state.get("active_controller") and not get_source(state)["alive"],
+            "a new controller finds the source dead",
+        )
         assert get_source(state)["replica_count"] == 1
     cluster.start_processes(source)
     if not is_node_starting:

@@ -136,6 +136,9 @@ void Coordinator::raise_committed_point(ShardId shard, LogPoint point) {
 
 void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
   sender.embedder = request.report().embedder();
+  if (!request.report().is_opening_database()) {
+    sender.stored_replica_count = request.report().stored_replica_count();
+  }
   std::set<ShardId> changed_shards;
   if (const bool is_corrupt = request.report().has_corrupt_database();
       std::exchange(sender.has_corrupt_database, is_corrupt) != is_corrupt) {

@@ -40,6 +40,8 @@ struct MemberState {
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
   bool has_corrupt_database = false;
+  // The replicas on the node's disk, running or not. Unset until the node has listed them in this tenure.
+  std::optional<size_t> stored_replica_count;
   // The shards that the node hosts, has hosted or has reported in this tenure, with their last change.
   std::map<ShardId, ViewVersion> assignment_versions;
 

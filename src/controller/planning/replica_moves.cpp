@@ -270,6 +270,14 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
       ++counts[node];
     }
   }
+  for (const auto& [name, state] : model.members) {
+    if (state.record && !state.is_lost() && (state.member.is_alive() || model.cluster.replica_count() == 1)) {
+      // A node that has not listed its replicas in this tenure is neither drained nor removed.
+      const bool needs_listing = state.record->is_draining() || !state.member.is_alive();
+      const size_t stored_count = state.stored_replica_count.value_or(needs_listing ? 1 : 0);
+      counts[name] = std::max(counts[name], stored_count);
+    }
+  }
   return counts;
 }
 

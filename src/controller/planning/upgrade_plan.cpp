@@ -184,6 +184,7 @@ Decision plan_upgrade_step(const ClusterModel& model) {
 }
 
 Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::ModelReference& target) {
+  DRIFTLESS_RETURN_IF_ERROR(check_spaces_confirmed(model));
   const proto::SpaceSettings& spaces = model.cluster.spaces();
   if (target.space() == (spaces.has_target() ? spaces.target() : spaces.active()).space()) {
     return Decision();
@@ -192,7 +193,6 @@ Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::Mode
     return make_error(ErrorCode::kConflict, "an upgrade to space {} is in progress: wait for it, or abort it",
                       format_model(spaces.target()));
   }
-  DRIFTLESS_RETURN_IF_ERROR(check_spaces_confirmed(model));
   proto::ClusterRecord cluster = model.cluster;
   *cluster.mutable_spaces()->mutable_target() = target;
   return make_space_decision(model.unix_time_ms, std::move(cluster),
