@@ -8,10 +8,14 @@ had followed.
 **Cause.** A deleted passage looked like one that the amendment adds. After an update, a put looked like the old text.
 
 **Fix.** The document's row records where its stored passages ended. The line gets a 409 if a pending passage below that index is absent, or if
-work remains after an update of the document. The code that merged a later update is gone. A passage beyond the old end that is both put and
-deleted between the attempts leaves no trace, and is still written.
+work remains after an update of the document. The code that merged a later update is gone.
 
-**Cost.** Such an amendment needs a new key, as does one of a document with a gap that the first attempt had not filled.
+That first fix missed a passage beyond the old end that was put and deleted between the attempts, which left no trace. So each shard also lists
+its last 256 deletes of passages `ID#N` that took no lock, as a 32-bit hash of the ID and a version. The line gets a 409 if the list has a later
+delete of a pending passage, or has evicted any later delete. Only log entries with `records_deletes` add to the list. Refusing after any other
+write to the shard was rejected, because no interrupted load could continue on a busy cluster.
 
-**Test.** The three `test_repeated_amendment_keeps_...` in `tests/api/test_repeated_changes.py`. Of these,
-`test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end` shows the open case, and is an expected failure.
+**Cost.** Such an amendment needs a new key, as does one of a document with a gap that the first attempt had not filled, and one that adds
+passages after more than 256 deletes on their shard. A batch with such a delete rewrites a row of about 2 KB, as does each change of a lock.
+
+**Test.** The `test_repeated_amendment_...` tests in `tests/api/test_repeated_changes.py`.

@@ -7,9 +7,11 @@ visible, the repetition got a 412 about `If-Match`, which it had not sent. A bul
 a 403 once the document was hidden. Nothing was applied, but W4 promises the first result.
 
 **Cause.** Since [bug 3.1](bug-3-01-amendment-spreads-field.md), `refuse_hidden_documents` replaces the mutation by a placeholder whose condition always fails. The shard
-records `kConditionFailedVersion`. The 403 exists only in the gateway, which computes it again for each attempt, and prefers it to any recorded refusal.
+recorded `kConditionFailedVersion`. The 403 existed only in the gateway, which computed it again for each attempt, and preferred it to any recorded refusal.
 
-**Fix.** Open. Proposed, and not tried: let the shard record `kHiddenPassageVersion` for this placeholder, and return the recorded result in
-`send_write` and `BulkWrite::send_result`. Existing log entries have to keep their outcome (bug 1.4).
+**Fix.** The placeholder has the field `is_document_hidden`, for which the shard records `kHiddenPassageVersion`. The gateway returns what the
+shard has recorded. Existing log entries lack the field, and keep their outcome.
 
-**Test.** `test_repeated_refusal_returns_its_first_status` in `tests/security/test_repeated_refusal.py`, a strict xfail.
+**Cost.** If the shard accepts no writes, such a bulk line gets a 503 instead of a 403.
+
+**Test.** `test_repeated_refusal_returns_its_first_status` in `tests/security/test_repeated_refusal.py`.

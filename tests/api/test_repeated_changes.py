@@ -230,12 +230,9 @@ def test_repeated_amendment_keeps_a_later_delete_of_a_pending_passage(cluster):
     assert get_text(cluster, document_id, LAST_INDEX) is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a deleted passage beyond the old end looks like one that the amendment adds",
-)
-def test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end(cluster):
+def interrupt_extension(cluster):
+    """Return a document's ID, and the request that has added only some of its new passages."""
+
     def try_interruption():
         document_id = uuid.uuid4().hex
         write_documents(cluster, make_document(document_id, ["Old."]))
@@ -244,10 +241,30 @@ def test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end(cluster):
         wait_for_document_lock(cluster, document_id)
         return get_text(cluster, document_id, LAST_INDEX) is None and (document_id, request)
 
-    document_id, request = wait_until(try_interruption, "an amendment is interrupted")
+    return wait_until(try_interruption, "an amendment is interrupted")
+
+
+def delete_unrelated_passages(cluster, count):
+    ids = [f"{uuid.uuid4().hex}#0" for _ in range(count)]
+    for fields in ({"text": "Unrelated."}, {"delete": True}):
+        assert cluster.client.send_bulk([{"id": each} | fields for each in ids]).expect_json()["errors"] == []
+
+
+def test_repeated_amendment_is_completed_after_unrelated_deletes(cluster):
+    delete_unrelated_passages(cluster, 2000)
+    document_id, request = interrupt_extension(cluster)
+    delete_unrelated_passages(cluster, 20)
+    assert request.send().expect_json()["errors"] == []
+    assert count_new_passages(cluster, document_id) == (len(NEW_CLAUSES),) * 2
+
+
+@pytest.mark.parametrize("unrelated_count", [1, 2000])  # 2000 exceeds what the shards record.
+def test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end(cluster, unrelated_count):
+    document_id, request = interrupt_extension(cluster)
     cluster.client.put_passage(f"{document_id}#{LAST_INDEX}", "Edited.", {"document": document_id})
     cluster.client.delete_passage(f"{document_id}#{LAST_INDEX}")
     assert get_text(cluster, document_id, LAST_INDEX) is None
+    delete_unrelated_passages(cluster, unrelated_count)
     assert [error["status"] for error in request.send().expect_json()["errors"]] in ([], [409])
     if get_text(cluster, document_id, LAST_INDEX) is not None:
         pytest.fail(f"the repetition wrote the deleted passage {LAST_INDEX}")
@@ -380,6 +397,31 @@ def test_backup_of_a_mixture_needs_no_write(start_cluster, tmp_path):
     cluster.kill_processes(*cluster.list_names("controller"), "node-1")
     cluster.run_command("backup", tmp_path)
     assert len(json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only a write revokes the lock of a crashed gateway"
+)
+def test_backup_after_a_gateway_crash_needs_no_write(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    gateway_name = cluster.list_names("gateway")[0]
+
+    def try_crash():
+        document_id = uuid.uuid4().hex
+        request = Request(cluster, "/v1/documents", make_document(document_id, NEW_CLAUSES, note=NOTE))
+        with ThreadPoolExecutor() as executor, contextlib.closing(Client(cluster.urls[1])) as client:
+            executor.submit(request.send, 0)
+            wait_until(lambda: client.get_passage(f"{document_id}#0"), "the write has begun", interval_s=0)
+            cluster.kill_processes(gateway_name)
+            cluster.start_processes(gateway_name)
+            return client.get_passage(f"{document_id}#{LAST_INDEX}") is None
+
+    wait_until(try_crash, "a gateway crashes during a write")
+    wait_until(lambda: cluster.run_command("count", check=False).returncode == 0, "the gateway serves")
+    cluster.kill_processes(*cluster.list_names("controller"), "node-1")
+    result = cluster.run_command("backup", tmp_path, check=False)
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
 
 
 def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):

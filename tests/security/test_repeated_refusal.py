@@ -1,4 +1,4 @@
-"""Bug 16.1: a repetition of a refused write returns the first status. Belongs in tests/security."""
+"""A repetition of a refused write returns the first status."""
 
 import pytest
 from support.client import make_passage_path
@@ -7,13 +7,6 @@ from support.documents import make_clauses, make_document
 pytestmark = pytest.mark.xdist_group("repeated_refusal")
 
 NOTE = {"text": "A note.", "metadata": {"client": "globex"}}
-
-
-class StatusMismatchError(AssertionError):
-    """The only expected failure, so that a failed setup is not reported as xfail."""
-
-
-BUG_16_1 = pytest.mark.xfail(strict=True, raises=StatusMismatchError, reason="bug 16.1")
 
 
 @pytest.fixture(scope="module")
@@ -37,7 +30,7 @@ def send_write(client, method, passage_id, headers):
 
 @pytest.mark.parametrize(
     "changes_visibility",
-    [pytest.param(False, id="control"), pytest.param(True, id="trigger", marks=BUG_16_1)],
+    [pytest.param(False, id="control"), pytest.param(True, id="trigger")],
 )
 @pytest.mark.parametrize(
     ("method", "condition", "client_names", "expected_status"),
@@ -61,5 +54,4 @@ def test_repeated_refusal_returns_its_first_status(
     stored_passage = secured.admin.get_passage(passage_id)
     repeated_status = send_write(walled_client, method, passage_id, headers)
     assert secured.admin.get_passage(passage_id) == stored_passage
-    if repeated_status != expected_status:
-        raise StatusMismatchError(f"{repeated_status=}, {expected_status=}")
+    assert repeated_status == expected_status

@@ -101,13 +101,10 @@ void send_write(const GatewayContext& context, ShardId shard, PassageWrite write
 Task<> check_document_and_send(const GatewayContext& context, ShardId shard, PassageWrite write,
                                ApiRequest request, HttpResponder respond) {
   proto::Mutation* const mutation = write.batch.mutable_mutations(0);
-  const auto refusals = co_await refuse_hidden_documents(context, request.caller, std::span(&mutation, 1));
-  if (!refusals) {
-    respond(make_error_response(refusals.error()));
+  const Status status = co_await refuse_hidden_documents(context, request.caller, std::span(&mutation, 1));
+  if (!status) {
+    respond(make_error_response(status.error()));
     co_return;
-  }
-  if (!refusals->empty()) {
-    write.refusal = refusals->front().error;
   }
   send_write(context, shard, std::move(write), std::move(request), std::move(respond));
 }

@@ -70,6 +70,7 @@ Task<Result<std::vector<proto::ChangeState>>> read_progress(const GatewayContext
                                                             const std::string& change_id) {
   proto::ChangeStateRequest request;
   request.set_progress_id(derive_progress_id(change_id));
+  request.set_includes_lock_table(true);
   std::vector<proto::ChangeState> states(context.topology_source.get_shard_count());
   const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
     Result<proto::ChangeState> reply = co_await read_change_state(context, shard, request);

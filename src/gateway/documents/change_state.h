@@ -42,7 +42,7 @@ Task<Result<LockShardState>> read_lock_shard(const GatewayContext& context,
                                              std::span<const std::string> document_ids,
                                              std::string change_id);
 
-// Returns each shard's last version, and its progress of the change.
+// Returns each shard's last version, its lock table, and its progress of the change.
 Task<Result<std::vector<proto::ChangeState>>> read_progress(const GatewayContext& context,
                                                             const std::string& change_id);
 

@@ -6,6 +6,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "replication/deduplication.h"
+#include "replication/recent_deletes.h"
 
 namespace driftless {
 namespace {
@@ -75,6 +76,7 @@ GroupRepetition::GroupRepetition(std::span<const DocumentLine> lines, std::span<
   }
   for (const proto::ChangeState& shard : progress) {
     applied_id_hashes_.insert(shard.progress().id_hashes().begin(), shard.progress().id_hashes().end());
+    recent_deletes_.push_back(shard.lock_table().recent_deletes());
   }
 }
 
@@ -125,6 +127,16 @@ bool GroupRepetition::is_applied(size_t document_index, uint64_t passage_index) 
       hash_identifier(format_passage_id({ids_[document_index], passage_index})));
 }
 
+// For an absent passage of an unfinished document. Beyond the old end, a put may have preceded the delete.
+bool GroupRepetition::may_have_later_delete(size_t document_index, uint64_t passage_index) const {
+  const std::string id = format_passage_id({ids_[document_index], passage_index});
+  const auto shard_index = to_underlying(compute_shard(id, record_.last_versions_size()));
+  const std::optional<proto::UnfinishedDocument>& unfinished = documents_[document_index].unfinished;
+  return (unfinished && passage_index < unfinished->stored_end_index()) ||
+         is_possibly_deleted(recent_deletes_[shard_index], id,
+                             record_.last_versions(static_cast<int>(shard_index)));
+}
+
 // Such a put cannot count as later than the lines, because the shard would then have refused it.
 bool GroupRepetition::omits_wall_field(const Document& document, std::string_view metadata) const {
   if (!wall_exclusions_) {
@@ -173,8 +185,7 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
     if (kept_indexes.contains(passage_index)) {
       continue;
     }
-    // A later request may have deleted this passage.
-    if (passage_index < unfinished.stored_end_index() && !change.stored_versions.contains(passage_index)) {
+    if (!change.stored_versions.contains(passage_index) && may_have_later_delete(index, passage_index)) {
       return make_overtaken_error(ids_[index]);
     }
     has_pending_put = true;

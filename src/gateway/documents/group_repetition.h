@@ -35,6 +35,7 @@ class GroupRepetition {
   };
 
   bool is_applied(size_t document_index, uint64_t passage_index) const;
+  bool may_have_later_delete(size_t document_index, uint64_t passage_index) const;
   bool omits_wall_field(const Document& document, std::string_view metadata) const;
   Status continue_document(size_t index, DocumentChange& change, const Filter& mandatory_filter);
   Status check_superseded(size_t index, const DocumentChange& change) const;
@@ -47,6 +48,7 @@ class GroupRepetition {
   std::vector<LineResult> recorded_results_;  // Parallel to lines_.
   std::vector<Document> documents_;           // Parallel to ids_.
   absl::flat_hash_set<uint64_t> applied_id_hashes_;
+  std::vector<proto::RecentDeletes> recent_deletes_;  // Indexed by shard.
 };
 
 // The inverse of what the constructor reads from a record.

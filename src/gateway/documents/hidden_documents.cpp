@@ -7,7 +7,6 @@
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/request_identity.h"
-#include "replication/write_condition.h"
 
 namespace driftless {
 namespace {
@@ -60,9 +59,8 @@ std::vector<PassageFacts> inspect_page(const proto::DocumentResponse& page,
 
 }  // namespace
 
-Task<Result<std::vector<LineError>>> refuse_hidden_documents(const GatewayContext& context,
-                                                             const Caller& caller,
-                                                             std::span<proto::Mutation* const> mutations) {
+Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller& caller,
+                                     std::span<proto::Mutation* const> mutations) {
   const Result<WrittenDocuments> documents =
       co_await run_sized_work(context, mutations.size() * kMaxIdBytes + caller.mandatory_filter.size(),
                               [&] { return list_written_documents(caller, mutations); });
@@ -87,16 +85,15 @@ Task<Result<std::vector<LineError>>> refuse_hidden_documents(const GatewayContex
   if (const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, read_shard); !status) {
     co_return tl::unexpected(status.error());
   }
-  std::vector<LineError> errors;
   for (size_t document_index = 0; document_index < documents->ids.size(); ++document_index) {
     for (const size_t index : documents->mutation_indexes[document_index]) {
       if (is_document[document_index] && is_hidden[document_index]) {
         replace_by_placeholder(*mutations[index]);
-        errors.push_back({index, check_mutation_applied(kHiddenPassageVersion).error()});
+        mutations[index]->set_is_document_hidden(true);
       }
     }
   }
-  co_return errors;
+  co_return Status();
 }
 
 Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller& caller, BulkPlan& plan) {
@@ -104,20 +101,13 @@ Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller
     co_return Status();
   }
   std::vector<proto::Mutation*> mutations;
-  std::vector<uint64_t> line_numbers;
   for (std::vector<BulkBatch>& batches : plan.batches) {
     for (BulkBatch& batch : batches) {
       auto& batch_mutations = *batch.batch.mutable_mutations();
       mutations.insert(mutations.end(), batch_mutations.pointer_begin(), batch_mutations.pointer_end());
-      line_numbers.insert(line_numbers.end(), batch.line_numbers.begin(), batch.line_numbers.end());
     }
   }
-  const auto refusals = co_await refuse_hidden_documents(context, caller, mutations);
-  co_return refusals.map([&](const std::vector<LineError>& errors) {
-    for (const auto& [index, error] : errors) {
-      plan.errors.push_back({line_numbers[index], error});
-    }
-  });
+  co_return co_await refuse_hidden_documents(context, caller, mutations);
 }
 
 }  // namespace driftless

@@ -7,12 +7,12 @@
 
 namespace driftless {
 
-// Replaces each such mutation by a placeholder, and returns its error with its index as the line number.
-Task<Result<std::vector<LineError>>> refuse_hidden_documents(const GatewayContext& context,
-                                                             const Caller& caller,
-                                                             std::span<proto::Mutation* const> mutations);
+// Replaces each such mutation by a placeholder that its shard skips as hidden. The shard records that
+// outcome, so a repetition gets the result of the first attempt.
+Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller& caller,
+                                     std::span<proto::Mutation* const> mutations);
 
-// The same for the mutations of plan, to which it adds the errors.
+// The same for the mutations of plan.
 Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller& caller, BulkPlan& plan);
 
 }  // namespace driftless

@@ -299,6 +299,9 @@ void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch) {
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
                     ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result) {
+  // A delete under a document lock is recorded in the document's proto::UnfinishedDocument instead.
+  batch.set_records_deletes(!batch.has_fencing_token() &&
+                            std::ranges::any_of(batch.mutations(), &proto::Mutation::is_delete));
   spawn_task(context.cluster_loop,
              run_write({context, shard, std::move(batch), std::move(client_connection), overload_policy},
                        std::move(on_result)));

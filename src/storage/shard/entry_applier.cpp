@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "common/passages/document_id.h"
 #include "replication/batch_compression.h"
 #include "replication/document_locks.h"
+#include "replication/recent_deletes.h"
 #include "replication/restore_state.h"
 #include "storage/shard/change_rows.h"
 
@@ -192,6 +194,10 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
   block_row_.mutable_versions()->Resize(write.mutations_size(), 0);
   applied_.changes.reserve(write.mutations_size());
   last_changes_.reserve(write.mutations_size());
+  Result<proto::DocumentLockTable> lock_table =
+      write.records_deletes() ? read_lock_table() : proto::DocumentLockTable();
+  DRIFTLESS_RETURN_IF_ERROR(lock_table);
+  bool has_recorded_delete = false;
   for (int index = 0; index < write.mutations_size(); ++index) {
     if (const auto earlier = earlier_versions->find(index); earlier != earlier_versions->end()) {
       applied_.versions->push_back(earlier->second);
@@ -217,6 +223,10 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     last_changes_[mutation.id()] = applied_.changes.size();
     PassageChange& change = applied_.changes.emplace_back(PassageChange{.previous = std::move(*previous)});
     if (mutation.is_delete()) {
+      if (write.records_deletes() && parse_passage_id(mutation.id())) {
+        add_recent_delete(*lock_table->mutable_recent_deletes(), mutation.id(), state_.last_version());
+        has_recorded_delete = true;
+      }
       continue;
     }
     change.text = std::move(*mutation.mutable_text());
@@ -232,6 +242,9 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
       record.digests.push_back(
           {SpaceId{space.space()}, mutation.code_digests(static_cast<int>(space_index))});
     }
+  }
+  if (has_recorded_delete) {
+    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), lock_table->SerializeAsString());
   }
   return {};
 }
