@@ -2,11 +2,16 @@
 
 **Found by** an independent tester of the clients (a model).
 
-**How it shows.** A document of over 1,000 passages is amended while `driftless document` or `get_document` reads it. The result mixes both
+**How it showed.** A document of over 1,000 passages is amended while `driftless document` or `get_document` reads it. The result mixes both
 versions.
 
-**Cause**, as read in the code. The fix of bug 13.6 covers one page. `next_start` names no version, and no client compares its pages.
+**Cause.** The fix of bug 13.6 covers one page. `next_start` names no version, and no client compares its pages.
 
-**Open.** No fix has been attempted.
+**Fix.** Each page has a `digest` of the IDs, texts and metadata of all visible passages. The Python client starts again if two differ, and
+the command fails before it prints the second version. A digest of the versions would have been cheaper, but a key with a wall could find them
+by trial, and they count the writes of hidden passages. A program that reads the pages itself must compare the digests: `next_start` is an
+integer, and cannot carry one.
 
-**Test.** `test_document_command_prints_one_version_of_a_long_document` in `tests/api/test_open_document_bugs.py`, an expected failure.
+**Cost.** 18 more bytes for each passage that a node lists of a document, and two SHA-256 computations for each in a read. Not timed.
+
+**Test.** `tests/client/test_document_pages.py`. All four tests failed before the fix.

@@ -1,13 +1,11 @@
-"""Expected failures for known issues of repeated requests, long documents and phrases."""
+"""Expected failures for known issues of repeated requests and phrases."""
 
 import contextlib
 import http.client
-import subprocess
 import uuid
 from urllib.parse import urlsplit
 
 import pytest
-from support.binary import BINARY
 from support.client import encode_json_lines
 from support.documents import make_clauses, make_document, write_documents
 from support.waiting import wait_until
@@ -57,18 +55,6 @@ def test_repetition_keeps_a_later_delete_in_a_group_that_it_had_not_reached(clus
     cluster.client.send_request(*request).expect_json()
     if cluster.client.get_passage(f"{document_id}#0"):
         pytest.fail("the deleted document is back")
-
-
-def test_document_command_prints_one_version_of_a_long_document(cluster):
-    write_documents(cluster, make_document("long", make_clauses(1200, "Seller"), note="x" * 2000))
-    command = [BINARY, "document", "long", "--url", cluster.urls[0]]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        output = process.stdout.readline()  # The rest of the first page exceeds the pipe's buffer.
-        write_documents(cluster, make_document("long", make_clauses(1200, "Vendor")))
-        output += process.stdout.read()
-    assert "Seller" in output
-    if process.returncode == 0 and "Vendor" in output:
-        pytest.fail("the output has two versions")
 
 
 def test_phrase_ignores_a_symbol_that_decomposes_to_letters(cluster):

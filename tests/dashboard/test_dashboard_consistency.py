@@ -74,6 +74,24 @@ def test_context_shows_one_version(page, secured, change):
     assert read_texts(page, ".neighbor small") == expected_neighbors
 
 
+def test_contexts_of_two_hits_show_one_version(page, secured):
+    write_lease(secured, "twice", "low")
+    for index in (4, 20):
+        secured.admin.put_passage(f"twice#{index}", "The guarantor pays.", {"document": "twice"})
+    add_filter(page, "document", "is", "twice")
+    search_until(page, '"guarantor"', "Full answer")
+    wait_for_count(page, ".hit-id", 2)
+    press_button(page, "Show context")
+    wait_for_count(page, ".neighbor", 2)
+    for index in (3, 5, 19, 21):
+        secured.admin.put_passage(f"twice#{index}", "The rent is high.", {"document": "twice"})
+    press_button(page, "Show context")
+    wait_for_texts(
+        page, ".neighbors + button", ["Show later passages", "The document has changed. Search again"]
+    )
+    assert len(read_texts(page, ".neighbor")) == 2
+
+
 def test_more_results_show_one_version(page, secured):
     write_lease(secured, "paged", "low")
     add_filter(page, "document", "is", "paged")

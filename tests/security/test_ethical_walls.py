@@ -240,9 +240,14 @@ def test_document_read_leaves_out_hidden_passages(secured, walled):
     secured.admin.put_passage("read#1", TEXT, {"office": "london"})
     assert walled.send_request("GET", "/v1/document?id=read").expect_json(404) == unknown_reply
     secured.admin.put_passage("read#0", TEXT, {"office": "paris"})
-    assert walled.send_request("GET", "/v1/document?id=read&limit=1").expect_json() == {
+    page = walled.send_request("GET", "/v1/document?id=read&limit=1").expect_json()
+    # The digest depends neither on hidden passages nor on versions.
+    secured.admin.delete_passage("read#1")
+    secured.admin.put_passage("read#0", TEXT, {"office": "paris"})
+    assert page == {
         "passages": [{"id": "read#0", "text": TEXT, "metadata": {"office": "paris"}, "version": None}],
         "next_start": None,
+        "digest": secured.admin.send_request("GET", "/v1/document?id=read").expect_json()["digest"],
     }
     secured.admin.send_request("POST", "/v1/documents", {"id": "read", "delete": True}).expect_json()
 

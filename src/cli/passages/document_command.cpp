@@ -28,15 +28,22 @@ std::string format_terminal_text(std::string_view text) {
 }
 
 Status write_document(GatewayClient& client, DocumentOptions options, OutputWriter write_bytes) {
-  for (bool is_first_page = true; options.limit != 0; is_first_page = false) {
+  std::optional<boost::json::value> digest;  // Of the first page.
+  while (options.limit != 0) {
     const HttpRequest request{.target = fmt::format("/v1/document?id={}&start={}&limit={}",
                                                     encode_percent(options.id), options.start_index,
                                                     std::min(options.limit, kMaxResultCount))};
     const auto fetch_page = [&] { return client.request_json(request); };
     // Without retries of the first page, a wrong URL fails at once.
-    const Result<boost::json::object> page =
-        is_first_page ? fetch_page() : retry_transient_errors(fetch_page);
+    Result<boost::json::object> page = digest ? retry_transient_errors(fetch_page) : fetch_page();
     DRIFTLESS_RETURN_IF_ERROR(page);
+    if (digest && *digest != (*page)["digest"]) {
+      return make_error(ErrorCode::kConflict,
+                        "the document \"{}\" changed during the read, so the output ends before passage {}: "
+                        "run the command again",
+                        options.id, options.start_index);
+    }
+    digest = (*page)["digest"];
     std::string output;
     for (const boost::json::value& passage : page->at("passages").as_array()) {
       output += options.is_text ? format_terminal_text(passage.at("text").as_string()) : format_json(passage);

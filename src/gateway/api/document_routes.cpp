@@ -40,7 +40,7 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
     co_return tl::unexpected(range ? mandatory_filter.error() : range.error());
   }
   MemoryReservation& memory = *request.http.response_memory;
-  const Result<PassagePage> page =
+  const Result<DocumentPage> page =
       co_await read_document(context, request, *range, *mandatory_filter, memory);
   if (!page) {
     co_return tl::unexpected(page.error());
@@ -48,7 +48,8 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
   const std::string next_start =
       page->is_last ? "null" : std::to_string(parse_passage_id(page->passages.back().id()).value().index + 1);
   co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return format_passage_page(*page, request.caller, "next_start", next_start);
+    return format_passage_page(*page, request.caller,
+                               fmt::format(R"("next_start":{},"digest":"{}")", next_start, page->digest));
   });
 }
 

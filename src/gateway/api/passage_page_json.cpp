@@ -6,7 +6,7 @@
 namespace driftless {
 
 std::string format_passage_page(const PassagePage& page, const Caller& caller,
-                                std::string_view continuation_field, std::string_view continuation_json) {
+                                std::string_view other_members_json) {
   constexpr size_t kSyntaxBytes = 64;
   std::string output = R"({"passages":[)";
   // Growing by steps would copy the page about twice. The quarter more is for escapes.
@@ -30,7 +30,7 @@ std::string format_passage_page(const PassagePage& page, const Caller& caller,
   if (caller.audit) {
     caller.audit->add_json("ids", format_json(std::move(ids)));
   }
-  output += fmt::format(R"(],"{}":{}}})", continuation_field, continuation_json);
+  output += fmt::format("],{}}}", other_members_json);
   return output;
 }
 

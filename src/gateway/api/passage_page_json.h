@@ -6,8 +6,8 @@
 
 namespace driftless {
 
-// Returns {"passages": [...], continuation_field: continuation_json}, and adds the IDs to the audit record.
+// Returns {"passages": [...], other_members_json}, and adds the IDs to the audit record.
 std::string format_passage_page(const PassagePage& page, const Caller& caller,
-                                std::string_view continuation_field, std::string_view continuation_json);
+                                std::string_view other_members_json);
 
 }  // namespace driftless

@@ -32,7 +32,7 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   const std::string next_cursor =
       page->is_last ? "null" : fmt::format(R"("{}")", format_list_cursor(page->passages.back().id()));
   co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return format_passage_page(*page, request.caller, "next_cursor", next_cursor);
+    return format_passage_page(*page, request.caller, R"("next_cursor":)" + next_cursor);
   });
 }
 

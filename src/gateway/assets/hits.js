@@ -56,9 +56,9 @@ function createMetadata(metadata) {
   return [fields, control];
 }
 
-export function createHitRow({ id, score, text, metadata, copy_count: copyCount }, isQueryWord) {
-  const textElement = createText(text, isQueryWord, "hit-text");
-  const neighbors = createNeighbors({ id, text }, isQueryWord);
+export function createHitRow({ id, score, text, metadata, copy_count: copyCount }, search) {
+  const textElement = createText(text, search.isQueryWord, "hit-text");
+  const neighbors = createNeighbors({ id, text }, search);
   const copies = copyCount > 1 ? ` · ${formatCount(copyCount)} copies` : "";
   return createElement(
     "li",

@@ -12,24 +12,35 @@ const getIndex = (passage) => Number(passage.id.match(PASSAGE_ID_PATTERN).groups
 export const getDocumentId = ({ id }) => id.match(PASSAGE_ID_PATTERN)?.groups.documentId ?? id;
 
 // Returns up to limit passages from start on. A document may lack some, if they were deleted or are behind a wall.
-async function fetchRange(documentId, start, limit) {
+// Returns null if a page belongs to another version than the first one that documentDigests has recorded.
+async function fetchRange(documentId, start, limit, documentDigests) {
   const passages = [];
   while (start !== null && passages.length < limit) {
     const pageLimit = Math.min(limit - passages.length, MAX_PAGE_PASSAGE_COUNT);
     const page = await requestOptionalJson(`v1/document?id=${encodeURIComponent(documentId)}&start=${start}&limit=${pageLimit}`);
-    passages.push(...(page?.passages ?? []));
-    start = page?.next_start ?? null;
+    if (!documentDigests.has(documentId)) {
+      documentDigests.set(documentId, page?.digest);
+    }
+    if (!page || page.digest !== documentDigests.get(documentId)) {
+      return null;
+    }
+    passages.push(...page.passages);
+    start = page.next_start;
   }
   return { passages, isEnd: start === null };
 }
 
 // Returns extendRange(earlierCount, laterCount), which resolves to the new passages and whether an end is reached.
 // It reads those on display again, and resolves to null if they have changed, so that two versions never appear as one.
-function createRangeReader(hit) {
+function createRangeReader(hit, documentDigests) {
   let [start, shown, lastCall] = [getIndex(hit), [hit], Promise.resolve()];
   async function extendRange(earlierCount, laterCount) {
     const newStart = Math.max(0, start - earlierCount);
-    const { passages, isEnd } = await fetchRange(getDocumentId(hit), newStart, start - newStart + shown.length + laterCount);
+    const range = await fetchRange(getDocumentId(hit), newStart, start - newStart + shown.length + laterCount, documentDigests);
+    if (range === null) {
+      return null;
+    }
+    const { passages, isEnd } = range;
     const earlier = passages.filter((passage) => getIndex(passage) < start);
     const rest = passages.slice(earlier.length);
     if (shown.some(({ id, text }, index) => rest[index]?.id !== id || rest[index].text !== text)) {
@@ -70,14 +81,14 @@ function createSide({ label, endLabel, fetchMore, insertPassages }) {
 }
 
 // Returns the elements for above and below the hit's text, and the button that shows them. Returns null if the hit is
-// no part of a document.
-export function createNeighbors(hit, isQueryWord) {
+// no part of a document. All hits of a search share documentDigests, a map by document ID.
+export function createNeighbors(hit, { isQueryWord, documentDigests }) {
   if (!PASSAGE_ID_PATTERN.test(hit.id)) {
     return null;
   }
   const createNeighbor = (passage) =>
     createElement("div", { className: "neighbor" }, createElement("small", {}, `#${getIndex(passage)}`), createText(passage.text, isQueryWord));
-  const extendRange = createRangeReader(hit);
+  const extendRange = createRangeReader(hit, documentDigests);
   const earlier = createSide({
     label: "Show earlier passages",
     endLabel: "Start of the document",

@@ -90,7 +90,7 @@ function renderNotes({ request, fieldNames, pendingHits, isAtRerankLimit }) {
 
 function renderPage(search) {
   const hits = search.pendingHits.splice(0, PAGE_HIT_COUNT);
-  const rows = hits.map((hit) => createHitRow(hit, search.isQueryWord));
+  const rows = hits.map((hit) => createHitRow(hit, search));
   const isFirstPage = !getElement("hits").hasChildNodes();
   getElement("hits").append(...rows);
   if (!isFirstPage) {
@@ -157,7 +157,16 @@ function runSearch(parameters) {
     return;
   }
   const isQueryWord = createWordMatcher(request.query);
-  currentSearch = { request, isQueryWord, formState: String(readForm()), fetchedHits: [], pendingHits: [], exclusionReasons: new Map(), fieldNames: new Set() };
+  currentSearch = {
+    request,
+    isQueryWord,
+    formState: String(readForm()),
+    fetchedHits: [],
+    pendingHits: [],
+    exclusionReasons: new Map(),
+    fieldNames: new Set(),
+    documentDigests: new Map(),
+  };
   Object.assign(getElement("search-link"), { hidden: false, href: formatSearchLink() });
   showNextPage();
 }

@@ -2,7 +2,9 @@
 
 #include <map>
 
+#include "common/hash.h"
 #include "common/passages/document_id.h"
+#include "common/value_digest.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/selection/document_selection.h"
@@ -12,18 +14,55 @@
 namespace driftless {
 namespace {
 
-Task<Result<PassagePage>> select_passages(const GatewayContext& context, const DocumentRange& range,
-                                          const Filter& mandatory_filter) {
+// A hash chain for each shard, because the shards' pages arrive in any order.
+class ShardedDigest {
+ public:
+  void add_bytes(ShardId shard, std::string_view bytes) {
+    std::string& chain = chains_[shard];
+    chain = compute_sha256(chain.append(bytes));
+  }
+
+  std::string compute_digest() const {
+    std::string bytes;
+    for (const auto& [shard, chain] : chains_) {
+      bytes += chain;
+    }
+    return encode_hex(encode_value_digest(compute_value_digest(bytes)));
+  }
+
+ private:
+  std::map<ShardId, std::string> chains_;
+};
+
+struct DocumentSelection {
+  DocumentPage page;
+  // Of all visible passages. It stays in the gateway, because versions reveal the writes of hidden passages.
+  std::string version_digest;
+};
+
+Task<Result<DocumentSelection>> select_passages(const GatewayContext& context, const DocumentRange& range,
+                                                const Filter& mandatory_filter) {
   std::map<uint64_t, Version> versions;  // By passage index. One more than the limit shows that more follow.
   bool has_passage = false;
-  const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
-    std::vector<bool> is_visible;
+  ShardedDigest content_digest;
+  ShardedDigest version_digest;
+  const auto add_page = [&](ShardId shard, const proto::DocumentResponse& page) {
+    std::vector<std::optional<std::string>> metadata_digests;  // Empty for hidden metadata.
     for (const std::string& metadata : page.metadata()) {
-      is_visible.push_back(check_metadata_visible(metadata, mandatory_filter).has_value());
+      metadata_digests.push_back(check_metadata_visible(metadata, mandatory_filter)
+                                     ? std::optional(compute_sha256(metadata))
+                                     : std::nullopt);
     }
     for (const proto::DocumentPassage& passage : page.passages()) {
-      has_passage |= is_visible[passage.metadata_index()];
-      if (is_visible[passage.metadata_index()] && passage.passage_index() >= range.start_index) {
+      const std::optional<std::string>& metadata_digest = metadata_digests[passage.metadata_index()];
+      if (!metadata_digest) {
+        continue;
+      }
+      has_passage = true;
+      content_digest.add_bytes(
+          shard, fmt::format("{:020}{}{}", passage.passage_index(), *metadata_digest, passage.text_digest()));
+      version_digest.add_bytes(shard, fmt::format("{:020}{}", passage.passage_index(), passage.version()));
+      if (passage.passage_index() >= range.start_index) {
         versions.emplace(passage.passage_index(), passage.version());
       }
       if (versions.size() > range.limit + 1) {
@@ -32,8 +71,9 @@ Task<Result<PassagePage>> select_passages(const GatewayContext& context, const D
     }
     return make_ready_task(Status());
   };
-  const ShardVisitor read_shard = [&](ShardId shard) {
-    return visit_document_passages(context, shard, std::span(&range.document_id, 1), add_page);
+  const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
+    const DocumentPageVisitor visit_page = std::bind_front(add_page, shard);
+    co_return co_await visit_document_passages(context, shard, std::span(&range.document_id, 1), visit_page);
   };
   if (const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, read_shard); !status) {
     co_return tl::unexpected(status.error());
@@ -41,14 +81,14 @@ Task<Result<PassagePage>> select_passages(const GatewayContext& context, const D
   if (!has_passage) {
     co_return make_error(ErrorCode::kNotFound, "no document has the id \"{}\"", range.document_id);
   }
-  PassagePage page{.is_last = versions.size() <= range.limit};
+  DocumentPage page{{.is_last = versions.size() <= range.limit}, content_digest.compute_digest()};
   for (const auto& [index, version] : versions) {
     if (page.passages.size() < range.limit) {
       page.passages.emplace_back().set_id(format_passage_id({range.document_id, index}));
       page.passages.back().set_version(version);
     }
   }
-  co_return page;
+  co_return DocumentSelection{std::move(page), version_digest.compute_digest()};
 }
 
 Task<Result<bool>> is_document_unfinished(const GatewayContext& context, const std::string& id) {
@@ -59,11 +99,12 @@ Task<Result<bool>> is_document_unfinished(const GatewayContext& context, const s
 
 // Fails with kConflict if the document is unfinished after the selection. A hidden document is not found,
 // whatever its state.
-Task<Result<PassagePage>> select_finished_passages(const GatewayContext& context, const DocumentRange& range,
-                                                   const Filter& mandatory_filter) {
-  Result<PassagePage> page = co_await select_passages(context, range, mandatory_filter);
-  if (!page) {
-    co_return page;
+Task<Result<DocumentSelection>> select_finished_passages(const GatewayContext& context,
+                                                         const DocumentRange& range,
+                                                         const Filter& mandatory_filter) {
+  Result<DocumentSelection> selection = co_await select_passages(context, range, mandatory_filter);
+  if (!selection) {
+    co_return selection;
   }
   const Result<bool> is_unfinished = co_await is_document_unfinished(context, range.document_id);
   if (is_unfinished && *is_unfinished) {
@@ -73,23 +114,20 @@ Task<Result<PassagePage>> select_finished_passages(const GatewayContext& context
         "write has failed: write or delete it again",
         range.document_id);
   }
-  co_return is_unfinished.map([&](bool) { return std::move(*page); });
+  co_return is_unfinished.map([&](bool) { return std::move(*selection); });
 }
 
 // Also fails with kConflict if a second selection differs. Versions never recur, so equal selections are the
 // state at the time between them at which the document was finished.
-Task<Result<PassagePage>> select_stable_passages(const GatewayContext& context, const DocumentRange& range,
-                                                 const Filter& mandatory_filter) {
-  Result<PassagePage> first = co_await select_finished_passages(context, range, mandatory_filter);
+Task<Result<DocumentSelection>> select_stable_passages(const GatewayContext& context,
+                                                       const DocumentRange& range,
+                                                       const Filter& mandatory_filter) {
+  Result<DocumentSelection> first = co_await select_finished_passages(context, range, mandatory_filter);
   if (!first) {
     co_return first;
   }
-  Result<PassagePage> second = co_await select_passages(context, range, mandatory_filter);
-  const auto is_same = [](const proto::StoredPassage& left, const proto::StoredPassage& right) {
-    return left.id() == right.id() && left.version() == right.version();
-  };
-  if (second && (first->is_last != second->is_last ||
-                 !std::ranges::equal(first->passages, second->passages, is_same))) {
+  Result<DocumentSelection> second = co_await select_passages(context, range, mandatory_filter);
+  if (second && first->version_digest != second->version_digest) {
     co_return make_error(ErrorCode::kConflict, "the document \"{}\" changed during the read",
                          range.document_id);
   }
@@ -98,15 +136,15 @@ Task<Result<PassagePage>> select_stable_passages(const GatewayContext& context, 
 
 }  // namespace
 
-Task<Result<PassagePage>> read_document(const GatewayContext& context, const ApiRequest& request,
-                                        const DocumentRange& range, const Filter& mandatory_filter,
-                                        MemoryReservation& memory) {
-  Result<PassagePage> page = co_await select_stable_passages(context, range, mandatory_filter);
+Task<Result<DocumentPage>> read_document(const GatewayContext& context, const ApiRequest& request,
+                                         const DocumentRange& range, const Filter& mandatory_filter,
+                                         MemoryReservation& memory) {
+  Result<DocumentSelection> selection = co_await select_stable_passages(context, range, mandatory_filter);
   // Only under the lock is it certain that the write is not still running.
-  if (!page && page.error().code == ErrorCode::kConflict) {
+  if (!selection && selection.error().code == ErrorCode::kConflict) {
     DocumentLock lock(context, std::span(&range.document_id, 1));
     const std::function<Task<Status>()> select_again = [&]() -> Task<Status> {
-      page = co_await select_finished_passages(context, range, mandatory_filter);
+      selection = co_await select_finished_passages(context, range, mandatory_filter);
       co_return Status();
     };
     if (const Status status = co_await lock.run_locked(request, select_again); !status) {
@@ -115,14 +153,14 @@ Task<Result<PassagePage>> read_document(const GatewayContext& context, const Api
     }
   }
   // A client that repeats the read gets the document once the writer has repeated the write.
-  if (!page && page.error().code == ErrorCode::kConflict) {
-    page.error().code = ErrorCode::kUnavailable;
+  if (!selection && selection.error().code == ErrorCode::kConflict) {
+    selection.error().code = ErrorCode::kUnavailable;
   }
-  if (!page) {
-    co_return page;
+  if (!selection) {
+    co_return tl::unexpected(selection.error());
   }
-  const Status status = co_await fetch_page_texts(context, *page, memory);
-  co_return status.map([&] { return std::move(*page); });
+  const Status status = co_await fetch_page_texts(context, selection->page, memory);
+  co_return status.map([&] { return std::move(selection->page); });
 }
 
 }  // namespace driftless

@@ -12,12 +12,17 @@ struct DocumentRange {
   uint32_t limit = 0;
 };
 
+struct DocumentPage : PassagePage {
+  // Identifies the IDs, texts and metadata of all visible passages of the document, also outside this page.
+  std::string digest;
+};
+
 // Returns up to range.limit passages from ID#start_index on that match mandatory_filter. Fails with kNotFound
 // if no passage of the whole document does. memory grows by the texts. The context must have a topology.
 //
 // Waits for a write of the document that has begun, and fails with kUnavailable if that ends unfinished.
-Task<Result<PassagePage>> read_document(const GatewayContext& context, const ApiRequest& request,
-                                        const DocumentRange& range, const Filter& mandatory_filter,
-                                        MemoryReservation& memory);
+Task<Result<DocumentPage>> read_document(const GatewayContext& context, const ApiRequest& request,
+                                         const DocumentRange& range, const Filter& mandatory_filter,
+                                         MemoryReservation& memory);
 
 }  // namespace driftless

@@ -9,7 +9,7 @@ namespace driftless {
 namespace {
 
 // About the size of a serialized DocumentPassage.
-constexpr size_t kPassageBytes = 16;
+constexpr size_t kPassageBytes = 32;
 
 class DocumentReader {
  public:
@@ -61,6 +61,7 @@ class DocumentReader {
     passage.set_passage_index(passage_index);
     passage.set_version((*record)->version);
     passage.set_metadata_index(response_.metadata_size() - 1);
+    passage.set_text_digest(encode_value_digest((*record)->get_indexed_text_digest()));
     size_bytes_ += kPassageBytes;
     response_.set_is_truncated(size_bytes_ >= max_bytes_);
     return {};

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 from driftless.bulk import BulkSender
-from driftless.errors import PartialAnswerError, RequestError
+from driftless.errors import PartialAnswerError, RequestError, UnavailableError
 from driftless.json_codec import encode_json
 from driftless.models import (
     Condition,
@@ -39,6 +39,7 @@ DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
 ERASURE_POLL_INTERVAL_S = 0.5
 MAX_PAGE_SIZE = 1000
+MAX_DOCUMENT_READ_COUNT = 5
 
 Model = TypeVar("Model", ExcludedShard, Group, Hit, ListedPassage, SearchAnswer, StoredPassage)
 
@@ -209,17 +210,36 @@ class Client:
     def get_document(
         self, document_id: str, *, start: int = 0, limit: int | None = None
     ) -> list[ListedPassage] | None:
-        """Returns the passages from ID#start on, in their order, or None if the document does not exist."""
-        passages: list[ListedPassage] = []
-        while True:
-            page_size = MAX_PAGE_SIZE if limit is None else min(limit - len(passages), MAX_PAGE_SIZE)
-            query = urlencode({"id": document_id, "start": start, "limit": page_size})
+        """Returns the passages from ID#start on, in their order, or None if the document does not exist.
+
+        They belong to one version: the read starts again if the document changes between two pages.
+        """
+        for _ in range(MAX_DOCUMENT_READ_COUNT):
             try:
-                page = self._transport.send_request(Request("GET", f"/v1/document?{query}"))
+                passages = self._read_unchanged_document(document_id, start, limit)
             except RequestError as error:
                 if error.status == 404 and error.resource == "document":
                     return None
                 raise
+            if passages is not None:
+                return passages
+        raise UnavailableError(
+            f"the document {document_id!r} changed during each of {MAX_DOCUMENT_READ_COUNT} reads"
+        )
+
+    def _read_unchanged_document(
+        self, document_id: str, start: int, limit: int | None
+    ) -> list[ListedPassage] | None:
+        """Returns None if the digests of two pages differ."""
+        passages: list[ListedPassage] = []
+        digests: set[str | None] = set()
+        while True:
+            page_size = MAX_PAGE_SIZE if limit is None else min(limit - len(passages), MAX_PAGE_SIZE)
+            query = urlencode({"id": document_id, "start": start, "limit": page_size})
+            page = self._transport.send_request(Request("GET", f"/v1/document?{query}"))
+            digests.add(page.get("digest"))
+            if len(digests) > 1:
+                return None
             passages += (convert_reply(ListedPassage, passage) for passage in page["passages"])
             if page["next_start"] is None or len(passages) == limit:
                 return passages
