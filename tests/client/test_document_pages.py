@@ -47,9 +47,9 @@ def test_python_client_reads_a_changed_document_again(cluster):
 
 
 def test_python_client_gives_up_a_document_that_changes_during_every_read(cluster):
-    with run_amending_proxy(cluster, "always", itertools.cycle(["Seller", "Vendor"])) as url:
-        with Client(url) as client, pytest.raises(UnavailableError, match="changed during each"):
-            client.get_document("always")
+    proxy = run_amending_proxy(cluster, "always", itertools.cycle(["Seller", "Vendor"]))
+    with proxy as url, Client(url) as client, pytest.raises(UnavailableError, match="changed during each"):
+        client.get_document("always")
 
 
 def test_digest_covers_every_passage_outside_the_page(cluster):
