@@ -21,7 +21,7 @@
 
 A listing is no snapshot. If only `lease#9` matches, and an amendment copies its field to `lease#0` and deletes it, a listing can see neither.
 Each page is therefore listed twice before the lock: the amendment has written `lease#0` before it deletes, and so before the second listing.
-No test produces that schedule. A document that spans the end of a page is changed with that page, which needs no set of visited documents.
+`tests/cluster/test_filter_listing.py` produces that schedule. A document that spans the end of a page is changed with that page, which needs no set of visited documents.
 
 Two updates that interleave could leave some passages with the value of each. They still exclude each other, by a lock on an ID that no
 document can have, and their batches carry the lower of both tokens. An update that names its documents needs only their lock.

@@ -25,6 +25,8 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
                 self.server.is_forwarding.wait()
                 if self.is_disconnected() or not (data := source.recv(65536)):
                     return
+                if source is self.request:
+                    self.server.on_request(data)
                 if source is upstream and loss_epoch != self.server.loss_epoch:
                     return
                 if silence_epoch == self.server.silence_epoch:
@@ -47,6 +49,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.is_disconnected = False  # While set, every connection closes instead of forwarding.
         self.disconnected_pid = None  # The same, for the connections of one process.
         self.response_bytes_per_s = None  # Limits the responses on each connection.
+        self.on_request = lambda data: None  # Runs before a client's bytes are forwarded. It may block.
         self.resume()
 
     def __enter__(self):
