@@ -51,6 +51,7 @@ def parse_arguments():
     parser.add_argument("--passages", type=int, default=10_000, help="passages loaded before the faults")
     parser.add_argument("--search-rate", type=float, default=800, help="scheduled searches per second")
     parser.add_argument("--write-rate", type=float, default=50, help="write requests per second")
+    parser.add_argument("--insecure", action="store_true", help="as for `cluster up`")
     for role in ("node", "gateway", "controller"):
         parser.add_argument(f"--{role}-argument", action="append", default=[], help="as for `cluster up`")
     return parser.parse_args()
@@ -98,6 +99,7 @@ def run_fault_test(arguments):
         node_threads=2,
         model=next(iter(models.values())),
         enable_fault_injection=True,
+        insecure=arguments.insecure,
         node_argument=arguments.node_argument,
         gateway_argument=arguments.gateway_argument,
         controller_argument=arguments.controller_argument,

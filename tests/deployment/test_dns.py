@@ -10,9 +10,13 @@ from support.preload import preload_library
 from support.waiting import wait_until
 
 
-@pytest.fixture
-def cluster(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster(insecure=True)  # The certificates would not list the names.
+@pytest.fixture(params=[False, True], ids=["tls", "plain"])
+def cluster(request, start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(insecure=request.param)
+    if not request.param:
+        cluster.stop_all()
+        cluster.issue_certificate(["live.test", "multihomed.test"])
+        cluster.start_all()
     preload_library(monkeypatch, Path(__file__).with_name("slow_resolver.c"), tmp_path)
     return cluster
 

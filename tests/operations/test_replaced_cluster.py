@@ -3,13 +3,15 @@
 import shutil
 import signal
 
+import pytest
 from support.recovery import erase_disks, set_argument
 from support.waiting import wait_until
 
 
-def test_gateway_of_a_replaced_cluster_neither_reads_nor_writes(start_cluster, tmp_path):
-    # Different certificate authorities would separate the clusters before their IDs do.
-    cluster = start_cluster(insecure=True)
+@pytest.mark.parametrize("is_insecure", [False, True], ids=["same_authority", "plain"])
+def test_gateway_of_a_replaced_cluster_neither_reads_nor_writes(start_cluster, tmp_path, is_insecure):
+    # The new cluster keeps the TLS directory, so only their IDs separate the clusters.
+    cluster = start_cluster(insecure=is_insecure)
     cluster.stop_all()
     gateway_directory = cluster.get_data_directory("gateway-1")
     shutil.move(gateway_directory, tmp_path / "old-gateway")
@@ -31,8 +33,15 @@ def test_gateway_of_a_replaced_cluster_neither_reads_nor_writes(start_cluster, t
     assert cluster.client.get_passage("a")["text"] == "governing law"
 
 
-def test_gateway_with_the_controllers_of_another_cluster_does_not_serve_its_old_one(start_cluster):
-    old_cluster, new_cluster = (start_cluster(shards=1, controllers=1, insecure=True) for _ in range(2))
+@pytest.mark.parametrize("transport", ["same_authority", "other_authority", "plain"])
+def test_gateway_with_the_controllers_of_another_cluster_does_not_serve_its_old_one(start_cluster, transport):
+    old_cluster, new_cluster = (
+        start_cluster(shards=1, controllers=1, insecure=transport == "plain") for _ in range(2)
+    )
+    if transport == "same_authority":
+        new_cluster.stop_all()
+        shutil.copytree(old_cluster.directory / "tls", new_cluster.directory / "tls", dirs_exist_ok=True)
+        new_cluster.start_all()
     old_cluster.client.put_passage("a", "governing law")
     old_cluster.kill_processes("gateway-1", "controller-0", signal_number=signal.SIGTERM)
     port = new_cluster.get_process("controller-0")["ports"][0]

@@ -127,6 +127,12 @@ class Cluster:
     def is_running(self, name):
         return str(self.directory) in read_command_line(self.get_process(name)["pid"])
 
+    def issue_certificate(self, hosts):
+        """Replace the certificate that the processes load at their next start by one that also lists hosts."""
+        directory = self.directory / "tls"
+        arguments = ["--authority", directory, "--output", directory, "--host", ",".join(hosts)]
+        run_driftless("certificates", "create", *arguments)
+
     def start_all(self):
         """Run `cluster up`, which also resumes an existing directory."""
         arguments = ["--directory", self.directory, "--base-port", self.base_port]

@@ -84,13 +84,13 @@ class PartitionableCluster(Cluster):
 
     def start_all(self):
         run_script(LOOPBACK_SETUP + "echo 1 > /proc/sys/net/ipv4/ip_forward")
-        self.options["insecure"] = True  # The certificates would not list the hosts' addresses.
         super().start_all()
         super().stop_all()
         names = self.list_names()
         self._hosts = {name: Host(index) for index, name in enumerate(names)}
         self._children = {}
         addresses = {name: host.address for name, host in self._hosts.items()}
+        self.issue_certificate(addresses.values())
         self.write_manifest(assign_hosts(self.read_manifest(), addresses))
         for name in names:
             shutil.rmtree(self.get_data_directory(name))
