@@ -101,7 +101,7 @@ def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_pa
     with run_http_proxy(select_url) as url:
         run_driftless("backup", tmp_path, "--concurrency", 1, "--url", url)
     target.run_command("restore", tmp_path)
-    assert target.client.count_passages({"document": document_id}) == 1
+    check_document(target, document_id, make_clauses(1, "Buyer" if is_amended_again else "Vendor"))
 
 
 def test_backup_beside_a_stream_of_amendments_has_whole_documents(start_cluster, tmp_path):

@@ -7,8 +7,10 @@ from pathlib import Path
 
 import pytest
 from support.binary import BINARY, run_driftless
+from support.cluster import list_replicas
 from support.ports import PortRange
 from support.proxy import TcpProxy
+from support.recovery import set_argument
 
 
 def run_failing_up(directory, *arguments):
@@ -103,6 +105,25 @@ def test_up_waits_for_gateway_that_has_not_reached_restarted_controller(start_cl
         assert (can_relay or has_waited) and up.returncode == 0
         fault = {"kind": "jitter", "shard": 0, "magnitude": 1e-7}
         cluster.get_client(1).send_request("POST", "/v1/faults", fault).expect_error(403)
+
+
+def test_up_waits_for_healthy_process_that_has_not_reached_the_controller(start_cluster):
+    """Without a replica, the node delays neither a shard nor a gateway's readiness."""
+    cluster = start_cluster(shards=1, replicas=1, nodes=2, controllers=1)
+    (replica,) = list_replicas(cluster.client.get_cluster_state())
+    (name,) = set(cluster.list_names("node")) - {replica["node"]}
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        proxy.pause()
+        cluster.kill_processes(name, "controller-0")
+        set_argument(cluster, name, "--controllers", proxy.address)
+        command = [BINARY, "cluster", "up", "--directory", cluster.directory]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as up:
+            has_waited = any(f"{name} has not reached the active controller" in line for line in up.stderr)
+            proxy.resume()
+            up.communicate()
+        assert has_waited and up.returncode == 0
+        assert all(node["alive"] for node in cluster.client.get_cluster_state()["nodes"])
+        cluster.start_all()  # Tells the fixture that the killed processes run again.
 
 
 def test_down_stops_paused_process(start_cluster):

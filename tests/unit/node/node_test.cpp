@@ -24,22 +24,23 @@ void write_numbered_passages(TestCluster& cluster, int count) {
   }
 }
 
-// Scans with the default objective. Like a gateway, it repeats the scan with the search's age if the fence of
-// a shard other than failed_shard is late, but only for 800 ms, after which a default search is refused.
+// Scans with the default objective. If the fence of a shard other than failed_shard is late, it repeats the
+// scan once, with the rest of 800 ms as the fence timeout. A default search is refused after that time.
 auto scan_shards(TestCluster& cluster, int node, proto::ScanRequest request,
                  std::optional<uint32_t> failed_shard = std::nullopt) {
   const TimePoint start_time = Clock::now();
-  while (true) {
-    auto reply = cluster.call<proto::ScanResponse>(node, request).value().replies(0);
-    const Duration age = Clock::now() - start_time;
-    const bool is_delayed = std::ranges::any_of(reply.excluded(), [&](const auto& exclusion) {
-      return exclusion.shard() != failed_shard && exclusion.reason() == proto::EXCLUSION_DELAYED;
-    });
-    if (!is_delayed || age >= std::chrono::milliseconds(800)) {
-      return reply;
-    }
-    request.set_search_age_us(age / std::chrono::microseconds(1));
+  const auto send_scan = [&] { return cluster.call<proto::ScanResponse>(node, request).value().replies(0); };
+  auto reply = send_scan();
+  const bool is_delayed = std::ranges::any_of(reply.excluded(), [&](const auto& exclusion) {
+    return exclusion.shard() != failed_shard && exclusion.reason() == proto::EXCLUSION_DELAYED;
+  });
+  const Duration remaining_time = start_time + std::chrono::milliseconds(800) - Clock::now();
+  if (is_delayed && remaining_time > Duration::zero()) {
+    // A node's fence timeout is twice the search's age.
+    request.set_search_age_us(remaining_time / 2 / std::chrono::microseconds(1));
+    reply = send_scan();
   }
+  return reply;
 }
 
 // Returns the IDs of the hits, concatenated in their order.
