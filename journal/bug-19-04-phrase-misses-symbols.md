@@ -5,9 +5,16 @@
 **How it shows.** A symbol such as `№` or `₨` stands in a phrase's text, or a page label directly before a form feed in a document. `contains`
 misses the passage.
 
-**Cause**, as read in the code. Such symbols are decomposed to letters before they are classified. The splitter turns a form feed into one line
-feed, which is no blank line.
+**Cause.** Such symbols are decomposed to letters before they are classified. The splitter turns a form feed into one line feed, which is no
+blank line.
 
-**Open.** No fix has been attempted.
+**Fix.** A phrase drops such symbols. A text that has one is compared twice, without them and with their letters. Dropping them in the character
+table would be simpler, but `No. 123` would stop finding `№ 123`, and `株式会社` would miss `㍿`. Radicals stay letters, because PDFs have them in
+place of Han characters. So does a currency sign that touches a letter: a model reads one word there, and the postings would miss the rest alone.
 
-**Test.** `test_phrase_ignores_a_symbol_that_decomposes_to_letters` in `tests/api/test_open_document_bugs.py`, an expected failure.
+The splitter stores a page label beside a form feed as a margin ([bug 31.1](bug-31-01-margin-marker-in-text.md)).
+
+**Cost.** One more pass over each candidate that is not ASCII, which was not timed. `№ 123` as a phrase no longer requires or finds `No. 123`
+after another word. A document that a release stored must be loaded again for the label.
+
+**Test.** `test_count_follows_the_phrase_rules` in `tests/search/test_phrase_rules.py`.

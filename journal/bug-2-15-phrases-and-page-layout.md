@@ -28,7 +28,13 @@ label such as `Page 3 of 12` is still skipped, and a bare number is not.
   survive the neighbor's erasure or wall. A join at the gateway needs a new request between shards, a consistent read of both passages, and a rule
   for which of them is the hit, which is a new feature.
   Better cuts cannot help, since a passage has at most 2,000 bytes and any two adjacent words are a phrase.
-- **A margin that successive pages do not repeat.** Running margins are skipped, with or without a number: see
-  [bug 15.2](bug-15-02-phrase-misses-numbered-margin.md).
+  Storing the margins beside the text does not change this: they are offsets, whereas the neighbor's words are content.
+- **A margin that only one page has.** Running margins are skipped: see [bug 15.2](bug-15-02-phrase-misses-numbered-margin.md). For the rest, no
+  rule is right. Take `change of`, a blank line, `7`, a form feed and `control`, and then `within`, a blank line, `7`, a form feed and `days`. The
+  layouts are equal, yet the first must match without its number and the second must not. `Confidential` and `NOT` are such a pair too. Only the
+  meaning of the words differs. Guessing was tried, and was bug 15.1.
+
+  Refusing a request that depends on such a line was considered. It would refuse `within days` for the second text, which is now answered
+  rightly. One such passage would also fail every count of that phrase over the whole collection, and no option exists to decide it.
 
 **Test.** `tests/search/test_phrase_rules.py`, with an expected failure for each open part, and `tests/unit/embedding/phrase_text_test.cpp`.

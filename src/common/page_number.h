@@ -6,11 +6,6 @@
 
 namespace driftless {
 
-// The splitter appends this space character to each line of a running header or footer, which a phrase may
-// then skip. It is stored in the passages' texts.
-inline constexpr std::string_view kMarginMarker = "\u205F";
-inline constexpr char32_t kMarginMarkerCodePoint = U'\u205F';
-
 // Returns what stays the same in a header from page to page.
 std::string remove_numbers(std::string_view text);
 

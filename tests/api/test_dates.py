@@ -278,7 +278,18 @@ def test_a_wall_hides_an_unreadable_date_without_naming_it(start_cluster):
     assert [json.loads(line)["id"] for line in output.splitlines()] == ["signed-0"]
 
 
-@pytest.mark.xfail(strict=True, reason="The same request and value may be a range over an ordinary amount")
+@pytest.mark.parametrize("bounds", [{"gte": 2020, "lte": 9999}, {"gte": 1000, "lte": 2024}])
+def test_a_year_beside_a_distant_bound_skips_no_date_of_six_digits(cluster, bounds):
+    cluster.client.load_passages(make_passages("distant", ["240301"]))
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"distant": bounds}})
+    assert "distant-0" in response.expect_error(400)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The same request and value may be a range over an ordinary amount",
+)
 def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
     cluster.client.load_passages(make_passages("round", ["991231"]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"round": {"gte": 2000}}})

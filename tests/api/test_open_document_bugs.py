@@ -1,4 +1,4 @@
-"""Expected failures for known issues of repeated requests and phrases."""
+"""Expected failures for known issues of repeated requests."""
 
 import contextlib
 import http.client
@@ -55,9 +55,3 @@ def test_repetition_keeps_a_later_delete_in_a_group_that_it_had_not_reached(clus
     cluster.client.send_request(*request).expect_json()
     if cluster.client.get_passage(f"{document_id}#0"):
         pytest.fail("the deleted document is back")
-
-
-def test_phrase_ignores_a_symbol_that_decomposes_to_letters(cluster):
-    cluster.client.put_passage("numero", "Lease \N{NUMERO SIGN} 123 ends today.", {"kind": "numero"})
-    if cluster.client.count_passages({"kind": "numero"}, contains=["Lease 123"]) != 1:
-        pytest.fail("the symbol counts as a word")

@@ -262,6 +262,17 @@ def test_copy_is_recognized_in_the_passages_of_release_183e2a3(workspace):
     assert '"lease.txt"' in workspace.expect_refusal("copy.txt")
 
 
+def test_unchanged_file_replaces_passages_that_were_cut_between_other_characters(workspace):
+    clauses = ["甲方应当按期付款。", "乙方应当按期交货。"]
+    for index, clause in enumerate(clauses):
+        workspace.admin.put_passage(f"lease.txt#{index}", clause, {"document": "lease.txt"})
+    workspace.write_file("lease.txt", clauses[0] * 2)
+    assert "would change its text" in workspace.expect_refusal("lease.txt")
+    workspace.write_file("lease.txt", "".join(clauses))
+    workspace.load_files("lease.txt")
+    assert workspace.admin.get_passage("lease.txt#0")["text"] == "".join(clauses)
+
+
 def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
     workspace.write_document("lease.txt", CONTRACT, client="acme")
     workspace.write_file("notes.txt", "Public notes.")

@@ -1,5 +1,6 @@
 // Documents of any valid UTF-8: the passages must be valid, within the limit, and lose only white space.
 #include "common/json.h"
+#include "common/passages/stored_text.h"
 #include "gateway/documents/splitting/document_splitter.h"
 
 namespace driftless {
@@ -20,7 +21,8 @@ std::string select_characters(std::string_view text, Predicate is_selected) {
 
 void check_document(std::string_view document) {
   std::string joined;
-  for (const std::string& passage : split_document(document)) {
+  for (const std::string& stored_text : split_document_for_storage(document)) {
+    const std::string_view passage = remove_margins(stored_text);
     DRIFTLESS_CHECK(is_valid_utf8(passage) && !is_blank(passage) && passage.size() <= kMaxSplitPassageBytes);
     joined += passage;
   }

@@ -28,6 +28,19 @@ def count_contracts(client, phrase):
     [
         ("la loi n° 78-17 du 6 janvier", "loi n 78-17", 1),
         ("Yes ☒ No", "yes no", 1),
+        ("Lease № 123 ends today.", "lease 123", 1),
+        ("Lease № 123 ends today.", "Lease No. 123", 1),
+        ("Lease 123 ends today.", "lease № 123", 1),
+        ("The rent is ₨500 a day.", "rent is 500", 1),
+        ("Lease No. 123 ends today.", "lease 123", 0),
+        ("承租\N{KANGXI RADICAL MAN}同意", "承租同意", 0),
+        (f"{SENTENCE_START}\n\nPage 1\fcontrol of the buyer.", "change of control", 1),
+        (f"{SENTENCE_START}\f\u2013 2 \u2013\n\ncontrol of the buyer.", "change of control", 1),
+        (f"{SENTENCE_START}\n\nPage 3 of 12 - Confidential\n\fcontrol of it.", "change of control", 1),
+        ("The fees are listed in\n\nSchedule 2 - Page 3\n\fand are due in May.", "listed in and", 0),
+        ("The fees are listed on\nPage 3\fand are due in May.", "listed on and", 0),
+        ("THE SUPPLIER SHALL\nNOT\N{MEDIUM MATHEMATICAL SPACE}\nBE LIABLE.", "shall be liable", 0),
+        ("THE SUPPLIER SHALL\nNOT ^`|~\nBE LIABLE.", "shall be liable", 0),
         ("ส่ง", "สูง", 0),
         ("ราคาสูงมาก", "สูง", 1),
         ("パンを買う", "ハン", 0),
@@ -98,13 +111,85 @@ def test_count_finds_a_phrase_around_a_footer_that_touches_the_body(cluster):
     assert count_contracts(cluster.client, "change of control") == 1
 
 
+def test_phrase_skips_no_line_that_a_margin_joins_with_a_soft_hyphen(cluster):
+    write_contract(cluster.client, format_pages("", "Confidential\u00ad", "SHALL", "NOT\nBE LIABLE."))
+    assert count_contracts(cluster.client, "shall be liable") == 0
+
+
+def test_count_finds_a_phrase_around_a_roman_page_number(cluster):
+    text = format_pages("", "<{0}>")
+    for page, numeral in enumerate(["viii", "ix", "x", "xi", "xii"], 8):
+        text = text.replace(f"<{page}>", numeral)
+    write_contract(cluster.client, text)
+    assert count_contracts(cluster.client, "change of control") == 1
+
+
+@pytest.mark.parametrize(
+    ("numbers", "sentence_count", "start", "expected_count"),
+    [
+        ([4, 5, 6], 40, "control", 1),
+        ([30, 60, 90], 40, "control", 0),
+        ([4, 5], 40, "control", 0),
+        ([4, 5, 6], 1, "control", 0),
+        ([4, 5, 6], 40, "Control", 0),
+    ],
+)
+def test_phrase_skips_only_numbers_that_count_pages_without_form_feeds(
+    cluster, numbers, sentence_count, start, expected_count
+):
+    body = "The rent is due in May.\n\n" * sentence_count + "It ends in June.\n\n" * sentence_count
+    text = "".join(f"{body}{number}\n\n" for number in numbers[:-1])
+    text += f"{body}1.1 {SENTENCE_START}\n\n{numbers[-1]}\n\n{start} of the buyer."
+    write_contract(cluster.client, text)
+    assert count_contracts(cluster.client, "change of control") == expected_count
+
+
+def test_replies_have_the_exact_text_of_a_document_with_margins(cluster):
+    client = cluster.client
+    text = format_pages("Société Générale\n\n", "{0}")
+    write_contract(client, text)
+    passages = client.send_request("GET", "/v1/document?id=lease").expect_json()["passages"]
+    texts = [passage["text"] for passage in passages]
+    assert all(passage_text in text.replace("\f", "\n") for passage_text in texts)
+    assert [passage["text"] for passage in client.list_passages()] == texts
+    assert client.get_passage("lease#0")["text"] == texts[0]
+    client.put_passage("copy", texts[0])
+    hits = client.search(texts[0], k=2, rerank=True)["hits"]
+    collapsed_hits = client.search(texts[0], k=1, collapse=True)["hits"]
+    client.delete_passage("copy")
+    assert [hit["text"] for hit in hits] == [texts[0]] * 2
+    assert hits[0]["distance"] == hits[1]["distance"] and hits[0]["rerank_score"] == hits[1]["rerank_score"]
+    assert collapsed_hits[0]["copy_count"] == 2
+
+
+def test_margins_survive_an_update_and_a_backup(start_cluster, tmp_path):
+    source, target = start_cluster(), start_cluster(shards=2)
+    write_contract(source.client, format_pages("Société Générale\n\n", "{0}"))
+    source.run_command("update", "--filter", "document=lease", "--set", "client=acme")
+    source.run_command("backup", tmp_path)
+    expected_contents = [(each["text"], each["metadata"]) for each in source.client.list_passages()]
+    for arguments in (["restore", tmp_path], ["load", *tmp_path.glob("passages-*"), "--ignore-field", "x"]):
+        target.run_command(*arguments)
+        assert count_contracts(target.client, "change of control") == 1
+        assert [
+            (each["text"], each["metadata"]) for each in target.client.list_passages()
+        ] == expected_contents
+
+
+@pytest.mark.parametrize("offsets", [[2], [4, 2], [2, 5], [-1, 2], ["2", 4]])
+def test_invalid_margin_offsets_are_refused(cluster, offsets):
+    line = {"id": "invalid", "text": "a\nb\nc", "layout": {"margin_offsets": offsets}}
+    (error,) = cluster.client.send_bulk([line]).expect_json()["errors"]
+    assert "ascending byte offsets from 1 to 4" in error["message"]
+
+
 def test_phrase_of_one_symbol_is_refused(cluster):
     assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
         400
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a phrase is matched within one passage")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a phrase is matched within one passage")
 def test_count_finds_a_phrase_across_two_passages(cluster):
     words = [f"term{index}x" for index in range(500)]
     write_contract(cluster.client, " ".join(words))
@@ -113,20 +198,23 @@ def test_count_finds_a_phrase_across_two_passages(cluster):
     assert count_contracts(cluster.client, " ".join(words[cut_index - 1 : cut_index + 1])) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a footer on one page only cannot be told from contract text")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a footer on one page only cannot be told from contract text"
+)
 def test_count_finds_a_phrase_around_a_footer_without_a_page_number(cluster):
     write_contract(cluster.client, f"{SENTENCE_START}\n\n     Confidential\n\fcontrol of the buyer.")
     assert count_contracts(cluster.client, "change of control") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a margin on one page only cannot be told from contract text")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a margin on one page only cannot be told from contract text"
+)
 @pytest.mark.parametrize(
     "margin",
     [
         "7\n\f",
         "7\n\fACME LEASE\n\n",
         "Confidential\nPage 3 of 12\n\f",
-        "Page 3 of 12 - Confidential\n\f",
         "www.acme.example\nPage 3 of 12\n\f",
         "Page 3 of 12\neBay Confidential\n\f",
         "Page 3 of 12\nCopyright 2020 Acme. All rights reserved.\n\f",

@@ -5,6 +5,7 @@
 #include "common/json.h"
 #include "common/limits.h"
 #include "common/passages/filter_cost.h"
+#include "common/passages/stored_text.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -20,6 +21,8 @@ constexpr size_t kMaxPassageValueCount = 65536;
 constexpr size_t kMaxListedIdCount = 8;
 constexpr size_t kMaxPossibleDuplicateCount = 1000;
 constexpr std::string_view kPossibleDuplicatesField = "possible_duplicates";
+constexpr std::string_view kLayoutField = "layout";
+constexpr std::string_view kMarginsField = "margin_offsets";
 
 Result<json::value> parse_object(std::string_view text, json::memory_resource& memory) {
   auto value = parse_json(text, &memory, kMaxPassageValueCount);
@@ -104,6 +107,40 @@ Result<std::string> extract_text(const json::object& object, size_t max_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "text must not be blank");
   }
   return std::string(text);
+}
+
+// Returns null unless object has the field that format_passage_line() writes. Being an object, it cannot be
+// meant as metadata.
+const json::array* find_margin_offsets(const json::object& object, const PassageSyntax& syntax) {
+  const json::value* value = object.if_contains(kLayoutField);
+  const json::object* layout = value != nullptr && is_json_object(*value) ? value->if_object() : nullptr;
+  const bool is_passage = syntax.max_text_bytes == kMaxTextBytes && !syntax.ignores_all_extra_fields;
+  return is_passage && layout != nullptr && layout->size() == 1 && layout->contains(kMarginsField)
+             ? layout->at(kMarginsField).if_array()
+             : nullptr;
+}
+
+Status append_margin_offsets(std::string& text, const json::array& offsets) {
+  std::vector<MarginRange> margins;
+  int64_t previous_offset = 0;
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const int64_t* offset = offsets[index].if_int64();
+    if (offset == nullptr || *offset <= previous_offset || *offset >= std::ssize(text) ||
+        offsets.size() % 2 != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "layout.margin_offsets is {}: expected pairs of ascending byte offsets from 1 to {}",
+                        abbreviate_json(offsets), text.size() - 1);
+    }
+    (index % 2 == 0 ? margins.emplace_back().begin : margins.back().end) = static_cast<uint32_t>(*offset);
+    previous_offset = *offset;
+  }
+  append_margins(text, margins);
+  if (text.size() > kMaxTextBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "text and layout.margin_offsets take {} bytes, the limit is {} (64 KiB)", text.size(),
+                      kMaxTextBytes);
+  }
+  return {};
 }
 
 // True for a passage as get, list and search return it. Its other fields describe the stored copy.
@@ -205,7 +242,8 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
     for (const json::key_value_pair& member : object) {
       const std::string_view field = member.key();
       if (std::ranges::count(known_fields, field) == 0 &&
-          !(field == kPossibleDuplicatesField && has_id_list(object, syntax))) {
+          !(field == kPossibleDuplicatesField && has_id_list(object, syntax)) &&
+          !(field == kLayoutField && find_margin_offsets(object, syntax) != nullptr)) {
         DRIFTLESS_RETURN_IF_ERROR(
             append_extra_field(output, field, member.value(), metadata, syntax.date_order));
       }
@@ -226,6 +264,9 @@ Result<Passage> extract_passage(std::string id, const json::object& object, cons
                                 bool is_reply) {
   auto text = extract_text(object, syntax.max_text_bytes);
   DRIFTLESS_RETURN_IF_ERROR(text);
+  if (const json::array* offsets = find_margin_offsets(object, syntax)) {
+    DRIFTLESS_RETURN_IF_ERROR(append_margin_offsets(*text, *offsets));
+  }
   auto metadata = extract_metadata(object, syntax, is_reply);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   return Passage{std::move(id), std::move(*text), std::move(*metadata)};
@@ -308,7 +349,14 @@ std::string format_passage_line(const Passage& passage) {
   std::string line = "{\"id\":";
   append_json_string(line, passage.id);
   line += ",\"text\":";
-  append_json_string(line, passage.text);
+  append_json_string(line, remove_margins(passage.text));
+  json::array offsets;
+  for (const MarginRange& margin : decode_margins(passage.text)) {
+    offsets.insert(offsets.end(), {margin.begin, margin.end});
+  }
+  if (!offsets.empty()) {
+    line += fmt::format(R"(,"{}":{{"{}":{}}})", kLayoutField, kMarginsField, json::serialize(offsets));
+  }
   if (!passage.metadata.empty()) {
     line += ",\"metadata\":" + passage.metadata;
   }

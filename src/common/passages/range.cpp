@@ -78,7 +78,7 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
   has_year_bound_ |= bound.year.has_value();
   const bool is_recent_year = bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear;
   recent_year_bound_count_ += is_recent_year ? 1 : 0;
-  has_amount_bound_ |= !is_recent_year || bound.year.value_or(0) % kRoundAmountStep == 0;
+  has_evident_year_bound_ |= is_recent_year && bound.year.value_or(0) % kRoundAmountStep != 0;
   return {};
 }
 
@@ -162,7 +162,7 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
 void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
                                       const std::vector<AttributeInterval>& numbers) const {
   const bool includes_weak_resemblance =
-      !has_year_bound_ || recent_year_bound_count_ > 1 || !has_amount_bound_;
+      !has_year_bound_ || recent_year_bound_count_ > 1 || has_evident_year_bound_;
   for (const auto& [begin, end] : numbers) {
     for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
       if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {

@@ -47,7 +47,7 @@ class Range {
   bool has_upper_bound_ = false;
   bool has_year_bound_ = false;
   int recent_year_bound_count_ = 0;
-  bool has_amount_bound_ = false;  // A bound is no recent year, or is a round number such as 2000.
+  bool has_evident_year_bound_ = false;  // A bound is a recent year, and no round amount such as 2000.
 };
 
 // Explains why a range cannot decide attribute, which is one of its undecided attributes, and what the user

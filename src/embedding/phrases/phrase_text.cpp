@@ -5,6 +5,7 @@
 #include <utf8proc.h>
 
 #include <map>
+#include <utility>
 
 #include "embedding/phrases/phrase_characters.h"
 
@@ -77,9 +78,28 @@ bool has_phrase_across_gaps(std::string_view words, std::span<const TextGap> gap
 
 }  // namespace
 
-void PhraseText::assign(std::string_view text) {
+void PhraseText::normalize_text(std::string_view text) {
   normalized_.assign(get_phrase_characters(), /*folds_ascii_case=*/false, text,
                      get_fastest_embedding_kernel());
+}
+
+void PhraseText::locate_margins(std::string_view stored_text) {
+  margins_ = decode_margins(stored_text);
+  uint32_t text_offset = 0;
+  uint32_t normalized_offset = NormalizedText::kPaddingBytes;
+  for (MarginRange& margin : margins_) {
+    // No white space follows these offsets, so each part has the same normalized size as in the whole text.
+    for (uint32_t* offset : {&margin.begin, &margin.end}) {
+      normalize_text(stored_text.substr(text_offset, *offset - text_offset));
+      normalized_offset += normalized_.get_unpadded_size();
+      text_offset = std::exchange(*offset, normalized_offset);
+    }
+  }
+}
+
+void PhraseText::assign(std::string_view stored_text) {
+  locate_margins(stored_text);
+  normalize_text(remove_margins(stored_text));
   words_.assign(1, ' ');
   space_offsets_.clear();
   gaps_.reset();
@@ -122,7 +142,7 @@ uint32_t PhraseText::append_marks(uint32_t offset) {
 
 std::vector<TextGap> PhraseText::find_word_gaps() const {
   const std::span<const uint32_t> boundaries = normalized_.get_run_boundaries();
-  std::vector<TextGap> gaps = find_text_gaps({normalized_.get_bytes(), boundaries.back()});
+  std::vector<TextGap> gaps = find_text_gaps({normalized_.get_bytes(), boundaries.back()}, margins_);
   for (TextGap& gap : gaps) {
     for (size_t* offset : {&gap.begin, &gap.end}) {
       // No gap starts or ends within a run, so this selects the first run from *offset on.

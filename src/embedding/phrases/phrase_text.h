@@ -14,7 +14,7 @@ namespace driftless {
 // Reuses its buffers between texts.
 class PhraseText {
  public:
-  void assign(std::string_view text);
+  void assign(std::string_view stored_text);
 
   // See normalize_words().
   std::string_view get_words() const { return words_; }
@@ -22,12 +22,16 @@ class PhraseText {
   bool has_phrase(std::string_view phrase);
 
  private:
+  void normalize_text(std::string_view text);
+  // Sets margins_, and overwrites normalized_.
+  void locate_margins(std::string_view stored_text);
   // Appends the marks that follow an unspaced character, from offset in normalized_. Returns their end.
   uint32_t append_marks(uint32_t offset);
   // In the result, begin and end are offsets of spaces in words_.
   std::vector<TextGap> find_word_gaps() const;
 
   NormalizedText normalized_;
+  std::vector<MarginRange> margins_;  // With offsets in normalized_.
   std::string words_;
   // For each run of normalized_, and for the end, the offset of the preceding space in words_.
   std::vector<uint32_t> space_offsets_;

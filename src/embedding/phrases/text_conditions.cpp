@@ -3,20 +3,30 @@
 #include <algorithm>
 
 #include "common/json.h"
+#include "embedding/phrases/letter_symbols.h"
 #include "embedding/phrases/phrase_text.h"
 
 namespace driftless {
 
 std::string_view normalize_words(std::string_view text) {
   thread_local PhraseText words;
-  words.assign(text);
+  const std::optional<std::string> masked_text = mask_letter_symbols(text);
+  words.assign(masked_text ? *masked_text : text);
   return words.get_words();
 }
 
 bool TextConditions::matches_text(std::string_view text) const {
   thread_local PhraseText words;
   words.assign(text);
-  const auto has_phrase = std::bind_front(&PhraseText::has_phrase, &words);
+  // A phrase may ignore a symbol such as "№", or spell its letters.
+  thread_local PhraseText masked_words;
+  const std::optional<std::string> masked_text = mask_letter_symbols(text);
+  if (masked_text) {
+    masked_words.assign(*masked_text);
+  }
+  const auto has_phrase = [&](std::string_view phrase) {
+    return words.has_phrase(phrase) || (masked_text && masked_words.has_phrase(phrase));
+  };
   return std::ranges::all_of(required_phrases, has_phrase) &&
          std::ranges::none_of(excluded_phrases, has_phrase);
 }

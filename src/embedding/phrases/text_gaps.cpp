@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "embedding/phrases/phrase_characters.h"
 #include "embedding/text/normalized_text.h"
 
 namespace driftless {
@@ -43,9 +44,7 @@ bool is_hyphenated(std::string_view line, std::string_view next_line) {
          is_letter(next_line.front());
 }
 
-// True if the whole line is a number that is marked as a page's. Unlike is_page_number, false for a bare
-// number, which may be an amount or a table's cell.
-bool is_page_label(std::string_view line) {
+bool is_normalized_page_label(std::string_view line) {
   constexpr size_t kMaxLabelBytes = 48;
   if (line.size() > kMaxLabelBytes) {
     return false;
@@ -64,15 +63,29 @@ bool is_page_label(std::string_view line) {
   return std::ranges::count(label_patterns, pattern) != 0;
 }
 
-bool is_margin_line(const Line& line, const Line& next_line) {
-  return line.text.ends_with(kNormalizedMarginMarker) ||
-         (line.starts_paragraph && next_line.starts_paragraph && is_page_label(line.text));
+bool is_within_margin(MarginRange line, std::span<const MarginRange> margins) {
+  const auto margin = std::ranges::lower_bound(margins, line.end, {}, &MarginRange::end);
+  return margin != margins.end() && margin->begin <= line.begin;
 }
 
 }  // namespace
 
-std::vector<TextGap> find_text_gaps(std::string_view text) {
+bool is_page_label(std::string_view line) {
+  thread_local NormalizedText normalized;
+  normalized.assign(get_phrase_characters(), /*folds_ascii_case=*/false, line,
+                    get_fastest_embedding_kernel());
+  const std::vector<Line> lines =
+      split_lines({normalized.get_bytes() + NormalizedText::kPaddingBytes, normalized.get_unpadded_size()});
+  return lines.size() == 1 && is_normalized_page_label(lines[0].text);
+}
+
+std::vector<TextGap> find_text_gaps(std::string_view text, std::span<const MarginRange> margins) {
   const std::vector<Line> lines = split_lines(text);
+  const auto is_margin_line = [&](const Line& line, const Line& next_line) {
+    const auto begin = static_cast<uint32_t>(line.text.begin() - text.begin());
+    return is_within_margin({begin, begin + static_cast<uint32_t>(line.text.size())}, margins) ||
+           (line.starts_paragraph && next_line.starts_paragraph && is_normalized_page_label(line.text));
+  };
   std::vector<TextGap> gaps;
   for (size_t first = 1; first < lines.size(); ++first) {
     const std::string_view previous_line = lines[first - 1].text;

@@ -6,9 +6,7 @@
 #include <array>
 
 #include "common/hash.h"
-#include "common/page_number.h"
 #include "embedding/model/byte_view.h"
-#include "embedding/phrases/text_gaps.h"
 #include "embedding/text/key_literal.h"
 
 namespace driftless {
@@ -215,8 +213,6 @@ CharacterTable CharacterTable::build_table(uint32_t format_version, bool is_for_
     append_normalized(static_cast<utf8proc_int32_t>(code_point), is_for_phrases, normalized);
     if (is_for_phrases && count_line_breaks(code_point) != 0) {
       normalized.assign(count_line_breaks(code_point), kLineBreak);
-    } else if (is_for_phrases && code_point == kMarginMarkerCodePoint) {
-      normalized.assign(kNormalizedMarginMarker.begin(), kNormalizedMarginMarker.end());
     }
     if (format_version >= 3) {
       std::ranges::transform(normalized, normalized.begin(), fold_script_variant);

@@ -47,6 +47,7 @@ class NormalizedText {
               EmbeddingKernel kernel);
 
   const char* get_bytes() const { return bytes_.data(); }
+  size_t get_unpadded_size() const { return byte_count_ - kPaddingBytes; }
   // The begin and end offsets of the runs in get_bytes(), alternating.
   std::span<const uint32_t> get_run_boundaries() const { return {boundaries_.data(), boundary_count_}; }
 

@@ -6,6 +6,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include "common/passages/stored_text.h"
 #include "common/text.h"
 #include "replication/write_condition.h"
 
@@ -79,9 +80,9 @@ bool add_tag_list(absl::string_view list, bool matches_weak_tags, const Caller& 
 }  // namespace
 
 std::string compute_content_tag(std::string_view text, std::string_view metadata) {
-  return fmt::format("{}{}-{}", std::string(kContentTagPrefix),
-                     compute_content_hash(hash_bytes(text), metadata),
-                     encode_hex(compute_content_digest(compute_value_digest(text), metadata)));
+  return fmt::format(
+      "{}{}-{}", std::string(kContentTagPrefix), compute_content_hash(hash_bytes(text), metadata),
+      encode_hex(compute_content_digest(compute_value_digest(remove_margins(text)), metadata)));
 }
 
 std::string format_entity_tag(const Caller& caller, Version version, std::string_view content_tag) {

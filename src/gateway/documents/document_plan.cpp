@@ -1,6 +1,7 @@
 #include "gateway/documents/document_plan.h"
 
 #include "common/json.h"
+#include "common/passages/stored_text.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/splitting/document_splitter.h"
 #include "gateway/documents/splitting/released_splitter.h"
@@ -62,12 +63,14 @@ std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const
       }
       lines.push_back({group.first_line_number + input.number - 1, std::move(line->listed_ids),
                        std::move(line->possible_duplicates), std::move(line->passage.metadata),
-                       split_document(line->passage.text)});
+                       split_document_for_storage(line->passage.text)});
       if (!lines.back().possible_duplicates.empty()) {
         lines.back().released_texts.push_back(split_document_as_released(line->passage.text));
         lines.back().released_texts.push_back(
             split_document(line->passage.text, SplitRules::kRelease183e2a3));
-        std::erase(lines.back().released_texts, lines.back().texts);
+        std::erase_if(lines.back().released_texts, [&](const std::vector<std::string>& texts) {
+          return std::ranges::equal(texts, lines.back().texts, {}, {}, remove_margins);
+        });
       }
     }
     return Status();

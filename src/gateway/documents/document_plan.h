@@ -21,7 +21,7 @@ struct DocumentLine {
   std::vector<std::string> ids;
   std::vector<std::string> possible_duplicates;  // As in PassageLine.
   std::string metadata;                          // As the line gives it.
-  std::vector<std::string> texts;                // Of the passages. Empty for a delete.
+  std::vector<std::string> texts;                // Of the passages, as stored. Empty for a delete.
   std::vector<StoredCopy> stored_copies;         // Set by find_stored_copies.
   // The texts under each earlier release's splitter, if the line has possible_duplicates. find_stored_copies
   // clears it.

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_set.h>
 
+#include "common/passages/stored_text.h"
 #include "common/value_digest.h"
 #include "gateway/documents/file_identity.h"
 #include "gateway/selection/shard_selection.h"
@@ -19,7 +20,7 @@ constexpr size_t kMaxCopyCount = 8;
 absl::flat_hash_set<ValueDigest> hash_texts(std::span<const std::string> texts) {
   absl::flat_hash_set<ValueDigest> text_digests;
   for (const std::string& text : texts) {
-    text_digests.insert(compute_value_digest(text));
+    text_digests.insert(compute_value_digest(remove_margins(text)));
   }
   return text_digests;
 }

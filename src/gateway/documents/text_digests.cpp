@@ -1,11 +1,8 @@
 #include "gateway/documents/text_digests.h"
 
-#include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
-
 #include "common/hash.h"
-#include "common/page_number.h"
 #include "common/passages/document_id.h"
+#include "common/passages/stored_text.h"
 #include "gateway/documents/file_identity.h"
 #include "gateway/selection/passage_fetch.h"
 #include "gateway/selection/shard_selection.h"
@@ -59,15 +56,18 @@ Task<Result<std::vector<std::string>>> fetch_texts(const GatewayContext& context
 }  // namespace
 
 std::string compute_text_digest(std::span<const std::string> texts) {
-  std::string words;
+  // Releases cut a text at different positions, also where it has no white space.
+  std::string characters;
   for (const std::string& text : texts) {
-    const std::string unmarked_text = absl::StrReplaceAll(text, {{std::string(kMarginMarker), " "}});
-    for (const absl::string_view word :
-         absl::StrSplit(unmarked_text, absl::ByAnyChar(" \t\r\n\f"), absl::SkipEmpty())) {
-      words.append(word.data(), word.size()) += ' ';
+    for (std::string_view rest = remove_margins(text); !rest.empty();) {
+      const char* begin = rest.data();
+      consume_code_point(rest);
+      if (const std::string_view character(begin, rest.data()); !is_blank(character)) {
+        characters += character;
+      }
     }
   }
-  return compute_sha256(words);
+  return compute_sha256(characters);
 }
 
 Task<Status> read_text_digests(const GatewayContext& context, std::span<const DocumentLine> lines,

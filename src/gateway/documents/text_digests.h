@@ -6,7 +6,7 @@
 
 namespace driftless {
 
-// Returns the SHA-256 digest of the words of texts, in their order.
+// Returns the SHA-256 digest of texts in their order, without their white space.
 std::string compute_text_digest(std::span<const std::string> texts);
 
 // Sets the text_digest of each document for which needs_text_digest holds, unless it is far longer than its

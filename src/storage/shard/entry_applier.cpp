@@ -4,6 +4,7 @@
 
 #include "common/hash.h"
 #include "common/passages/document_id.h"
+#include "common/passages/stored_text.h"
 #include "replication/batch_compression.h"
 #include "replication/document_locks.h"
 #include "replication/recent_deletes.h"
@@ -58,7 +59,7 @@ Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload
   }
   for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
     decoded.text_hashes.push_back(hash_bytes(mutation.text()));
-    decoded.text_digests.push_back(compute_value_digest(mutation.text()));
+    decoded.text_digests.push_back(compute_value_digest(remove_margins(mutation.text())));
   }
   return decoded;
 }

@@ -68,14 +68,27 @@ size_t find_passage_end(std::string_view document, size_t begin, std::span<const
   return end != 0 ? end : begin + find_cut_within_sentence(document.substr(begin));
 }
 
-}  // namespace
-
-std::vector<std::string> split_document(std::string_view document, SplitRules rules) {
+std::string normalize_line_ends(std::string_view document) {
   std::string normalized(remove_byte_order_mark(document));
   absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &normalized);
-  if (rules == SplitRules::kCurrent) {
-    normalized = mark_running_margins(normalized);
+  return normalized;
+}
+
+// Removes the margins that end before the offset end, and returns those that interrupt the passage, with
+// offsets relative to begin.
+std::vector<MarginRange> consume_margins(std::span<const MarginRange>& margins, uint32_t begin,
+                                         uint32_t end) {
+  std::vector<MarginRange> inner_margins;
+  for (; !margins.empty() && margins.front().end < end; margins = margins.subspan(1)) {
+    if (margins.front().begin > begin) {
+      inner_margins.push_back({margins.front().begin - begin, margins.front().end - begin});
+    }
   }
+  return inner_margins;
+}
+
+std::vector<std::string> cut_passages(std::string_view normalized, SplitRules rules,
+                                      std::span<const MarginRange> margins) {
   const std::vector<Boundary> boundaries = find_boundaries(normalized, rules);
   std::vector<std::string> passages;
   auto next_boundary = boundaries.begin();
@@ -86,10 +99,23 @@ std::vector<std::string> split_document(std::string_view document, SplitRules ru
     next_boundary = std::find_if(next_boundary, boundaries.end(),
                                  [&](Boundary boundary) { return boundary.offset > begin; });
     const size_t length = find_passage_end(text, begin, {next_boundary, boundaries.end()}) - begin;
-    std::ranges::replace(passages.emplace_back(trim_white_space(rest.substr(0, length))), '\f', '\n');
+    std::string& passage = passages.emplace_back(trim_white_space(rest.substr(0, length)));
+    std::ranges::replace(passage, '\f', '\n');
+    append_margins(passage, consume_margins(margins, begin, begin + passage.size()));
     rest = trim_white_space(rest.substr(length));
   }
   return passages;
+}
+
+}  // namespace
+
+std::vector<std::string> split_document(std::string_view document, SplitRules rules) {
+  return cut_passages(normalize_line_ends(document), rules, /*margins=*/{});
+}
+
+std::vector<std::string> split_document_for_storage(std::string_view document) {
+  const std::string normalized = normalize_line_ends(document);
+  return cut_passages(normalized, SplitRules::kCurrent, find_page_margins(normalized));
 }
 
 }  // namespace driftless

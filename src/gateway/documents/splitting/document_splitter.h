@@ -16,8 +16,10 @@ enum class SplitRules {
 };
 
 // document is UTF-8: plain text as pdftotext writes it, or Markdown. The passages hold all its text in order,
-// except for the white space between them. CRLF, CR and form feeds become LF, and running margins get
-// kMarginMarker.
+// except for the white space between them. CRLF, CR and form feeds become LF.
 std::vector<std::string> split_document(std::string_view document, SplitRules rules = SplitRules::kCurrent);
+
+// Like split_document, and appends to each passage the page margins within it, as in stored_text.h.
+std::vector<std::string> split_document_for_storage(std::string_view document);
 
 }  // namespace driftless

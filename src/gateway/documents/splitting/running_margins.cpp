@@ -1,10 +1,16 @@
 #include "gateway/documents/splitting/running_margins.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
+#include <array>
 #include <span>
+#include <utility>
 
 #include "common/page_number.h"
 #include "common/text.h"
+#include "embedding/phrases/text_gaps.h"
 #include "gateway/documents/splitting/clause_marker.h"
 #include "gateway/documents/splitting/page_layout.h"
 #include "gateway/documents/splitting/punctuation.h"
@@ -18,12 +24,32 @@ constexpr size_t kMaxPageDigitCount = 9;
 // A constant number up to this size may be an amount. A longer one is a date or a file number.
 constexpr size_t kMaxAmountBytes = 7;
 
+// Without form feeds, this many numbers must count pages of at least this size.
+constexpr size_t kMinCountedPageCount = 3;
+constexpr size_t kMinPageBytes = 1000;
+
 enum class PageEdge { kTop, kBottom };
+
+// Returns the value of a line such as "iv" or "- IV -", from 1 to 39, or else 0.
+int parse_roman_page_number(std::string_view line) {
+  if (line.size() > 2 && line.starts_with('-') && line.ends_with('-')) {
+    line = trim_white_space(line.substr(1, line.size() - 2));
+  }
+  constexpr std::array<std::string_view, 10> kUnits{"",  "i",  "ii",  "iii",  "iv",
+                                                    "v", "vi", "vii", "viii", "ix"};
+  const std::string numeral = absl::AsciiStrToLower(std::string(line));
+  const size_t ten_count = std::min({numeral.find_first_not_of('x'), numeral.size(), size_t{3}});
+  const auto unit = std::ranges::find(kUnits, numeral.substr(ten_count));
+  return unit == kUnits.end() ? 0 : static_cast<int>(10 * ten_count + (unit - kUnits.begin()));
+}
 
 // True if the lines differ only in white space, and in numbers that have increased by page_distance.
 bool is_line_repeated(std::string_view earlier, std::string_view later, int page_distance) {
   if (earlier == later) {
     return !is_page_number(earlier) || earlier.size() > kMaxAmountBytes;
+  }
+  if (const int number = parse_roman_page_number(earlier); number != 0) {
+    return parse_roman_page_number(later) == number + page_distance;
   }
   while (!earlier.empty() && !later.empty()) {
     const std::string earlier_digits(consume_digits(earlier, kMaxPageDigitCount));
@@ -135,24 +161,98 @@ class MarginFinder {
   std::vector<uint32_t> page_starts_;  // The index of each page's first line, and then the line count.
 };
 
-}  // namespace
+bool is_whole_paragraph(std::span<const LayoutLine> lines, size_t index) {
+  return lines[index].starts_paragraph && (index + 1 == lines.size() || lines[index + 1].starts_paragraph);
+}
 
-std::string mark_running_margins(std::string_view document) {
-  const std::vector<LayoutLine> lines = split_lines(document);
-  const std::vector<bool> is_margin = MarginFinder(lines).find_margin_lines();
-  std::string marked;
-  const char* copied_end = document.begin();
-  for (size_t index = 0; index < lines.size(); ++index) {
-    // An optional hyphen joins the next line to its own, so a phrase would skip both.
-    const bool is_joined =
-        index > 0 && ends_with_any(lines[index - 1].text, {"\x02", "\x1F", "\u00AD", "\uFFFE"});
-    if (is_margin[index] && !is_joined) {
-      marked.append(copied_end, lines[index].text.end()).append(kMarginMarker);
-      copied_end = lines[index].text.end();
+// True for "Page 3", and for "Page 3 of 12 - Confidential". A label with one number, such as the second
+// part of "Schedule 2 - Page 3", may be a cross-reference.
+bool has_page_label(std::string_view line) {
+  if (line.size() > kMaxRunningLineBytes) {
+    return false;
+  }
+  const auto is_label_with_page_count = [](std::string_view part) {
+    const std::vector<std::string> words = absl::StrSplit(std::string(part), ' ', absl::SkipEmpty());
+    return words.size() > 3 && is_page_label(part);
+  };
+  return is_page_label(line) ||
+         std::ranges::any_of(Words{" - ", " \u2013 ", " \u2014 ", " | "}, [&](std::string_view separator) {
+           const size_t first = line.find(separator);
+           return first != std::string_view::npos &&
+                  (is_label_with_page_count(line.substr(0, first)) ||
+                   is_label_with_page_count(line.substr(line.rfind(separator) + separator.size())));
+         });
+}
+
+// The matcher finds a label between blank lines by itself, but a passage has lost its form feeds.
+void mark_page_labels(std::span<const LayoutLine> lines, std::vector<bool>& is_margin) {
+  for (size_t index = 0; index + 1 < lines.size(); ++index) {
+    if ((lines[index].starts_page || lines[index + 1].starts_page) && is_whole_paragraph(lines, index) &&
+        has_page_label(lines[index].text)) {
+      is_margin[index] = true;
     }
   }
-  marked.append(copied_end, document.end());
-  return marked;
+}
+
+// For a text without form feeds. Marks the bare numbers that ascend by one at the distance of pages. One of
+// them must interrupt a sentence, because the numbers of clauses can stand alone too.
+void mark_ascending_numbers(std::span<const LayoutLine> lines, std::vector<bool>& is_margin) {
+  const auto interrupts_sentence = [&](size_t index) {
+    return classify_ending(lines[index - 1].text) == Ending::kOpen &&
+           starts_with_lowercase(lines[index + 1].text);
+  };
+  std::vector<size_t> indexes;
+  const auto finish_sequence = [&] {
+    if (indexes.size() >= kMinCountedPageCount && std::ranges::any_of(indexes, interrupts_sentence)) {
+      for (const size_t index : indexes) {
+        is_margin[index] = true;
+      }
+    }
+    indexes.clear();
+  };
+  int previous_number = 0;
+  for (size_t index = 1; index + 1 < lines.size(); ++index) {
+    std::string_view rest = lines[index].text;
+    const std::string digits(consume_digits(rest, kMaxPageDigitCount));
+    if (!rest.empty() || !is_whole_paragraph(lines, index)) {
+      continue;
+    }
+    const int number = std::stoi(digits);
+    if (!indexes.empty() &&
+        (number != previous_number + 1 ||
+         std::cmp_less(lines[index].text.begin() - lines[indexes.back()].text.end(), kMinPageBytes))) {
+      finish_sequence();
+    }
+    indexes.push_back(index);
+    previous_number = number;
+  }
+  finish_sequence();
+}
+
+}  // namespace
+
+std::vector<MarginRange> find_page_margins(std::string_view document) {
+  const std::vector<LayoutLine> lines = split_lines(document);
+  std::vector<bool> is_margin = MarginFinder(lines).find_margin_lines();
+  if (std::ranges::any_of(lines, &LayoutLine::starts_page)) {
+    mark_page_labels(lines, is_margin);
+  } else {
+    mark_ascending_numbers(lines, is_margin);
+  }
+  const auto get_offset = [&](size_t index) {
+    return static_cast<uint32_t>(index == lines.size() ? document.size()
+                                                       : lines[index].text.begin() - document.begin());
+  };
+  std::vector<MarginRange> margins;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    if (is_margin[index]) {
+      if (index == 0 || !is_margin[index - 1]) {
+        margins.push_back({.begin = get_offset(index)});
+      }
+      margins.back().end = get_offset(index + 1);
+    }
+  }
+  return margins;
 }
 
 }  // namespace driftless

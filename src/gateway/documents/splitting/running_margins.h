@@ -2,13 +2,15 @@
 // match across words of the contract, so this needs stronger evidence than LineKind::kPageMargin.
 #pragma once
 
-#include <string>
 #include <string_view>
+#include <vector>
+
+#include "common/passages/stored_text.h"
 
 namespace driftless {
 
-// Returns document with kMarginMarker after each line that successive pages repeat at their top or bottom.
-// The lines of document end with LF or a form feed.
-std::string mark_running_margins(std::string_view document);
+// Returns the lines that successive pages repeat at their top or bottom, and those that evidently name their
+// page, in ascending order. The lines of document end with LF or a form feed.
+std::vector<MarginRange> find_page_margins(std::string_view document);
 
 }  // namespace driftless
