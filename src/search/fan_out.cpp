@@ -23,7 +23,7 @@ ReplicaMask get_avoided_replicas(const SearchJob& job, ShardId shard) {
 ReplicaMask find_skipped_replicas(TimePoint now, ReplicaChooser& chooser, const RouteTable& routes,
                                   ShardId shard) {
   const ShardRoute& route = routes.get_route(shard);
-  return (route.expected_exclusion ? chooser.find_replicas(now, routes, shard, &PeerLoad::is_down) : 0) |
+  return (route.expected_exclusion ? chooser.find_down_replicas(now, routes, shard) : 0) |
          (route.is_reported_unverified() ? chooser.get_refusing_replicas(now, routes, shard) : 0);
 }
 

@@ -46,7 +46,7 @@ void PeerLoad::record_end(TimePoint now, const Status& status) {
     record_message(now);
   } else {
     is_failure_caused_by_load_ =
-        is_caused_by_load(get_exclusion_reason(status.error().code)) && !is_down(now);
+        is_caused_by_load(get_exclusion_reason(status.error().code)) && !may_be_down(now);
     failure_time_ = now;
   }
   --open_request_count_;
@@ -93,14 +93,21 @@ bool PeerLoad::has_missed_ping(TimePoint now) const {
 }
 
 bool PeerLoad::is_down(TimePoint now) const {
+  return may_be_down(now) && has_recent_stall(now);
+}
+
+bool PeerLoad::may_be_down(TimePoint now) const {
   return get_silence(now) >= objective_.get_failure_timeout() ||
          (failure_time_ && !is_failure_caused_by_load_ && is_stalled(now));
 }
 
-bool PeerLoad::is_stalled(TimePoint now) const {
+bool PeerLoad::has_recent_stall(TimePoint now) const {
   const Duration timeout = objective_.get_stall_timeout();
-  return get_silence(now) >= timeout ||
-         (failure_time_ && (open_request_count_ != 0 || now - *failure_time_ < timeout));
+  return get_silence(now) >= timeout || (failure_time_ && now - *failure_time_ < timeout);
+}
+
+bool PeerLoad::is_stalled(TimePoint now) const {
+  return has_recent_stall(now) || (failure_time_ && open_request_count_ != 0);
 }
 
 bool PeerLoad::try_start_ping(TimePoint now) {

@@ -60,8 +60,11 @@ class PeerLoad {
   bool has_missed_ping(TimePoint now) const;
   // Whether it has just failed a request, or has been silent for the stall timeout.
   bool is_stalled(TimePoint now) const;
-  // Whether its connection has failed, or it has been silent for the failure timeout.
+  // Whether it has been silent for the failure timeout, or its connection has failed. An old failure counts
+  // only once a later request has stalled, because the peer may have returned meanwhile.
   bool is_down(TimePoint now) const;
+  // Like is_down, but an old failure counts as soon as a request is open.
+  bool may_be_down(TimePoint now) const;
   // Returns true if the caller should send an empty request, whose reply would clear a suspicion.
   bool try_start_ping(TimePoint now);
 
@@ -69,6 +72,7 @@ class PeerLoad {
   // Returns the share of the estimate that its age has left.
   double compute_decay(TimePoint now) const;
   Duration get_silence(TimePoint now) const;
+  bool has_recent_stall(TimePoint now) const;
   Duration get_unresponsive_latency(TimePoint now) const;
 
   const LatencyObjective objective_;

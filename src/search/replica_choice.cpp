@@ -194,6 +194,12 @@ ReplicaMask ReplicaChooser::find_replicas(TimePoint now, const RouteTable& route
   return replicas;
 }
 
+ReplicaMask ReplicaChooser::find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard) {
+  const bool is_exclusion_expected = routes.get_route(shard).expected_exclusion.has_value();
+  return find_replicas(now, routes, shard,
+                       is_exclusion_expected ? &PeerLoad::may_be_down : &PeerLoad::is_down);
+}
+
 void ReplicaChooser::record_refusal(TimePoint now, ShardId shard, const NodeRoute& node) {
   refusal_times_[shard][node.name] = now;
 }

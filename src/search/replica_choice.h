@@ -54,6 +54,8 @@ class ReplicaChooser {
   // Returns the replicas whose node passes `predicate`, such as PeerLoad::is_down.
   ReplicaMask find_replicas(TimePoint now, const RouteTable& routes, ShardId shard,
                             bool (PeerLoad::*predicate)(TimePoint) const);
+  // An old failure of a node suffices if the controller, too, reports that the shard cannot answer.
+  ReplicaMask find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard);
 
   // For the stall timeout, the shard's other replicas are preferred.
   void record_refusal(TimePoint now, ShardId shard, const NodeRoute& node);

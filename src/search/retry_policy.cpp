@@ -88,7 +88,7 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
     ShardSearchState& state = round.coverage.get_state(shard);
     if (should_stop_waiting(now, round, shard)) {
       // The evidence has to outlast a node's return.
-      state.unhealthy_replicas |= chooser_.find_replicas(now, round.get_routes(), shard, &PeerLoad::is_down);
+      state.unhealthy_replicas |= chooser_.find_down_replicas(now, round.get_routes(), shard);
       round.coverage.close_shard(shard);
       continue;
     }
@@ -126,7 +126,7 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardId shard
     return false;
   }
   if (route.expected_exclusion == proto::EXCLUSION_UNREACHABLE &&
-      !route.has_majority_without(chooser_.find_replicas(now, routes, shard, &PeerLoad::is_down))) {
+      !route.has_majority_without(chooser_.find_down_replicas(now, routes, shard))) {
     return true;
   }
   // The controller and a majority agree, so the last replica will probably refuse too, and no hedge can
@@ -148,9 +148,8 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardId shard
 // Lateness is no evidence. See journal/shard-exclusion.md.
 bool RetryPolicy::lacks_healthy_majority(TimePoint now, Round& round, ShardId shard) {
   const RouteTable& routes = round.get_routes();
-  return !routes.get_route(shard).has_majority_without(
-      round.coverage.get_state(shard).unhealthy_replicas |
-      chooser_.find_replicas(now, routes, shard, &PeerLoad::is_down));
+  return !routes.get_route(shard).has_majority_without(round.coverage.get_state(shard).unhealthy_replicas |
+                                                       chooser_.find_down_replicas(now, routes, shard));
 }
 
 void RetryPolicy::exclude_unserved_shards(TimePoint now, Round& round) {

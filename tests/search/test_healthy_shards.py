@@ -89,3 +89,15 @@ def test_no_thread_of_a_node_is_in_the_idle_class(start_cluster):
     cluster = start_cluster(shards=1)
     threads = Path(f"/proc/{cluster.get_process('node-0')['pid']}/task").iterdir()
     assert {os.sched_getscheduler(int(thread.name)) for thread in threads} == {os.sched_getscheduler(0)}
+
+
+def test_first_search_after_the_return_of_a_node_is_full(start_cluster):
+    cluster = start_cluster(replicas=1, gateways=1, controllers=1)
+    load_leases(cluster, 2000)
+    for _ in range(3):
+        cluster.kill_processes("node-0")
+        assert cluster.client.search("rent")["partial"]
+        time.sleep(0.2)  # A failure counts for 100 ms.
+        cluster.start_all()
+        response = cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 10000})
+        assert not response.expect_json()["partial"]
