@@ -20,9 +20,13 @@ and the copy check also looks up those passages. That costs a third split of eac
 
 On the 350 CUAD contracts, 45 of 32,406 passages changed, and 62 were added. Each of 30 sampled new passages starts with a clause's or an item's number.
 
+A run of short one-line paragraphs is a table if the types of its cells repeat every 2 to 8 cells, for at least four whole rows. A cell is text,
+text with a digit, or a number. Two tables of 120 rows were printed by Chromium and converted by `pdftotext`. Each had 4 cut rows before, and none after.
+
 ## Still open
 
-The table's text does not say which cells form a row, and no fix was built. `pdftotext -layout` keeps the rows.
+A table whose cells all have one type, or that has empty cells. The same 180 words are 60 rows of three cells or 90 rows of two, so no rule can tell
+where a row ends. `pdftotext -layout` keeps the rows.
 
-**Tests:** `tests/api/test_splitter_cuts.py`, with an expected failure for the table, and
+**Tests:** `tests/api/test_splitter_cuts.py`, with an expected failure for a table of words, and
 `test_copy_is_recognized_in_the_passages_of_release_183e2a3` in `tests/cli/test_file_identity.py`.

@@ -16,11 +16,20 @@ def split_text(start_cluster):
     return store_document
 
 
-@pytest.mark.xfail(strict=True, reason="the text does not show which cells form a row")
-def test_table_with_one_cell_in_each_paragraph_is_cut_between_rows(split_text):
-    rows = [f"Item A{index}x\n\nMaintenance of the production line\n\n{index}00 EUR" for index in range(60)]
+@pytest.mark.parametrize("title", ["", "Price list\n\nItem\n\nService\n\nPrice\n\n"])
+@pytest.mark.parametrize("unit", ["", " EUR"])
+def test_table_with_one_cell_in_each_paragraph_is_cut_between_rows(split_text, title, unit):
+    rows = [f"Item A{index}x\n\nMaintenance of the production line\n\n{index}00{unit}" for index in range(60)]
+    passages = split_text(title + "\n\n".join(rows))
+    assert [row for row in rows if not any(row in passage for passage in passages)] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text does not show which cells form a row")
+def test_table_with_only_words_in_its_cells_is_cut_between_rows(split_text):
+    names = [first + second for first in "BCDFGHKLMN" for second in "aeiouy"]
+    rows = [f"Team {name}\n\nMaintenance of the production line\n\nSite {name}" for name in names]
     passages = split_text("\n\n".join(rows))
-    assert all(any(row in passage for passage in passages) for row in rows)
+    assert [row for row in rows if not any(row in passage for passage in passages)] == []
 
 
 def test_clause_after_a_semicolon_on_the_same_line_starts_a_passage(split_text):

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/text.h"
+#include "gateway/documents/splitting/cell_tables.h"
 #include "gateway/documents/splitting/clause_marker.h"
 #include "gateway/documents/splitting/page_layout.h"
 #include "gateway/documents/splitting/punctuation.h"
@@ -60,7 +61,11 @@ std::optional<BoundaryKind> classify_running_text(Ending ending, std::string_vie
 
 class BoundaryFinder {
  public:
-  BoundaryFinder(std::string_view document, SplitRules rules) : document_(document), rules_(rules) {}
+  BoundaryFinder(std::string_view document, SplitRules rules) : document_(document), rules_(rules) {
+    if (rules == SplitRules::kCurrent) {
+      mark_cell_tables(lines_);
+    }
+  }
 
   std::vector<Boundary> find_all_boundaries() && {
     bool follows_margin = false;
@@ -231,7 +236,7 @@ class BoundaryFinder {
 
   const std::string_view document_;
   const SplitRules rules_;
-  const std::vector<LayoutLine> lines_ = analyze_layout(document_);
+  std::vector<LayoutLine> lines_ = analyze_layout(document_);
   std::vector<Boundary> boundaries_;
   ClauseSequence clauses_;
   BodyLine previous_;

@@ -28,7 +28,7 @@ bool is_line_break(char byte) {
   return byte == '\n' || byte == '\f';
 }
 
-bool ends_paragraph(Lines lines, size_t index) {
+bool ends_paragraph(std::span<const LayoutLine> lines, size_t index) {
   return index + 1 == lines.size() || lines[index + 1].starts_paragraph;
 }
 
@@ -49,8 +49,7 @@ void mark_recurring_margins(Lines lines) {
   size_t unvisited_index = 0;
   for (size_t index = 0; index < lines.size(); ++index) {
     const bool is_last_on_page = index + 1 == lines.size() || lines[index + 1].starts_page;
-    if ((lines[index].starts_page || is_last_on_page ||
-         (lines[index].starts_paragraph && ends_paragraph(lines, index))) &&
+    if ((lines[index].starts_page || is_last_on_page || is_whole_paragraph(lines, index)) &&
         is_page_number(lines[index].text)) {
       lines[index].kind = LineKind::kPageMargin;
     }
@@ -176,6 +175,10 @@ void mark_tables(Lines lines) {
 }
 
 }  // namespace
+
+bool is_whole_paragraph(std::span<const LayoutLine> lines, size_t index) {
+  return lines[index].starts_paragraph && ends_paragraph(lines, index);
+}
 
 std::vector<LayoutLine> split_lines(std::string_view document) {
   std::vector<LayoutLine> lines;

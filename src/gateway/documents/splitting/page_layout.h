@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -23,6 +24,9 @@ struct LayoutLine {
   bool starts_paragraph = false;  // It is the first, or follows a blank line or a form feed.
   bool starts_page = false;
 };
+
+// Whether lines[index] is the only line of its paragraph.
+bool is_whole_paragraph(std::span<const LayoutLine> lines, size_t index);
 
 // The lines of document end with LF or a form feed. The result points into it.
 std::vector<LayoutLine> split_lines(std::string_view document);

@@ -161,10 +161,6 @@ class MarginFinder {
   std::vector<uint32_t> page_starts_;  // The index of each page's first line, and then the line count.
 };
 
-bool is_whole_paragraph(std::span<const LayoutLine> lines, size_t index) {
-  return lines[index].starts_paragraph && (index + 1 == lines.size() || lines[index + 1].starts_paragraph);
-}
-
 // True for "Page 3", and for "Page 3 of 12 - Confidential". A label with one number, such as the second
 // part of "Schedule 2 - Page 3", may be a cross-reference.
 bool has_page_label(std::string_view line) {
