@@ -10,6 +10,7 @@
 
 nginx refuses that path while it parses the request line, before it has chosen a location, so no setting of its HTTP proxy changes it.
 `/v1/passage?id=ID` works for every ID, and the Python client and the dashboard use it.
+`test_clients_reach_an_id_with_parent_directories_through_nginx` checks the command line and the Python client behind the example settings.
 
 **Tests.** `test_archive_units_name_the_binary_in_any_directory` and `test_packaged_manual_has_no_broken_link` in
 `tests/operations/test_packaging.py`. `test_nginx_forwards_an_id_with_parent_directories` in `tests/deployment/test_proxies.py` is expected to fail.

@@ -9,8 +9,14 @@ The testers' reports end with things that they saw once, without a script. Their
 | `--start 010` and `--k 010` mean 8. | Fixed: both mean 10. |
 | `update --remove --dry-run` is no dry run. | Fixed: it is refused (bug 2.8). |
 | `--metadata client=null` stores the text `null`. | Reproduced. The flag takes a literal value. |
-| `update --remove client=acme` reports updated passages, although none has a field of that name. | Reproduced, and not fixed. The number is that of the filter's matches. |
-| With exactly 65,536 values, the last page of `collapse` by field gets a 400. | Reproduced with pages of 1,000, and not fixed. It is a refusal at the stated limit, and no wrong answer. |
+| `update --remove client=acme` reports updated passages, although none has a field of that name. | Fixed (bug 31.4). |
+| With exactly 65,536 values, the last page of `collapse` by field gets a 400. | Fixed (bug 31.5). |
+| `load` fails at once while nginx answers 502. | Reproduced with a mock proxy, and fixed (bug 31.6). |
+| A client that pauses for 15 s in a reply is reset. | Fixed (bug 31.7). |
+| A delete with an undecidable range gets a 503 during concurrent writes. | Not reproduced: 1,319 of 1,319 got the 400, beside amendments and puts of the document. |
+| Without a controller, a paused replica slows a backup. | Reproduced, and not fixed: 40,000 passages took 54 and 57 s instead of 0.5 s, because a page first waits 5 s for that replica. The backup succeeds, and no speed is promised. |
+| A gateway that is cut from a primary raises no alert. | `DriftlessShardUnwritable` now covers it. `tests/operations/test_write_health.py` checks its metric. |
+| `restore --tls-directory` gets a 401 if an admin key is given too. | Reproduced. Leave the key out. |
 
 ## Not tried again
 
@@ -25,9 +31,3 @@ The testers' reports end with things that they saw once, without a script. Their
 | A phrase search gets a 400 on busy cores. | Bug 4.19 |
 | A mistyped `--authority` overwrites `ca.crt`. | Bug 5.14 |
 | nginx refuses the ID `../../../x.txt#0`. | The README's known issues |
-| `load` fails at once while nginx answers 502. | No verdict |
-| A delete with an undecidable range gets a 503 during concurrent writes. | No verdict |
-| Without a controller, a paused replica slows a backup. | No verdict |
-| `restore --tls-directory` gets a 401 if an admin key is given too. | No verdict |
-| A client that pauses for 15 s in a reply is reset. | No verdict |
-| A gateway that is cut from a primary raises no alert. | No verdict |

@@ -31,7 +31,9 @@ HttpSession::HttpSession(const std::shared_ptr<const HttpService>& service, std:
       body_workers_(service->body_workers),
       stream_(std::move(stream)),
       request_memory_(service->request_budget),
-      response_memory_(std::make_shared<MemoryReservation>(service->response_budget)) {}
+      response_memory_(std::make_shared<MemoryReservation>(service->response_budget)) {
+  stream_->disable_send_timeout();
+}
 
 Task<void> HttpSession::serve_requests() {
   for (bool keeps_alive = true; keeps_alive;) {

@@ -88,6 +88,12 @@ class SocketStream final : public Stream {
     socket_.lowest_layer().set_option(asio::socket_base::linger(is_enabled, 0), ignored);
   }
 
+  void disable_send_timeout() override {
+    const int timeout_ms = 0;
+    setsockopt(socket_.lowest_layer().native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms,
+               sizeof(timeout_ms));
+  }
+
   bool has_peer_closed() const override {
     const MutexLock lock(descriptor_mutex_);
     pollfd request{.fd = descriptor_, .events = POLLRDHUP};

@@ -29,6 +29,9 @@ class Stream {
   // peer has not acknowledged.
   virtual void set_reset_on_close(bool is_enabled) = 0;
 
+  // Lets the peer pause its reads for any time. The caller then needs timeouts of its own for a dead peer.
+  virtual void disable_send_timeout() = 0;
+
   // These two query the kernel, and are thread-safe.
   virtual bool has_peer_closed() const = 0;
   // Returns the time since the last byte arrived, whether or not it has been read.

@@ -15,6 +15,8 @@ constexpr double kMaxFetchProbability = 0.03;
 // The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
 // its round trip. An aggregator receives them compressed.
 constexpr double kMaxSpareTextCount = 192;
+// Only a reply with fewer than k hits shows that its peer has no more.
+constexpr uint32_t kMaxCollapsedScanK = kMaxCollapsedHitCount + 1;
 
 // Returns the least count, up to k + 1, such that `share` of the passages holds that many of the top k with
 // at most max_probability.
@@ -42,16 +44,16 @@ ScanLimits plan_scan(const SearchJob& job) {
   // To collapse by field, the merge needs the hits of the previous pages too, since their values may recur
   // after the cursor on another peer.
   const uint32_t previous_hit_count = request.cursor ? request.cursor->hit_count : 0;
-  return {.k = request.is_collapsed() ? std::min(request.k + previous_hit_count, kMaxCollapsedHitCount)
-                                      : request.k,
-          .text_count = previous_hit_count == 0 ? request.k : 0,
-          // Every peer may hold a passage of each collapsed hit.
-          .may_guess = !request.is_collapsed()};
+  return {
+      .k = request.is_collapsed() ? std::min(request.k + previous_hit_count, kMaxCollapsedScanK) : request.k,
+      .text_count = previous_hit_count == 0 ? request.k : 0,
+      // Every peer may hold a passage of each collapsed hit.
+      .may_guess = !request.is_collapsed()};
 }
 
 Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& previous,
                                       std::span<const SearchHit> hits) {
-  if (previous.k == kMaxCollapsedHitCount) {
+  if (previous.k == kMaxCollapsedScanK) {
     return make_error(ErrorCode::kInvalidArgument,
                       "collapse by field pages through at most {} hits: narrow the filter",
                       kMaxCollapsedHitCount);
@@ -59,7 +61,7 @@ Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& pr
   ScanLimits limits = plan_scan(job);
   limits.may_guess = false;
   if (job.request->is_collapsed()) {
-    limits.k = std::min(2 * previous.k, kMaxCollapsedHitCount);
+    limits.k = std::min(2 * previous.k, kMaxCollapsedScanK);
   } else if (hits.size() == limits.k) {
     limits.threshold = {hits.back().distance, hits.back().id};
   }

@@ -28,6 +28,7 @@ def stored_passages(cluster):
     [
         ("update --filter matter=7 --set client=globex --remove --dry-run", "--remove needs a value"),
         ("update --filter matter=7 --set client=globex --remove --dryrun", "--remove needs a value"),
+        ("update --filter matter=7 --set client=globex --remove matter=7", 'has the field "matter=7"'),
         ("delete --filter matter=7 --api-key --dry-run", "--api-key needs a value"),
         ("restore . --api-key --verify-only", "--api-key needs a value"),
         ("cluster up --node-argument --tls", "--node-argument needs a value"),
@@ -145,3 +146,9 @@ def test_tls_directory_replaces_the_exported_key_and_authority(start_cluster, tm
             "count", "--tls-directory", secured.tls_directory, env=environment
         )
         assert result.stdout == "1\n"
+
+
+def test_update_removes_a_field_whose_name_has_an_equals_sign(cluster):
+    cluster.client.put_passage("formula", "Rent.", {"kind": "formula", "a=b": 1})
+    cluster.run_command("update", "--filter", "kind=formula", "--remove", "a=b")
+    assert cluster.client.get_passage("formula")["metadata"] == {"kind": "formula"}

@@ -1,4 +1,4 @@
-"""`load` repeats a batch whose connection is reset only after the whole retry period."""
+"""`load` repeats a batch whose connection is reset only after the whole retry period, or that a proxy fails."""
 
 import json
 import threading
@@ -33,6 +33,29 @@ class StallingGateway(BaseHTTPRequestHandler):
         self.send_header("Content-Length", len(body))
         self.end_headers()
         self.wfile.write(body)
+
+
+class RecoveringProxy(StallingGateway):
+    def do_GET(self):
+        self.send_error(502)
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.post_count += 1
+        if self.server.post_count == 1:
+            self.send_error(502)
+        else:
+            self.send_json({"acknowledged": 1, "errors": []})
+
+
+def test_load_starts_while_a_proxy_reaches_no_gateway():
+    with ThreadingHTTPServer(("127.0.0.1", 0), RecoveringProxy) as server:
+        server.post_count = 0
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        run_driftless("load", "-", "--url", url, input='{"id": "a", "text": "lease"}')
+        server.shutdown()
+    assert server.post_count == 2
 
 
 @pytest.mark.long

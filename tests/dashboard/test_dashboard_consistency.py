@@ -134,6 +134,14 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
         expected[f"a \u2013{opening}for cause{closing} {opening}b{closing}"] = [["b"], ["for cause"]]
     for phrase in ["the “Effective Date” of", "“Term” means", "tenants' rights -a", "所称“生效日”是"]:
         expected[f"“{phrase}”"] = [[phrase], []]
+    for phrase in ["the “$5” fee", "clause “(b)” applies", "see “§ 5” below"]:
+        expected[f"“{phrase}”"] = [[phrase], []]
+    expected["« la « date » fixée »"] = [[" la « date » fixée "], []]
+    for query in ['"as is","where is"', '"as is"/"where is"', "“as is”“where is”"]:
+        expected[query] = [["as is", "where is"], []]
+    expected['-lease,"as is"'] = [["as is"], ["lease,"]]
+    expected["包含“不可抗力”的条款"] = [["不可抗力"], []]
+    expected['notice," and "as is"'] = [["as is"], []]
     expected["'the tenant's notice'"] = [["the tenant's notice"], []]
     expected["“不可抗力”条款"] = [["不可抗力"], []]
     expected["the '90s, a tenant's non\u2013compete \u2013 5\" wide"] = [[], []]

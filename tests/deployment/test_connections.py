@@ -1,6 +1,11 @@
-"""A connection that leads to the wrong process, or to none, is replaced."""
+"""A connection that leads to the wrong process, or to none, is replaced. That of a slow client is kept."""
 
 import contextlib
+import http.client
+import json
+import socket
+import time
+from urllib.parse import urlsplit
 
 import pytest
 from support.proxy import TcpProxy
@@ -47,3 +52,15 @@ def test_silent_connection_is_replaced(cluster, node_proxies):
         proxy.silence_connections()
     wait_until(cluster.can_write_all_shards, "all shards take writes", timeout_s=60)
     cluster.wait_until_verified()
+
+
+def test_client_may_pause_while_it_receives_a_response(cluster):
+    cluster.client.load_passages([{"id": f"p{index}", "text": "Rent. " * 5000} for index in range(100)])
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+        connection.sock = socket.socket()
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        connection.sock.connect((connection.host, connection.port))
+        connection.request("POST", "/v1/list", json.dumps({"limit": 100}))
+        response = connection.getresponse()
+        time.sleep(15)  # RPC connections are reset after 10 s without progress.
+        assert len(json.load(response)["passages"]) == 100

@@ -2,10 +2,11 @@
 
 import contextlib
 import gzip
+import importlib
 import json
 
 import pytest
-from support.binary import run_driftless
+from support.binary import REPOSITORY, run_driftless
 from support.client import CONNECTION_ERRORS, Client, encode_json_lines, make_passage_path
 from support.corpus import write_passages
 from support.proxy import TcpProxy
@@ -128,7 +129,31 @@ def test_nginx_repeats_no_write(nginx, secured, gateway_links, tmp_path):
     check_writes_are_not_repeated(secured, gateway_links, tmp_path.name)
 
 
-@pytest.mark.xfail(strict=True, reason="nginx refuses a path above its root before it reads any setting")
+def test_clients_reach_an_id_with_parent_directories_through_nginx(nginx, secured, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "clients/python/src")
+    driftless = importlib.import_module("driftless")
+    url, ca_file = f"https://{get_proxy_address(secured)}", secured.tls_directory / "ca.crt"
+    flags = ["--url", url, "--ca-file", ca_file, "--api-key", secured.admin_secret]
+    (tmp_path / "a/b/c").mkdir(parents=True)
+    (tmp_path / "lease.txt").write_text("A clause.")
+    path = "../../../lease.txt"
+    run_driftless("load", "--documents", path, *flags, cwd=tmp_path / "a/b/c")
+    assert run_driftless("document", path, "--text", *flags).stdout.strip() == "A clause."
+    with driftless.Client(
+        url, api_key=secured.admin_secret, ssl_context=secured.create_ssl_context()
+    ) as client:
+        assert client.get_passage(f"{path}#0").text == "A clause."
+        client.put_passage(f"{path}#0", "Another clause.")
+        assert secured.admin.get_passage(f"{path}#0")["text"] == "Another clause."
+        client.delete_passage(f"{path}#0")
+    assert secured.admin.get_passage(f"{path}#0") is None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="nginx refuses a path above its root before it reads any setting",
+)
 def test_nginx_forwards_an_id_with_parent_directories(nginx, secured):
     secured.admin.put_passage("../../../x.txt#0", "A clause.")
     assert (

@@ -133,3 +133,16 @@ def test_page_sees_writes_after_previous_page(start_cluster):
     deletes = [{"id": name, "delete": True} for name in "df"]
     client.load_passages(deletes + [{"id": name, "text": "boilerplate"} for name in "ace"])
     assert [hit["id"] for hit in client.search("boilerplate", cursor=cursor)["hits"]] == ["e", "h"]
+
+
+def test_collapse_by_field_pages_through_the_maximum_number_of_hits(start_cluster):
+    client, max_hit_count = start_cluster(shards=1, replicas=1).client, 65536
+    client.load_passages(
+        [{"id": f"p{index}", "text": "Rent.", "contract": index} for index in range(max_hit_count)], 10000
+    )
+    ids, cursor = [], {}
+    while cursor.get("cursor", True):
+        page = client.search("rent", k=1000, collapse="contract", timeout_ms=10000, **cursor)
+        ids += [hit["id"] for hit in page["hits"]]
+        cursor = {"cursor": page["next_cursor"]}
+    assert len(ids) == len(set(ids)) == max_hit_count

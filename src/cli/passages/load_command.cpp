@@ -214,8 +214,13 @@ Status run_load(GatewayClient& client, FileLoadOptions options,
 }  // namespace
 
 Status load_files(GatewayClient& client, const FileLoadOptions& options) {
-  // A wrong URL fails here at once, instead of after the retries of the first bulk request.
-  DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
+  // A wrong URL fails here at once, instead of after the retries of the first bulk request. A proxy answers
+  // with a transient status while its gateways restart.
+  const Result<HttpResponse> probe = client.send_unchecked({.target = "/healthz"});
+  DRIFTLESS_RETURN_IF_ERROR(probe);
+  if (probe->status >= 300 && probe->status != 429 && probe->status < 500) {
+    return tl::unexpected(parse_error_response(*probe));
+  }
   return FileLoader(client, options).load_all_files();
 }
 

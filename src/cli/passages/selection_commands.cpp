@@ -176,9 +176,28 @@ struct UpdateOptions {
   std::string date_order;
 };
 
+// An update succeeds even if no match has a removed field, which would hide that FIELD=VALUE was meant.
+Status check_removed_field(GatewayClient& client, const std::string& field) {
+  if (field.find('=') == std::string::npos) {
+    return {};
+  }
+  const json::object request{{"filter", json::object{{field, json::object{{"exists", true}}}}}};
+  const Result<json::object> response = client.request_json({"POST", "/v1/count", format_json(request)});
+  DRIFTLESS_RETURN_IF_ERROR(response);
+  if (response->at("count") == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--remove takes a field's name without a value, and no passage has the field \"{}\"",
+                      abbreviate_text(field, 80));
+  }
+  return {};
+}
+
 Status update_passages(GatewayClient& client, json::object request, const UpdateOptions& options) {
   const Result<json::object> assignments = parse_metadata_expressions("--set", options.assignments);
   DRIFTLESS_RETURN_IF_ERROR(assignments);
+  for (const std::string& field : options.removed_fields) {
+    DRIFTLESS_RETURN_IF_ERROR(check_removed_field(client, field));
+  }
   request["set"] = *assignments;
   request["remove"] = json::array(options.removed_fields.begin(), options.removed_fields.end());
   return send_change(client, "/v1/update", "updated", request,

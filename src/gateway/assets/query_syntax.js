@@ -1,7 +1,10 @@
 // Reads the search box: "a phrase" has to occur, and -word or -"a phrase" must not.
 
 // A dash or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
-const CONDITION_START_PATTERN = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}]\S*))/gu;
+const SPACED_START = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}][^\s"“„«「『]*))/u;
+// A word also starts after a separator or another quotation, and anywhere in a script without spaces.
+const UNSPACED_START = /(?<=[,;:/，、；：。"”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedMark>["“„«「『])(?=\S)/u;
+const CONDITION_START_PATTERN = new RegExp(`${SPACED_START.source}|${UNSPACED_START.source}`, "gu");
 const SINGLE_MARKS = "'‘’‚‛‹›＇";
 const ONLY_OPENING_MARKS = "“„«「『";
 const WORD_PATTERN = /[\p{L}\p{N}]/u;
@@ -16,8 +19,11 @@ function findClosingMark(text, openIndex) {
       continue;
     }
     const precedesWord = /^[\p{L}\p{N}]/u.test(text.slice(index + 1));
-    const canOpen = index === openIndex + 1 || /[\s\p{Ps}]/u.test(text[index - 1]) || (mark === text[openIndex] && ONLY_OPENING_MARKS.includes(mark));
-    if (precedesWord && canOpen) {
+    const precedesText = /^[\p{L}\p{N}\p{S}\p{Ps}§¶#…]/u.test(text.slice(index + 1));
+    const isOnlyOpening = mark === text[openIndex] && ONLY_OPENING_MARKS.includes(mark);
+    const canOpen = index === openIndex + 1 || /[\s\p{Ps}]/u.test(text[index - 1]) || isOnlyOpening;
+    // French sets a space after its opening mark.
+    if ((precedesText && canOpen) || (isOnlyOpening && mark === "«")) {
       depth += 1;
     } else if (!precedesWord || !isSingle) {
       [depth, closeIndex] = [depth - 1, index];
@@ -32,11 +38,12 @@ export function parseQuery(text) {
   let [query, parsedLength] = ["", 0];
   for (const { 0: source, index, groups } of text.matchAll(CONDITION_START_PATTERN)) {
     const startEnd = index + source.length;
-    const closeIndex = groups.mark ? findClosingMark(text, startEnd - 1) : -1;
+    const closeIndex = groups.mark || groups.unspacedMark ? findClosingMark(text, startEnd - 1) : -1;
     const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : groups.dash && groups.word;
     if (index >= parsedLength && WORD_PATTERN.test(phrase ?? "")) {
       (groups.dash ? excludes : contains).push(phrase);
-      query += text.slice(parsedLength, index) + (groups.dash ? "" : phrase);
+      const separator = index === parsedLength && index > 0 ? " " : "";
+      query += text.slice(parsedLength, index) + separator + (groups.dash ? "" : phrase);
       parsedLength = Math.max(startEnd, closeIndex + 1);
     }
   }
