@@ -1,4 +1,4 @@
-# Bug 17.3: an `--active-model-copy` that names a directory keeps retired models (open)
+# Bug 17.3: an `--active-model-copy` that names a directory keeps retired models
 
 **Found by** an independent tester of the fix of bug 4.6 (a model).
 
@@ -7,4 +7,6 @@ retired model. An erasure waits for that deletion, as in bug 4.6.
 
 **Cause.** `check_model_copy_path` checks only the parent directory.
 
-**Test.** `test_accepted_model_copy_path_allows_deletion` in `test_outage_fix_gaps.py` is an expected failure.
+**Fix.** The controller refuses to start if the path exists and is not a regular file.
+
+**Test.** `test_accepted_model_copy_path_allows_deletion` in `test_outage_fix_gaps.py`.

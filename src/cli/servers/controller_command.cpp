@@ -39,6 +39,10 @@ Status check_model_copy_path(const std::filesystem::path& path) {
                       "--active-model-copy {} must be in a writable directory: {}", path.string(),
                       error.message());
   }
+  if (std::error_code ignored; exists(path, ignored) && !is_regular_file(path, ignored)) {
+    return make_error(ErrorCode::kInvalidArgument, "--active-model-copy {} must name a regular file",
+                      path.string());
+  }
   return {};
 }
 
