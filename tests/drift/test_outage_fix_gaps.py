@@ -11,10 +11,6 @@ from support.recovery import set_argument
 from support.waiting import wait_until
 
 
-def mark_bug(value, number, exception=AssertionError):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=exception, reason=f"bug {number}"))
-
-
 def read_processor_seconds(cluster, name):
     fields = Path(f"/proc/{cluster.get_process(name)['pid']}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -93,7 +89,7 @@ def test_removed_field_name_takes_bounded_gateway_memory(start_cluster, characte
     assert growth_mib < 80  # Twice the route's charge.
 
 
-@pytest.mark.parametrize("file_name", ["active.model", mark_bug("", "17.3", TimeoutError)])
+@pytest.mark.parametrize("file_name", ["active.model", ""])
 def test_accepted_model_copy_path_allows_deletion(start_cluster, other_model_path, tmp_path, file_name):
     cluster = start_cluster(shards=1, controllers=1)
     cluster.kill_processes("controller-0")
