@@ -31,6 +31,17 @@ def list_open_ports(cluster):
     ]
 
 
+def write_released_manifest(cluster):
+    manifest = cluster.read_manifest()
+    del manifest["plain_etcd_peers"], manifest["options"]["is_insecure"]
+    cluster.options.pop("insecure", None)
+    cluster.write_manifest(manifest | {"format_version": 1})
+
+
+def append_argument(cluster, name, argument):
+    cluster.update_process(name, argv=[*cluster.get_process(name)["argv"], argument])
+
+
 def test_default_cluster_has_no_open_internal_port(start_cluster):
     cluster = start_cluster(**SMALL)
     assert list_open_ports(cluster) == []
@@ -42,15 +53,52 @@ def test_cluster_of_an_earlier_release_closes_its_internal_ports(start_cluster, 
     cluster = start_cluster(**SMALL, etcd_members=etcd_members, insecure=True)
     cluster.client.put_passage("a", "audit rights")
     assert len(list_open_ports(cluster)) == 3 + 2 * etcd_members
-    manifest = cluster.read_manifest()
-    del manifest["plain_etcd_peers"], manifest["options"]["is_insecure"], cluster.options["insecure"]
-    cluster.write_manifest(manifest | {"format_version": 1})
+    write_released_manifest(cluster)
 
     cluster.start_all()
     assert list_open_ports(cluster) == []
     cluster.stop_all()
     cluster.start_all()
     assert cluster.client.get_passage("a") and cluster.can_write_all_shards()
+
+
+@pytest.mark.parametrize("restarts_a_node", [False, True])
+def test_up_restarts_a_running_tls_cluster_of_an_earlier_release(start_cluster, restarts_a_node):
+    cluster = start_cluster(**SMALL, tls=True)
+    write_released_manifest(cluster)
+    if restarts_a_node:
+        cluster.kill_processes("node-0")
+        cluster.start_processes("node-0")
+    pids = [process["pid"] for process in cluster.read_manifest()["processes"]]
+    cluster.start_all()
+    assert all(map(has_exited, pids))
+
+    manifest = cluster.read_manifest()
+    cluster.start_all()
+    assert cluster.read_manifest() == manifest and manifest["format_version"] == 2
+
+
+def test_migration_to_tls_keeps_edited_arguments(start_cluster):
+    cluster = start_cluster(**SMALL, insecure=True)
+    edits = {"gateway-0": "--threads=2", "etcd-0": "--snapshot-count=5000"}
+    for name, argument in edits.items():
+        append_argument(cluster, name, argument)
+    write_released_manifest(cluster)
+    cluster.start_all()
+    assert all(argument in cluster.get_process(name)["argv"] for name, argument in edits.items())
+    assert list_open_ports(cluster) == [] and cluster.can_write_all_shards()
+
+
+def test_edited_insecure_argument_needs_the_insecure_flag(start_cluster):
+    cluster = start_cluster(**SMALL, insecure=True)
+    append_argument(cluster, "gateway-0", "--insecure")
+    write_released_manifest(cluster)
+    manifest = cluster.read_manifest()
+    result = run_driftless("cluster", "up", "--directory", cluster.directory, check=False)
+    assert "pass --insecure to `cluster up`" in result.stderr
+    assert cluster.read_manifest() == manifest and cluster.can_write_all_shards()
+    run_driftless("cluster", "up", "--directory", cluster.directory, "--insecure")
+    assert "--insecure" in cluster.get_process("gateway-0")["argv"] and cluster.can_write_all_shards()
 
 
 def test_insecure_argument_stops_the_migration_before_it_begins(start_cluster):

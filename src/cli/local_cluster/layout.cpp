@@ -1,5 +1,6 @@
 #include "cli/local_cluster/layout.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -84,6 +85,51 @@ std::string make_peer_url(const Manifest& manifest, const ProcessEntry& member) 
          make_address(member.ports[1]);
 }
 
+Arguments make_tls_arguments(const LocalClusterOptions& options, const ProcessEntry& process) {
+  if (options.is_insecure) {
+    return {};
+  }
+  Arguments argv;
+  if (process.role == "etcd") {
+    const TlsOptions tls = make_member_tls_options(options.get_tls_directory());
+    for (const std::string prefix : {"--", "--peer-"}) {
+      append_arguments(
+          argv, {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls.authority_file.string(),
+                 prefix + "cert-file=" + tls.certificate_file.string(),
+                 prefix + "key-file=" + tls.key_file.string()});
+    }
+  } else {
+    append_arguments(argv, {"--tls-directory", options.get_tls_directory()});
+    append_arguments(argv, options.uses_tls ? Arguments() : Arguments{"--plain-http"});
+  }
+  return argv;
+}
+
+// Changes only what TLS needs, so that an edit of cluster.json lasts. Repeating it changes nothing.
+void migrate_arguments_to_tls(const Manifest& manifest, ProcessEntry& process) {
+  std::vector<std::pair<std::string, std::string>> url_replacements;
+  for (const ProcessEntry& member : manifest.processes) {
+    if (member.role == "etcd") {
+      url_replacements.emplace_back("http://" + member.address, "https://" + member.address);
+      url_replacements.emplace_back("http://" + make_address(member.ports[1]),
+                                    make_peer_url(manifest, member));
+    }
+  }
+  for (std::string& argument : process.argv) {
+    absl::StrReplaceAll(url_replacements, &argument);
+  }
+  if (const Arguments tls_arguments = make_tls_arguments(manifest.options, process);
+      std::ranges::count(process.argv, tls_arguments.front()) == 0) {
+    append_arguments(process.argv, tls_arguments);
+  }
+}
+
+// An earlier release had no --insecure, and ran as with it. So that flag keeps the processes' arguments.
+bool have_options_changed(const Manifest& previous, LocalClusterOptions options) {
+  options.is_insecure &= !previous.is_of_earlier_release;
+  return options != previous.options;
+}
+
 Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& process) {
   std::vector<std::string> peers;
   for (const ProcessEntry& peer : manifest.processes) {
@@ -103,15 +149,7 @@ Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& proc
                  fmt::format("--initial-cluster-token={:x}", hash_bytes(manifest.options.directory)),
                  "--pre-vote",
                  "--logger=zap"};
-  if (!manifest.options.is_insecure) {
-    const TlsOptions tls = make_member_tls_options(manifest.options.get_tls_directory());
-    for (const std::string prefix : {"--", "--peer-"}) {
-      append_arguments(
-          argv, {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls.authority_file.string(),
-                 prefix + "cert-file=" + tls.certificate_file.string(),
-                 prefix + "key-file=" + tls.key_file.string()});
-    }
-  }
+  append_arguments(argv, make_tls_arguments(manifest.options, process));
   return argv;
 }
 
@@ -121,10 +159,7 @@ Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& proc
   const std::string controllers = join_list(manifest.list_addresses("controller"));
   Arguments argv{process.role, "--name", process.name, "--listen", process.address};
   append_arguments(argv, {"--data-directory", process.data_directory, "--model", get_model_path(options)});
-  if (!options.is_insecure) {
-    append_arguments(argv, {"--tls-directory", options.get_tls_directory()});
-    append_arguments(argv, options.uses_tls ? Arguments() : Arguments{"--plain-http"});
-  }
+  append_arguments(argv, make_tls_arguments(options, process));
   if (process.role == "gateway") {
     append_arguments(argv, {"--rpc-listen", second_address, "--controllers", controllers});
     append_arguments(argv, options.gateway_arguments);
@@ -188,8 +223,7 @@ std::filesystem::path get_model_path(const LocalClusterOptions& options) {
 
 void secure_etcd_peer(Manifest& manifest, ProcessEntry& member) {
   manifest.plain_etcd_peers.erase(member.name);
-  member.argv.resize(1);
-  append_arguments(member.argv, make_etcd_arguments(manifest, member));
+  migrate_arguments_to_tls(manifest, member);
 }
 
 Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::optional<Manifest>& previous,
@@ -197,6 +231,7 @@ Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::opti
   DRIFTLESS_RETURN_IF_ERROR(check_options(options, previous));
   Manifest manifest = previous.value_or(Manifest());
   manifest.options = options;
+  manifest.is_of_earlier_release = false;
   DRIFTLESS_RETURN_IF_ERROR(add_missing_processes(manifest));
   for (const ProcessEntry& process : manifest.processes) {
     if (options.is_insecure && process.role == "etcd") {
@@ -205,12 +240,21 @@ Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::opti
   }
   for (ProcessEntry& process : manifest.processes) {
     const bool is_etcd = process.role == "etcd";
-    if (process.argv.empty() || previous->options != options || manifest.needs_tls_migration()) {
+    if (process.argv.empty() || have_options_changed(*previous, options)) {
       process.data_directory = fmt::format("{}/{}", options.directory, process.name);
       process.log_file = fmt::format("{}/logs/{}.log", options.directory, process.name);
       process.argv = {""};
       append_arguments(process.argv, is_etcd ? make_etcd_arguments(manifest, process)
                                              : make_role_arguments(manifest, process));
+    } else if (manifest.needs_tls_migration()) {
+      if (std::ranges::count(process.argv, "--insecure") != 0) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the argv of {} in {} has --insecure, but the other processes would use TLS: remove "
+            "that argument, or pass --insecure to `cluster up`",
+            process.name, kManifestFileName);
+      }
+      migrate_arguments_to_tls(manifest, process);
     }
     // Outside the condition, so that the manifests of earlier releases get it too.
     if (process.role == "controller" && std::ranges::count(process.argv, "--active-model-copy") == 0) {

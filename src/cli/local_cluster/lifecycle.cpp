@@ -285,7 +285,8 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
   const bool needs_renewal =
       !options.uses_tls && has_certificate_expired(tls_directory / kMemberCertificateFile);
   if (needs_renewal || manifest->needs_tls_migration() ||
-      (!is_new && directory->manifest->needs_tls_migration())) {
+      (!is_new &&
+       (directory->manifest->is_of_earlier_release || directory->manifest->needs_tls_migration()))) {
     DRIFTLESS_RETURN_IF_ERROR(stop_processes(*manifest));
   } else if (!is_new) {
     DRIFTLESS_RETURN_IF_ERROR(apply_changed_arguments(*directory->manifest, *manifest));

@@ -36,7 +36,8 @@ void migrate_manifest(json::object& manifest) {
 
 Result<Manifest> convert_manifest(json::value value) {
   try {
-    if (value.at("format_version") == 1) {
+    const bool is_of_earlier_release = value.at("format_version") == 1;
+    if (is_of_earlier_release) {
       migrate_manifest(value.as_object());
     }
     if (value.at("format_version") != kManifestVersion) {
@@ -45,7 +46,8 @@ Result<Manifest> convert_manifest(json::value value) {
     }
     return Manifest{json::value_to<LocalClusterOptions>(value.at("options")),
                     json::value_to<std::vector<ProcessEntry>>(value.at("processes")),
-                    json::value_to<std::set<std::string>>(value.at("plain_etcd_peers"))};
+                    json::value_to<std::set<std::string>>(value.at("plain_etcd_peers")),
+                    is_of_earlier_release};
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::kCorruption, "a field is missing or invalid: {}", exception.what());
   }
@@ -80,7 +82,7 @@ Result<std::optional<Manifest>> read_manifest(const std::filesystem::path& direc
 
 Status write_manifest(const Manifest& manifest) {
   const json::object value{
-      {"format_version", kManifestVersion},
+      {"format_version", manifest.is_of_earlier_release ? 1 : kManifestVersion},
       {"gateways", json::value_from(manifest.list_addresses("gateway", manifest.options.get_url_prefix()))},
       {"processes", json::value_from(manifest.processes)},
       {"plain_etcd_peers", json::value_from(manifest.plain_etcd_peers)},

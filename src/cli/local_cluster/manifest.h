@@ -59,6 +59,8 @@ struct Manifest {
   std::vector<ProcessEntry> processes;
   // The etcd members that the others call without TLS. etcd stores their URLs, so no flag can change that.
   std::set<std::string> plain_etcd_peers;
+  // Whether the processes and their arguments are those of a release that wrote format_version 1.
+  bool is_of_earlier_release = false;
 
   bool needs_tls_migration() const { return !options.is_insecure && !plain_etcd_peers.empty(); }
   // Returns the addresses of the processes with this role, each after the prefix.
