@@ -23,6 +23,13 @@ std::pair<bool, uint32_t> get_change_rank(const proto::ApiKey& key) {
   return {key.is_revoked(), key.value_rules()};
 }
 
+// Only a revocation changes a known key, so its other fields may differ from the imported ones.
+bool lacks_imported_change(const std::map<std::string, proto::ApiKey>& keys, const proto::ApiKey& imported) {
+  const auto known = keys.find(imported.name());
+  return known == keys.end() || (known->second.secret_sha256() == imported.secret_sha256() &&
+                                 imported.is_revoked() && !known->second.is_revoked());
+}
+
 }  // namespace
 
 std::shared_ptr<const KeyGrant> KeyTable::find_grant(std::string_view secret) const {
@@ -37,9 +44,8 @@ bool KeyTable::accepts_caller(const std::string& key_name) const {
 
 bool KeyTable::has_change(const proto::KeyTableRequest& request) const {
   if (request.has_imported_keys()) {
-    return !keys_.empty() &&
-           std::ranges::none_of(request.imported_keys().keys(),
-                                [this](const proto::ApiKey& key) { return lacks_change(key); });
+    return !keys_.empty() && std::ranges::none_of(request.imported_keys().keys(),
+                                                  std::bind_front(lacks_imported_change, std::cref(keys_)));
   }
   const auto key =
       keys_.find(request.has_created_key() ? request.created_key().name() : request.revoked_name());
@@ -52,8 +58,7 @@ Result<std::vector<proto::ApiKey>> KeyTable::list_changed_keys(const proto::KeyT
   if (request.has_imported_keys()) {
     std::vector<proto::ApiKey> keys;
     for (const proto::ApiKey& imported : request.imported_keys().keys()) {
-      // Only a revocation changes a known key.
-      if (const auto known = keys_.find(imported.name()); lacks_change(imported)) {
+      if (const auto known = keys_.find(imported.name()); lacks_imported_change(keys_, imported)) {
         keys.emplace_back(known == keys_.end() ? imported : known->second)
             .set_is_revoked(imported.is_revoked());
       }

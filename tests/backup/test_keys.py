@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from support.binary import run_driftless
 from support.client import Client, encode_json_lines
+from support.http_proxy import run_http_proxy
 
 pytestmark = pytest.mark.xdist_group("backup_keys")
 
@@ -153,3 +155,39 @@ def test_released_key_keeps_a_bound_that_only_its_release_reads(start_cluster):
     assert [passage["id"] for passage in connect(cluster, "released").list_passages()] == ["later"]
     import_keys(admin, [make_key("current", allow=allow, value_rules=4)]).expect_error(400)
     import_keys(admin, [make_key("empty", allow={"signed": {}}, value_rules=3)]).expect_error(400)
+
+
+def test_restore_ignores_the_value_rules_of_a_known_revoked_key(source, start_cluster, tmp_path):
+    # A key that an earlier release revoked has no value rules in its cluster, but has them in a backup.
+    former = make_key("former", revoked=True, allow={"client": "acme"}, value_rules=2)
+    keys = [make_key("root", "admin"), former | {"value_rules": 3}]
+    directory = copy_backup_with_keys(source.directory, tmp_path / "backup", keys)
+    target = start_cluster(shards=1)
+    import_keys(target.client, [keys[0], former]).expect_json()
+    import_keys(connect(target, "root"), keys).expect_json()
+    target.run_command("restore", directory, "--api-key", "root")
+    assert connect(target, "root").get_passage("visible")
+    connect(target, "former").send_request("GET", "/v1/passages/hidden").expect_error(401)
+
+
+def test_restore_survives_a_lost_reply_to_its_first_import(source, start_cluster):
+    target = start_cluster(shards=1)
+    paths = []
+
+    def should_lose_reply(path):
+        paths.append(path)
+        return path == "/v1/import/keys" and paths.count(path) == 1
+
+    with run_http_proxy(lambda _: target.urls[0], should_lose_reply) as url:
+        result = run_driftless("restore", source.directory, "--url", url)
+    assert "203 API keys restored" in result.stdout and connect(target, "ann").get_passage("visible")
+    source_keys = list_keys(source.cluster)
+    assert [key["revoked"] for key in list_keys(target) if key not in source_keys] == [True]
+
+
+def test_restore_of_conflicting_keys_leaves_the_cluster_open(source, start_cluster):
+    target = start_cluster(shards=1)
+    import_keys(target.client, [make_key("root", "admin") | {"name": "renamed"}]).expect_json()
+    result = target.run_command("restore", source.directory, "--api-key", "root", check=False)
+    assert result.returncode == 1 and "have the same secret" in result.stderr
+    assert connect(target, "root").count_passages() == 0

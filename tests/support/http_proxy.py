@@ -7,8 +7,11 @@ from contextlib import closing, contextmanager, suppress
 
 
 @contextmanager
-def run_http_proxy(select_url):
-    """Yield the proxy's URL. select_url(path) returns a gateway's URL, or None for a 400. It may block."""
+def run_http_proxy(select_url, should_lose_reply=lambda _: False):
+    """Yield the proxy's URL. select_url(path) returns a gateway's URL, or None for a 400. It may block.
+
+    If should_lose_reply(path) is true, the proxy closes the connection once the gateway has answered.
+    """
 
     class RequestHandler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -27,6 +30,9 @@ def run_http_proxy(select_url):
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
                 content = response.read()
+            if should_lose_reply(self.path):
+                self.close_connection = True
+                return
             self.send_response_only(response.status)
             for name, value in response.getheaders():
                 self.send_header(name, value)

@@ -18,18 +18,19 @@ bool is_active_admin(const proto::ApiKey& key) {
   return key.role() == proto::KEY_ROLE_ADMIN && !key.is_revoked() && !is_temporary_key(key);
 }
 
-// Imports and removes as many of the first keys as one request may hold.
+// Imports as many of the first keys as one request may hold, and removes them if that succeeds.
 Status import_batch(GatewayClient& client, std::deque<proto::ApiKey>& keys) {
   std::string body;
-  for (size_t key_count = 0; key_count < kMaxImportedKeyCount && !keys.empty(); ++key_count) {
-    const std::string line = format_key_line(keys.front());
+  auto key = keys.begin();
+  for (; key != keys.end() && std::cmp_less(key - keys.begin(), kMaxImportedKeyCount); ++key) {
+    const std::string line = format_key_line(*key);
     if (!body.empty() && body.size() + line.size() > kMaxKeyImportBytes) {
       break;
     }
     body += line;
-    keys.pop_front();
   }
   DRIFTLESS_RETURN_IF_ERROR(client.send_with_retries({"POST", "/v1/import/keys", body}));
+  keys.erase(keys.begin(), key);
   return {};
 }
 
@@ -109,6 +110,25 @@ Status KeyInstaller::use_secret(const std::string& secret) {
   return GatewayClient::create(options).map([this](auto client) { client_ = std::move(client); });
 }
 
+Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
+  if (list.keys().empty()) {
+    return {};
+  }
+  const Result<ParsedKeys> installed = fetch_installed_keys(*client_);
+  DRIFTLESS_RETURN_IF_ERROR(installed);
+  proto::KeyTableUpdate update;
+  *update.mutable_keys() = installed->list.keys();
+  KeyTable table;
+  table.merge_update(update);
+  proto::KeyTableRequest request;
+  *request.mutable_imported_keys() = list;
+  if (const auto changed_keys = table.plan_change(request); !changed_keys) {
+    return make_error(changed_keys.error().code, "the API keys of the backup cannot be restored: {}",
+                      changed_keys.error().message);
+  }
+  return {};
+}
+
 Status KeyInstaller::install_keys(const proto::KeyList& list) {
   if (list.keys().empty()) {
     return {};
@@ -130,7 +150,12 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
       temporary_key.set_secret_sha256(compute_sha256(secret));
       keys.push_front(temporary_key);
     }
-    DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
+    // If an attempt with an unknown outcome has stored the keys, its repetition is refused. The loop below
+    // then sends them again with the secret.
+    Status status = import_batch(*client_, keys);
+    if (!status && status.error().code != ErrorCode::kUnauthenticated) {
+      return status;
+    }
     is_cluster_open_ = false;
     temporary_key_name_ = temporary_key.name();
     DRIFTLESS_RETURN_IF_ERROR(use_secret(secret));

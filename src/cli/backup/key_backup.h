@@ -22,6 +22,8 @@ class KeyInstaller {
   GatewayClient& get_client() { return *client_; }
   bool is_cluster_open() const { return is_cluster_open_; }
 
+  // Fails if the cluster would refuse list in every attempt, such as for a secret under two names.
+  [[nodiscard]] Status check_keys_installable(const proto::KeyList& list);
   // After success, no gateway serves without these keys. In an open cluster it adds a temporary admin key,
   // unless options.api_key is one of the admin keys.
   [[nodiscard]] Status install_keys(const proto::KeyList& list);

@@ -85,13 +85,18 @@ Status restore_passages(GatewayClient& client, const RestoreOptions& options, co
 }
 
 // Returns whether the restore has already finished.
-Result<bool> begin_attempt(GatewayClient& client, const RestoreOptions& options,
-                           const BackupManifest& manifest, uint64_t attempt_id) {
+Result<bool> begin_attempt(KeyInstaller& installer, const RestoreOptions& options,
+                           const BackupManifest& manifest, const proto::KeyList& keys, uint64_t attempt_id) {
+  GatewayClient& client = installer.get_client();
   // A wrong URL fails here at once.
   DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
-  return client
-      .send_with_retries({"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}",
-                                              manifest.backup_id, attempt_id, options.is_merge)})
+  // The cluster serves nothing from the beginning of a restore until its end.
+  return installer.check_keys_installable(keys)
+      .and_then([&] {
+        return client.send_with_retries(
+            {"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}", manifest.backup_id,
+                                 attempt_id, options.is_merge)});
+      })
       .and_then([](const HttpResponse& response) { return parse_json(response.body); })
       .map([](const boost::json::value& reply) { return reply.at("finished").as_bool(); })
       .map_error([&](Error error) {
@@ -131,7 +136,7 @@ Status restore_backup(const RestoreOptions& options) {
   const uint64_t attempt_id = generate_random_id();
   Result<KeyInstaller> installer = KeyInstaller::connect(options.client);
   DRIFTLESS_RETURN_IF_ERROR(installer);
-  const Result<bool> is_finished = begin_attempt(installer->get_client(), options, *manifest, attempt_id);
+  const Result<bool> is_finished = begin_attempt(*installer, options, *manifest, *keys, attempt_id);
   DRIFTLESS_RETURN_IF_ERROR(is_finished);
   if (*is_finished) {
     fmt::print("the restore of this backup has already finished, so nothing is written\n");
