@@ -226,8 +226,17 @@ void DriftService::register_methods(RpcServer& server) {
       });
   server.register_method<proto::BundleChunkRequest, proto::BundleChunkResponse>(
       [&state](proto::BundleChunkRequest request, Responder<proto::BundleChunkResponse> respond) {
+        auto respond_or_forward = [&forward = state.options.forward_chunk_request, request,
+                                   respond =
+                                       std::move(respond)](Result<proto::BundleChunkResponse> chunk) mutable {
+          if (!chunk && chunk.error().code == ErrorCode::kNotFound && forward) {
+            forward(request, std::move(respond));
+          } else {
+            respond(std::move(chunk));
+          }
+        };
         respond_from_pool<proto::BundleChunkResponse>(
-            state.arbiter_pool, std::move(respond),
+            state.arbiter_pool, std::move(respond_or_forward),
             [&state, request = std::move(request)] { return state.store.read_chunk(request); });
       });
   server.register_method<proto::RetiredModelRequest, proto::RetiredModelResponse>(

@@ -33,6 +33,9 @@ struct DriftServiceOptions {
   size_t witness_thread_count = 1;
   // Runs when a model becomes usable, or a report or an incident changes. Any thread; must not block.
   Callback<void() const> on_change;
+  // If set, it answers a request for a bundle that this process lacks. Any thread; must not block.
+  Callback<void(const proto::BundleChunkRequest&, Responder<proto::BundleChunkResponse>) const>
+      forward_chunk_request;
 };
 
 // Thread-safe. The embedding methods compute on the calling thread and never wait. They fail with

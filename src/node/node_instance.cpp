@@ -7,6 +7,11 @@
 #include "replica/scan/scan_service.h"
 
 namespace driftless {
+namespace {
+
+constexpr Duration kChunkForwardingTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, FailureHandler on_failure)
     : options_(std::move(options)),
@@ -17,7 +22,14 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
               .model_directory = options_.data_directory / "models",
               .credentials = options_.credentials,
               .witness_thread_count = options_.scan.thread_count,
-              .on_change = [this] { control_.request_heartbeat(); }}),
+              .on_change = [this] { control_.request_heartbeat(); },
+              // Nodes get a new model last, and a gateway that needs it may reach only them.
+              .forward_chunk_request =
+                  [this](const proto::BundleChunkRequest& request,
+                         Responder<proto::BundleChunkResponse> respond) {
+                    control_.call_controller<proto::BundleChunkResponse>(request, kChunkForwardingTimeout,
+                                                                         std::move(respond));
+                  }}),
       vector_manager_(drift_, scan_engine_,
                       {.thread_count = options_.scan.thread_count,
                        .is_throttled = options_.is_repair_throttled,

@@ -1,6 +1,7 @@
 """A TCP proxy that can hold back the traffic of one link, or lose its responses."""
 
 import contextlib
+import functools
 import select
 import socket
 import socketserver
@@ -10,10 +11,14 @@ import time
 
 
 class ForwardingHandler(socketserver.BaseRequestHandler):
+    @functools.cached_property
+    def client_socket_description(self):
+        ports = f"sport = :{self.client_address[1]} and dport = :{self.server.server_address[1]}"
+        return subprocess.check_output(["ss", "-Htnp", ports], text=True)
+
     def is_disconnected(self):
         if pid := self.server.disconnected_pid:
-            ports = f"sport = :{self.client_address[1]} and dport = :{self.server.server_address[1]}"
-            return f"pid={pid}," in subprocess.check_output(["ss", "-Htnp", ports], text=True)
+            return f"pid={pid}," in self.client_socket_description
         return self.server.is_disconnected
 
     def handle(self):
