@@ -22,12 +22,24 @@ Commit `7265ccc` had stopped the wait for unreachable gateways, because it had n
 - An unreadable pack without an intact copy blocks an erasure. That is the safe outcome, since the pack may hold the only copy of live texts
   as well as deleted ones. A test shows that the command names the cause, and finishes once those passages are deleted.
 
-## Still open
+## Forgotten gateways and controllers
 
-Gateways and controllers have no record in etcd. The cluster forgets one after 10 minutes without a heartbeat, or when all others restart
-together, and an erasure then skips it. It holds no passage, but keeps a retired model until it next reaches a controller. Never forgetting
-it was considered and not built: no command removes a gateway, so one retired machine would block every later erasure.
+Gateways and controllers had no record in etcd. The cluster forgot one after 10 minutes without a heartbeat, or when all others restarted
+together, and an erasure then skipped it although it kept a retired model. An earlier attempt left this open, because no command removed a
+gateway, so one retired machine would have blocked every later erasure.
 
-**Cost.** An erasure reads the keys of all packed records. After an upgrade, a stopped gateway or controller delays it by up to 10 minutes.
+Each now has a record, and stays a member until `nodes remove` names it. It gets no view, and so no model, before the record is stored.
+Records that etcd lacks, after a restore or because an earlier release wrote none, come back from the members' views like those of nodes.
 
-**Tests.** `tests/storage/test_erasure_after_recovery.py` and `test_retired_models.py`, whose last test is the expected failure.
+Two designs were dropped unbuilt. A second list that only erasures read would have kept the expiry in `status`, but the operator could not
+have seen what an erasure will wait for. Recording the models of each process would spare the wait for one that has none of the retired ones,
+but a process stores its `--model` file before it reports anything.
+
+A process that an earlier release had already forgotten is in no view, and stays unknown until it starts again. A directory that another one
+has replaced under the same name is not reached either, like a node's replaced disk.
+
+**Cost.** An erasure reads the keys of all packed records. After an upgrade, a stopped gateway or controller delays it until it starts or is
+removed, and `DriftlessProcessDead` fires for as long. The first start of a gateway waits for one transaction.
+
+**Tests.** `tests/storage/test_erasure_after_recovery.py`, `test_retired_models.py`, and `lists_dead_gateway_until_its_removal` and
+`sends_no_view_to_gateway_before_its_record_is_stored` in `CoordinatorTest`. The seeded simulator has no gateways and no model files.

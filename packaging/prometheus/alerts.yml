@@ -79,7 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} processes of role {{ $labels.role }} send no heartbeat."
-          action: "Start the process, or remove the node. A dead gateway or controller is forgotten after 10 minutes."
+          action: "Start the process. If it is gone for good, run driftless nodes remove NAME, also for a gateway or controller."
       - alert: DriftlessShardDegraded
         expr: max(driftless_cluster_shards{condition="degraded"}) > 0
         for: 30m

@@ -120,9 +120,7 @@ void ClusterView::add_known_decisions(const ClusterView* current_view,
   if (is_complete) {
     *request.mutable_known_spaces() = settings.spaces();
     for (const auto& [name, member] : members) {
-      if (member.role() == proto::ROLE_NODE) {
-        *request.add_known_nodes() = member;
-      }
+      *request.add_known_members() = member;
     }
   }
   // A gateway also learns of commits from the primaries.

@@ -5,9 +5,18 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.binary import get_model_space
+from support.binary import get_model_space, run_driftless
 from support.proxy import TcpProxy
-from support.recovery import assert_passage_ids, check_full_answer, set_argument, write_passages
+from support.recovery import (
+    assert_passage_ids,
+    check_full_answer,
+    erase_disks,
+    kill_all_processes,
+    restore_etcd_snapshot,
+    save_etcd_snapshot,
+    set_argument,
+    write_passages,
+)
 from support.waiting import wait_until
 
 
@@ -79,6 +88,48 @@ def test_gateway_without_controller_link_follows_upgrade_and_failover(start_clus
             lambda: client.send_request("GET", "/v1/incidents").status == 200,
             "the gateway calls the controller directly",
         )
+
+
+def test_upgrade_ends_while_a_gateway_reaches_only_the_nodes(start_cluster, other_model_path):
+    cluster = start_cluster(shards=1, controllers=1, gateways=2)
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        cluster.kill_processes("controller-0", "gateway-0", "gateway-1")
+        set_argument(cluster, "controller-0", "--advertise", proxy.address)
+        # The process at that address refuses the calls for gateway-0.
+        set_argument(cluster, "gateway-0", "--advertise", cluster.get_process("node-0")["address"])
+        cluster.start_processes("controller-0", "gateway-0", "gateway-1")
+        with disconnect_from_controller(cluster, "gateway-1"):
+            proxy.disconnected_pid = cluster.get_process("gateway-1")["pid"]
+            cluster.run_command("space", "upgrade", "--model", other_model_path)
+            expected_space = get_model_space(other_model_path)
+            cluster.wait_for_state(lambda state: state["space"] == expected_space, "the upgrade switches")
+            wait_until(lambda: put_passage(cluster.get_client(1)) == 200, "gateway-1 accepts a put")
+
+
+def test_rollback_awaits_a_node_that_knows_the_upgrade_that_etcd_has_lost(
+    start_cluster, model_path, other_model_path, tmp_path
+):
+    cluster = start_cluster(shards=1, controllers=1, gateways=2)
+    write_passages(cluster, "old")
+    save_etcd_snapshot(cluster, tmp_path / "snapshot")
+    cluster.kill_processes("node-0", "gateway-0")
+    run_driftless("space", "upgrade", "--model", other_model_path, "--wait", "--url", cluster.urls[1])
+    kill_all_processes(cluster)
+    restore_etcd_snapshot(cluster, tmp_path / "snapshot")
+    erase_disks(cluster, ["node-1", "controller-0"])
+    cluster.start_processes("etcd-0", "controller-0", "node-0", "node-1", "gateway-0")
+    cluster.wait_for_state(
+        lambda state: [node["alive"] for node in state["nodes"]] == [True, True, False], "node-2 is dead"
+    )
+
+    def request_rollback(expected_text):
+        response = cluster.client.send_request("POST", "/v1/space/upgrade", model_path.read_bytes())
+        assert response.status != 200 or response.parse_json()["target_space"] == get_model_space(model_path)
+        return expected_text in response.body.decode()
+
+    wait_until(lambda: request_rollback("no majority"), "the controller refuses the rollback")
+    cluster.start_processes("node-2")
+    wait_until(lambda: request_rollback("target_space"), "the rollback starts")
 
 
 @pytest.mark.xfail(

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from support.keys import connect, create_admin_key, get_access_status, wait_for_access_status
+from support.metrics import read_node_metric
 from support.preload import preload_library
 from support.recovery import (
     NODES,
@@ -182,6 +183,35 @@ def test_revocation_succeeds_once_most_nodes_are_declared_lost(start_cluster):
     cluster.kill_processes("node-1", "node-2")
     command = ("nodes", "remove", "node-1", "node-2", "--lost", "--api-key", secret)
     wait_until(lambda: cluster.run_command(*command, check=False).returncode == 0, "the nodes are lost")
+    revoke_former_key(admin)
+    wait_for_access_status(former, 401)
+
+
+def test_restarted_gateway_knows_that_a_former_voter_is_removed(start_cluster):
+    cluster = start_cluster(shards=1, replicas=4, nodes=6, controllers=1)
+    admin, former = create_clients(cluster)
+    # Without a gateway, the voters stay node-0 to node-3 while the replicas move.
+    cluster.kill_processes("gateway-0", "gateway-1", "controller-0")
+    set_argument(cluster, "controller-0", "--rebuild-timeout-seconds", 1)
+    cluster.start_processes("controller-0")
+
+    def read_gauges():
+        series = ['members{alive="false",role="node"}', 'replicas{state="verified"}']
+        series += ['shards{condition="degraded"}', 'shards{condition="moving"}']
+        return [read_node_metric(cluster, "controller-0", f"driftless_cluster_{name}") for name in series]
+
+    for dead_count, name in enumerate(("node-1", "node-2"), 1):
+        cluster.kill_processes(name)
+        wait_until(lambda count=dead_count: read_gauges() == [count, 4, 0, 0], f"{name} is replaced")
+    # The gateway that sees the removal lacks a majority of the new voters.
+    cluster.kill_processes("node-4", "node-5")
+    cluster.start_processes("gateway-0")
+    wait_for_access_status(admin, 200)
+    wait_until(lambda: admin.send_request("DELETE", "/v1/nodes/node-1").status == 200, "node-1 is removed")
+
+    cluster.kill_processes("gateway-0")
+    cluster.start_processes("node-4", "node-5", "gateway-0", "gateway-1")
+    wait_for_access_status(admin, 200)
     revoke_former_key(admin)
     wait_for_access_status(former, 401)
 

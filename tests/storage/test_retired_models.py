@@ -7,6 +7,7 @@ from support.binary import run_driftless
 from support.client import Client
 from support.corpus import generate_passages
 from support.erasure import assert_erasure_awaits
+from support.recovery import restore_etcd_snapshot, save_etcd_snapshot
 from support.waiting import wait_until
 
 SECRET_WORD = "quillfeather"
@@ -156,14 +157,46 @@ def test_erasure_awaits_a_gateway_that_has_missed_the_upgrade(cluster_with_outda
     assert paths and [path for path in paths if SECRET_WORD.encode() in path.read_bytes()] == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the cluster keeps no durable list of its gateways"
-)
-def test_erasure_awaits_a_gateway_that_the_controller_has_forgotten(cluster_with_outdated_gateway):
-    cluster = cluster_with_outdated_gateway
-    names = [name for name in cluster.list_names("node", "gateway", "controller") if name != "gateway-1"]
+def restart_other_processes(cluster, stopped_name, while_stopped=lambda: None):
+    names = [name for name in cluster.list_names() if name != stopped_name]
     cluster.kill_processes(*names)
+    while_stopped()
     cluster.start_processes(*names)
     cluster.wait_for_state(lambda state: state["active_controller"], "a controller is active")
     wait_until(cluster.can_write_all_shards, "the shard accepts writes")
+
+
+def test_erasure_awaits_a_gateway_that_the_controller_has_forgotten(cluster_with_outdated_gateway):
+    cluster = cluster_with_outdated_gateway
+    restart_other_processes(cluster, "gateway-1")
+    assert_erasure_awaits(cluster, "gateway-1")
+
+
+def test_erasure_awaits_a_stopped_controller_until_it_is_removed(start_cluster, readable_model_path):
+    cluster = start_cluster(shards=1, gateways=2, controllers=2)
+    cluster.run_command("space", "upgrade", "--model", readable_model_path, "--wait")
+    assert "still running" in cluster.client.send_request("DELETE", "/v1/nodes/gateway-1").expect_error(409)
+    cluster.kill_processes("controller-1")
+    restart_other_processes(cluster, "controller-1")
+    assert_erasure_awaits(cluster, "controller-1")
+
+    # The view on the disk of gateway-1 still lists the removed controller.
+    cluster.kill_processes("gateway-1")
+    cluster.run_command("nodes", "remove", "controller-1")
+    cluster.start_processes("gateway-1")
+    cluster.wait_for_full_answers()
+    cluster.run_command("erase", "--wait", timeout_s=120)
+
+
+def test_erasure_awaits_a_gateway_that_joined_after_the_etcd_snapshot(
+    start_cluster, readable_model_path, tmp_path
+):
+    cluster = start_cluster(shards=1, gateways=1, controllers=1, etcd_members=1)
+    cluster.options["gateways"] = 2
+    save_etcd_snapshot(cluster, tmp_path / "snapshot")  # Starts gateway-1 afterwards.
+    cluster.kill_processes("gateway-1")
+    cluster.run_command("space", "upgrade", "--model", readable_model_path, "--wait")
+    restart_other_processes(
+        cluster, "gateway-1", lambda: restore_etcd_snapshot(cluster, tmp_path / "snapshot")
+    )
     assert_erasure_awaits(cluster, "gateway-1")

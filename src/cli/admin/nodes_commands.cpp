@@ -11,8 +11,9 @@ namespace {
 
 namespace json = boost::json;
 
-const json::value* find_node(const json::object& state, const std::string& name) {
-  const json::array& nodes = state.at("nodes").as_array();
+const json::value* find_node(const json::object& state, const std::string& name,
+                             const char* role_list = "nodes") {
+  const json::array& nodes = state.at(role_list).as_array();
   const auto* node = std::ranges::find_if(
       nodes, [&](const json::value& entry) { return entry.at("name").as_string() == name; });
   return node == nodes.end() ? nullptr : node;
@@ -21,7 +22,8 @@ const json::value* find_node(const json::object& state, const std::string& name)
 Status check_nodes_exist(GatewayClient& client, const std::vector<std::string>& names) {
   return wait_for_state(client, [&](const json::object& state) -> Result<bool> {
     for (const std::string& name : names) {
-      if (find_node(state, name) == nullptr) {
+      if (find_node(state, name) == nullptr && find_node(state, name, "gateways") == nullptr &&
+          find_node(state, name, "controllers") == nullptr) {
         return make_error(ErrorCode::kNotFound, "no node has the name \"{}\"", name);
       }
     }
@@ -74,9 +76,10 @@ CLI::App& add_node_subcommand(CLI::App& parent, const std::string& command_name,
 }
 
 void add_remove_subcommand(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("remove", "Forget nodes that are drained and stopped, or lost");
+  CLI::App& command = *parent.add_subcommand(
+      "remove", "Forget nodes that are drained and stopped, or lost, and stopped gateways or controllers");
   const auto names = std::make_shared<std::vector<std::string>>();
-  command.add_option("name", *names, "Names of the nodes")->required();
+  command.add_option("name", *names, "Names of the processes")->required();
   const CLI::Option* lost_flag = command.add_flag("--lost")->description(
       "Declare that their disks are gone for good: no shard waits for them, and their replicas are rebuilt");
   set_client_callback(command, [names, lost_flag](GatewayClient& client) -> Status {

@@ -16,8 +16,6 @@ namespace {
 
 // Extra time for a node to find a new controller: its heartbeat to the old one may first have to time out.
 constexpr Duration kTakeoverGracePeriod = std::chrono::milliseconds(500);
-// Gateways and controllers have no record, and are forgotten after being dead for this long.
-constexpr Duration kMemberExpiry = std::chrono::minutes(10);
 // A heartbeat that arrives this long after the start of a round counts as an answer, as a prompt can be lost.
 constexpr Duration kMaxHeartbeatLatency = std::chrono::milliseconds(100);
 
@@ -44,6 +42,9 @@ proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
   settings.set_replica_count(model_.cluster.replica_count());
   *settings.mutable_spaces() = select_spaces(model_.cluster, role);
   settings.set_is_fault_injection_enabled(options_.is_fault_injection_enabled);
+  if (role == proto::ROLE_GATEWAY) {
+    *settings.mutable_removed_nodes() = model_.cluster.removed_nodes();
+  }
   return settings;
 }
 
@@ -56,20 +57,13 @@ void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
   if (!is_building || progress > 0 || model_.build_progress.has_samples()) {
     model_.build_progress.record_progress(progress, TimePoint(model_.observed_time));
   }
-  std::vector<std::string> expired_names;
   for (auto& [name, state] : model_.members) {
-    if (!state.is_node() && model_.observed_time - state.last_heartbeat_time > kMemberExpiry) {
-      expired_names.push_back(name);
-    }
     if (state.member.is_alive() &&
         model_.observed_time - state.last_heartbeat_time > options_.failure_timeout) {
       proto::Member member = state.member;
       member.set_is_alive(false);
       update_member(state, member);
     }
-  }
-  for (const std::string& name : expired_names) {
-    erase_member(name);
   }
   finish_warm_up();
   if (!is_warming_up_) {

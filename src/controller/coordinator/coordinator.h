@@ -72,6 +72,7 @@ class Coordinator {
   Status check_sender(const proto::HeartbeatRequest& request) const;
   void apply_report(MemberState& sender, const proto::HeartbeatRequest& request);
   void apply_known_decisions(const proto::HeartbeatRequest& request);
+  void apply_known_members(const proto::HeartbeatRequest& request);
   void raise_committed_point(ShardId shard, LogPoint point);
   void update_member(MemberState& state, const proto::Member& member);
   void finish_warm_up();

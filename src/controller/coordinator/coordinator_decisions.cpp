@@ -93,6 +93,12 @@ void Coordinator::plan_registrations(Decision& decision) const {
       record.set_name(name);
       record.set_address(state.member.address());
     }
+    if (!state.is_node() &&
+        (!state.member_record || state.member_record->address() != state.member.address()) &&
+        decision.has_capacity()) {
+      proto::Member& record = *decision.written.emplace_back().mutable_member() = state.member;
+      record.clear_is_alive();
+    }
   }
 }
 
@@ -203,6 +209,8 @@ void Coordinator::apply_decision(const Decision& decision) {
       incidents_.apply_deletion(record.incident());
     } else if (record.has_node()) {
       erase_member(record.node().name());
+    } else if (record.has_member()) {
+      erase_member(record.member().name());
     }
   }
   recovery_.discard_recovered(model_);
@@ -252,6 +260,9 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     for (const auto& [shard, version] : state.assignment_versions) {
       handle_shard_change(shard);
     }
+  } else if (record.has_member()) {
+    add_unreported_member(record.member()).member_record = record.member();
+    prompted_members_.insert(record.member().name());
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());

@@ -7,14 +7,6 @@
 #include "replication/configuration.h"
 
 namespace driftless {
-namespace {
-
-bool has_log(const ShardState& shard, const std::string& node, const proto::ReplicaReport& report) {
-  return report.last_position() != 0 || report.applied().position() != 0 ||
-         (shard.record && is_serving_member(shard.record->configuration(), node, report.incarnation()));
-}
-
-}  // namespace
 
 Status Coordinator::check_sender(const proto::HeartbeatRequest& request) const {
   const std::string& name = request.member().name();
@@ -67,11 +59,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   if (sender.member.SerializeAsString() != request.member().SerializeAsString()) {
     update_member(sender, request.member());
   }
-  if (is_warming_up_) {
-    for (const proto::Member& gateway : request.known_gateways()) {
-      add_unreported_member(gateway);
-    }
-  }
+  apply_known_members(request);
   finish_warm_up();
 
   for (const proto::DriftIncident& incident : request.report().incidents()) {
@@ -83,7 +71,8 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
       has_unplanned_changes_ = true;
     }
   }
-  if (is_warming_up_ || recovery_.has_lost_decisions()) {
+  // A view makes its receiver fetch the models, so an erasure has to know of the receiver by then.
+  if (is_warming_up_ || recovery_.has_lost_decisions() || (!sender.is_node() && !sender.member_record)) {
     response.set_is_view_withheld(true);
     return response;
   }
@@ -121,6 +110,26 @@ void Coordinator::apply_known_decisions(const proto::HeartbeatRequest& request) 
         state.dropped_commit = decode_log_point(point);
         handle_shard_change(ShardId{number});
       }
+    }
+  }
+}
+
+void Coordinator::apply_known_members(const proto::HeartbeatRequest& request) {
+  // Earlier releases stored no gateway or controller, so a missing one is no sign of a restore of etcd.
+  for (proto::Member member : list_missing_members(model_, request)) {
+    if (member.role() != proto::ROLE_NODE) {
+      member.set_is_alive(false);
+      add_unreported_member(member);
+      has_unplanned_changes_ = true;
+    }
+  }
+  for (const proto::Member& gateway : request.known_gateways()) {
+    const auto found = model_.members.find(gateway.name());
+    if (is_warming_up_ && gateway.is_alive() && found != model_.members.end() &&
+        found->second.member.role() == gateway.role() && found->second.sequence == 0 &&
+        !found->second.member.is_alive()) {
+      found->second.last_heartbeat_time = model_.observed_time;
+      update_member(found->second, gateway);
     }
   }
 }
@@ -236,10 +245,10 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
   proto::ViewUpdate update;
   update.set_tenure(model_.tenure);
   update.set_view_version(view_version_);
-  if (model_.settings_version > base_version) {
+  update.set_has_all_members(member_removal_version_ > base_version);
+  if (model_.settings_version > base_version || update.has_all_members()) {
     *update.mutable_settings() = get_settings(receiver.member.role());
   }
-  update.set_has_all_members(member_removal_version_ > base_version);
   for (const auto& [name, state] : model_.members) {
     if (update.has_all_members() || state.member_version > base_version) {
       *update.add_members() = state.member;

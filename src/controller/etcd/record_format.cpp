@@ -10,6 +10,8 @@ std::string make_record_key(const proto::StoredRecord& record) {
       return fmt::format("{}cluster", kStatePrefix);
     case proto::StoredRecord::kNode:
       return fmt::format("{}nodes/{}", kStatePrefix, record.node().name());
+    case proto::StoredRecord::kMember:
+      return fmt::format("{}members/{}", kStatePrefix, record.member().name());
     case proto::StoredRecord::kShard:
       return fmt::format("{}shards/{:05}", kStatePrefix, record.shard().configuration().shard());
     case proto::StoredRecord::kIncident:

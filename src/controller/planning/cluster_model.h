@@ -23,6 +23,8 @@ struct MemberState {
   ViewVersion member_version = 0;
   // Nodes only. Unset until the node's registration is in etcd.
   std::optional<proto::NodeRecord> record;
+  // The same for a gateway or controller.
+  std::optional<proto::Member> member_record;
 
   // sequence is zero until the first heartbeat of this tenure.
   uint64_t incarnation = 0;

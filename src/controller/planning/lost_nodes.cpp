@@ -43,6 +43,11 @@ bool is_replica_lost(const proto::NodeRecord& node, const proto::ShardConfigurat
 }
 
 Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& node) {
+  // No shard waits for the disk of a gateway or controller.
+  if (const auto member = model.members.find(node);
+      member != model.members.end() && !member->second.is_node()) {
+    return plan_node_removal(model, node);
+  }
   const auto state = model.find_node(node);
   DRIFTLESS_RETURN_IF_ERROR(state);
   const bool is_awaited = std::ranges::any_of(model.shards, [&](const ShardState& shard) {

@@ -318,7 +318,9 @@ std::string describe_blocked_drain(const ClusterModel& model, const std::string&
 }
 
 Result<Decision> plan_node_removal(const ClusterModel& model, const std::string& node) {
-  const auto state = model.find_node(node);
+  const auto member = model.members.find(node);
+  const auto state =
+      member != model.members.end() && member->second.member_record ? &member->second : model.find_node(node);
   DRIFTLESS_RETURN_IF_ERROR(state);
   if (const size_t replica_count = count_hosted_replicas(model)[node]; replica_count > 0) {
     return make_error(
@@ -330,7 +332,11 @@ Result<Decision> plan_node_removal(const ClusterModel& model, const std::string&
     return make_error(ErrorCode::kConflict, "{} is still running: stop it first", node);
   }
   Decision decision{.log_lines = {fmt::format("{} is removed", node)}};
-  *decision.deleted.emplace_back().mutable_node() = *(*state)->record;
+  if ((*state)->is_node()) {
+    *decision.deleted.emplace_back().mutable_node() = *(*state)->record;
+  } else {
+    *decision.deleted.emplace_back().mutable_member() = *(*state)->member_record;
+  }
   constexpr int kMaxRemovedNodeCount = 1000;
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
   cluster.add_removed_nodes(node);

@@ -28,7 +28,7 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model);
 std::string describe_blocked_drain(const ClusterModel& model, const std::string& node,
                                    Duration rebuild_timeout);
 
-// Forgets a node that is stopped and hosts nothing.
+// Forgets a node, gateway or controller that is stopped and hosts nothing.
 [[nodiscard]] Result<Decision> plan_node_removal(const ClusterModel& model, const std::string& node);
 
 }  // namespace driftless

@@ -45,6 +45,24 @@ Epoch compute_epoch_jump(const ClusterModel& model, Epoch floor) {
 
 }  // namespace
 
+std::vector<proto::Member> list_missing_members(const ClusterModel& model,
+                                                const proto::HeartbeatRequest& request) {
+  // A view that is newer than the records also lists a member that has joined again since its removal.
+  const bool is_view_newer = is_lost(request.known_spaces(), model) ||
+                             std::ranges::any_of(request.known_configurations(),
+                                                 [&](const proto::ShardConfiguration& configuration) {
+                                                   return is_lost(configuration, model);
+                                                 });
+  std::vector<proto::Member> members;
+  for (const proto::Member& member : request.known_members()) {
+    if (!model.members.contains(member.name()) &&
+        (is_view_newer || std::ranges::count(model.cluster.removed_nodes(), member.name()) == 0)) {
+      members.push_back(member);
+    }
+  }
+  return members;
+}
+
 void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
                                              const proto::HeartbeatRequest& request) {
   for (const proto::ShardConfiguration& known : request.known_configurations()) {
@@ -52,14 +70,9 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
       configurations_[ShardId{known.shard()}] = known;
     }
   }
-  // A view that is newer than the records also lists a node that has joined again since its removal.
-  const bool is_view_newer = std::ranges::any_of(
-      request.known_configurations(),
-      [&](const proto::ShardConfiguration& configuration) { return is_lost(configuration, model); });
-  for (const proto::Member& node : request.known_nodes()) {
-    if (!model.members.contains(node.name()) &&
-        (is_view_newer || std::ranges::count(model.cluster.removed_nodes(), node.name()) == 0)) {
-      node_addresses_[node.name()] = node.address();
+  for (const proto::Member& member : list_missing_members(model, request)) {
+    if (member.role() == proto::ROLE_NODE) {
+      node_addresses_[member.name()] = member.address();
     }
   }
   const proto::SpaceSettings& known = request.known_spaces();
@@ -125,6 +138,11 @@ void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   if (spaces_ && !is_lost(*spaces_, model)) {
     spaces_.reset();
   }
+}
+
+bool has_log(const ShardState& shard, const std::string& node, const proto::ReplicaReport& report) {
+  return report.last_position() != 0 || report.applied().position() != 0 ||
+         (shard.record && is_serving_member(shard.record->configuration(), node, report.incarnation()));
 }
 
 bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration) {

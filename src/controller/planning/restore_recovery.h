@@ -37,6 +37,13 @@ class RestoreRecovery {
   bool is_target_published_ = false;
 };
 
+// Returns the members that request knows of, and that the model neither has nor knows to be removed.
+std::vector<proto::Member> list_missing_members(const ClusterModel& model,
+                                                const proto::HeartbeatRequest& request);
+
+// False for an empty replica, whose node may have lost its disk, and with it the decisions that it knew.
+bool has_log(const ShardState& shard, const std::string& node, const proto::ReplicaReport& report);
+
 // Whether the replica has seen a later epoch than the configuration's.
 bool has_later_epoch(const proto::ReplicaReport& report, const proto::ShardConfiguration& configuration);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/planning/restore_recovery.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -26,21 +27,34 @@ Decision make_space_decision(uint64_t min_revision, proto::ClusterRecord cluster
 }
 
 // Until a majority of each shard has reported in this tenure, the record may predate a switch that etcd has
-// lost.
+// lost. A node with an empty replica may have lost it too, and so counts only if no voter is awaited.
 Status check_spaces_confirmed(const ClusterModel& model) {
-  const auto has_reported = [&](const proto::ShardMember& member) {
-    const auto found = model.members.find(member.node());
-    return member.is_voter() && found != model.members.end() && found->second.sequence > 0;
-  };
   for (const ShardState& shard : model.shards) {
     if (!shard.record) {
       continue;
     }
     const MemberList& members = shard.record->configuration().activated().members();
-    if (!members.empty() &&
-        std::cmp_less(std::ranges::count_if(members, has_reported), compute_majority(members))) {
+    size_t report_count = 0;
+    size_t log_count = 0;
+    bool is_voter_awaited = false;
+    for (const proto::ShardMember& member : members) {
+      if (!member.is_voter()) {
+        continue;
+      }
+      const auto found = model.members.find(member.node());
+      if (found == model.members.end() || found->second.sequence == 0) {
+        is_voter_awaited |= found == model.members.end() || !found->second.is_lost();
+        continue;
+      }
+      ++report_count;
+      const auto replica = found->second.replicas.find(shard.get_id());
+      if (replica != found->second.replicas.end() && has_log(shard, member.node(), replica->second.log())) {
+        ++log_count;
+      }
+    }
+    if (!members.empty() && (is_voter_awaited ? log_count : report_count) < compute_majority(members)) {
       return make_error(ErrorCode::kUnavailable,
-                        "no majority of the nodes of shard {} has reported to this controller",
+                        "no majority of the nodes of shard {} has reported a log to this controller",
                         shard.route.shard());
     }
   }

@@ -4,13 +4,12 @@
 
 namespace driftless {
 
-void KeyVoterUpdater::apply_view(ClusterViewPointer view) {
-  // A member that another tenure does not list may only be unknown to a restored etcd.
-  if (view_ && view_->tenure == view->tenure) {
-    for (const auto& [name, member] : view_->members) {
-      if (member.role() == proto::ROLE_NODE && !view->members.contains(name)) {
-        removed_names_.insert(name);
-      }
+void KeyVoterUpdater::apply_view(const ClusterViewPointer& view) {
+  // A name that the view merely omits may only be unknown to a restored etcd.
+  removed_names_.clear();
+  for (const std::string& name : view->settings.removed_nodes()) {
+    if (!view->members.contains(name)) {
+      removed_names_.insert(name);
     }
   }
   host_names_.clear();
@@ -23,7 +22,6 @@ void KeyVoterUpdater::apply_view(ClusterViewPointer view) {
     const proto::Member* member = view->find_member(name);
     return host_names_.contains(name) || (member != nullptr && member->is_alive());
   });
-  view_ = std::move(view);
 }
 
 Task<bool> KeyVoterUpdater::update_voters() {

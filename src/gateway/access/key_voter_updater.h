@@ -15,7 +15,7 @@ class KeyVoterUpdater {
   KeyVoterUpdater(KeyReplica& keys, KeyPoller& poller) : keys_(keys), poller_(poller) {}
 
   // Call it with every view, in order.
-  void apply_view(ClusterViewPointer view);
+  void apply_view(const ClusterViewPointer& view);
   // Takes the steps that are due, unless another call is taking them, and returns whether it took any. Call
   // it periodically, since a step that fails is not repeated.
   Task<bool> update_voters();
@@ -26,7 +26,6 @@ class KeyVoterUpdater {
 
   KeyReplica& keys_;
   KeyPoller& poller_;
-  ClusterViewPointer view_;
   std::set<std::string> host_names_;
   // The stopped nodes that the operator has removed or declared lost. They confirm no lease any more.
   std::set<std::string> removed_names_;

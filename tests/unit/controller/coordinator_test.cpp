@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "controller/planning/replica_moves.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {
@@ -86,6 +87,35 @@ TEST_F(CoordinatorTest, new_tenure_fails_over_node_that_never_reports) {
   cluster.start_tenure();
   cluster.run_for(2500ms);
   EXPECT_EQ(cluster.get_route(0).primary(), "node-1");
+}
+
+TEST_F(CoordinatorTest, sends_no_view_to_gateway_before_its_record_is_stored) {
+  cluster.start_member("gateway-1", proto::ROLE_GATEWAY);
+  cluster.send_heartbeat("gateway-1");
+  EXPECT_FALSE(cluster.members["gateway-1"].last_response.has_update());
+  cluster.run_for(200ms);
+  EXPECT_EQ(cluster.members["gateway-1"].view.routes.size(), 6);
+}
+
+TEST_F(CoordinatorTest, lists_dead_gateway_until_its_removal) {
+  cluster.start_member("gateway-1", proto::ROLE_GATEWAY);
+  cluster.run_for(1s);
+  cluster.members["gateway-1"].is_running = false;
+  cluster.run_for(11min);
+  for (auto& [name, member] : cluster.members) {
+    member.view = member.stored_view = {};
+  }
+  cluster.start_tenure();
+  cluster.run_for(1s);
+  const ClusterView& view = cluster.members["gateway-0"].view;
+  ASSERT_TRUE(view.members.contains("gateway-1"));
+  EXPECT_FALSE(view.members.at("gateway-1").is_alive());
+
+  ASSERT_EQ(cluster.run_command(plan_node_removal, "gateway-1"), "");
+  cluster.start_tenure();  // Every view still lists the gateway.
+  cluster.run_for(1s);
+  EXPECT_FALSE(view.members.contains("gateway-1"));
+  EXPECT_THAT(view.settings.removed_nodes(), testing::ElementsAre("gateway-1"));
 }
 
 TEST_F(CoordinatorTest, reveals_no_configuration_before_commit) {
