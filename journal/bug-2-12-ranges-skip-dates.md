@@ -19,7 +19,7 @@ stored value are the same in both cases, so no rule answers both rightly, and a 
 amount such as `"12.50"` or `150125`, against the promise that numbers compare exactly. `skip_unreadable` would then drop those amounts. Only a
 declared type for the field could decide, which is a new feature. `test_a_round_year_bound_matches_no_earlier_date_of_six_digits` is expected to fail.
 
-**Cost.** More ranges get a 400, such as four-digit bounds over the text `USD 500`. `skip_unreadable` gives the former answer.
+**Cost.** More ranges get a 400, such as four-digit bounds over the text `USD 500`. For amounts, a bound such as `1999.0` gives the former answer.
 
 **Test.** `test_a_range_matches_the_readable_dates_in_it` and `test_a_range_skips_no_unreadable_date` in
 `tests/api/test_value_properties.py`, `test_a_year_beside_a_distant_bound_skips_no_date_of_six_digits`, and `DateTest.compares_ordinary_amounts_with_four_digit_bounds`.

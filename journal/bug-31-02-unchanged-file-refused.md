@@ -1,6 +1,6 @@
 # Bug 31.2: an unchanged Chinese contract needed `--amend`
 
-**Found by** a reviewer of the splitter's fixes (a model). No release had the bug.
+**Found by** a reviewer of the splitter's fixes, and by two independent testers as bug 25.9 (all models). No release had the bug.
 
 **How it showed.** `load` said that a file "would change its text" if the stored passages of its document had the same characters, but were cut at
 other positions without white space. Splitters of different releases do that to Chinese text.

@@ -18,6 +18,15 @@ The testers' reports end with things that they saw once, without a script. Their
 | A gateway that is cut from a primary raises no alert. | `DriftlessShardUnwritable` now covers it. `tests/operations/test_write_health.py` checks its metric. |
 | `restore --tls-directory` gets a 401 if an admin key is given too. | Reproduced. Leave the key out. |
 
+## Judged from the code
+
+| Observation | Verdict |
+|---|---|
+| Python refuses to write a listed passage whose date was stored with `keep`. | A refusal that names its remedy, `date_order`. Only `load` is promised to accept it. |
+| A non-Latin-1 `idempotency_key` raises `UnicodeEncodeError`. | Nothing is sent. |
+| `write_passages` stores a `Document` as one passage. | The call contradicts the type annotation. The text is stored whole. |
+| `load` exits with 0 for an empty JSON Lines file. | It reports 0 lines, which is right for the output of an empty `list`. |
+
 ## Not tried again
 
 | Observation | Described under |

@@ -209,7 +209,8 @@ def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
     ("value", "bounds"),
     [("03.2024", {"lt": 2020}), ("20032024", {"gte": 2025}), ("20240320120000", {"gte": 2025}),
      ("2024.03", {"gt": 2024}), ("20032024", {"lt": 20200101}), ("2024", {"lt": 20200101}),
-     ("202403", {"gte": 2025}), ("202403", {"lte": 2024}), ("20240320", {"gte": 2025})],
+     ("202403", {"gte": 2025}), ("202403", {"lte": 2024}), ("20240320", {"gte": 2025}),
+     ("2024.11", {"lt": "2024-03-01"}), (2024.11, {"gte": 2020, "lte": "2024-03"})],
     ids=str,
 )  # fmt: skip
 def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
@@ -294,6 +295,15 @@ def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
     cluster.client.load_passages(make_passages("round", ["991231"]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"round": {"gte": 2000}}})
     assert response.status == 400 or response.expect_json()["count"] == 0
+
+
+def test_the_advice_for_a_refused_range_of_amounts_gives_all_matches(cluster):
+    prices = ["10.50", "12.99", "450", "1999", "150115", 20032024, "20240301"]
+    cluster.client.load_passages(make_passages("price", prices))
+    assert "as in 1999.0" in cluster.run_command("count", "--filter", "price<1999", check=False).stderr
+    for condition, expected_count in (("price<1999.0", 3), ("price>=1999.0", 4)):
+        assert int(cluster.run_command("count", "--filter", condition).stdout) == expected_count
+    assert cluster.client.count_passages({"price": {"lt": 1999.0}}) == 3
 
 
 def test_a_single_year_bound_skips_no_date_of_six_digits(cluster):

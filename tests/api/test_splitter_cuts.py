@@ -44,3 +44,19 @@ def test_list_of_references_starts_no_passage(split_text):
 
 def test_chinese_reference_to_the_next_clause_starts_no_passage(split_text):
     assert len(split_text("3.2.1 甲方应当按期付款。\n3.2.2的期限不适用于本条。")) == 1
+
+
+@pytest.mark.parametrize("start", ["These clauses survive: Fees;", "After the term, clauses 7.3 Fees;"])
+def test_reference_with_a_long_title_starts_no_passage(split_text, start):
+    text = f"8.1 {start} 8.2 Confidential Information and the Return of Materials upon Expiry; and 9.1 Law."
+    assert split_text(text) == [text]
+
+
+@pytest.mark.parametrize("prefix", ["", "1."])
+def test_japanese_title_that_starts_like_a_particle_starts_a_passage(split_text, prefix):
+    suffix = "" if prefix else "."
+    clauses = [
+        f"{prefix}{index}{suffix} {title}\n譲渡人は{title}を定める。"
+        for index, title in enumerate(["目的", "のれん", "対価"], 1)
+    ]
+    assert split_text("\n\n".join(clauses)) == clauses

@@ -77,6 +77,14 @@ def test_oversized_metadata_is_refused_before_it_is_decomposed(start_cluster):
         assert (read_peak_bytes(cluster, "gateway-0") - initial_bytes) >> 20 < 80
 
 
+def test_fields_beyond_the_metadata_limit_are_not_read(start_cluster):
+    client = start_cluster(shards=1, controllers=1, gateways=1).client
+    metadata = {"\ufdfa" * 5000 + str(index): 1 for index in range(2)} | {"signed": "01/02/2024"}
+    response = client.send_request("PUT", "/v1/passages/a", {"text": "x", "metadata": metadata})
+    # Reading the last field would report its ambiguous date.
+    assert "the limit is 16384" in response.expect_error(400)
+
+
 @pytest.mark.parametrize("character", ["\u4e2d", "\ufdfa"])
 def test_removed_field_name_takes_bounded_gateway_memory(start_cluster, character):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)

@@ -90,6 +90,42 @@ def test_count_finds_a_phrase_around_a_running_margin(cluster, header, footer, p
     assert count_contracts(cluster.client, "change of control") == 1
 
 
+LEGEND = "This document is the property of Acme Corporation, and may not be copied without its consent. " * 2
+
+
+@pytest.mark.parametrize(
+    ("header", "footer"),
+    [
+        ("Exhibit 10.1\n\n", "{0}"),
+        ("EXHIBIT A\n\n", "A-{0}"),
+        ("Schedule 2 - Terms - Page {0}\n\n", ""),
+        ("", "{0}."),
+        ("CONFIDENTIAL\n\n", "CONFIDENTIAL\n{0}"),
+        ("", LEGEND + "\n{0}"),
+        (LEGEND + "\n\n", "{0}"),
+        ("Acme Corporation" + " " * 150 + "Execution Version\n\n", "Confidential" + " " * 150 + "Page {0}"),
+        ("ACME CORPORATION\n100 Main Street\nSpringfield\nTel. 555 0100\nwww.acme.example\n\n", "{0}"),
+    ],
+    ids=range(9),
+)
+def test_margin_of_any_documented_form_keeps_its_sentence_whole(cluster, header, footer):
+    end = "The supplier shall keep complete records of each delivery.\n" * 4 + SENTENCE_START
+    write_contract(cluster.client, format_pages(header, footer, end, "Control Event affecting the buyer."))
+    assert count_contracts(cluster.client, "change of control event") == 1
+
+
+def test_count_finds_a_phrase_around_a_page_number_in_arabic_indic_digits(cluster):
+    write_contract(
+        cluster.client, format_pages("", "{0}").translate({48 + digit: 0x660 + digit for digit in range(10)})
+    )
+    assert count_contracts(cluster.client, "change of control") == 1
+
+
+def test_phrase_skips_no_heading_whose_number_counts_the_pages(cluster):
+    write_contract(cluster.client, format_pages("Schedule {0}\n\n", ""))
+    assert count_contracts(cluster.client, "change of control") == 0
+
+
 @pytest.mark.parametrize(
     ("end", "start"),
     [("SHALL\n\nNOT", "BE LIABLE."), ("SHALL", "NOT\n\nBE LIABLE."), ("SHALL\n\n30", "BE LIABLE.")],
@@ -187,6 +223,12 @@ def test_phrase_of_one_symbol_is_refused(cluster):
     assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
         400
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hyphen joins the word to the footer")
+def test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer(cluster):
+    write_contract(cluster.client, format_pages("", "Confidential", f"{SENTENCE_START} con\u00ad", "trol."))
+    assert count_contracts(cluster.client, "change of control") == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a phrase is matched within one passage")

@@ -180,6 +180,12 @@ Status append_member(std::string& output, std::string_view field, const json::va
                       "metadata has a field name of {} bytes, the limit is {} (16 KiB)", field.size(),
                       kMaxMetadataBytes);
   }
+  if (output.size() > kMaxMetadataBytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "metadata has over {} bytes, the limit is {} (16 KiB); it includes every field but id and text",
+        output.size(), kMaxMetadataBytes);
+  }
   const auto rewritten = apply_date_order(field, value, date_order);
   DRIFTLESS_RETURN_IF_ERROR(rewritten);
   output += output.empty() ? '{' : ',';

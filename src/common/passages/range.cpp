@@ -161,8 +161,8 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
 // less a value has to.
 void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
                                       const std::vector<AttributeInterval>& numbers) const {
-  const bool includes_weak_resemblance =
-      !has_year_bound_ || recent_year_bound_count_ > 1 || has_evident_year_bound_;
+  const bool includes_weak_resemblance = !intervals_.contains(AttributeType::kNumber) || !has_year_bound_ ||
+                                         recent_year_bound_count_ > 1 || has_evident_year_bound_;
   for (const auto& [begin, end] : numbers) {
     for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
       if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {
@@ -203,18 +203,23 @@ std::vector<AttributeInterval> Range::list_undecided_numbers() const {
 }
 
 std::vector<AttributeInterval> Range::list_undecided_matches() const {
-  if (!intervals_.contains(AttributeType::kNumber) || !intervals_.contains(AttributeType::kTime)) {
+  if (!intervals_.contains(AttributeType::kTime)) {
     return {};
   }
-  const AttributeInterval& numbers = intervals_.at(AttributeType::kNumber);
   const AttributeInterval& times = intervals_.at(AttributeType::kTime);
+  std::vector<AttributeInterval> undecided;
+  if (!intervals_.contains(AttributeType::kNumber)) {
+    // The accepted years are an interval of numbers, which also holds "2024.11".
+    append_numbers_like_dates(undecided, {find_year_numbers(times, kFirstFourDigitYear, kLastFourDigitYear)});
+    return undecided;
+  }
+  const AttributeInterval& numbers = intervals_.at(AttributeType::kNumber);
   const AttributeInterval all_times = find_all_attributes(AttributeType::kTime);
   const AttributeInterval years = find_year_numbers(times, kFirstRecentYear, kLastRecentYear);
   const AttributeInterval all_years = find_year_numbers(all_times, kFirstRecentYear, kLastRecentYear);
   if (years == all_years) {
     return {};
   }
-  std::vector<AttributeInterval> undecided;
   if (!has_year_bound_) {
     // As a number, every year is below 20200101.
     undecided = subtract_interval(
@@ -234,10 +239,12 @@ std::string explain_undecided_attribute(std::string_view attribute) {
       return "a date, and a bound is a number: write the bounds as dates";
     case AttributeType::kTimeInNumber:
     case AttributeType::kTimeInNumericString:
-      return "eight digits that may be a date or a number: write the bounds as YYYY-MM-DD";
+      return "eight digits that may be a date or a number: write the bounds as YYYY-MM-DD for dates, or with "
+             "a "
+             "decimal point, as in 1999.0, for amounts";
     case AttributeType::kNumberLikeDate:
-      return "a number whose digits may be a date: store dates as YYYY-MM-DD, or set skip_unreadable beside "
-             "the bounds if the field holds no dates";
+      return "a number whose digits may be a date: store dates as YYYY-MM-DD, or for amounts write the "
+             "bounds with a decimal point, as in 1999.0";
     case AttributeType::kNumber:
       return "a number that may count days or seconds, and a bound is a date: write the bounds as numbers, "
              "or "

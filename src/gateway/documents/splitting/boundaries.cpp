@@ -42,6 +42,16 @@ bool starts_with_short_item(std::string_view text) {
          text.substr(0, kMaxPunctuatedHeadingBytes).find(';') != std::string_view::npos;
 }
 
+// True if text, which is within a clause, introduces a list or has a number such as "7.3".
+bool may_list_references(std::string_view text) {
+  for (size_t index = 1; index + 1 < text.size(); ++index) {
+    if (text[index] == '.' && absl::ascii_isdigit(text[index - 1]) && absl::ascii_isdigit(text[index + 1])) {
+      return true;
+    }
+  }
+  return text.find(':') != std::string_view::npos;
+}
+
 bool is_subordinate(const ClauseMarker& clause, const ClauseMarker& heading) {
   const bool is_other_clause =
       clause.number.size() > 1 && !heading.number.empty() && clause.number.front() != heading.number.front();
@@ -61,7 +71,8 @@ std::optional<BoundaryKind> classify_running_text(Ending ending, std::string_vie
 
 class BoundaryFinder {
  public:
-  BoundaryFinder(std::string_view document, SplitRules rules) : document_(document), rules_(rules) {
+  BoundaryFinder(std::string_view document, SplitRules rules, std::span<const MarginRange> margins)
+      : document_(document), rules_(rules), lines_(analyze_layout(document, margins)) {
     if (rules == SplitRules::kCurrent) {
       mark_cell_tables(lines_);
     }
@@ -199,6 +210,9 @@ class BoundaryFinder {
     const std::string_view text = line.layout->text;
     size_t clause_offset = line.clause.depth != 0 ? 0 : SIZE_MAX;
     int clause_depth = line.clause.depth;
+    // Whether the clause may list references, from the end of its number up to scanned_offset.
+    bool lists_references = false;
+    size_t scanned_offset = std::min(text.find_first_not_of("0123456789."), text.size());
     for (size_t offset = 0; offset < text.size();) {
       const size_t end = offset + measure_punctuation(text, offset);
       if (end == offset) {
@@ -213,8 +227,13 @@ class BoundaryFinder {
                       ? classify_running_text(classify_ending(text.substr(0, offset)), after)
                       : std::nullopt;
       // An item of a list of cross-references, such as "4.1 Fees; 4.2 Taxes", is as short as a heading.
-      const bool follows_item = kind == BoundaryKind::kPhrase && rules_ == SplitRules::kCurrent &&
-                                clause_offset != SIZE_MAX && !starts_with_short_item(after);
+      bool follows_item = kind == BoundaryKind::kPhrase && rules_ == SplitRules::kCurrent &&
+                          clause_offset != SIZE_MAX && !starts_with_short_item(after);
+      if (follows_item && offset > scanned_offset) {
+        lists_references |= may_list_references(text.substr(scanned_offset, offset - scanned_offset));
+        scanned_offset = offset;
+        follows_item = !lists_references;
+      }
       if ((kind == BoundaryKind::kSentence || follows_item) && absl::ascii_isdigit(after.front())) {
         const auto marker = find_clause_marker(after);
         if (marker && !marker->is_doubtful && (!follows_item || marker->depth == clause_depth) &&
@@ -226,6 +245,8 @@ class BoundaryFinder {
           clause_offset = offset;
           clause_depth = marker->depth;
           offset = std::min(text.find(' ', after.data() - text.data()), text.size());
+          scanned_offset = offset;
+          lists_references = false;
         }
       }
       if (kind) {
@@ -236,7 +257,7 @@ class BoundaryFinder {
 
   const std::string_view document_;
   const SplitRules rules_;
-  std::vector<LayoutLine> lines_ = analyze_layout(document_);
+  std::vector<LayoutLine> lines_;
   std::vector<Boundary> boundaries_;
   ClauseSequence clauses_;
   BodyLine previous_;
@@ -249,8 +270,9 @@ class BoundaryFinder {
 
 }  // namespace
 
-std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules) {
-  return BoundaryFinder(document, rules).find_all_boundaries();
+std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules,
+                                      std::span<const MarginRange> margins) {
+  return BoundaryFinder(document, rules, margins).find_all_boundaries();
 }
 
 }  // namespace driftless

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <vector>
 
+#include "common/passages/stored_text.h"
 #include "gateway/documents/splitting/document_splitter.h"
 
 namespace driftless {
@@ -27,7 +29,9 @@ struct Boundary {
   BoundaryKind kind : 4 = BoundaryKind::kLine;
 };
 
-// The lines of document end with LF or a form feed. The offsets ascend.
-std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules);
+// The lines of document end with LF or a form feed. margins are those that are already known. The
+// offsets ascend.
+std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules,
+                                      std::span<const MarginRange> margins);
 
 }  // namespace driftless

@@ -73,9 +73,12 @@ std::optional<ClauseMarker> parse_numbered_clause(std::string_view text) {
   marker.depth = kDepthPerLevel * static_cast<int>(marker.number.size()) + 1;
   marker.is_doubtful =
       title.empty() || resembles_price || !is_separated || absl::ascii_isdigit(title.front());
+  // Chinese sets a space between a number and its particle too. Japanese does not, and many titles start with
+  // "の".
   marker.is_reference =
-      starts_with_any(title, {"的", "中的", "所述", "项下", "項下", "条的", "條的", "款的", "条规定",
-                              "條規定", "条约定", "條約定", "の", "に定め", "に規定"});
+      !has_suffix && (starts_with_any(title, {"的", "中的", "所述", "项下", "項下", "条的", "條的", "款的",
+                                              "条规定", "條規定", "条约定", "條約定", "に定め", "に規定"}) ||
+                      text.starts_with("の"));
   return marker;
 }
 

@@ -89,7 +89,7 @@ std::vector<MarginRange> consume_margins(std::span<const MarginRange>& margins, 
 
 std::vector<std::string> cut_passages(std::string_view normalized, SplitRules rules,
                                       std::span<const MarginRange> margins) {
-  const std::vector<Boundary> boundaries = find_boundaries(normalized, rules);
+  const std::vector<Boundary> boundaries = find_boundaries(normalized, rules, margins);
   std::vector<std::string> passages;
   auto next_boundary = boundaries.begin();
   std::string_view rest = trim_white_space(normalized);
@@ -110,7 +110,14 @@ std::vector<std::string> cut_passages(std::string_view normalized, SplitRules ru
 }  // namespace
 
 std::vector<std::string> split_document(std::string_view document, SplitRules rules) {
-  return cut_passages(normalize_line_ends(document), rules, /*margins=*/{});
+  if (rules != SplitRules::kCurrent) {
+    return cut_passages(normalize_line_ends(document), rules, /*margins=*/{});
+  }
+  std::vector<std::string> passages = split_document_for_storage(document);
+  for (std::string& passage : passages) {
+    passage.resize(remove_margins(passage).size());
+  }
+  return passages;
 }
 
 std::vector<std::string> split_document_for_storage(std::string_view document) {

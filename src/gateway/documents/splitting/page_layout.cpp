@@ -117,6 +117,22 @@ void mark_interrupting_margins(Lines lines, size_t page_start) {
   }
 }
 
+// Marks only those that interrupt a sentence. Elsewhere, a line that the pages repeat may be a clause's text.
+void mark_known_margins(Lines lines, std::string_view document, std::span<const MarginRange> margins) {
+  const auto get_offset = [&](const LayoutLine& line) {
+    return static_cast<uint32_t>(line.text.begin() - document.begin());
+  };
+  for (const MarginRange& margin : margins) {
+    size_t index = std::ranges::lower_bound(lines, margin.begin, {}, get_offset) - lines.begin();
+    if (index == 0 || !is_unfinished_sentence(lines, index - 1)) {
+      continue;
+    }
+    for (; index < lines.size() && get_offset(lines[index]) < margin.end; ++index) {
+      lines[index].kind = LineKind::kPageMargin;
+    }
+  }
+}
+
 bool is_rule(std::string_view text) {
   return text.size() >= 3 && text.find_first_not_of("-=+|: ") == std::string_view::npos;
 }
@@ -199,8 +215,10 @@ std::vector<LayoutLine> split_lines(std::string_view document) {
   return lines;
 }
 
-std::vector<LayoutLine> analyze_layout(std::string_view document) {
+std::vector<LayoutLine> analyze_layout(std::string_view document,
+                                       std::span<const MarginRange> known_margins) {
   std::vector<LayoutLine> lines = split_lines(document);
+  mark_known_margins(lines, document, known_margins);
   mark_recurring_margins(lines);
   mark_tables(lines);
   // Without form feeds, a page number is the only sign of a page's end.

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/passages/stored_text.h"
+
 namespace driftless {
 
 enum class LineKind : uint8_t {
@@ -31,7 +33,7 @@ bool is_whole_paragraph(std::span<const LayoutLine> lines, size_t index);
 // The lines of document end with LF or a form feed. The result points into it.
 std::vector<LayoutLine> split_lines(std::string_view document);
 
-// Like split_lines, and also sets the kind of each line.
-std::vector<LayoutLine> analyze_layout(std::string_view document);
+// Like split_lines, and also sets the kind of each line. known_margins are from find_page_margins.
+std::vector<LayoutLine> analyze_layout(std::string_view document, std::span<const MarginRange> known_margins);
 
 }  // namespace driftless

@@ -10,6 +10,7 @@
 
 #include "common/page_number.h"
 #include "common/text.h"
+#include "embedding/phrases/phrase_characters.h"
 #include "embedding/phrases/text_gaps.h"
 #include "gateway/documents/splitting/clause_marker.h"
 #include "gateway/documents/splitting/page_layout.h"
@@ -51,6 +52,11 @@ bool is_line_repeated(std::string_view earlier, std::string_view later, int page
   if (const int number = parse_roman_page_number(earlier); number != 0) {
     return parse_roman_page_number(later) == number + page_distance;
   }
+  // This turns the digits of every script into ASCII.
+  const std::string normalized_earlier = get_phrase_characters().normalize_text(earlier);
+  const std::string normalized_later = get_phrase_characters().normalize_text(later);
+  earlier = normalized_earlier;
+  later = normalized_later;
   while (!earlier.empty() && !later.empty()) {
     const std::string earlier_digits(consume_digits(earlier, kMaxPageDigitCount));
     const std::string later_digits(consume_digits(later, kMaxPageDigitCount));
@@ -66,6 +72,12 @@ bool is_line_repeated(std::string_view earlier, std::string_view later, int page
     later = trim_white_space(later);
   }
   return earlier == later;
+}
+
+// Returns the first run of digits and points, such as "10.1".
+std::string_view find_first_number(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_of("0123456789"), text.size()));
+  return text.substr(0, text.find_first_not_of("0123456789."));
 }
 
 // A line's depth is the number of lines between it and the edge of its page.
@@ -134,15 +146,42 @@ class MarginFinder {
     });
   }
 
+  // "Schedule 2" and "Schedule 3" each start a clause. So does a header such as "Exhibit 10.1" on its first
+  // page.
+  bool may_start_clause(int page, PageEdge edge, size_t depth) const {
+    const std::string_view text = get_candidate_text(page, edge, depth);
+    if (text.find_first_not_of("0123456789.") == std::string_view::npos || !parse_clause_marker(text)) {
+      return false;
+    }
+    return std::ranges::none_of(std::initializer_list<int>{-1, -2, 1, 2}, [&](int step) {
+      if (page + step < 0 || page + step >= get_page_count() || (step > 0 && edge == PageEdge::kTop)) {
+        return false;
+      }
+      const std::string_view other = get_candidate_text(page + step, edge, depth);
+      return find_first_number(other) == find_first_number(text) && is_line_repeated(text, other, step);
+    });
+  }
+
+  // True if the page has text a second time, and not as a running line at its other edge.
+  bool may_be_cell(int page, PageEdge edge, std::string_view text, int min_page_count) const {
+    const PageEdge other_edge = edge == PageEdge::kTop ? PageEdge::kBottom : PageEdge::kTop;
+    bool is_at_other_edge = false;
+    for (size_t depth = 0; depth < kMaxRunningLineCount && !is_at_other_edge &&
+                           is_running_line(page, other_edge, depth, min_page_count);
+         ++depth) {
+      is_at_other_edge = get_candidate_text(page, other_edge, depth) == text;
+    }
+    return std::ranges::count(get_page_lines(page), text, &LayoutLine::text) > (is_at_other_edge ? 2 : 1);
+  }
+
   size_t count_margin_lines(int page, PageEdge edge) const {
     const int min_page_count = get_page_count() <= 3 ? 2 : 3;  // A cover page may have no margin.
     size_t line_count = 0;
     for (size_t depth = 0; is_running_line(page, edge, depth, min_page_count); ++depth) {
       const size_t index = get_line_index(page, edge, depth);
       const std::string_view text = lines_[index].text;
-      // A text that its page has twice may be a table's cell.
-      if (parse_clause_marker(text) ||
-          (!is_page_number(text) && std::ranges::count(get_page_lines(page), text, &LayoutLine::text) > 1)) {
+      if (may_start_clause(page, edge, depth) ||
+          (!is_page_number(text) && may_be_cell(page, edge, text, min_page_count))) {
         break;
       }
       if (depth == kMaxRunningLineCount) {

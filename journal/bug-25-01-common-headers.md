@@ -1,0 +1,19 @@
+# Bug 25.1: phrases did not skip common headers
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** A phrase was missed at the header `Exhibit 10.1`, at the page number `21.`, at one in Arabic-Indic digits, and at `CONFIDENTIAL`
+in both header and footer.
+
+**Cause.** No line that looks like a clause's start was a margin, and none that its page has twice. Numbers were compared in ASCII.
+
+**Fix.** Such a line is a margin if another page has it with the same first number, and for a header an earlier page. So `Schedule 2` and `Schedule 3` remain
+headings. A second occurrence is allowed if it is a running line at the other edge. Lines are compared after the normalization of phrases.
+
+**Cost.** Lines that differ only in case count as repeated.
+
+**Still open.** A soft hyphen at the end of a page joins the footer's first word to the word before it. The models read it that way too, so the
+postings lack the word's first part, and a change of the matcher alone would not find the passage.
+
+**Test.** `test_margin_of_any_documented_form_keeps_its_sentence_whole` and the two tests after it in `tests/search/test_phrase_rules.py`.
+`test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer` is expected to fail.
