@@ -16,7 +16,7 @@ The testers' reports end with things that they saw once, without a script. Their
 | A delete with an undecidable range gets a 503 during concurrent writes. | Not reproduced: 1,319 of 1,319 got the 400, beside amendments and puts of the document. |
 | Without a controller, a paused replica slows a backup. | Reproduced, and not fixed: 40,000 passages took 54 and 57 s instead of 0.5 s, because a page first waits 5 s for that replica. The backup succeeds, and no speed is promised. |
 | A gateway that is cut from a primary raises no alert. | `DriftlessShardUnwritable` now covers it. `tests/operations/test_write_health.py` checks its metric. |
-| `restore --tls-directory` gets a 401 if an admin key is given too. | Reproduced. Leave the key out. |
+| `restore --tls-directory` gets a 401 if an admin key is given too. | Fixed (bug 31.9). |
 
 ## Judged from the code
 

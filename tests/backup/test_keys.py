@@ -191,3 +191,15 @@ def test_restore_of_conflicting_keys_leaves_the_cluster_open(source, start_clust
     result = target.run_command("restore", source.directory, "--api-key", "root", check=False)
     assert result.returncode == 1 and "have the same secret" in result.stderr
     assert connect(target, "root").count_passages() == 0
+
+
+@pytest.mark.parametrize(
+    ("has_tls", "key_flags"), [(True, ["--api-key", "root"]), (False, ["--api-key", "root"]), (False, [])]
+)
+def test_restore_accepts_a_tls_directory_with_any_url_and_key(source, start_cluster, has_tls, key_flags):
+    target = start_cluster(tls=has_tls)
+    target.run_command("restore", source.directory, "--tls-directory", target.directory / "tls", *key_flags)
+    flags = ["--api-key", "ann", "--ca-file", target.directory / "tls/ca.crt", "--contains", "merger terms"]
+    assert [json.loads(line)["id"] for line in target.run_command("list", *flags).stdout.splitlines()] == [
+        "visible"
+    ]

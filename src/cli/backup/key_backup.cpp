@@ -94,11 +94,12 @@ Result<std::string> select_backup_keys(std::string_view start_lines, std::string
 Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
   KeyInstaller installer;
   installer.options_ = options;
-  // An open cluster refuses every key, also one that the backup is about to install.
+  // A new cluster refuses every key, also one that the backup is about to install.
   DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(""));
-  installer.is_cluster_open_ =
-      options.tls_directory.empty() && installer.client_->send({.target = "/v1/cluster"});
-  if (!installer.is_cluster_open_) {
+  const bool has_access_without_key = installer.client_->send({.target = "/v1/cluster"}).has_value();
+  const bool presents_certificate = !options.tls_directory.empty() && options.url.starts_with("https:");
+  installer.is_cluster_open_ = has_access_without_key && !presents_certificate;
+  if (!has_access_without_key) {
     DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(options.api_key));
   }
   return installer;
