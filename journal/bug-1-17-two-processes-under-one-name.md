@@ -25,25 +25,48 @@ The first fix compared only epochs. An independent tester of these fixes (a mode
 and lacked 20 passages, and got two majorities again (bug 12.2). The simulator had missed it, because its check exempted every disk that
 was not empty. A log that ends before the committed entry marks its predecessor too, and the simulator checks a minority of outdated disks.
 
+The second fix left two cases. A current copy was taken for a restart. Outdated copies of a majority were taken for rolled-back disks once
+every in-sync node had restarted, so that two old disks recovered from the intact third without an operator. No promise requires either, so the
+third fix looks for evidence. With the first entry of its current epoch, a replica stores its incarnation, its process and the birth time of
+the database's directory. The next process learns from that row:
+
+| Observation | Conclusion |
+|---|---|
+| The row records a shutdown. | The predecessor has stopped, and the directory has all its writes, wherever it was copied. |
+| The boot and the PID namespace are the same, and the process is gone. | The predecessor has stopped. |
+| That process still runs, or the directory has another birth time. | This is a copy. |
+
+A copy or an outdated log marks its predecessor as replaced, unless the row shows that exactly that incarnation has stopped. The row changes
+only after the controller has issued an epoch, which stores the mark, so a second restart of the copy does not erase the evidence.
+
+The simulator's new fault found a gap in the second fix too: a replacement's first report, before it had a configuration, was ignored as a delayed
+one but still counted as proof of a restart. A report whose log reaches the activated epoch is no longer ignored.
+
+An inode number was rejected in place of the birth time. Some file systems assign new ones at each mount, and every reboot of a cluster would
+then need an operator. A file system without birth times detects no copy by that means.
+
 ## Cost
 
 With one node down and another on an empty or outdated disk, a shard waits for the first node or for `--lost`. Before, it continued by
-itself. Two outdated disks beside a third node that kept running also need `--lost`.
+itself. The same holds for a copy of a running or crashed node on another machine. A majority of such copies, or of outdated disks after a
+reboot, needs `--lost` even when the remaining node has reported. Each start and each shutdown of a replica writes one more row.
 
 ## What stays open
 
-A replacement on a current copy of the directory reports exactly what a restart reports. Waiting in that case would make every restart
-beside a dead machine need an operator.
+A current clone of a node's block device on another machine is not noticed, and no fix keeps the promises. Take three nodes and two runs:
 
-If every in-sync node has restarted, outdated logs of the activated epoch count as rolled-back disks. Otherwise two old disks would need an
-operator even after the intact third has returned. So two replacements on outdated copies, together with a restart of the third node, are
-not noticed.
+1. The machine of node-2 dies. The machine of node-1 loses power, and its volume is attached to another machine, where node-1 starts.
+2. Node-1 and node-2 are cut off from the others. A snapshot of node-1's volume is attached to another machine, where a second node-1 starts.
+
+The new process reads the same bytes, birth times included, under a new boot ID in both. Node-0 and the controller receive the same messages.
+The first run has two crashes and no lost disk on node-1, so the shard must take writes again without an operator (K8, G16). It therefore
+does so in the second. There, the first node-1 and node-2 receive the same messages as in a third run in which node-0 and the controllers
+have died, where they must answer searches (G15, G17). So they answer without the new writes. Only fencing of the machine or the volume could
+tell the runs apart. The frozen promises except this case (X5).
 
 ## Tests
 
-`test_replacement_of_a_paused_node_forms_no_second_majority` in `tests/cluster/test_node_names.py`, whose variant with a current copy is an expected
-failure. The simulator checks each activation for a surviving read quorum.
-
-`test_majority_replaced_by_outdated_copies_gives_no_outdated_answer`, in the same file, is the expected failure for outdated copies.
-One replaced node is paused, and the other is only partitioned. With both paused, the replacements acknowledged a delete too, but the resumed
-pair gave no outdated answer within 20 s: a majority that was paused as a whole waits for a controller or for the other in-sync replicas.
+`test_replacement_of_a_paused_node_forms_no_second_majority` and `test_majority_replaced_by_outdated_copies_gives_no_outdated_answer` in
+`tests/cluster/test_node_names.py`. The variant of the first with a current clone on another machine is the expected failure.
+`test_majority_that_is_copied_to_other_machines_needs_an_operator_only_after_a_crash` in `tests/cluster/test_lost_disks.py` shows the cost.
+The simulator starts nodes on each kind of copy, and checks each activation for a surviving read quorum.

@@ -32,22 +32,34 @@ An independent tester of these fixes (a model) found two faults in the last rule
 - Only a read started the fence that confirms a pause, so two pauses 10 s apart counted as one of the majority (bug 12.9). A replica starts
   that fence when it resumes, and repeats it until it succeeds.
 
+Two old disks still gave wrong answers if every process that knew of the later writes stayed away for 5 s. A directory that was restored from
+a copy of its files can be told from a restart by its [birth time](bug-1-17-two-processes-under-one-name.md). So while an in-sync member is
+absent, a recovery needs a complete log in a directory that is no copy, or whose owner had shut down. Otherwise it waits without a time limit.
+
 ## Cost
 
-A restart of a shard with one dead machine takes 5 s longer. A gateway under writes rewrites `view` once a second. If a bare majority was
+A majority that was copied from running or crashed nodes waits for the remaining node or for `--lost`. A restart of a shard with one dead machine takes 5 s longer. A gateway under writes rewrites `view` once a second. If a bare majority was
 paused, the third in-sync replica is unreachable and no controller runs, reads wait for one of them.
 
 ## What stays open
 
-Take two runs. In the first, all processes crash, and one node and the gateways' disks never return. In the second, a write is
-acknowledged without a controller before that crash, and the two other disks are set back to before the write. Every running process has
-the same state in both. The first must recover without an operator, so the second does too, without the write. It stops when a process
-that knows of the write returns.
+Two cases remain, and no fix of either keeps the promises.
 
-Likewise, two running nodes that are cut off from the third and from the controllers receive the same messages whether or not they were
-declared lost. They must serve if they were not. A pause that stops the monotonic clock looks the same.
+**A majority of the file systems is rolled back**, as by snapshots of their block devices. Take two runs. In the first, all processes crash,
+and one node and the gateways' disks never return. In the second, a write is acknowledged without a controller (G17) before that crash, and
+the two other file systems are set back to before the write. Every running process reads the same bytes and birth times in both. The first
+must recover without an operator (G18, K16), so the second does too, without the write. It stops when a process that knows of the write
+returns. Storing each write's position in etcd before its acknowledgement would tell the runs apart, but writes must continue without etcd
+(G17). The frozen promises except this case (X1, X10).
+
+**A majority is declared lost, but keeps running behind a partition.** Take three runs. In the first, node-0 and the controllers die, and the
+other two nodes must answer (G15, G17). In the second, those two die and are declared lost, and node-0 must continue (K10). In the third, a
+partition separates the two from node-0 and the controllers, and the operator declares them lost. Each side receives the same messages as in
+the run in which it must serve, so both serve. A lease from the controller would end the old majority's answers, and would end them in the
+first run too. A pause that stops the monotonic clock looks the same as a partition. K10 requires that a lost process never resumes.
 
 ## Tests
 
-`tests/cluster/test_lost_disks.py` has the fixed cases, and both open ones as expected failures. `tests/simulator/lost_disk_test.cpp` has
-the wait and the pauses. `tests/cluster/test_paused_majority.py` has the deposed controller and the separate pauses.
+`tests/cluster/test_lost_disks.py` has the fixed cases, and both open ones as expected failures. The tests that need a fork now roll a database
+back within its directory, because a copied one no longer causes a fork. `tests/simulator/lost_disk_test.cpp` has the waits and the pauses.
+`tests/cluster/test_paused_majority.py` has the deposed controller and the separate pauses.

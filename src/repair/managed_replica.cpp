@@ -55,7 +55,7 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, Mainten
   bool has_worked = false;
   if (scope != MaintenanceScope::kHeavy) {
     propose_space_change(settings);
-    has_worked = text_repair_.run_step();
+    has_worked = text_repair_.run_step(text_scrubber_.has_finished_pass());
   }
   // A drifted replica restores no vector before its embedder is reinstalled.
   const bool is_repair_held = Clock::now() < repair_hold_end_time_.load();

@@ -175,6 +175,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   Epoch logged_epoch_{};                    // Of the last log write.
   LogPosition released_position_{};         // The last one passed to VectorReplica::release_snapshots().
   std::atomic<bool> is_stopped_ = false;
+  bool is_owner_recorded_ = false;
   bool is_disputed_ = false;
   bool is_unconfirmed_copy_ = false;  // See ReplicaRole.
   ComparisonResult comparison_ = ComparisonResult::kInconclusive;

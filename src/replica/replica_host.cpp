@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "common/metrics.h"
+#include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -25,7 +26,11 @@ ReplicaHost::ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, Vie
       environment_{.options = options,
                    .loop = loop,
                    .view_store = view_store,
-                   .on_failure = std::move(callbacks.on_failure),
+                   .on_failure =
+                       [this, report = std::move(callbacks.on_failure)](const Error& error) {
+                         has_failed_ = true;
+                         report(error);
+                       },
                    .on_actions_pending = [this](auto driver) { schedule_actions(std::move(driver)); },
                    .on_report_changed =
                        [this](const ReplicaDriver& driver) {
@@ -325,9 +330,13 @@ void ReplicaHost::erase_replica(const ReplicaDriver& driver) {
 }
 
 void ReplicaHost::stop() {
-  run_on_loop(environment_.loop, [this] {
+  std::map<ShardId, Incarnation> incarnations;
+  run_on_loop(environment_.loop, [&] {
     is_stopped_ = true;
     for (const auto& [shard, driver] : drivers_) {
+      if (driver->is_running() && driver->get_data()) {
+        incarnations[shard] = driver->get_replica()->get_report().incarnation();
+      }
       driver->stop();
     }
   });
@@ -341,6 +350,12 @@ void ReplicaHost::stop() {
     storage->handover.stop();
     storage->snapshots.stop();
     storage->log_writer.stop();
+    for (const auto& [shard, incarnation] : incarnations) {
+      // Without the record, a copy of the directory counts as that of a crashed node.
+      if (has_failed_ || !record_shutdown(*storage->database, shard, incarnation)) {
+        break;
+      }
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
+#include "replica/io/replica_owner.h"
 #include "replica/replica_driver.h"
 
 namespace driftless {
@@ -11,12 +12,19 @@ void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_load
   Database& database = *environment_.storage->database;
   std::shared_ptr<ShardLog> log = database.open_log(shard_);
   auto data = std::make_shared<ReplicaData>();
-  Result<StoredReplicaState> stored = database.open_shard(shard_)
-                                          .and_then([&](std::shared_ptr<ShardStore> store) {
-                                            data->store = std::move(store);
-                                            return database.sync();
-                                          })
-                                          .and_then([&] { return log->load_state(); });
+  Result<StoredReplicaState> stored =
+      database.open_shard(shard_)
+          .and_then([&](std::shared_ptr<ShardStore> store) {
+            data->store = std::move(store);
+            return database.sync();
+          })
+          .and_then([&] { return log->load_state(); })
+          .and_then([&](StoredReplicaState state) {
+            return inspect_predecessor(database, shard_).map([&](proto::Predecessor predecessor) {
+              state.predecessor = std::move(predecessor);
+              return std::move(state);
+            });
+          });
   const Result<bool> is_disputed = stored.and_then(
       [&](const StoredReplicaState& /*state*/) { return database.is_shard_disputed(shard_); });
   const Result<bool> is_unconfirmed_copy =
@@ -33,6 +41,7 @@ void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_load
     log_ = std::move(log);
     data_ = std::move(data);
     vector_role_.reset();
+    is_owner_recorded_ = false;
     is_disputed_ = is_disputed;
     is_unconfirmed_copy_ = is_unconfirmed_copy;
     comparison_ = is_disputed ? ComparisonResult::kDisputed : ComparisonResult::kInconclusive;
@@ -101,13 +110,20 @@ void ReplicaDriver::write_log(LogSlice slice) {
   if (is_new_epoch) {
     environment_.view_store.record_configuration(replica_->get_configuration());
   }
+  // From this write on, the log no longer depends on what the directory held at the start.
+  const bool is_new_owner =
+      epoch == Epoch{replica_->get_configuration().epoch()} && !std::exchange(is_owner_recorded_, true);
+  const Incarnation new_owner = is_new_owner ? replica_->get_report().incarnation() : 0;
   environment_.storage->log_writer.submit(
-      [&environment = environment_, is_new_epoch, log = log_, slice = std::move(slice)] {
+      [&environment = environment_, shard = shard_, is_new_epoch, new_owner, log = log_,
+       slice = std::move(slice)] {
         const Status status = is_new_epoch ? environment.view_store.sync() : Status();
         if (!status) {
           environment.on_failure(status.error());
         }
-        return status.and_then([&] { return log->write_entries(slice); });
+        return status.and_then([&] { return log->write_entries(slice); }).and_then([&] {
+          return new_owner == 0 ? Status() : record_owner(*environment.storage->database, shard, new_owner);
+        });
       },
       [this, self = shared_from_this()] { finish_storage_action([this] { replica_->on_log_written(); }); });
 }

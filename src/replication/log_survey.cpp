@@ -47,19 +47,52 @@ bool LogSurvey::is_replaced(const std::string& node) const {
     return false;
   }
   const auto* report = find_report(node);
-  return member->is_replaced() || (report != nullptr && report->epoch() >= activated_.epoch() &&
-                                   get_log_end(*report) < compute_min_restarted_log_end());
+  // An older report may be a delayed one of an earlier incarnation.
+  if (report == nullptr || std::max(report->epoch(), report->last_epoch()) < activated_.epoch()) {
+    return member->is_replaced();
+  }
+  return member->is_replaced() || get_log_end(*report) < compute_min_restarted_log_end(node) ||
+         (report->predecessor().is_copy() &&
+          get_predecessor_state(node) == proto::Predecessor::STATE_UNKNOWN);
 }
 
-LogPoint LogSurvey::compute_min_restarted_log_end() const {
-  // Every in-sync member has logged what the activated epoch committed. If all of them have restarted,
-  // outdated logs count as rolled-back disks, and the shard recovers from the complete one.
-  const bool have_all_restarted = std::ranges::all_of(list_serving_nodes(current_), [&](const auto& node) {
-    return find_report(node) != nullptr && !is_serving(node);
-  });
+proto::Predecessor::State LogSurvey::get_predecessor_state(const std::string& node) const {
+  const proto::Predecessor& predecessor = find_report(node)->predecessor();
+  return is_in_sync(activated_.members(), node, predecessor.incarnation())
+             ? predecessor.state()
+             : proto::Predecessor::STATE_UNKNOWN;
+}
+
+LogPoint LogSurvey::compute_min_restarted_log_end(const std::string& node) const {
+  // Every in-sync member has logged what the activated epoch committed. An outdated log counts as a
+  // rolled-back disk only if its incarnation has stopped, and no other member's log is unknown.
+  const bool is_rolled_back = get_predecessor_state(node) != proto::Predecessor::STATE_UNKNOWN &&
+                              std::ranges::all_of(list_serving_nodes(current_), [&](const auto& member) {
+                                return find_report(member) != nullptr;
+                              });
   const LogPoint committed = get_committed_point();
   const Epoch epoch{activated_.epoch()};
-  return committed.epoch == epoch && !have_all_restarted ? committed : LogPoint{.epoch = epoch};
+  return committed.epoch == epoch && !is_rolled_back ? committed : LogPoint{.epoch = epoch};
+}
+
+bool LogSurvey::are_only_copies_complete() const {
+  bool has_complete_copy = false;
+  bool has_absent_member = false;
+  for (const std::string& node : list_serving_nodes(current_)) {
+    const auto* report = find_report(node);
+    if (report == nullptr) {
+      has_absent_member |= !is_lost(node);
+    } else if (is_serving(node)) {
+      return false;
+    } else if (get_log_end(*report) >= get_committed_point()) {
+      if (!report->predecessor().is_copy() ||
+          get_predecessor_state(node) == proto::Predecessor::STATE_SHUT_DOWN) {
+        return false;
+      }
+      has_complete_copy = true;
+    }
+  }
+  return has_complete_copy && has_absent_member;
 }
 
 bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const {
@@ -124,7 +157,7 @@ std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<s
       best_node = node;
     }
   }
-  if (!best_node || report_count <= voter_count / 2 ||
+  if (!best_node || report_count <= voter_count / 2 || are_only_copies_complete() ||
       get_log_end(*find_report(*best_node)) < get_committed_point()) {
     return std::nullopt;
   }

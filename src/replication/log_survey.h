@@ -23,7 +23,8 @@ class LogSurvey {
   // Whether an epoch that was never activated continues the node's log before the committed point. Such a log
   // is outdated, however great its last epoch is.
   bool has_obsolete_log(const std::string& node) const;
-  // Whether a process whose log lacks committed entries has reported under this in-sync member's name.
+  // Whether a process has reported under this in-sync member's name, from a copied database or with a log
+  // that lacks committed entries, while the member's incarnation may still be running.
   bool is_replaced(const std::string& node) const;
   // Whether the in-sync incarnations of the activated epoch can still form a read quorum after in_sync_nodes
   // have learned of the next one. A restart on the same data directory shows that an incarnation has stopped.
@@ -41,6 +42,10 @@ class LogSurvey {
   std::optional<std::string> find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
                                                     size_t voter_count) const;
 
+  // Whether a recovery would trust only databases that were copied from running or crashed nodes, although an
+  // absent in-sync member may hold the writes that followed.
+  bool are_only_copies_complete() const;
+
   // Returns the voter with the most complete log among those that go beyond the activated epoch. Such a log
   // holds every entry of that epoch, and may hold later committed ones that the serving nodes lack.
   std::optional<std::string> find_later_log(const std::vector<std::string>& voters) const;
@@ -48,8 +53,10 @@ class LogSurvey {
  private:
   bool has_forked_log(const proto::ReplicaReport& report) const;
   bool is_declared_lost(const std::string& node) const;
-  // Returns the log end below which a new incarnation may be running on another data directory.
-  LogPoint compute_min_restarted_log_end() const;
+  // The node must have reported. These two refer to its incarnation in the activated epoch.
+  proto::Predecessor::State get_predecessor_state(const std::string& node) const;
+  // Returns the log end below which the node's earlier incarnation may be running on another data directory.
+  LogPoint compute_min_restarted_log_end(const std::string& node) const;
 
   const proto::ShardConfiguration& current_;
   const proto::ActivatedEpoch& activated_;

@@ -403,8 +403,8 @@ class Planner {
     std::erase_if(replaced_nodes, [&](const auto& node) { return !survey_.is_replaced(node); });
     if (!replaced_nodes.empty()) {
       reason += fmt::format(
-          "; [{}] started without the shard's log, so earlier processes with these names may still be "
-          "serving",
+          "; [{}] started without the shard's log, or on a copy of it, so earlier processes with these names "
+          "may still be serving",
           fmt::join(replaced_nodes, ", "));
     }
     return reason;
@@ -413,6 +413,13 @@ class Planner {
   std::string describe_missing_primary() const {
     if (activated_.epoch() == 0) {
       return fmt::format("waiting for reports from a majority of [{}]", fmt::join(desired_nodes_, ", "));
+    }
+    if (survey_.are_only_copies_complete()) {
+      return fmt::format(
+          "the restarted replicas run on copied directories, which may lack acknowledged writes: waiting for "
+          "all "
+          "of [{}] to report",
+          fmt::join(list_serving_nodes(current_), ", "));
     }
     return fmt::format(
         "no live replica is known to hold every acknowledged write: waiting for {} of [{}] to report, one of "

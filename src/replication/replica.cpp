@@ -23,6 +23,7 @@ class Replica::State {
         node_(std::move(node)),
         incarnation_(incarnation),
         options_(options),
+        predecessor_(stored_state.predecessor),
         log_(stored_state, options),
         quorum_(stored_state.applied_position, options),
         applied_position_(stored_state.applied_position),
@@ -224,6 +225,7 @@ class Replica::State {
     if (!quorum_.is_member()) {
       report.set_last_epoch(to_underlying(log_.get_last_point().epoch));
       report.set_last_position(to_underlying(log_.get_last_position()));
+      *report.mutable_predecessor() = predecessor_;
     }
     if (primary_) {
       primary_->fill_report(report);
@@ -413,6 +415,7 @@ class Replica::State {
   const std::string node_;
   const Incarnation incarnation_;
   const ReplicaOptions options_;
+  const proto::Predecessor predecessor_;
 
   proto::ShardConfiguration configuration_;
   bool is_unassigned_ = false;  // Whether configuration_ exists and does not name this node.

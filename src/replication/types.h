@@ -61,6 +61,7 @@ struct StoredReplicaState {
   // At most the end of the log. A power loss can set applied_position back, so only this one tells an
   // acknowledged entry from one that never committed.
   LogPosition published_position{};
+  proto::Predecessor predecessor;
 };
 
 // The peers that a fence asks first. Any majority confirms it.

@@ -1,6 +1,8 @@
 #include "storage/database.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
@@ -19,6 +21,18 @@ Key make_dispute_key(ShardId shard) {
 
 Key make_unconfirmed_copy_key(ShardId shard) {
   return std::move(Key().append(kUnconfirmedCopyPrefix).append(to_underlying(shard)));
+}
+
+Key make_owner_key(ShardId shard) {
+  return std::move(Key().append(kOwnerPrefix).append(to_underlying(shard)));
+}
+
+int64_t read_birth_time_ns(const std::filesystem::path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) {
+    return 0;
+  }
+  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
 Status write_flag_row(const Tables& tables, const Key& key, bool is_set) {
@@ -90,6 +104,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& di
   Result<std::shared_ptr<Tables>> tables = Tables::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(tables);
   std::unique_ptr<Database> database(new Database(std::move(*tables)));
+  database->birth_time_ns_ = read_birth_time_ns(directory);
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());
   DRIFTLESS_RETURN_IF_ERROR(database->remove_incomplete_shards());
   return database;
@@ -206,6 +221,7 @@ Status Database::remove_shard(ShardId shard) {
   RowBatch batch(*tables_);
   batch.remove(Table::kNode, make_shard_list_key(shard));
   batch.remove(Table::kNode, make_dispute_key(shard));
+  batch.remove(Table::kNode, make_owner_key(shard));
   for (uint32_t table = to_underlying(Table::kLog); table < to_underlying(Table::kSummaries); ++table) {
     batch.remove_prefix(Table{table}, Key(shard));
   }
@@ -234,6 +250,16 @@ Result<bool> Database::is_unconfirmed_copy(ShardId shard) const {
 
 Status Database::set_unconfirmed_copy(ShardId shard, bool is_unconfirmed) {
   return write_flag_row(*tables_, make_unconfirmed_copy_key(shard), is_unconfirmed);
+}
+
+Result<std::optional<proto::ReplicaOwner>> Database::read_owner(ShardId shard) const {
+  return tables_->read_message<proto::ReplicaOwner>(Table::kNode, make_owner_key(shard));
+}
+
+Status Database::write_owner(ShardId shard, const proto::ReplicaOwner& owner) {
+  RowBatch batch(*tables_);
+  batch.put(Table::kNode, make_owner_key(shard), owner.SerializeAsString());
+  return batch.write(WriteKind::kLogAppend);
 }
 
 Status Database::sync_logs() {

@@ -47,6 +47,12 @@ class Database {
   // See ReplicaRole::is_unconfirmed_copy. The mark outlasts a snapshot, and is durable after sync_logs().
   [[nodiscard]] Result<bool> is_unconfirmed_copy(ShardId shard) const;
   [[nodiscard]] Status set_unconfirmed_copy(ShardId shard, bool is_unconfirmed);
+  // The row is durable after sync_logs(), and ends with the shard's removal or replacement.
+  [[nodiscard]] Result<std::optional<proto::ReplicaOwner>> read_owner(ShardId shard) const;
+  [[nodiscard]] Status write_owner(ShardId shard, const proto::ReplicaOwner& owner);
+  // Returns when the directory was created, which no copy of its files preserves, or zero if the file system
+  // does not store that.
+  int64_t get_birth_time_ns() const { return birth_time_ns_; }
 
   // Makes the earlier calls of ShardLog::write_entries durable.
   [[nodiscard]] Status sync_logs();
@@ -81,6 +87,7 @@ class Database {
 
   std::shared_ptr<Tables> tables_;
   uint32_t previous_value_rules_ = 0;
+  int64_t birth_time_ns_ = 0;
   std::atomic<uint64_t> shard_change_count_ = 0;
   std::unique_ptr<BulkModeSwitch> bulk_mode_switch_;
 };

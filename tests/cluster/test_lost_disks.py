@@ -17,9 +17,11 @@ from support.recovery import (
     copy_disks,
     erase_disks,
     restore_disks,
+    roll_back_file_systems,
     run_unblock_command,
     search_all,
     set_argument,
+    simulate_separate_machines,
     wait_for_blocked_shards,
     write_passages,
 )
@@ -47,7 +49,9 @@ def test_two_old_disks_wait_for_the_intact_third(cluster, tmp_path):
     assert_passage_ids(cluster, expected_ids)
 
 
-def roll_back_unrecorded_writes(cluster, directory, erased_names=(), entry_count=1):
+def roll_back_unrecorded_writes(
+    cluster, directory, erased_names=(), entry_count=1, restore=roll_back_file_systems
+):
     """Restart two nodes without writes that no controller has recorded, and return all acknowledged IDs."""
     expected_ids = write_passages(cluster, "old")
     cluster.kill_processes("controller-0")
@@ -55,7 +59,7 @@ def roll_back_unrecorded_writes(cluster, directory, erased_names=(), entry_count
     for _ in range(entry_count):
         expected_ids |= write_passages(cluster, "new")
     cluster.kill_processes(*NODES, *erased_names)
-    restore_disks(cluster, directory, NODES[:2])
+    restore(cluster, directory, NODES[:2])
     erase_disks(cluster, erased_names)
     cluster.start_processes("controller-0", *erased_names, *NODES[:2])
     return expected_ids
@@ -75,7 +79,39 @@ def test_two_old_disks_wait_a_while_for_the_third_if_no_gateway_knows_the_writes
     assert "waiting up to 5 s for node-2" in cluster.read_current_log("controller-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running process knows of the later writes")
+def test_two_copied_directories_wait_for_the_third_although_no_process_knows_its_writes(cluster, tmp_path):
+    gateways = cluster.list_names("gateway")
+    expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, gateways, restore=restore_disks)
+    assert_shards_wait(cluster, expected_ids, "copied directories")
+    wait_for_blocked_shards(cluster, "unblock_command", "driftless nodes remove node-2 --lost")
+    cluster.start_processes("node-2")
+    cluster.wait_until_verified()
+    assert_passage_ids(cluster, expected_ids)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_majority_that_is_copied_to_other_machines_needs_an_operator_only_after_a_crash(
+    start_cluster, monkeypatch, tmp_path, signal_number
+):
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    cluster.wait_until_verified()
+    cluster.kill_processes("controller-0")
+    cluster.kill_processes(*NODES, signal_number=signal_number)
+    for name in NODES[:2]:
+        shutil.copytree(cluster.get_data_directory(name), tmp_path / name)
+    restore_disks(cluster, tmp_path, NODES[:2])
+    cluster.start_processes("controller-0", *NODES)
+    if signal_number == signal.SIGKILL:
+        wait_for_blocked_shards(cluster, "blocked_reason", "[node-0, node-1] started without")
+        run_unblock_command(cluster, "node-1")
+    assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rolled-back file system looks like a restart"
+)
 def test_two_old_disks_give_no_wrong_answer_if_every_other_disk_is_away(cluster, tmp_path):
     expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, cluster.list_names("gateway"))
     assert_shards_wait(cluster, expected_ids, "a log that reaches position")
@@ -87,7 +123,7 @@ def test_late_gateway_stops_two_old_disks_that_lack_its_writes(cluster, tmp_path
     copy_disks(cluster, tmp_path, NODES[:2])
     write_passages(cluster, "new")
     cluster.kill_processes(*NODES, "gateway-0", signal_number=signal.SIGTERM)
-    restore_disks(cluster, tmp_path, NODES[:2])
+    roll_back_file_systems(cluster, tmp_path, NODES[:2])
     cluster.start_processes("controller-0", *NODES[:2])
     cluster.wait_for_state(lambda state: all(shard["searchable"] for shard in state["shards"]), "recovery")
     cluster.start_processes("gateway-0")

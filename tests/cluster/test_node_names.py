@@ -13,6 +13,7 @@ from support.recovery import (
     assert_passage_ids,
     copy_disks,
     set_argument,
+    simulate_separate_machines,
     wait_for_blocked_shards,
     write_passages,
 )
@@ -85,21 +86,29 @@ def replace_paused_node(cluster, name, directory):
 
 
 @pytest.mark.parametrize(
-    "directory_state",
+    ("directory_state", "copy_kind"),
     [
-        "empty",
-        "outdated",
+        ("empty", "local files"),
+        ("outdated", "local files"),
+        ("outdated", "remote clone"),
+        ("current", "local files"),
+        ("current", "remote files"),
         pytest.param(
             "current",
+            "remote clone",
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=pytest.fail.Exception,
-                reason="a current copy of the directory looks like a restart",
+                reason="a current clone of the block device on another machine looks like a reboot",
             ),
         ),
     ],
 )
-def test_replacement_of_a_paused_node_forms_no_second_majority(start_cluster, directory_state):
+def test_replacement_of_a_paused_node_forms_no_second_majority(
+    start_cluster, monkeypatch, tmp_path, directory_state, copy_kind
+):
+    if copy_kind != "local files":
+        simulate_separate_machines(monkeypatch, tmp_path, are_disks_cloned=copy_kind == "remote clone")
     cluster = start_cluster(shards=1, controllers=1)
     expected_ids = write_passages(cluster, "old")
     directory = cluster.directory / "replacement" / "node-1"
@@ -118,12 +127,12 @@ def test_replacement_of_a_paused_node_forms_no_second_majority(start_cluster, di
     assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="outdated copies look like rolled-back disks once every in-sync node has restarted",
-)
-def test_majority_replaced_by_outdated_copies_gives_no_outdated_answer(start_cluster):
+@pytest.mark.parametrize("are_remote_clones", [False, True])
+def test_majority_replaced_by_outdated_copies_gives_no_outdated_answer(
+    start_cluster, monkeypatch, tmp_path, are_remote_clones
+):
+    if are_remote_clones:
+        simulate_separate_machines(monkeypatch, tmp_path, are_disks_cloned=True)
     cluster = start_cluster(shards=1, controllers=1)
     replaced_names, directory = NODES[1:], cluster.directory / "replacement"
     with contextlib.ExitStack() as stack:
@@ -160,6 +169,7 @@ def test_majority_replaced_by_outdated_copies_gives_no_outdated_answer(start_clu
         )
         response = cluster.client.send_request("DELETE", "/v1/passages/old0")
         if response.status == 503:
+            wait_for_blocked_shards(cluster, "blocked_reason", "[node-1, node-2] started without")
             return  # Without an acknowledged write, the replaced majority is not outdated.
         response.expect_json()
 

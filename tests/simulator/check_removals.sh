@@ -83,6 +83,12 @@ check_removal "later activation before a replica is deleted"
 replace_text replication/planner.cpp ' && !survey_.can_old_quorum_survive(nodes)' ''
 check_removal "distrust of a process that started without the log"
 
+replace_text replication/log_survey.cpp '(report->predecessor().is_copy() &&' '(false &&'
+check_removal "distrust of a process that started on a current copy"
+
+replace_text replication/log_survey.cpp ' || are_only_copies_complete()' ''
+check_removal "waiting for an absent member when only copies have restarted"
+
 replace_text replication/deduplication.cpp 'if (request_id.empty())' 'if (true)'
 check_removal "retry deduplication"
 

@@ -117,9 +117,10 @@ void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
   get_node(node).kill_process();
   if (image.get_last_position() == LogPosition{}) {
     control_plane_->erase_stored_view(node);
-  } else if (!is_outdated_copy(image) || !can_lose_disk(node)) {
-    // A current copy looks like a restart, and a majority of outdated ones like a rollback.
-    replaced_incarnations_.erase(node);
+  } else if (!is_outdated_copy(image) && !image.owner.is_copy()) {
+    replaced_incarnations_.erase(node);  // A current clone of the block device looks like a restart.
+  } else if (image.owner.state() != proto::Predecessor::STATE_UNKNOWN) {
+    replaced_incarnations_[node].erase(image.owner.incarnation());
   }
   replaced_nodes_.insert(node);
   scheduler_.write_trace("{} gets a disk whose log ends at {}", node, image.get_last_position());

@@ -129,7 +129,8 @@ class Cluster {
   std::map<std::string, Incarnation> lost_disks_;
   // A restore of etcd can make a disk that was lost at any earlier time count as lost again.
   std::set<std::string> replaced_nodes_;
-  // By node, while it has only received empty or outdated disks. They stand for processes paused elsewhere.
+  // By node, while it has only received empty, outdated or copied disks. They stand for processes paused
+  // elsewhere.
   std::map<std::string, std::set<Incarnation>> replaced_incarnations_;
   std::vector<std::string> declared_nodes_;
   bool has_declared_loss_ = false;

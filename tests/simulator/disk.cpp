@@ -45,11 +45,21 @@ bool DiskImage::contains_point(LogPoint point) const {
 StoredReplicaState DiskImage::describe_state() const {
   StoredReplicaState state{.trimmed = trimmed,
                            .applied_position = applied.point.position,
-                           .published_position = published_position};
+                           .published_position = published_position,
+                           .predecessor = owner};
   for (const auto& entry : entries) {
     state.entries.push_back({Epoch{entry->epoch()}, entry->payload().size()});
   }
   return state;
+}
+
+DiskImage DiskImage::create_copy(bool is_file_copy, proto::Predecessor::State owner_state) const {
+  DiskImage copy = *this;
+  if (owner.incarnation() != 0) {
+    copy.owner.set_is_copy(owner.is_copy() || is_file_copy);
+    copy.owner.set_state(owner_state);
+  }
+  return copy;
 }
 
 void DiskImage::write_log(const LogSlice& slice, bool is_truncated) {

@@ -39,12 +39,17 @@ struct DiskImage {
   std::deque<LogEntryPointer> entries;
   AppliedState applied;
   LogPosition published_position{};
+  // What the next incarnation finds out about the last one that logged its current epoch.
+  proto::Predecessor owner;
 
   LogPosition get_last_position() const { return trimmed.position + entries.size(); }
   const LogEntryPointer& get_entry(LogPosition position) const;
   // Whether the entry is in the log, or trimmed from it.
   bool contains_point(LogPoint point) const;
   StoredReplicaState describe_state() const;
+
+  // Returns the disk as a process finds it after the files were copied, or the block device was cloned.
+  DiskImage create_copy(bool is_file_copy, proto::Predecessor::State owner_state) const;
 
   void write_log(const LogSlice& slice, bool is_truncated);
   void trim_log(LogPoint point);

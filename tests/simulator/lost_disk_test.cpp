@@ -19,7 +19,10 @@ class LostDisk : public Scenario {
   // Writes "x", stops all nodes after report_delay, and starts "a" and "b" on disks from before the write.
   void roll_back_majority(SimulatedTime report_delay) {
     cluster->run_for(seconds(1));
-    const DiskImage old_image = get_image("a");
+    std::map<std::string, DiskImage> old_images;
+    for (const auto& node : {"a", "b"}) {
+      old_images[node] = get_image(node).create_copy(are_files_copied, owner_state);
+    }
     for (const auto& node : report_delay == SimulatedTime{} ? cluster->get_node_names() : NodeList{}) {
       cluster->cut_controller_links(node);
     }
@@ -29,7 +32,7 @@ class LostDisk : public Scenario {
     cluster->run_for(report_delay + milliseconds(50));
     get_node("c").cut_power();
     cluster->get_control_plane().restart_controller(0);
-    for (const auto& node : {"a", "b"}) {
+    for (const auto& [node, old_image] : old_images) {
       cluster->replace_disk(node, old_image);
       get_node(node).start_process();
     }
@@ -55,7 +58,15 @@ class LostDisk : public Scenario {
     cluster->declare_lost(node);
   }
 
+  void start_on_file_copy(const std::string& node, proto::Predecessor::State state) {
+    cluster->replace_disk(node, get_image(node).create_copy(true, state));
+    get_node(node).start_process();
+  }
+
   size_t unrecorded_write_count = 1;
+  // Of the disks in roll_back_majority.
+  bool are_files_copied = false;
+  proto::Predecessor::State owner_state = proto::Predecessor::STATE_EXITED;
   Checker history_of_c;
 };
 
@@ -63,6 +74,42 @@ TEST_F(LostDisk, two_old_disks_wait_for_the_intact_third) {
   roll_back_majority(seconds(1));
   expect_no_service();
   expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, outdated_clones_of_a_majority_wait_until_a_predecessor_is_declared_lost) {
+  owner_state = proto::Predecessor::STATE_UNKNOWN;
+  roll_back_majority(seconds(1));
+  get_node("c").start_process();
+  expect_no_service();
+  cluster->declare_lost("a");
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, file_copies_of_a_majority_wait_for_the_replica_with_unrecorded_writes) {
+  are_files_copied = true;
+  roll_back_majority({});
+  expect_no_service();
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, current_file_copy_completes_no_majority_even_after_its_own_restart) {
+  get_node("c").pause_process();
+  start_on_file_copy("b", proto::Predecessor::STATE_UNKNOWN);
+  cluster->run_for(seconds(2));
+  restart_node("b");
+  cluster->run_for(seconds(3));
+  EXPECT_FALSE(write_to("a", "refused"));
+  cluster->declare_lost("b");
+  wait_for_serving_nodes({"a", "b"});
+  expect_recovery_with({"initial"});
+}
+
+TEST_F(LostDisk, copies_of_a_majority_that_has_shut_down_need_no_operator) {
+  get_node("c").cut_power();
+  start_on_file_copy("a", proto::Predecessor::STATE_SHUT_DOWN);
+  start_on_file_copy("b", proto::Predecessor::STATE_SHUT_DOWN);
+  wait_for_serving_nodes({"a", "b"});
+  expect_recovery_with({"initial"});
 }
 
 TEST_F(LostDisk, declaration_does_not_restart_a_log_that_lacks_recorded_commits) {

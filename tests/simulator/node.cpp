@@ -346,8 +346,16 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
       ++cluster_.get_statistics().truncation_count;
       divergent_image_ = disk_.get_durable_image();
     }
-    const Disk::Change change = [slice = *actions.log_write, is_truncated = actions.is_log_truncated](
-                                    DiskImage& image) { image.write_log(slice, is_truncated); };
+    const bool is_owner =
+        actions.log_write->entries.back()->epoch() == process_->replica->get_configuration().epoch();
+    const Disk::Change change = [slice = *actions.log_write, is_truncated = actions.is_log_truncated,
+                                 is_owner, incarnation = process_->incarnation](DiskImage& image) {
+      image.write_log(slice, is_truncated);
+      if (is_owner) {
+        image.owner.Clear();
+        image.owner.set_incarnation(incarnation);
+      }
+    };
     schedule_replica_task(draw_disk_delay() / 4, [this, change] {
       disk_.write_change(change);
       schedule_replica_task(min_sync_delay_ + draw_disk_delay(), [this] {

@@ -124,7 +124,7 @@ class RandomRun {
           &RandomRun::isolate_next_majority, &RandomRun::slow_disk, &RandomRun::cut_one_link,
           &RandomRun::isolate_group, &RandomRun::cut_peer_links, &RandomRun::degrade_network,
           &RandomRun::disturb_controller, &RandomRun::move_replicas, &RandomRun::drift_node,
-          &RandomRun::rename_all_nodes}) {
+          &RandomRun::rename_all_nodes, &RandomRun::start_on_copy}) {
       faults.insert(faults.end(), random_.draw_element<size_t>({0, 1, 1, 3}), fault);
     }
     if (cluster_.get_options().has_etcd_restores) {
@@ -208,6 +208,23 @@ class RandomRun {
     const bool is_empty =
         copies.empty() || cluster_.get_options().has_etcd_restores || random_.draw_percent(30);
     cluster_.replace_disk(node.get_name(), is_empty ? DiskImage{} : random_.draw_element(copies));
+    schedule_start(node);
+  }
+
+  // The copy is current or outdated. The earlier process may still be running, unless the copy says
+  // otherwise.
+  void start_on_copy() {
+    Node& node = draw_node();
+    if (cluster_.get_options().has_etcd_restores || !cluster_.can_lose_disk(node.get_name())) {
+      return;
+    }
+    const auto& copies = disk_copies_[node.get_name()];
+    const DiskImage& image = copies.empty() || random_.draw_percent(60) ? node.get_disk().get_current_image()
+                                                                        : random_.draw_element(copies);
+    const bool is_file_copy = random_.draw_percent(70);
+    const auto state =
+        random_.draw_percent(30) ? proto::Predecessor::STATE_EXITED : proto::Predecessor::STATE_UNKNOWN;
+    cluster_.replace_disk(node.get_name(), image.create_copy(is_file_copy, state));
     schedule_start(node);
   }
 

@@ -1,15 +1,12 @@
 """A replica whose passages differ from the majority's is rebuilt. Without a majority, the shard waits."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from support.database_files import get_database, scan_state_rows
+from support.recovery import roll_back_directory
 from support.waiting import wait_until
-
-
-def copy_directory(source, destination):
-    shutil.rmtree(destination, ignore_errors=True)
-    shutil.copytree(source, destination)
 
 
 def install_differing_database(cluster, name, lagging_name=None):
@@ -20,7 +17,7 @@ def install_differing_database(cluster, name, lagging_name=None):
     directories = [cluster.get_data_directory(process) for process in cluster.list_names()]
     cluster.kill_processes(*cluster.list_names())
     for directory in directories:
-        copy_directory(directory, f"{directory}.initial")
+        shutil.copytree(directory, f"{directory}.initial")
     database = get_database(cluster, name)
     databases_by_state = {}
     while True:
@@ -33,13 +30,13 @@ def install_differing_database(cluster, name, lagging_name=None):
         cluster.kill_processes(*(process for process in cluster.list_names() if process != lagging_name))
         state = scan_state_rows(database)[bytes(8) + b"s"]
         if state in databases_by_state:
-            copy_directory(databases_by_state[state], database)
+            roll_back_directory(databases_by_state[state], database)
             break
         databases_by_state[state] = shutil.copytree(
             database, cluster.directory / f"run-{len(databases_by_state)}"
         )
         for directory in directories:
-            copy_directory(f"{directory}.initial", directory)
+            roll_back_directory(Path(f"{directory}.initial"), directory)
     for copy in [*cluster.directory.glob("*.initial"), *databases_by_state.values()]:
         shutil.rmtree(copy)
     return text

@@ -52,6 +52,22 @@ def check_texts(cluster, passages):
     assert actual == {passage["id"]: passage["text"] for passage in passages}
 
 
+def get_node_state(state, name):
+    return next(node for node in state["nodes"] if node["name"] == name)
+
+
+def wait_for_move(cluster, source):
+    """Returns the first state in which the only shard has left the dead node source."""
+    return cluster.wait_for_state(
+        lambda state: (
+            state.get("active_controller")
+            and not get_node_state(state, source)["alive"]
+            and source not in {replica["node"] for replica in state["shards"][0]["replicas"]}
+        ),
+        f"the shard has left {source}",
+    )
+
+
 def test_snapshots_from_a_damaged_primary_lose_no_text(start_cluster, passages):
     cluster = start_cluster(shards=1)
     primary, second, first = load_shard(cluster, passages)
@@ -76,7 +92,8 @@ def test_moved_replica_hands_over_the_last_intact_copy(start_cluster, passages, 
         cluster.kill_processes(moved)
         for name in remaining_names:
             flip_bit(get_pack_path(cluster, name), 8)
-        cluster.run_command("nodes", "drain", moved, "--wait")
+        cluster.run_command("nodes", "drain", moved)
+        wait_for_move(cluster, moved)
         if has_read_errors:
             faults.set_rule("read", ".pack", errno.EIO)
         faults.start_process()
@@ -84,6 +101,47 @@ def test_moved_replica_hands_over_the_last_intact_copy(start_cluster, passages, 
             wait_for_log_line(cluster, moved, "keeping the replica", "deleting the replica")
             assert "deleting the replica" not in cluster.read_log(moved)
     wait_until(lambda: not get_pack_path(cluster, moved).exists(), "the moved replica is deleted")
+    check_texts(cluster, passages)
+
+
+@pytest.mark.parametrize("is_controller_new", [False, True])
+def test_dead_node_is_not_drained_while_it_has_the_last_intact_copy(
+    start_cluster, passages, is_controller_new
+):
+    cluster = start_cluster(shards=1, nodes=4, controllers=1)
+    *remaining_names, dead = load_shard(cluster, passages)
+    (destination,) = set(cluster.list_names("node")) - {dead, *remaining_names}
+    write_and_trim_log(cluster, dead, *remaining_names)
+    cluster.kill_processes(dead)
+    for name in remaining_names:
+        flip_bit(get_pack_path(cluster, name), 8)
+    cluster.run_command("nodes", "drain", dead)
+    wait_for_move(cluster, dead)
+    wait_for_log_line(cluster, destination, "await a copy")
+    if is_controller_new:
+        cluster.kill_processes("controller-0")
+        cluster.start_processes("controller-0")
+        wait_until(
+            lambda: f"{dead} has sent no heartbeat" in cluster.read_current_log("controller-0"), "it is dead"
+        )
+    node = get_node_state(wait_for_move(cluster, dead), dead)
+    assert node["replica_count"] == 1
+    assert "may have the last copy" in node["blocked_reason"]
+    assert "may have the last copy" in cluster.run_command("nodes", "remove", dead, check=False).stderr
+
+    cluster.start_processes(dead)
+    cluster.run_command("nodes", "drain", dead, "--wait")
+    cluster.kill_processes(dead)
+    check_texts(cluster, passages)
+
+
+def test_dead_node_is_drained_once_the_other_replicas_have_intact_texts(start_cluster, passages):
+    cluster = start_cluster(shards=1, nodes=4)
+    *remaining_names, dead = load_shard(cluster, passages)
+    write_and_trim_log(cluster, dead, *remaining_names)
+    cluster.kill_processes(dead)
+    cluster.run_command("nodes", "drain", dead, "--wait")
+    cluster.run_command("nodes", "remove", dead)
     check_texts(cluster, passages)
 
 

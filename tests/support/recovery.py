@@ -1,8 +1,10 @@
 """Steps of the tests that lose or restore disks and etcd."""
 
 import shutil
+from pathlib import Path
 
 from .client import CONNECTION_ERRORS
+from .preload import preload_library
 from .waiting import wait_until
 
 NODES = ("node-0", "node-1", "node-2")
@@ -90,6 +92,30 @@ def restore_disks(cluster, directory, names):
     for name in names:
         shutil.rmtree(cluster.get_data_directory(name))
         shutil.move(directory / name, cluster.get_data_directory(name))
+
+
+def roll_back_directory(snapshot, directory):
+    """Replace the content of directory as a file system's rollback would: a database keeps its birth time."""
+    for path in list(directory.iterdir()):
+        if path.name == "database":
+            roll_back_directory(snapshot / path.name, path)
+        else:
+            (shutil.rmtree if path.is_dir() else Path.unlink)(path)
+    shutil.copytree(snapshot, directory, dirs_exist_ok=True)
+
+
+def roll_back_file_systems(cluster, directory, names):
+    for name in names:
+        roll_back_directory(directory / name, cluster.get_data_directory(name))
+
+
+def simulate_separate_machines(monkeypatch, directory, are_disks_cloned=False):
+    """Hide the processes that start from now on from each other. With are_disks_cloned, a copy of a directory
+    looks like a clone of its block device.
+    """
+    preload_library(monkeypatch, Path(__file__).with_name("separate_machines.c"), directory)
+    if are_disks_cloned:
+        monkeypatch.setenv("CLONED_BLOCK_DEVICES", "1")
 
 
 def save_etcd_snapshot(cluster, snapshot_directory):

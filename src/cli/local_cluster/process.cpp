@@ -13,41 +13,12 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <optional>
 #include <thread>
 
 namespace driftless {
 namespace {
 
 using namespace std::chrono_literals;
-
-struct ProcessStatus {
-  std::string start_token;
-  bool has_exited = false;
-};
-
-std::string read_first_line(const std::string& path) {
-  std::string line;
-  std::getline(std::ifstream(path), line);
-  return line;
-}
-
-std::optional<ProcessStatus> read_process_status(pid_t pid) {
-  // proc(5) numbers the fields from 1. The second is the command in parentheses, which may hold spaces.
-  constexpr size_t kStateField = 3;
-  constexpr size_t kThreadCountField = 20;
-  constexpr size_t kStartTimeField = 22;
-  const std::string line = read_first_line(fmt::format("/proc/{}/stat", pid));
-  const std::vector<std::string> fields = absl::StrSplit(line.substr(line.rfind(')') + 1), ' ');
-  if (fields.size() < kStartTimeField) {
-    return std::nullopt;
-  }
-  const auto get_field = [&](size_t number) { return fields[number - 2]; };
-  static const std::string boot_id = read_first_line("/proc/sys/kernel/random/boot_id");
-  // The main thread is a zombie while the other threads still hold the process's ports and locks.
-  return ProcessStatus{fmt::format("{}:{}", boot_id, get_field(kStartTimeField)),
-                       get_field(kStateField) == "Z" && get_field(kThreadCountField) == "1"};
-}
 
 void send_signal(const ProcessIdentity& process, int signal_number) {
   // The descriptor refers to one process, so the PID cannot be reused between the check and the signal.
@@ -93,7 +64,7 @@ Result<ProcessIdentity> spawn_detached(const std::vector<std::string>& argv,
     return make_error(ErrorCode::kIoError, "cannot run {} with log file {}: {}", argv.front(),
                       log_file.string(), std::strerror(error));
   }
-  return ProcessIdentity{pid, read_process_status(pid).value_or(ProcessStatus()).start_token};
+  return identify_process(pid);
 }
 
 std::map<std::vector<std::string>, ProcessIdentity> list_processes_by_argv() {
@@ -103,18 +74,15 @@ std::map<std::vector<std::string>, ProcessIdentity> list_processes_by_argv() {
     if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) {
       continue;
     }
-    if (const auto status = read_process_status(pid)) {
-      std::vector<std::string> argv = absl::StrSplit(read_first_line(entry.path() / "cmdline"), '\0');
+    if (ProcessIdentity process = identify_process(pid); !process.start_token.empty()) {
+      std::string command_line;
+      std::getline(std::ifstream(entry.path() / "cmdline"), command_line);
+      std::vector<std::string> argv = absl::StrSplit(command_line, '\0');
       argv.pop_back();  // Every argument has a terminator.
-      processes.emplace(std::move(argv), ProcessIdentity{pid, status->start_token});
+      processes.emplace(std::move(argv), std::move(process));
     }
   }
   return processes;
-}
-
-bool is_running(const ProcessIdentity& process) {
-  const auto status = read_process_status(process.pid);
-  return status && !status->has_exited && status->start_token == process.start_token;
 }
 
 bool wait_for_exit(std::span<const ProcessIdentity> processes, Duration timeout) {

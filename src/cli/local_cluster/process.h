@@ -1,32 +1,21 @@
 // Starts and stops background processes that outlive this one.
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
 #include <map>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "common/process_identity.h"
 #include "common/types.h"
 
 namespace driftless {
-
-// Identifies one process, even after its PID has been reused.
-struct ProcessIdentity {
-  pid_t pid = 0;
-  // The boot ID, and the start time in clock ticks since that boot.
-  std::string start_token;
-};
 
 // Runs argv in a new session. It inherits no descriptor: its input is /dev/null, and its output is appended
 // to log_file. argv[0] must be a path.
 [[nodiscard]] Result<ProcessIdentity> spawn_detached(const std::vector<std::string>& argv,
                                                      const std::filesystem::path& log_file);
-
-// A paused process is running, and a zombie is not.
-bool is_running(const ProcessIdentity& process);
 
 // Returns whether all processes have exited within timeout.
 bool wait_for_exit(std::span<const ProcessIdentity> processes, Duration timeout);

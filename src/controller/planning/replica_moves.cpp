@@ -224,6 +224,47 @@ Status check_remaining_nodes(const ClusterModel& model, const std::string& drain
   return {};
 }
 
+// A replica that a move has created reads its texts after it has copied them, so its report is recent.
+bool has_intact_texts(const ClusterModel& model, const ShardState& shard) {
+  return shard.has_serving_majority() &&
+         std::ranges::all_of(shard.route.replicas(), [&](const proto::ReplicaRoute& replica) {
+           const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
+           return status == nullptr ? replica.is_lost() : status->vectors().has_intact_texts();
+         });
+}
+
+// Returns the shards of which a dead node may have the last intact copy of a text, since it cannot hand it
+// over.
+std::vector<ShardId> list_unchecked_shards(const ClusterModel& model, const MemberState& state) {
+  const bool has_reported_all = state.stored_replica_count.value_or(SIZE_MAX) <= state.replicas.size();
+  std::vector<ShardId> shards;
+  for (const ShardState& shard : model.shards) {
+    if (shard.record && (!has_reported_all || state.replicas.contains(shard.get_id())) &&
+        !has_intact_texts(model, shard)) {
+      shards.push_back(shard.get_id());
+    }
+  }
+  return shards;
+}
+
+// Returns why a dead node that no shard names is still needed, or an empty string.
+std::string describe_unchecked_texts(const ClusterModel& model, const MemberState& state) {
+  if (state.member.is_alive() || state.is_lost()) {
+    return {};
+  }
+  for (const ShardId shard : list_unchecked_shards(model, state)) {
+    if (std::ranges::count(model.get_shard(shard).route.replicas(), state.member.name(),
+                           &proto::ReplicaRoute::node) == 0) {
+      return fmt::format(
+          "not every replica of shard {} has found its texts intact, and {} may have the last copy of one: "
+          "if "
+          "this persists, start the node, or remove it with --lost",
+          to_underlying(shard), state.member.name());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Decision plan_replica_moves(const ClusterModel& model, Duration rebuild_timeout) {
@@ -258,11 +299,10 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     if (const std::string& forked_node = shard.record->configuration().forked_node(); !forked_node.empty()) {
       nodes.insert(forked_node);
     }
-    // A moved replica is reported until it has handed over its texts. If it was the shard's only one, that
-    // report counts even after its node has stopped.
+    // A moved replica is reported until it has handed over its texts.
     for (const auto& [name, state] : model.members) {
       if (state.replicas.contains(shard.get_id()) && !state.is_lost() &&
-          (state.member.is_alive() || model.cluster.replica_count() == 1)) {
+          (state.member.is_alive() || !has_intact_texts(model, shard))) {
         nodes.insert(name);
       }
     }
@@ -271,12 +311,16 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     }
   }
   for (const auto& [name, state] : model.members) {
-    if (state.record && !state.is_lost() && (state.member.is_alive() || model.cluster.replica_count() == 1)) {
-      // A node that has not listed its replicas in this tenure is neither drained nor removed.
-      const bool needs_listing = state.record->is_draining() || !state.member.is_alive();
-      const size_t stored_count = state.stored_replica_count.value_or(needs_listing ? 1 : 0);
-      counts[name] = std::max(counts[name], stored_count);
+    if (!state.record || state.is_lost()) {
+      continue;
     }
+    // A node that has not listed its replicas in this tenure is neither drained nor removed.
+    const bool needs_listing = state.record->is_draining() || !state.member.is_alive();
+    size_t needed_count = state.stored_replica_count.value_or(needs_listing ? 1 : 0);
+    if (!state.member.is_alive()) {
+      needed_count = std::min(needed_count, list_unchecked_shards(model, state).size());
+    }
+    counts[name] = std::max(counts[name], needed_count);
   }
   return counts;
 }
@@ -314,7 +358,7 @@ std::string describe_blocked_drain(const ClusterModel& model, const std::string&
       }
     }
   }
-  return {};
+  return describe_unchecked_texts(model, model.members.at(node));
 }
 
 Result<Decision> plan_node_removal(const ClusterModel& model, const std::string& node) {
@@ -323,6 +367,9 @@ Result<Decision> plan_node_removal(const ClusterModel& model, const std::string&
       member != model.members.end() && member->second.member_record ? &member->second : model.find_node(node);
   DRIFTLESS_RETURN_IF_ERROR(state);
   if (const size_t replica_count = count_hosted_replicas(model)[node]; replica_count > 0) {
+    if (const std::string reason = describe_unchecked_texts(model, **state); !reason.empty()) {
+      return make_error(ErrorCode::kConflict, "{}", reason);
+    }
     return make_error(
         ErrorCode::kConflict,
         "{} still hosts {} replicas: drain it first, or add --lost if its disk is gone for good", node,

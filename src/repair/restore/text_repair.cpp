@@ -13,14 +13,18 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
-bool TextRepair::run_step() {
+bool TextRepair::run_step(bool is_scrubbed) {
   const MutexLock lock(mutex_, std::try_to_lock);
   if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_)) {
     return false;
   }
+  if (next_version_ == 0) {
+    is_pass_complete_ = is_scrubbed;
+  }
   const std::vector<Version> damaged_versions = replica_.store->list_damaged_texts(next_version_);
   if (damaged_versions.empty()) {
     next_version_ = 0;
+    replica_.has_intact_texts = is_pass_complete_;
     return false;
   }
   next_version_ = damaged_versions.back() + 1;
@@ -36,6 +40,7 @@ bool TextRepair::run_step() {
   }
   if (!unrepaired || !unrepaired->empty()) {
     next_pass_time_ = Clock::now() + kRetryDelay;
+    replica_.has_intact_texts = is_pass_complete_ = false;
   }
   return true;
 }

@@ -15,8 +15,9 @@ class TextRepair {
  public:
   explicit TextRepair(ReplicaContext& replica) : replica_(replica) {}
 
-  // Repairs the damaged texts of one pack. Returns false if none is due.
-  bool run_step();
+  // Repairs the damaged texts of one pack. Returns false if none is due. is_scrubbed says that all texts
+  // have been reread, so that a pass without an unrepaired one sets ReplicaContext::has_intact_texts.
+  bool run_step(bool is_scrubbed);
 
  private:
   // Returns the live versions that no replica has supplied.
@@ -29,6 +30,8 @@ class TextRepair {
   // A pass visits the damaged packs in ascending order, so one without a copy does not block the others.
   Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
   TimePoint next_pass_time_ GUARDED_BY(mutex_);
+  // Whether this pass began after the scrub, and has repaired every live text so far.
+  bool is_pass_complete_ GUARDED_BY(mutex_) = false;
   // The first unrepaired version of each pack that has been logged.
   std::set<Version> logged_versions_ GUARDED_BY(mutex_);
 };

@@ -12,6 +12,9 @@ bool TextScrubber::run_step() {
   }
   if (const Result<Version> next_version = replica_.store->check_texts(next_version_, kStepTextCount)) {
     next_version_ = *next_version;
+    if (next_version_ == 0) {
+      has_finished_pass_ = true;
+    }
   } else {
     replica_.report_source_damage(next_version.error());
   }

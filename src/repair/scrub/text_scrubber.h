@@ -17,9 +17,11 @@ class TextScrubber {
 
   // Checks the next kStepTextCount versions. Returns false if none is due.
   bool run_step();
+  bool has_finished_pass() const { return has_finished_pass_; }
 
  private:
   ReplicaContext& replica_;
+  std::atomic<bool> has_finished_pass_ = false;
   Mutex mutex_;
   TimePoint next_pass_time_ GUARDED_BY(mutex_);
   Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.

@@ -105,6 +105,7 @@ class ReplicaContext {
   const ShardId shard;
   std::shared_ptr<ShardStore> store;
   VectorReplicaHooks hooks;
+  std::atomic<bool> has_intact_texts = false;  // See VectorReport.
 
  private:
   mutable Mutex mutex_;

@@ -107,6 +107,7 @@ void VectorReplica::release_snapshots(LogPosition end_position) const {
 
 proto::VectorReport VectorReplica::get_report() const {
   proto::VectorReport report;
+  report.set_has_intact_texts(context_->has_intact_texts);
   for (const auto& space : list_spaces()) {
     space->get_published().add_to_report(report);
   }

@@ -68,12 +68,13 @@ inline Key make_version_key(ShardId shard, Version version) {
 }
 
 // The rows of Table::kNode: the identity, the erasure schedule, and for each shard one of two values. A
-// disputed shard and an unconfirmed copy each have a further, empty row.
+// disputed shard and an unconfirmed copy each have a further, empty row, and a shard may have a ReplicaOwner.
 inline constexpr std::string_view kIdentityKey = "identity";
 inline constexpr std::string_view kErasureKey = "erasure";
 inline constexpr std::string_view kShardListPrefix = "shard";
 inline constexpr std::string_view kDisputePrefix = "disputed";
 inline constexpr std::string_view kUnconfirmedCopyPrefix = "unconfirmed";
+inline constexpr std::string_view kOwnerPrefix = "owner";
 inline constexpr std::string_view kShardComplete = "complete";
 inline constexpr std::string_view kShardInstalling = "installing";
 

@@ -30,6 +30,7 @@ inline proto::MemberReport make_ideal_report(const ClusterView& view, const std:
     }
     proto::ReplicaStatus& status = *report.add_replicas();
     status.set_passage_count(10);
+    status.mutable_vectors()->set_has_intact_texts(true);
     add_verified_spaces(view.settings.spaces(), *status.mutable_vectors()->mutable_spaces());
     proto::ReplicaReport& log = *status.mutable_log();
     log.set_shard(to_underlying(shard));

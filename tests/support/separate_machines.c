@@ -1,0 +1,28 @@
+// Preloaded into a process, so that it seems to run alone on a machine.
+//
+// Its PID namespace has a name of its own. With CLONED_BLOCK_DEVICES set, all files also have the same birth
+// time, as the directories on a clone of a block device keep theirs.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+ssize_t readlink(const char* path, char* buffer, size_t size) {
+  if (strcmp(path, "/proc/self/ns/pid") == 0) {
+    return snprintf(buffer, size, "pid:[%d]", getpid());
+  }
+  const __typeof__(&readlink) call_original = dlsym(RTLD_NEXT, "readlink");
+  return call_original(path, buffer, size);
+}
+
+int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
+  const __typeof__(&statx) call_original = dlsym(RTLD_NEXT, "statx");
+  const int result = call_original(directory, path, flags, mask, status);
+  if (result == 0 && getenv("CLONED_BLOCK_DEVICES") != NULL) {
+    status->stx_btime = (struct statx_timestamp){.tv_sec = 1};
+  }
+  return result;
+}
