@@ -38,10 +38,35 @@ load average of the 32 cores was 12 to 27:
 **Cost.** [repair-throttle.md](repair-throttle.md) measured a p99 of 24 to 32 ms during a repair at nice 10, and 10 to 14 ms in the idle class. A
 starved gateway takes longer to notice a dead node.
 
-**Still open.** The failed run under saturation had one partial answer. Its nodes shared one core at nice 19 with busy processes, so the likely cause
-is that they were silent for a second. A gateway cannot tell that from a frozen machine. Asking the controller would not help, because it also
-judges by silence, and a longer timeout only moves the limit while it lengthens the 429s after a real failure. Neither was built.
-Waiting until each search's own deadline was rejected too: with one frozen machine, every search would take its whole timeout.
+## Starved nodes
 
-**Test.** `tests/search/test_healthy_shards.py`, with an expected failure for a starved node. `tests/unit/search/coordinator_test.cpp` has the pause and
+The failed run under saturation had one partial answer. The first verdict was that a gateway cannot tell a starved node from a frozen one, and that the
+controller cannot either, because it also judges by silence. The second half was wrong.
+
+The script starves the gateway too, which hid most of the bug, because a gateway does not count its own stalls. With only the three nodes at nice 19,
+beside three to eight busy processes on their core, **1,951 of 2,295 searches were partial**, and those that were inspected lacked all 24 shards. The controller
+missed no heartbeat meanwhile. The kernel shares a core between threads, so the thread that serves every request waited for seconds, and the one that sends
+five heartbeats a second did not.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout for silence | Not built. It only moves the limit, and lengthens the 429s after a real failure. |
+| Wait until each search's deadline | Not built. With one frozen machine, every search would take its whole timeout. |
+| Count silence only once the controller has declared the node dead | Not built. While the controller still hears nodes that are cut off from each other or from a gateway, every search would get a 429. |
+| **The node reports that its request thread is late** | Chosen. A paused or partitioned node reports no such thing, so it is left out as soon as before. |
+
+Each heartbeat posts a probe to the request thread. If one has waited for 150 ms, the node's replicas report `is_node_overloaded` for 5 s, and the
+controller copies that into the routes. A gateway answers 429 instead of leaving such a shard out as `unreachable`, unless it has no controller, or the
+controller reports that the shard cannot answer. A probe that has waited for 20 s means a hung thread, and no longer counts. With this, the same
+experiment gave **no partial answer in 2,300 searches**, all of which got a 429.
+
+**Cost.** If a request thread hangs while the heartbeats go on, and its shard has no other majority, searches get a 429 for 25 s before they become
+partial. A shard whose replicas are cut off gets a 429 while one of their nodes is overloaded. Each change of the report changes the routes.
+
+**Still open.** A node that cannot even send a heartbeat does exactly what a paused one does, and G4 and G5 require leaving that one out after a second.
+So no fix can serve both. The report also needs an active controller.
+
+**Test.** `tests/search/test_healthy_shards.py`, with a strict expected failure for a node without any processor time.
+`test_starved_node_is_not_left_out` got only partial answers in all three cases before the fix. `tests/unit/node/loop_monitor_test.cpp` has the limits.
+`tests/unit/search/coordinator_test.cpp` has the pause and
 the added replica, and `tests/unit/gateway/search_test.cpp` the end of a move. The workers' stall is random, so a test checks their class.

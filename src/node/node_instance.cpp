@@ -123,7 +123,9 @@ ControlClientOptions NodeInstance::make_control_options() {
 proto::MemberReport NodeInstance::collect_report() {
   proto::MemberReport report;
   host_.collect_statuses(report);
+  const bool is_overloaded = loop_monitor_.detect_overload(Clock::now());
   for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+    status.set_is_node_overloaded(is_overloaded);
     const ReplicaDataPointer data = host_.find_data(ShardId{status.log().shard()});
     status.set_has_unfinished_restore(data && !data->check_restore_finished());
   }

@@ -5,6 +5,7 @@
 #include "membership/control_client.h"
 #include "node/erasure_service.h"
 #include "node/export_service.h"
+#include "node/loop_monitor.h"
 #include "node/node_options.h"
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
@@ -30,6 +31,7 @@ class NodeInstance {
   const NodeOptions options_;
   PauseMonitor pause_monitor_;  // Used on the loop's thread.
   EventLoop loop_{"node-loop"};
+  LoopMonitor loop_monitor_{loop_};  // Used on the thread of control_.
   RpcServer server_;
   ControlClient control_;
   ScanEngine scan_engine_;

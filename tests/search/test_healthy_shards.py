@@ -10,6 +10,7 @@ from threading import Event
 
 import pytest
 from support.client import Client
+from support.preload import preload_library
 from support.waiting import wait_until
 
 # Each passage has the phrase's words, so each one is read.
@@ -66,22 +67,71 @@ def test_overload_does_not_make_a_phrase_search_invalid(start_cluster):
 
 
 @pytest.mark.xfail(
-    reason="the time ends before a node knows how many texts it has to read; depends on timing"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="the time ends before a node knows how many texts it has to read",
 )
 def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
     cluster = start_cluster(shards=1, replicas=1)
     load_leases(cluster, 50_000)
-    cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 1}).expect_error(400)
+    response = cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 1})
+    if response.status == 429:
+        pytest.fail("expected status 400, got 429")
+    response.expect_error(400)
 
 
-@pytest.mark.xfail(reason="a second without processor time looks like a failure; depends on timing")
-def test_starved_node_is_not_left_out(start_cluster):
+@pytest.fixture
+def starve_nodes(tmp_path, monkeypatch):
+    """starve_nodes(cluster, names) returns the path of a file whose removal ends the starvation."""
+
+    def starve(cluster, names):
+        starvation_path = tmp_path / "starvation"
+        cluster.kill_processes(*names)
+        monkeypatch.setenv("STARVATION_PATH", str(starvation_path))
+        preload_library(monkeypatch, Path(__file__).with_name("starved_loop.c"), tmp_path)
+        cluster.start_processes(*names)
+        cluster.wait_until_verified()
+        starvation_path.touch()
+        time.sleep(2)  # On a busy machine, the report can take longer than a search's second of silence.
+        return starvation_path
+
+    return starve
+
+
+@pytest.mark.parametrize(("replica_count", "starved_count"), [(1, 1), (3, 2), (3, 3)])
+def test_starved_node_is_not_left_out(start_cluster, starve_nodes, replica_count, starved_count):
+    """With two starved nodes of three, the third refuses because no peer confirms its fences."""
+    cluster = start_cluster(replicas=replica_count)
+    starvation_path = starve_nodes(cluster, cluster.list_names("node")[:starved_count])
+    with run_searches(cluster, {"query": "rent", "timeout_ms": 2000}, 4) as outcomes:
+        time.sleep(4)
+    starvation_path.unlink()
+    assert 429 in outcomes and set(outcomes) <= {200, 429}, Counter(outcomes)
+    cluster.wait_for_full_answers()
+
+
+@pytest.mark.parametrize("has_controller", [True, False])
+def test_starved_node_is_left_out_once_it_has_failed(start_cluster, starve_nodes, has_controller):
     cluster = start_cluster(replicas=1)
+    starve_nodes(cluster, ["node-0"])
+    cluster.kill_processes(*([] if has_controller else cluster.list_names("controller")), "node-0")
+    with run_searches(cluster, {"query": "rent"}, 1) as outcomes:
+        wait_until(lambda: "partial" in outcomes, "an answer is partial")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a node that cannot even send a heartbeat looks like a failed one",
+)
+def test_node_without_any_processor_time_is_not_left_out(start_cluster):
+    cluster = start_cluster(replicas=1)
+    cluster.pause_processes("node-0")
+    cluster.wait_for_state(lambda state: not all(node["alive"] for node in state["nodes"]), "node-0 is dead")
     with run_searches(cluster, {"query": "rent", "timeout_ms": 10_000}, 1) as outcomes:
-        cluster.pause_processes("node-0")
-        time.sleep(1.5)
-        cluster.resume_processes("node-0")
-    assert "partial" not in outcomes
+        wait_until(lambda: "partial" in outcomes or len(outcomes) >= 3, "three searches have ended")
+    if "partial" in outcomes:
+        pytest.fail("a shard of node-0 was left out")
 
 
 def test_no_thread_of_a_node_is_in_the_idle_class(start_cluster):

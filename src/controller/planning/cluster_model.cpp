@@ -128,6 +128,7 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     if (status == nullptr) {
       continue;
     }
+    replica.set_is_node_overloaded(replica.is_reachable() && status->is_node_overloaded());
     const auto* report = find_space_report(status->vectors().spaces(), cluster.spaces().active().space());
     replica.set_measured_space(report == nullptr ? 0 : report->measured_space());
     replica.set_is_serving(is_serving_member(configuration, node, status->log().incarnation()));

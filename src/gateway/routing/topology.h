@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "membership/cluster_view.h"
@@ -17,6 +18,8 @@ struct Topology : RouteTable {
   std::vector<SpaceId> write_spaces;
   std::vector<std::string> controller_addresses;  // Of the live ones.
   size_t gateway_count = 0;                       // Likewise.
+  // The controller is connected, and reports that these can answer and have a replica on an overloaded node.
+  std::set<ShardId> overloaded_shards;
 };
 
 using TopologyPointer = std::shared_ptr<const Topology>;

@@ -109,6 +109,10 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
     add_shard(*topology, route, node_indexes);
     if (is_controller_connected) {
       topology->shards.back().expected_exclusion = predict_exclusion(route);
+      if (!topology->shards.back().expected_exclusion &&
+          std::ranges::any_of(route.replicas(), &proto::ReplicaRoute::is_node_overloaded)) {
+        topology->overloaded_shards.insert(ShardId{route.shard()});
+      }
     }
   }
   topology->summarize_shards();

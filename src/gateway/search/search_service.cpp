@@ -59,6 +59,19 @@ bool excludes_moving_shard(const SearchAnswer& answer, const RouteTable& routes,
   });
 }
 
+// An overloaded node is as silent as a failed one, and confirms no fence of its peers. Its report may be
+// newer than the search, so topology is the current one.
+Status check_unreachable_shards(const SearchAnswer& answer, const Topology& topology) {
+  for (const ShardExclusion& exclusion : answer.excluded) {
+    if (exclusion.reason == proto::EXCLUSION_UNREACHABLE &&
+        topology.overloaded_shards.contains(exclusion.shard)) {
+      return make_error(ErrorCode::kOverloaded, "a node of shard {} is too overloaded to answer",
+                        to_underlying(exclusion.shard));
+    }
+  }
+  return {};
+}
+
 Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
   if (request.cursor) {
     std::ranges::copy(request.cursor->excluded, std::back_inserter(answer.excluded));
@@ -153,13 +166,16 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
   }
   observe_search_times(result->times, /*is_aggregator=*/false);
   SearchAnswer& answer = result->answer;
-  // After an upgrade, shards retire the space that this attempt ran in.
-  if (!answer.excluded.empty() &&
-      context_.topology_source.get_topology().value()->search_space != job.space) {
-    co_return make_error(ErrorCode::kSpaceMismatch, "the active space changed during the search");
-  }
   Status status;
-  if (!result->is_confirmed) {
+  if (!answer.excluded.empty()) {
+    const TopologyPointer topology = context_.topology_source.get_topology().value();
+    // After an upgrade, shards retire the space that this attempt ran in.
+    if (topology->search_space != job.space) {
+      co_return make_error(ErrorCode::kSpaceMismatch, "the active space changed during the search");
+    }
+    status = check_unreachable_shards(answer, *topology);
+  }
+  if (status && !result->is_confirmed) {
     status = co_await confirm_vector(job);
   }
   if (status) {
