@@ -17,4 +17,5 @@ The splitter stores a page label beside a form feed as a margin ([bug 31.1](bug-
 **Cost.** One more pass over each candidate that is not ASCII, which was not timed. `№ 123` as a phrase no longer requires or finds `No. 123`
 after another word. A document that a release stored must be loaded again for the label.
 
-**Test.** `test_count_follows_the_phrase_rules` in `tests/search/test_phrase_rules.py`.
+**Test.** `test_count_follows_the_phrase_rules` in `tests/search/test_phrase_rules.py`, and
+`a_passage_has_the_terms_of_the_words_beside_a_symbol` in `tests/unit/embedding/required_terms_test.cpp`.

@@ -27,10 +27,29 @@ bool is_letter_symbol(const CharacterTable& characters, int32_t code_point) {
          });
 }
 
-bool continues_word(int32_t code_point) {
-  const utf8proc_category_t category = utf8proc_category(code_point);
-  return (category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_ME) ||
-         category == UTF8PROC_CATEGORY_CF;
+std::span<const uint32_t> find_replacement(const CharacterTable& characters, int32_t code_point) {
+  return characters.get_class(code_point) == CharacterClass::kReplaced
+             ? characters.get_replacement(code_point)
+             : std::span<const uint32_t>();
+}
+
+bool is_optional_hyphen(uint32_t part) {
+  return CharacterTable::decode_code_point(part) == CharacterTable::kOptionalHyphen;
+}
+
+// True for a letter, and for a character that the normalization drops.
+bool continues_word(const CharacterTable& characters, int32_t code_point) {
+  if (code_point >= ' ' && code_point < 0x80) {
+    return absl::ascii_isalpha(code_point);
+  }
+  if (characters.get_class(code_point) != CharacterClass::kReplaced) {
+    return characters.get_class(code_point) == CharacterClass::kWord;
+  }
+  const std::span<const uint32_t> parts = characters.get_replacement(code_point);
+  return parts.empty() || std::ranges::any_of(parts, [](uint32_t part) {
+           return is_optional_hyphen(part) || (CharacterTable::decode_class(part) == CharacterClass::kWord &&
+                                               CharacterTable::decode_code_point(part) > '9');
+         });
 }
 
 }  // namespace
@@ -48,15 +67,19 @@ std::optional<std::string> mask_letter_symbols(std::string_view text) {
     if (is_letter_symbol(characters, code_point)) {
       std::string_view after = rest;
       // A model joins a currency sign to adjacent letters, so the index has no term for those alone.
-      const bool is_in_word =
-          utf8proc_category(code_point) == UTF8PROC_CATEGORY_SC &&
-          (continues_word(previous) || (!after.empty() && continues_word(consume_code_point(after))));
+      const bool is_in_word = utf8proc_category(code_point) == UTF8PROC_CATEGORY_SC &&
+                              (continues_word(characters, previous) ||
+                               (!after.empty() && continues_word(characters, consume_code_point(after))));
       if (!is_in_word) {
         std::string& output = masked ? *masked : masked.emplace(text);
         std::fill(output.begin() + offset, output.end() - rest.size(), '*');
       }
     }
-    previous = code_point;
+    // An optional hyphen drops the white space after it.
+    if (code_point > ' ' || !absl::ascii_isspace(code_point) ||
+        std::ranges::none_of(find_replacement(characters, previous), is_optional_hyphen)) {
+      previous = code_point;
+    }
   }
   return masked;
 }

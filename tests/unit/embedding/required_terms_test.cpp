@@ -73,24 +73,28 @@ std::vector<std::string> list_matching_words(std::string_view text) {
   return matches;
 }
 
-void expect_that_passages_have_the_terms_of_their_words(const ModelBundlePointer& model) {
+// Expects that each text has the terms that its words require.
+size_t count_checked_terms(const ModelBundlePointer& model, std::span<const std::string> texts) {
   const Embedder embedder(model);
   size_t term_count = 0;
-  for (const std::string& text : generate_texts(2000, 2)) {
+  for (const std::string_view text : texts) {
     CellPassage passage;
-    const std::array<std::string_view, 1> texts{text};
-    ASSERT_TRUE(decode_cell_passage(embedder.embed_passages(texts)[0], *model->get_scorer()->find_cell_axes(),
-                                    passage));
+    EXPECT_TRUE(decode_cell_passage(embedder.embed_passages({&text, 1})[0],
+                                    *model->get_scorer()->find_cell_axes(), passage));
     for (const std::string& word : list_matching_words(text)) {
       const TermClauses clauses = find_required_terms(embedder, word).value();
       for (const std::vector<TermKey>& clause : clauses) {
-        ASSERT_TRUE(std::ranges::find_first_of(clause, passage.terms) != clause.end())
+        EXPECT_TRUE(std::ranges::find_first_of(clause, passage.terms) != clause.end())
             << word << " in " << text;
         ++term_count;
       }
     }
   }
-  EXPECT_GT(term_count, 2000);
+  return term_count;
+}
+
+void expect_that_passages_have_the_terms_of_their_words(const ModelBundlePointer& model) {
+  EXPECT_GT(count_checked_terms(model, generate_texts(2000, 2)), 2000);
 }
 
 TEST(RequiredTermsTest, a_passage_has_the_terms_of_its_words_under_an_unfitted_model) {
@@ -101,6 +105,20 @@ TEST(RequiredTermsTest, a_passage_has_the_terms_of_its_words_under_a_fitted_mode
   const std::vector<std::string> texts = generate_texts(2000, 1);
   const std::vector<std::string_view> views(texts.begin(), texts.end());
   expect_that_passages_have_the_terms_of_their_words(fit_model(views, {.format_version = 3}));
+}
+
+TEST(RequiredTermsTest, a_passage_has_the_terms_of_the_words_beside_a_symbol) {
+  constexpr std::array kParts{"",       " ",      "5",         "-\n",  "\u20a8",
+                              "\u2116", "\u00a8", "\u00ad \n", "\x02", "\u0301"};
+  std::vector<std::string> texts;
+  for (const std::string_view symbol : {"\u20a8", "\ufdfc", "\u2116", "\u337f"}) {
+    for (const std::string_view before : kParts) {
+      for (const std::string_view after : kParts) {
+        texts.push_back(fmt::format("tenant{}{}{}landlord", before, symbol, after));
+      }
+    }
+  }
+  EXPECT_GT(count_checked_terms(create_seeded_model(1, 3), texts), texts.size());
 }
 
 TEST(RequiredTermsTest, a_tokenizer_with_a_flipped_bit_gives_no_terms) {
