@@ -1,6 +1,7 @@
 # Bug 30.6: the move to internal TLS dropped edited arguments
 
-**Found by** a reader of the code (a model), and reproduced on real processes by its fixer (a model).
+**Found by** a reader of the code (a model), and reproduced on real processes by its fixer (a model). An independent tester of the operator's
+tools (a model) found it too, as bug 26.6, where an erasure then missed a node's edited data directory.
 
 **How it showed.** The first `cluster up` on a cluster of an earlier release silently discarded every edit of an `argv` in `cluster.json`,
 although no option had changed. `cluster up --insecure` did so too.

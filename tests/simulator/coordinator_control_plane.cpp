@@ -103,6 +103,7 @@ class CoordinatorControlPlane : public ControlPlane {
     return [this, records = records_, desired_nodes = desired_nodes_,
             configuration = cluster_.get_configuration()] {
       records_ = records;
+      declared_nodes_.clear();
       desired_nodes_ = desired_nodes;
       cluster_.restore_configuration(configuration);
       ++leader_tenure_;
@@ -116,6 +117,7 @@ class CoordinatorControlPlane : public ControlPlane {
       if (record.node().name() == node) {
         record.mutable_node()->set_is_lost(true);
         record_lost_replica(*record.mutable_node(), cluster_.get_configuration());
+        declared_nodes_.insert(node);
         end_tenure();
       }
     }
@@ -245,6 +247,9 @@ class CoordinatorControlPlane : public ControlPlane {
     records.reserve(records_.size());
     for (const auto& [key, record] : records_) {
       records.push_back(record);
+      if (declared_nodes_.contains(record.node().name())) {
+        records.back().mutable_node()->set_lost_tenure(leader_tenure_ + 1);
+      }
     }
     const CoordinatorOptions options{.initial_node_count = cluster_.get_options().initial_node_count.value_or(
                                          cluster_.get_node_names().size()),
@@ -342,6 +347,8 @@ class CoordinatorControlPlane : public ControlPlane {
   std::map<std::string, Agent> agents_;
   std::map<std::string, ClusterView> durable_views_;
   SimulatedTime clock_offset_{};
+  // The operator gives these declarations again in each tenure while they last, but not after a restore.
+  std::set<std::string> declared_nodes_;
 
   // The state of etcd.
   std::map<std::string, proto::StoredRecord> records_;

@@ -32,6 +32,24 @@ TEST_F(EtcdRestore, empty_node_and_outdated_node_are_no_majority) {
   expect_recovery_with({"x"});
 }
 
+TEST_F(EtcdRestore, revived_declaration_does_not_replace_a_report) {
+  start_cluster({.has_coordinator = true});
+  get_node("a").kill_process();
+  evict_all_but({"b", "c"});
+  cluster->declare_lost("a");
+  cluster->run_for(seconds(4));  // The next tenure confirms the configuration.
+  const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+  get_node("b").kill_process();
+  cluster->replace_disk("a", {});
+  get_node("a").start_process();
+  wait_for_serving_nodes({"a", "c"});
+  cluster->run_for(seconds(1));
+  ASSERT_TRUE(write_to_primary("x"));
+  cluster->replace_disk("c", {});
+  expect_no_service_with({"b", "c"}, restore_etcd);
+  expect_recovery_with({"x"});
+}
+
 TEST_F(EtcdRestore, node_that_was_declared_lost_keeps_the_writes_that_a_running_survivor_lacks) {
   start_cluster({.has_coordinator = true, .replica = {.min_retained_bytes = 0}});
   const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();

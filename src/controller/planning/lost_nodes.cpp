@@ -23,12 +23,16 @@ Decision plan_lost_flag(const MemberState& state, bool is_lost) {
   proto::NodeRecord& record = *decision.written.emplace_back().mutable_node() = *state.record;
   record.set_is_lost(is_lost);
   record.clear_lost_incarnations();
+  record.clear_lost_epochs();
   return decision;
 }
 
 }  // namespace
 
-void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguration& configuration) {
+void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguration& configuration,
+                         Epoch max_known_epoch) {
+  (*node.mutable_lost_epochs())[configuration.shard()] =
+      std::max(configuration.epoch(), to_underlying(max_known_epoch));
   for (const MemberList* members : {&configuration.members(), &configuration.activated().members()}) {
     if (const proto::ShardMember* member = find_member(*members, node.name())) {
       node.add_lost_incarnations(member->incarnation());
@@ -36,10 +40,23 @@ void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguratio
   }
 }
 
-bool is_replica_lost(const proto::NodeRecord& node, const proto::ShardConfiguration& configuration) {
+bool is_replica_lost(const proto::NodeRecord& node, const proto::ShardConfiguration& configuration,
+                     LogPoint applied_point) {
+  // A restore of etcd can hide that the node has rejoined. Its forked log shows it, and then the shard's
+  // halt.
+  if (const auto epoch = node.lost_epochs().find(configuration.shard());
+      epoch != node.lost_epochs().end() &&
+      ((is_forked(configuration, applied_point) && applied_point.epoch > Epoch{epoch->second}) ||
+       (configuration.forked_node() == node.name() && configuration.epoch() > epoch->second))) {
+    return false;
+  }
   const proto::ShardMember* member = find_member(configuration.activated().members(), node.name());
   return node.is_lost() && (member == nullptr || member->incarnation() == 0 ||
                             std::ranges::count(node.lost_incarnations(), member->incarnation()) != 0);
+}
+
+bool is_loss_confirmed(const ClusterModel& model, const MemberState& state) {
+  return state.is_lost() && state.record->lost_tenure() == model.tenure;
 }
 
 Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& node) {
@@ -58,9 +75,12 @@ Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& no
                       node);
   }
   Decision decision = plan_lost_flag(**state, true);
+  proto::NodeRecord& record = *decision.written.front().mutable_node();
+  record.set_lost_tenure(model.tenure);
+  record.set_lost_time_ns(model.observed_time / std::chrono::nanoseconds(1));
   for (const ShardState& shard : model.shards) {
     if (shard.record) {
-      record_lost_replica(*decision.written.front().mutable_node(), shard.record->configuration());
+      record_lost_replica(record, shard.record->configuration(), shard.max_reported_epoch);
     }
   }
   return decision;
@@ -73,6 +93,12 @@ Decision plan_lost_node_cleanup(const ClusterModel& model) {
     }
     if (has_caught_up(model, state)) {
       return plan_lost_flag(state, false);
+    }
+    // A process that has run since the declaration has a disk that an erasure must reach.
+    if (!is_loss_confirmed(model, state) ||
+        (state.sequence > 0 &&
+         state.last_heartbeat_time >= std::chrono::nanoseconds(state.record->lost_time_ns()))) {
+      continue;
     }
     if (Result<Decision> removal = plan_node_removal(model, name)) {
       return std::move(*removal);

@@ -19,7 +19,10 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
       .dropped_commit = shard.dropped_commit};
   for (const std::string& node : shard.subscribers) {
     const MemberState& state = model.members.at(node);
-    if (state.record && is_replica_lost(*state.record, shard.record->configuration())) {
+    const auto report = reports.find(node);
+    if (state.record &&
+        is_replica_lost(*state.record, shard.record->configuration(),
+                        report == reports.end() ? LogPoint{} : decode_log_point(report->second.applied()))) {
       evidence.lost_nodes.push_back(node);
     }
     evidence.has_corrupt_member |= state.has_corrupt_database && !reports.contains(node) &&
@@ -28,11 +31,20 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
   return evidence;
 }
 
-ShardPlan plan_with_evidence(const ShardState& shard, const ReplicaReports& reports,
-                             const ShardEvidence& evidence) {
-  std::string reason = check_unconfirmed_configuration(shard, evidence.lost_nodes);
+// Plans as if the operator had just declared assumed_lost_nodes lost.
+ShardPlan plan_with_evidence(const ClusterModel& model, const ShardState& shard,
+                             const ReplicaReports& reports,
+                             const std::vector<std::string>& assumed_lost_nodes) {
+  ShardEvidence evidence = collect_evidence(model, shard, reports);
+  // An unconfirmed declaration counts only once the reports have shown that the configuration is current.
+  std::vector<std::string> confirmed_nodes = assumed_lost_nodes;
+  std::ranges::copy_if(
+      evidence.lost_nodes, std::back_inserter(confirmed_nodes),
+      [&](const std::string& node) { return is_loss_confirmed(model, model.members.at(node)); });
+  evidence.lost_nodes.insert(evidence.lost_nodes.end(), assumed_lost_nodes.begin(), assumed_lost_nodes.end());
+  std::string reason = check_unconfirmed_configuration(shard, confirmed_nodes);
   if (reason.empty()) {
-    reason = check_stale_configuration(shard, reports, evidence.lost_nodes);
+    reason = check_stale_configuration(shard, reports, confirmed_nodes);
   }
   if (!reason.empty()) {
     return {.reason = std::move(reason)};
@@ -56,7 +68,7 @@ ReplicaReports collect_replica_reports(const ClusterModel& model, const ShardSta
 
 ShardPlan plan_shard_configuration(const ClusterModel& model, const ShardState& shard,
                                    const ReplicaReports& reports) {
-  return plan_with_evidence(shard, reports, collect_evidence(model, shard, reports));
+  return plan_with_evidence(model, shard, reports, {});
 }
 
 std::string check_recovery_witnesses(const ClusterModel& model, const ShardState& shard,
@@ -81,9 +93,7 @@ std::string check_recovery_witnesses(const ClusterModel& model, const ShardState
 std::vector<std::string> list_awaited_nodes(const ClusterModel& model, const ShardState& shard,
                                             const ReplicaReports& reports) {
   const auto ends_wait = [&](const std::vector<std::string>& nodes) {
-    ShardEvidence evidence = collect_evidence(model, shard, reports);
-    evidence.lost_nodes.insert(evidence.lost_nodes.end(), nodes.begin(), nodes.end());
-    return plan_with_evidence(shard, reports, evidence).configuration.has_value();
+    return plan_with_evidence(model, shard, reports, nodes).configuration.has_value();
   };
   std::vector<std::string> nodes;
   std::ranges::copy_if(shard.subscribers, std::back_inserter(nodes), [&](const std::string& node) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/planning/lost_nodes.h"
 #include "controller/planning/restore_recovery.h"
 #include "replication/configuration.h"
 
@@ -43,7 +44,7 @@ Status check_spaces_confirmed(const ClusterModel& model) {
       }
       const auto found = model.members.find(member.node());
       if (found == model.members.end() || found->second.sequence == 0) {
-        is_voter_awaited |= found == model.members.end() || !found->second.is_lost();
+        is_voter_awaited |= found == model.members.end() || !is_loss_confirmed(model, found->second);
         continue;
       }
       ++report_count;

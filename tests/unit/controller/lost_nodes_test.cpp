@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/controller/coordinator_harness.h"
+
 #include "replication/planner.h"
 
 namespace driftless {
@@ -27,6 +29,28 @@ TEST(LostNodesTest, declaration_ends_for_a_shard_when_it_activates_a_new_incarna
   EXPECT_TRUE(is_replica_lost(node, configuration));
   activate_epoch();
   EXPECT_FALSE(is_replica_lost(node, configuration));
+}
+
+TEST(LostNodesTest, keeps_node_that_has_run_since_its_declaration) {
+  using namespace std::chrono_literals;
+  CoordinatorHarness cluster(2, 3, 3);
+  cluster.run_for(2s);
+  cluster.members["node-0"].is_running = false;
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.run_command(plan_node_loss, "node-0"), "");
+  // It crashes before it has caught up.
+  cluster.start_member("node-0");
+  cluster.members["node-0"].edit_report = [](proto::MemberReport& report) { report.clear_replicas(); };
+  cluster.run_for(1s);
+  cluster.members["node-0"].is_running = false;
+  cluster.start_member("node-3");
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.get_state().at_pointer("/nodes/0/replica_count"), 0);
+  EXPECT_TRUE(cluster.records.contains("/driftless/state/nodes/node-0"));
+
+  ASSERT_EQ(cluster.run_command(plan_node_loss, "node-0"), "");
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.records.contains("/driftless/state/nodes/node-0"));
 }
 
 }  // namespace

@@ -1,0 +1,89 @@
+"""A `--lost` declaration ends when its node starts, even if that node crashes or etcd is restored."""
+
+import pytest
+from support.erasure import assert_erasure_awaits
+from support.recovery import (
+    assert_passage_ids,
+    assert_shards_wait,
+    copy_disks,
+    erase_disks,
+    kill_all_processes,
+    restore_disks,
+    restore_etcd_snapshot,
+    run_unblock_command,
+    wait_for_blocked_shards,
+    write_passages,
+)
+from support.waiting import wait_until
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    """node-0 has lost its disk and is declared lost. tmp_path has a snapshot of etcd from that time."""
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    cluster.kill_processes("node-0")
+    erase_disks(cluster, ["node-0"])
+    write_passages(cluster, "old")
+    wait_until(lambda: declare_lost(cluster, "node-0"), "node-0 is declared lost")
+    copy_disks(cluster, tmp_path, ["etcd-0"])
+    return cluster
+
+
+def declare_lost(cluster, name):
+    return cluster.client.send_request("DELETE", f"/v1/nodes/{name}?lost=true").status == 200
+
+
+def restart_after_outage(cluster, snapshot_directory, names):
+    erase_disks(cluster, ["controller-0", "gateway-0"])
+    restore_etcd_snapshot(cluster, snapshot_directory)
+    cluster.start_processes("etcd-0", "controller-0", "gateway-0", *names)
+
+
+def test_shard_waits_for_a_node_whose_declaration_a_restore_has_revived(cluster, tmp_path):
+    cluster.kill_processes("node-1")
+    cluster.start_processes("node-0")
+    wait_until(lambda: "in sync again" in cluster.read_log("controller-0"), "the declaration ends")
+    expected_ids = write_passages(cluster, "old") | write_passages(cluster, "new")
+    kill_all_processes(cluster)
+    erase_disks(cluster, ["node-2"])
+    restart_after_outage(cluster, tmp_path / "etcd-0", ["node-1", "node-2"])
+    assert_shards_wait(cluster, expected_ids, "[node-0] have not reported")
+    wait_for_blocked_shards(cluster, "unblock_command", "node-0")
+    cluster.start_processes("node-0")
+    assert_passage_ids(cluster, expected_ids)
+
+
+def test_repeated_declaration_ends_the_wait(cluster):
+    expected_ids = write_passages(cluster, "old")
+    cluster.kill_processes("controller-0", "node-1")
+    cluster.start_processes("controller-0")
+    run_unblock_command(cluster, "node-0", "node-1")
+    assert_passage_ids(cluster, expected_ids)
+
+
+def test_revived_declaration_gives_up_no_later_write(cluster, tmp_path):
+    copy_disks(cluster, tmp_path, ["node-1", "node-2"])
+    cluster.start_processes("node-0")
+    cluster.wait_until_verified()
+    write_passages(cluster, "new")
+    kill_all_processes(cluster)
+    restore_disks(cluster, tmp_path, ["node-1", "node-2"])
+    restart_after_outage(cluster, tmp_path / "etcd-0", ["node-1", "node-2"])
+    cluster.wait_for_state(lambda state: state["shards"][0]["searchable"], "the old disks serve")
+    cluster.start_processes("node-0")
+    wait_for_blocked_shards(cluster, "blocked_reason", "node-0 holds acknowledged writes")
+
+
+def test_erasure_awaits_a_node_whose_declaration_a_restore_has_revived(cluster, tmp_path):
+    cluster.options["nodes"] = 4
+    cluster.start_all()
+    cluster.kill_processes("node-0", "etcd-0", "controller-0")
+    restore_etcd_snapshot(cluster, tmp_path / "etcd-0")
+    cluster.start_processes("etcd-0", "controller-0")
+    cluster.wait_for_state(
+        lambda state: state["nodes"][0]["name"] != "node-0" or state["nodes"][0]["replica_count"] == 0,
+        "the replica of node-0 is rebuilt",
+    )
+    assert_erasure_awaits(cluster, "node-0")
+    cluster.run_command("nodes", "remove", "node-0")
+    cluster.run_command("erase", "--wait")
