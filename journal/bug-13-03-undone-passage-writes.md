@@ -18,4 +18,7 @@ write to the shard was rejected, because no interrupted load could continue on a
 **Cost.** Such an amendment needs a new key, as does one of a document with a gap that the first attempt had not filled, and one that adds
 passages after more than 256 deletes on their shard. A batch with such a delete rewrites a row of about 2 KB, as does each change of a lock.
 
+**Erasure.** The list outlasts an erasure. It holds no ID, so the promise stands, but someone with a node's disk can test a guessed one. Removing
+it is no option: an erasure is local to a node, and the list decides what a repetition may write. The manual names these hashes.
+
 **Test.** The `test_repeated_amendment_...` tests in `tests/api/test_repeated_changes.py`.

@@ -6,9 +6,13 @@
 
 **Cause.** The gateway read such a document under its lock, and taking a lock is a write.
 
-**Fix.** It lists the versions, reads the locks and marks, and lists again. It takes the lock only if a document is locked or has changed. The
-lock of a crashed gateway counts until a later lock request revokes it.
+**Fix.** It lists the versions, reads the locks and marks, and lists again. It takes the lock only if a document is locked or has changed.
 
-**Cost.** One more listing, and two if the lock is needed.
+That first fix still needed a write after a gateway's crash, because only a later lock request revokes its lock. The backup now watches such
+locks for the 3 s after which a request would revoke them. If none is renewed or released, it compares its listings as if there were no lock.
+A holder that was only paused does no harm: equal listings are one state, and the marks in between say whether that is whole.
 
-**Test.** `test_backup_of_a_mixture_needs_no_write` in `tests/api/test_repeated_changes.py`.
+**Cost.** One more listing, and two if the lock is needed. Each request for a crashed gateway's documents waits 3 s.
+
+**Test.** `test_backup_of_a_mixture_needs_no_write` and `test_backup_after_a_gateway_crash_needs_no_write` in
+`tests/api/test_repeated_changes.py`.

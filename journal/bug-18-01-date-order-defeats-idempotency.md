@@ -5,9 +5,15 @@
 **How it shows.** A write is repeated with its `Idempotency-Key`, and only one attempt has a `Date-Order` header. It is applied again, and can
 undo a later write.
 
-**Cause**, as read in the code. `RequestIdentity::create` and `compute_change_id` hash the header's lines, even if they change no value. For puts
-and deletes, `183e2a3` did not have this bug.
+**Cause.** `RequestIdentity::create` and `compute_change_id` hashed the header's lines, even if they changed no value. For puts and deletes,
+`183e2a3` did not have this bug.
 
-**Open.** No fix has been attempted.
+**Fix.** The identity includes the header only by its effect: the values of a line, of an update or of a filter, if they differ from those
+without the header (`describe_date_order_effect`). Leaving the header out altogether was rejected. A put that was refused for an ambiguous
+date could then not be sent again with an order and the same key, and the same text under another order would be acknowledged without being
+stored. `183e2a3` applied both.
 
-**Test.** `test_repetition_without_the_date_order_header_keeps_a_later_put` in `tests/api/test_open_document_bugs.py`, an expected failure.
+**Cost.** With the header and a key, each line's metadata is parsed twice more. This was not timed.
+
+**Test.** `test_repetition_without_the_date_order_header_keeps_a_later_put`, now for all five routes, and
+`test_date_order_is_content_by_the_values_that_it_changes` in `tests/api/test_repeated_changes.py`.

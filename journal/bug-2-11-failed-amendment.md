@@ -22,7 +22,11 @@ together with all lower fencing tokens.
 writes. Searches, lists and backups still see the passages of a mixture, and a mixture that an earlier release left is not
 listed. Making an amendment atomic would need a commit across shards in every search.
 
+No fix exists for the mixture of an earlier release. Those releases recorded nothing of a document write but its passages. A half-done amendment
+leaves exactly the rows that puts of the same passages leave, and a document that puts have corrected must stay readable. Versions do not help,
+because each shard counts its own. Differing metadata or a gap is no proof either, since a put or a delete of a passage leaves that too.
+
 **Test.** `test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it` in `tests/api/test_repeated_changes.py`, and
 `tests/unit/replication/document_locks_test.cpp`.
 
-**Later.** [13.6](bug-13-06-mixed-document-read.md) changed the read, and [13.8](bug-13-08-unreadable-intact-documents.md) is a further cost.
+**Later.** [13.6](bug-13-06-mixed-document-read.md) changed the read, and [13.8](bug-13-08-unreadable-intact-documents.md) made it accept a listed document that is whole.

@@ -1,7 +1,8 @@
-// A delete leaves no row. So that the repetition of a document write does not undo one, each shard keeps a
-// bounded list of its latest deletes.
+// A delete leaves no row. So that the repetition of a document write does not undo one, the shards keep
+// bounded lists of their latest deletes. The version of a delete is any number that orders it.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "common/hash.h"
@@ -10,12 +11,13 @@
 
 namespace driftless {
 
+// Of a shard's list of passages.
 inline constexpr int kMaxRecentDeleteCount = 256;
 
-// version exceeds all versions in deletes.
-inline void add_recent_delete(proto::RecentDeletes& deletes, std::string_view id, uint64_t version) {
-  if (deletes.versions_size() == kMaxRecentDeleteCount) {
-    deletes.set_evicted_version(deletes.versions(0));
+inline void add_recent_delete(proto::RecentDeletes& deletes, std::string_view id, uint64_t version,
+                              int max_count = kMaxRecentDeleteCount) {
+  if (deletes.versions_size() == max_count) {
+    deletes.set_evicted_version(std::max(deletes.evicted_version(), deletes.versions(0)));
     deletes.mutable_versions()->erase(deletes.versions().begin());
     deletes.mutable_id_hashes()->erase(deletes.id_hashes().begin());
   }
@@ -27,9 +29,8 @@ inline void add_recent_delete(proto::RecentDeletes& deletes, std::string_view id
 inline bool is_possibly_deleted(const proto::RecentDeletes& deletes, std::string_view id,
                                 uint64_t start_version) {
   const auto id_hash = static_cast<uint32_t>(hash_identifier(id));
-  for (int index = deletes.versions_size() - 1; index >= 0 && deletes.versions(index) > start_version;
-       --index) {
-    if (deletes.id_hashes(index) == id_hash) {
+  for (int index = 0; index < deletes.versions_size(); ++index) {
+    if (deletes.id_hashes(index) == id_hash && deletes.versions(index) > start_version) {
       return true;
     }
   }

@@ -120,7 +120,8 @@ std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const B
   if (current && !is_visible) {
     return kHiddenPassageVersion;
   }
-  if (current && omits_wall_field(mutation, filters, *current)) {
+  if (current && omits_wall_field(mutation, filters, *current) &&
+      mutation.checked_metadata_digest() != compute_sha256(current->metadata)) {
     return kWallFieldOmittedVersion;
   }
   return std::nullopt;

@@ -128,6 +128,43 @@ def test_repetition_may_serialize_its_content_differently(cluster, path):
     check_document(cluster, "sorted", ["Later."])
 
 
+def send_dated_write(cluster, path, document_id, signed, **headers):
+    metadata = {"signed": signed, "document": document_id}
+    body = {"id": f"{document_id}#0", "text": "First.", "metadata": metadata}
+    if path == "documents":
+        body["id"] = document_id
+    elif path == "update":
+        body = {"filter": {"document": document_id}, "set": {"signed": signed}}
+    elif path == "delete":
+        body = {"filter": {"document": document_id}}
+    method, path = ("PUT", f"passages/{document_id}%230") if path == "passages" else ("POST", path)
+    return cluster.client.send_request(
+        method, f"/v1/{path}", body, headers | {"Idempotency-Key": document_id}
+    )
+
+
+@pytest.mark.parametrize("path", ["passages", "bulk", "documents", "update", "delete"])
+def test_repetition_without_the_date_order_header_keeps_a_later_put(cluster, path):
+    document_id = uuid.uuid4().hex
+    for headers in ({"Date-Order": "signed=dmy"}, {}, {"Date-Order": "mdy"}):
+        cluster.client.put_passage(f"{document_id}#0", "Later.", {"document": document_id})
+        send_dated_write(cluster, path, document_id, "2024-03-01", **headers).expect_json()
+        if headers != {"Date-Order": "signed=dmy"}:
+            check_document(cluster, document_id, ["Later."])
+
+
+@pytest.mark.parametrize("path", ["passages", "bulk", "documents", "update"])
+def test_date_order_is_content_by_the_values_that_it_changes(cluster, path):
+    document_id = uuid.uuid4().hex
+    write_documents(cluster, make_document(document_id, ["First."]))
+    send_dated_write(cluster, path, document_id, "01/03/2024")
+    check_document(cluster, document_id, ["First."])
+    # The last request repeats the first that was accepted.
+    for order, expected in (("dmy", "2024-03-01"), ("mdy", "2024-01-03"), ("signed=dmy", "2024-01-03")):
+        send_dated_write(cluster, path, document_id, "01/03/2024", **{"Date-Order": order}).expect_json()
+        check_document(cluster, document_id, ["First."], signed=expected)
+
+
 def test_finished_update_and_delete_return_their_first_counts(cluster):
     document = make_document("counted", make_clauses(5), only_here=1)
     write_documents(cluster, document)
@@ -265,12 +302,17 @@ def test_repeated_amendment_keeps_a_later_delete_beyond_the_old_end(cluster, unr
     cluster.client.delete_passage(f"{document_id}#{LAST_INDEX}")
     assert get_text(cluster, document_id, LAST_INDEX) is None
     delete_unrelated_passages(cluster, unrelated_count)
-    assert [error["status"] for error in request.send().expect_json()["errors"]] in ([], [409])
-    if get_text(cluster, document_id, LAST_INDEX) is not None:
-        pytest.fail(f"the repetition wrote the deleted passage {LAST_INDEX}")
+    assert [error["status"] for error in request.send().expect_json()["errors"]] == [409]
+    assert get_text(cluster, document_id, LAST_INDEX) is None
 
 
-@pytest.mark.xfail(strict=True, reason="a group marks all its documents as unfinished before its first write")
+def test_repeated_amendment_keeps_a_later_delete_of_a_passage_that_never_existed(cluster):
+    document_id, request = interrupt_extension(cluster)
+    cluster.client.delete_passage(f"{document_id}#{LAST_INDEX}")
+    assert [error["status"] for error in request.send().expect_json()["errors"]] == [409]
+    assert get_text(cluster, document_id, LAST_INDEX) is None
+
+
 def test_document_that_an_interrupted_request_has_not_reached_is_readable(cluster):
     def try_interruption():
         first_id, last_id = sorted(uuid.uuid4().hex for _ in range(2))
@@ -298,6 +340,40 @@ def test_interrupted_amendment_stays_replaced_by_a_later_write(cluster, later_wr
     read_document(cluster, document_id).expect_json()
 
 
+def delete_added_passage(cluster, document_id, index):
+    metadata = {"document": document_id, "part": "annex"}
+    cluster.client.put_passage(f"{document_id}#{index}", "Annex.", metadata)
+    assert change_by_filter(cluster, "/v1/delete", document_id, filter=metadata) == {"deleted_count": 1}
+
+
+@pytest.mark.parametrize("field", ["document", "matter"])
+def test_partly_deleted_document_is_not_read_as_the_whole(cluster, field):
+    passage_count = 9000  # The delete lists them in several pages.
+
+    def try_interruption():
+        document_id = f"d{uuid.uuid4().hex}"
+        write_documents(cluster, make_document(document_id, make_clauses(passage_count), matter=document_id))
+        request = Request(cluster, "/v1/delete", {"filter": {field: document_id}})
+        request.abandon_when(lambda: cluster.client.count_passages({field: document_id}) < passage_count)
+        wait_for_document_lock(cluster, document_id)
+        return cluster.client.count_passages({field: document_id}) > 1 and (document_id, request)
+
+    document_id, request = wait_until(try_interruption, "a delete is interrupted")
+    read_document(cluster, document_id).expect_error(503)
+    delete_added_passage(cluster, document_id, passage_count)
+    read_document(cluster, document_id).expect_error(503)
+    request.send().expect_json()
+    read_document(cluster, document_id).expect_error(404)
+    cluster.client.put_passage(f"{document_id}#0", "Edited.")
+    read_document(cluster, document_id).expect_json()
+
+
+def test_finished_delete_of_some_passages_leaves_the_document_readable(cluster):
+    write_documents(cluster, make_document("shortened", make_clauses(3)))
+    delete_added_passage(cluster, "shortened", 1)
+    assert len(read_document(cluster, "shortened").expect_json()["passages"]) == 2
+
+
 # A change by filter takes these documents in three steps, in the order of their IDs.
 DOCUMENT_COUNT = 1500
 
@@ -323,11 +399,10 @@ def interrupt_change(cluster, path, **fields):
     return wait_until(try_interruption, "a change is interrupted")
 
 
-def check_refused(request):
-    for status in (503, 409, 409):
-        response = request.send()
-        assert response.status in (status, 409)  # A 503 means that this attempt has changed passages too.
-        assert "send a request with a new key" in response.expect_error(response.status)
+def check_refused(request, first_status=409):
+    """A first status of 503 means that this attempt has changed passages too."""
+    for status in (first_status, 409, 409):
+        assert "send a request with a new key" in request.send().expect_error(status)
 
 
 @pytest.mark.parametrize("name", ["update", "delete"])
@@ -344,7 +419,7 @@ def test_repeated_delete_keeps_later_documents(cluster):
     write_documents(
         cluster, *(make_document(each, ["Later."], **matter_filter) for each in (deleted_id, "z"))
     )
-    check_refused(request)
+    check_refused(request, first_status=503)
     assert [each["id"] for each in cluster.client.list_passages(matter_filter)] == [f"{deleted_id}#0", "z#0"]
 
 
@@ -371,7 +446,7 @@ def test_repetition_reports_no_success_if_a_later_write_has_copied_what_it_had_t
     else:
         cluster.client.put_passage(f"{other_id}#0", "Later.", matter_filter | {"client": "acme"})
     expected = cluster.client.get_passage(f"{other_id}#0")
-    check_refused(request)
+    check_refused(request, first_status=503 if later_write == "put" else 409)
     assert cluster.client.get_passage(f"{other_id}#0") == expected
 
 
@@ -391,6 +466,50 @@ def test_repetition_reports_no_success_after_an_update_of_plain_passages(cluster
     check_refused(wait_until(try_interruption, "a change is interrupted"))
 
 
+@pytest.mark.parametrize("path", ["/v1/update", "/v1/delete"])
+def test_repetition_keeps_a_later_put_if_the_first_attempt_has_changed_nothing(start_cluster, path):
+    cluster = start_cluster(shards=2)
+
+    def is_unchanged(document_id):
+        return cluster.client.count_passages({"document": document_id, "client": {"exists": False}})
+
+    def count_locked_ids():
+        return len(cluster.client.send_request("GET", "/v1/export/state").expect_json()["locked_id_hashes"])
+
+    def try_interruption():
+        locked_id, document_id = uuid.uuid4().hex, uuid.uuid4().hex
+        write_documents(cluster, make_document(document_id, ["Old."]))
+        fields = {"set": {"client": "globex"}} if path == "/v1/update" else {}
+        request = Request(cluster, path, {"filter": {"document": [locked_id, document_id]}, **fields})
+        holder = Request(cluster, "/v1/documents", make_document(locked_id, NEW_CLAUSES, note=NOTE))
+        with ThreadPoolExecutor() as executor:
+            executor.submit(holder.send, 1)
+            wait_until(lambda: get_text(cluster, locked_id, 0), "the lock is held", interval_s=0)
+            cluster.pause_processes("gateway-1")
+            try:
+                # The change locks its own ID, records its start, and then waits for both documents.
+                request.abandon_when(lambda: count_locked_ids() >= 3 or not is_unchanged(document_id))
+            finally:
+                cluster.resume_processes("gateway-1")
+        wait_for_document_lock(cluster, document_id)
+        return is_unchanged(document_id) and (document_id, request)
+
+    document_id, request = wait_until(try_interruption, "a change is interrupted before its first write")
+    cluster.client.put_passage(f"{document_id}#0", "Later.", {"document": document_id, "client": "acme"})
+    response = request.send()
+    check_document(cluster, document_id, ["Later."], client="acme")
+    # The repetition may have changed the other document.
+    assert "send a request with a new key" in response.expect_error(409, 503)
+
+
+def test_writes_after_a_refused_attempt_are_no_later_writes(cluster):
+    cluster.client.put_passage("undated", "Text.", {"expiry": "01/03/2024"}, {"Date-Order": "keep"})
+    request = Request(cluster, "/v1/delete", {"filter": {"expiry": {"lt": "2025-01-01"}}, "confirm": True})
+    request.send().expect_error(400)
+    cluster.client.put_passage("undated", "Text.", {"expiry": "2024-03-01"})
+    assert request.send().expect_json() == {"deleted_count": 1}
+
+
 def test_backup_of_a_mixture_needs_no_write(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)
     interrupt_amendment(cluster, {})
@@ -399,9 +518,6 @@ def test_backup_of_a_mixture_needs_no_write(start_cluster, tmp_path):
     assert len(json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only a write revokes the lock of a crashed gateway"
-)
 def test_backup_after_a_gateway_crash_needs_no_write(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)
     gateway_name = cluster.list_names("gateway")[0]
@@ -419,9 +535,8 @@ def test_backup_after_a_gateway_crash_needs_no_write(start_cluster, tmp_path):
     wait_until(try_crash, "a gateway crashes during a write")
     wait_until(lambda: cluster.run_command("count", check=False).returncode == 0, "the gateway serves")
     cluster.kill_processes(*cluster.list_names("controller"), "node-1")
-    result = cluster.run_command("backup", tmp_path, check=False)
-    if result.returncode != 0:
-        pytest.fail(result.stderr)
+    cluster.run_command("backup", tmp_path)
+    assert json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]
 
 
 def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):

@@ -79,9 +79,8 @@ def test_documents_that_change_during_a_backup_are_restored_whole(start_cluster,
     check_document(target, "updated", draft, client="acme")
 
 
-@pytest.mark.parametrize("is_amended_again", [False, True])
-def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path, is_amended_again):
-    source, target = start_cluster(shards=2), start_cluster(shards=2)
+def write_document_on_last_shard(source):
+    """Return the ID of a document that has only its passage 1. That is on shard 1, and passage 0 on shard 0."""
     ids = [f"lease-{index}" for index in range(50)]
     write_documents(source, *(make_document(each, make_clauses(2)) for each in ids))
     document_id = next(
@@ -90,6 +89,38 @@ def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_pa
         if all(source.client.get_passage(f"{each}#{index}")["shard"] == index for index in (0, 1))
     )
     source.client.delete_passage(f"{document_id}#0")
+    return document_id
+
+
+@pytest.mark.parametrize("move_count", [1, 3])
+def test_document_that_moves_between_the_listings_of_two_shards_is_saved(start_cluster, tmp_path, move_count):
+    source, target = start_cluster(shards=2), start_cluster(shards=2)
+    document_id = write_document_on_last_shard(source)
+    moves = []
+
+    def select_url(path):
+        # A listing of all later versions has the largest bound.
+        is_listing = path.startswith("/v1/export/ids") and str(2**63 - 1) in path and len(moves) < move_count
+        if is_listing and "shard=0" in path:
+            write_documents(source, make_document(document_id, make_clauses(2)))
+            source.client.delete_passage(f"{document_id}#0")
+        elif is_listing or path.startswith("/v1/export/passages?shard=1&"):
+            write_documents(source, make_document(document_id, make_clauses(1, "Vendor")))
+            if is_listing:
+                moves.append(path)
+        return source.urls[0]
+
+    with run_http_proxy(select_url) as url:
+        run_driftless("backup", tmp_path, "--concurrency", 1, "--url", url)
+    target.run_command("restore", tmp_path)
+    check_document(target, document_id, make_clauses(1, "Vendor"))
+    assert len(moves) == move_count
+
+
+@pytest.mark.parametrize("is_amended_again", [False, True])
+def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path, is_amended_again):
+    source, target = start_cluster(shards=2), start_cluster(shards=2)
+    document_id = write_document_on_last_shard(source)
 
     def select_url(path):
         if path.startswith("/v1/export/passages?shard=1&"):

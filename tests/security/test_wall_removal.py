@@ -109,7 +109,8 @@ def test_gateway_that_missed_a_new_wall_does_not_remove_it(private_secured):
 def test_put_logs_no_long_list_of_walled_values(private_secured):
     secured = private_secured
     for index in range(10):
-        secured.create_key(f"wall-{index}", deny={"client": [secrets.token_hex(20) for _ in range(2000)]})
+        denied_values = [secrets.token_hex(20) for _ in range(2000)]
+        secured.create_key(f"wall-{index}", deny={"client": denied_values})
     secured.create_key("short-wall", deny={"client": "acme", "matter": 7})
 
     def get_log_bytes():
@@ -121,19 +122,32 @@ def test_put_logs_no_long_list_of_walled_values(private_secured):
         secured.admin.put_passage(f"new-{index}", TEXT)
     assert 0 < get_log_bytes() - initial_bytes < 100_000  # The walls have over 800,000 bytes.
 
-    for metadata in ({"Client": "ACME"}, {"client": "globex"}):
+    for metadata in ({"Client": "ACME"}, {"client": denied_values[-1]}):
         secured.admin.put_passage("stored", TEXT, metadata | {"matter": 8}, {"Wall-Removal": "allow"})
         send_put(secured, "stored", {"matter": 8}).expect_error(409)
         send_put(secured, "stored", metadata).expect_json()
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Beyond 8 KiB of walls on a field, each of its values counts as hidden"
-)
 def test_long_deny_list_refuses_no_put_that_exposes_nothing(private_secured):
     private_secured.create_key("long-wall", deny={"client": [f"client-{index}" for index in range(2000)]})
     private_secured.admin.put_passage("stored", TEXT, {"client": "globex"})
     assert send_put(private_secured, "stored", {}).status == 200
+
+    stored = [
+        {"id": f"bulk-{index}", "text": TEXT, "metadata": {"client": f"client-{index}"}}
+        for index in range(1500, 2500)
+    ]
+    private_secured.admin.load_passages(stored)
+    lines = [{"id": each["id"], "text": "changed"} for each in stored]
+    for value in ("client-7", "globex"):
+        lines += [
+            {"id": value, "text": TEXT, "metadata": {"client": value}},
+            {"id": value, "text": "changed"},
+        ]
+    errors = private_secured.admin.send_bulk(lines).expect_json()["errors"]
+    assert [(error["line"], error["status"]) for error in errors] == [
+        (line, 409) for line in [*range(1, 501), 1002]
+    ]
 
 
 def test_possible_duplicate_behind_the_wall_is_refused(secured, tmp_path):

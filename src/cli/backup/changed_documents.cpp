@@ -11,6 +11,7 @@ namespace {
 
 // Their writers wait while the gateway lists their passages.
 constexpr size_t kMaxRequestedDocumentCount = 100;
+constexpr size_t kMaxListingRoundCount = 1000;
 // The largest value that the gateway accepts.
 constexpr Version kMaxExportCursor = std::numeric_limits<int64_t>::max();
 
@@ -86,6 +87,29 @@ Status add_written_documents(const ExportClient& client, const ClusterWriteState
   return {};
 }
 
+// The shards are listed one after another, so an amendment can move a document past one round. It has then
+// written the passage ID#0, which the next round finds unless that was deleted.
+Status add_moving_documents(const ExportClient& client, const PassageExport& exported,
+                            ExportedIndexes& documents) {
+  DRIFTLESS_RETURN_IF_ERROR(add_written_documents(client, exported.start, documents));
+  ClusterWriteState previous_start = exported.end;
+  Result<ClusterWriteState> round_start = client.fetch_write_state();
+  for (size_t round = 1; round < kMaxListingRoundCount; ++round) {
+    DRIFTLESS_RETURN_IF_ERROR(round_start);
+    DRIFTLESS_RETURN_IF_ERROR(add_written_documents(client, previous_start, documents));
+    Result<ClusterWriteState> round_end = client.fetch_write_state();
+    if (round_end && std::ranges::equal(round_end->max_deleted_first_versions, previous_start.last_versions,
+                                        std::less_equal())) {
+      return {};
+    }
+    previous_start = *std::exchange(round_start, std::move(round_end));
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "passages ID#0 were written and deleted during each of {} listings, so a document may be missing",
+      kMaxListingRoundCount);
+}
+
 Status collect_exported_indexes(const PassageExport& exported, ExportedIndexes& documents) {
   return visit_exported_ids(exported, [&](const std::string& passage_id) {
     if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
@@ -137,7 +161,7 @@ Status export_changed_documents(const ExportClient& client, const PassageExport&
   }
   Result<ExportedIndexes> documents = find_changed_documents(client, exported);
   DRIFTLESS_RETURN_IF_ERROR(documents);
-  DRIFTLESS_RETURN_IF_ERROR(add_written_documents(client, exported.start, *documents));
+  DRIFTLESS_RETURN_IF_ERROR(add_moving_documents(client, exported, *documents));
   DRIFTLESS_RETURN_IF_ERROR(documents->empty() ? Status() : collect_exported_indexes(exported, *documents));
   while (!documents->empty()) {
     Result<std::string> lines = export_leading_documents(client, *documents, manifest);

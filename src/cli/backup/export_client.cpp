@@ -61,6 +61,7 @@ Result<HttpResponse> ExportClient::send_request(const HttpRequest& request) cons
 Result<ClusterWriteState> ExportClient::fetch_write_state() const {
   return send_request({.target = "/v1/export/state"}).and_then(parse_body).map([](const json::value& state) {
     return ClusterWriteState{json::value_to<std::vector<Version>>(state.at("last_versions")),
+                             json::value_to<std::vector<Version>>(state.at("max_deleted_first_versions")),
                              json::value_to<std::set<uint64_t>>(state.at("locked_id_hashes")),
                              json::value_to<std::set<std::string>>(state.at("unfinished_id_digests"))};
   });

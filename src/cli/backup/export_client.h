@@ -28,6 +28,8 @@ struct ExportPage {
 // The reply of GET /v1/export/state.
 struct ClusterWriteState {
   std::vector<Version> last_versions;  // By shard.
+  // By shard: the highest version of a passage ID#0 that was deleted singly or by filter.
+  std::vector<Version> max_deleted_first_versions;
   std::set<uint64_t> locked_id_hashes;
   std::set<std::string> unfinished_id_digests;
 

@@ -9,6 +9,7 @@
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
+#include "gateway/write/long_walls.h"
 
 namespace driftless {
 namespace {
@@ -66,6 +67,7 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
   if (const Status status = co_await refuse_hidden_documents(context, request.caller, *plan); !status) {
     co_return make_error_response(status.error());
   }
+  co_await exempt_harmless_puts(context, request.caller, *plan);
   std::string().swap(request.http.body);
   const std::vector<AuditedLine> lines = std::move(plan->audited_lines);
   co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {

@@ -147,9 +147,11 @@ Task<HttpResponse> handle_model_export(const GatewayContext& context, const ApiR
 }
 
 std::string format_export_state(const ExportState& state) {
-  return format_json(json::object{{"last_versions", json::value_from(state.last_versions)},
-                                  {"locked_id_hashes", json::value_from(state.locked_id_hashes)},
-                                  {"unfinished_id_digests", json::value_from(state.unfinished_id_digests)}});
+  return format_json(
+      json::object{{"last_versions", json::value_from(state.last_versions)},
+                   {"max_deleted_first_versions", json::value_from(state.max_deleted_first_versions)},
+                   {"locked_id_hashes", json::value_from(state.locked_id_hashes)},
+                   {"unfinished_id_digests", json::value_from(state.unfinished_id_digests)}});
 }
 
 // The shards would refuse the export too, but with an error that a client retries.

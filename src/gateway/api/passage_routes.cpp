@@ -7,6 +7,7 @@
 #include "gateway/api/search_json.h"
 #include "gateway/documents/hidden_documents.h"
 #include "gateway/routing/replica_call.h"
+#include "gateway/write/long_walls.h"
 #include "gateway/write/request_identity.h"
 #include "gateway/write/shard_write.h"
 #include "replication/write_condition.h"
@@ -106,6 +107,8 @@ Task<> check_document_and_send(const GatewayContext& context, ShardId shard, Pas
     respond(make_error_response(status.error()));
     co_return;
   }
+  proto::WriteBatch* const batch = &write.batch;
+  co_await exempt_harmless_puts(context, request.caller, shard, std::span(&batch, 1));
   send_write(context, shard, std::move(write), std::move(request), std::move(respond));
 }
 
@@ -117,7 +120,7 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  if (write->refusal || request.caller.mandatory_filter.empty()) {
+  if (write->refusal || (request.caller.mandatory_filter.empty() && write->batch.wall_fields().empty())) {
     send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
   } else {
     spawn_task(context.cluster_loop, check_document_and_send(context, shard, std::move(*write),

@@ -50,6 +50,25 @@ Status parse_field(std::string_view field, const json::value& value, Selection& 
   return {};
 }
 
+// For a body that parse_selection accepts.
+std::string describe_change_content(std::string_view body, const DateOrderRules& date_order) {
+  return canonicalize_json(body) + describe_date_order_effect(date_order, [&](DateOrderRules rules) {
+           json::object fields = parse_metadata(body);
+           const json::value& assignments = fields["set"];
+           const Result<std::string> metadata =
+               assignments.is_null() ? "" : serialize_metadata(assignments, rules);
+           // Like kUnspecified, kKeep adds no operand, but it gives the filter the form that the other orders
+           // do.
+           if (rules.default_order == DateOrder::kUnspecified) {
+             rules.default_order = DateOrder::kKeep;
+           }
+           const std::string filter =
+               apply_date_order_to_filter(serialize_filter(fields["filter"]).value_or(""), rules);
+           return metadata.map(
+               [&](const std::string& text) { return canonicalize_json(text) + canonicalize_json(filter); });
+         });
+}
+
 }  // namespace
 
 std::string format_list_cursor(std::string_view last_id) {
@@ -108,8 +127,10 @@ Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& 
   const Result<WriteOrigin> origin = parse_write_origin(request);
   DRIFTLESS_RETURN_IF_ERROR(origin);
   // No body is valid for both an update and a delete.
-  selection->change_id =
-      selection->is_dry_run ? "" : compute_change_id(*origin, "filter", canonicalize_json(request.http.body));
+  if (!selection->is_dry_run) {
+    selection->change_id =
+        compute_change_id(*origin, "filter", describe_change_content(request.http.body, origin->date_order));
+  }
   return selection;
 }
 

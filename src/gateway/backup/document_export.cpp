@@ -2,9 +2,8 @@
 
 #include "common/hash.h"
 #include "common/passages/document_id.h"
-#include "gateway/backup/shard_states.h"
-#include "gateway/documents/change_state.h"
 #include "gateway/documents/document_lock.h"
+#include "gateway/documents/incomplete_documents.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/passage_fetch.h"
 #include "gateway/selection/shard_selection.h"
@@ -15,6 +14,7 @@ namespace {
 
 // A reply ends with the document that reaches this size.
 constexpr size_t kFullReplyBytes = size_t{4} << 20;
+constexpr std::chrono::milliseconds kLockPollInterval{100};
 
 using VersionsByShard = std::map<ShardId, std::vector<Version>>;
 
@@ -48,21 +48,51 @@ Task<Status> list_versions(const GatewayContext& context, std::span<const std::s
   co_return co_await visit_shards(context, kMaxConcurrentReadCount, read_shard);
 }
 
-// Whether no document is locked, and `unfinished` and `documents` are still their state.
+// Returns the tokens of the locks on any of document_ids.
+Task<Result<std::vector<uint64_t>>> read_lock_tokens(const GatewayContext& context,
+                                                     std::span<const std::string> document_ids) {
+  proto::ChangeStateRequest request;
+  request.set_includes_lock_table(true);
+  const auto reply = co_await read_change_state(context, kLockShard, std::move(request));
+  co_return reply.map([&](const proto::ChangeState& state) {
+    std::vector<uint64_t> tokens;
+    for (const proto::DocumentLock& lock : state.lock_table().locks()) {
+      if (std::ranges::any_of(document_ids, [&](const std::string& id) {
+            return std::binary_search(lock.id_hashes().begin(), lock.id_hashes().end(), hash_bytes(id));
+          })) {
+        tokens.push_back(lock.token());
+      }
+    }
+    return tokens;
+  });
+}
+
+// Whether a gateway that is alive may hold a lock on one of the documents. Only a write removes the lock of a
+// crashed gateway, so locks count as absent if none is renewed or released within the time that revokes them.
+Task<Result<bool>> has_live_lock(const GatewayContext& context, std::span<const std::string> document_ids) {
+  const auto first_tokens = co_await read_lock_tokens(context, document_ids);
+  if (!first_tokens) {
+    co_return tl::unexpected(first_tokens.error());
+  }
+  const TimePoint deadline = Clock::now() + kContendedLockTimeout;
+  for (bool has_expired = first_tokens->empty(); !has_expired;) {
+    co_await sleep_for(kLockPollInterval);
+    has_expired = Clock::now() > deadline;
+    const auto tokens = co_await read_lock_tokens(context, document_ids);
+    if (!tokens || *tokens != *first_tokens) {
+      co_return tokens.map([](const std::vector<uint64_t>&) { return true; });
+    }
+  }
+  co_return false;
+}
+
+// Whether no request is writing the documents, and `documents` is still their state.
 Task<Result<bool>> are_documents_idle(const GatewayContext& context,
                                       std::span<const std::string> document_ids,
-                                      const UnfinishedDocuments& unfinished,
                                       const std::vector<VersionsByShard>& documents) {
-  ExportState state;
-  if (const Status status = co_await add_changing_documents(context, state); !status) {
-    co_return tl::unexpected(status.error());
-  }
-  if (std::ranges::any_of(document_ids, [&](const std::string& id) {
-        return state.locked_id_hashes.contains(hash_bytes(id)) ||
-               unfinished.contains(id) !=
-                   state.unfinished_id_digests.contains(encode_hex(compute_id_digest(id)));
-      })) {
-    co_return false;
+  const Result<bool> is_locked = co_await has_live_lock(context, document_ids);
+  if (!is_locked || *is_locked) {
+    co_return is_locked.map(std::logical_not());
   }
   std::vector<VersionsByShard> current(document_ids.size());
   const Status status = co_await list_versions(context, document_ids, current);
@@ -91,6 +121,14 @@ Task<Status> append_lines(const GatewayContext& context, const VersionsByShard& 
   co_return co_await visit_shards(context, kMaxConcurrentReadCount, fetch_shard);
 }
 
+// The row's other fields refer to records that a backup lacks. A restored row is incomplete in any case.
+proto::UnfinishedDocument make_exported_row(const proto::UnfinishedDocument& document) {
+  proto::UnfinishedDocument row;
+  row.set_id_digest(document.id_digest());
+  row.set_change_id(document.id_digest());
+  return row;
+}
+
 }  // namespace
 
 Task<Result<ExportState>> read_export_state(const GatewayContext& context) {
@@ -98,12 +136,14 @@ Task<Result<ExportState>> read_export_state(const GatewayContext& context) {
   if (const Status status = co_await add_changing_documents(context, state); !status) {
     co_return tl::unexpected(status.error());
   }
-  const auto shards = co_await read_shard_states(context);
+  const std::string no_change_id;
+  const auto shards = co_await read_progress(context, no_change_id);
   if (!shards) {
     co_return tl::unexpected(shards.error());
   }
-  for (const proto::ShardStateResponse& shard : *shards) {
-    state.last_versions.push_back(shard.state().last_version());
+  for (const proto::ChangeState& shard : *shards) {
+    state.last_versions.push_back(shard.last_version());
+    state.max_deleted_first_versions.push_back(shard.lock_table().max_deleted_first_version());
   }
   const Status status = co_await add_changing_documents(context, state);
   co_return status.map([&] { return std::move(state); });
@@ -114,21 +154,18 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
   std::vector<VersionsByShard> documents(document_ids.size());
   UnfinishedDocuments unfinished_documents;
   const std::function<Task<Status>()> read_documents = [&]() -> Task<Status> {
-    std::string no_change_id;
-    Result<LockShardState> state = co_await read_lock_shard(context, document_ids, std::move(no_change_id));
-    if (!state) {
-      co_return tl::unexpected(state.error());
+    if (const Status status = co_await list_versions(context, document_ids, documents); !status) {
+      co_return status;
     }
-    unfinished_documents = std::move(state->unfinished_documents);
-    co_return co_await list_versions(context, document_ids, documents);
+    Result<UnfinishedDocuments> incomplete = co_await read_incomplete_documents(context, document_ids);
+    co_return incomplete.map([&](UnfinishedDocuments& rows) { unfinished_documents = std::move(rows); });
   };
   Status status = co_await read_documents();
   if (!status) {
     co_return tl::unexpected(status.error());
   }
   // Taking a lock is a write, which a degraded cluster may not accept.
-  const Result<bool> is_idle =
-      co_await are_documents_idle(context, document_ids, unfinished_documents, documents);
+  const Result<bool> is_idle = co_await are_documents_idle(context, document_ids, documents);
   if (!is_idle) {
     co_return tl::unexpected(is_idle.error());
   }
@@ -144,7 +181,7 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
     status = co_await append_lines(context, documents[index], exported.lines);
     if (const auto found = unfinished_documents.find(document_ids[index]);
         found != unfinished_documents.end()) {
-      exported.unfinished_documents.push_back(found->second);
+      exported.unfinished_documents.push_back(make_exported_row(found->second));
     }
   }
   co_return status.map([&] { return std::move(exported); });

@@ -13,7 +13,8 @@ namespace driftless {
 
 // The documents are those that were locked or unfinished just before or just after the versions were read.
 struct ExportState {
-  std::vector<Version> last_versions;  // By shard.
+  std::vector<Version> last_versions;               // By shard.
+  std::vector<Version> max_deleted_first_versions;  // By shard. As in proto::DocumentLockTable.
   std::set<uint64_t> locked_id_hashes;
   std::set<std::string> unfinished_id_digests;  // Hexadecimal.
 };

@@ -1,7 +1,5 @@
 #include "gateway/documents/change_state.h"
 
-#include <fmt/ranges.h>
-
 #include "common/hash.h"
 #include "common/passages/unicode.h"
 #include "gateway/routing/replica_call.h"
@@ -21,8 +19,7 @@ std::string compute_change_id(const WriteOrigin& origin, std::string_view route,
              ? ""
              : derive_change_id(
                    compute_sha256(content),
-                   fmt::format("{}\n{}\n{}\n{}", route, origin.caller.key_name, origin.idempotency_key,
-                               fmt::join(origin.date_order_lines, "\n")));
+                   fmt::format("{}\n{}\n{}", route, origin.caller.key_name, origin.idempotency_key));
 }
 
 std::string derive_change_id(std::string_view change_id, std::string_view part) {

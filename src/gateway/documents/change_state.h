@@ -15,7 +15,7 @@ inline constexpr uint64_t kTextFieldHash = 0;
 // The name of a metadata field in proto::ReplacedFields.
 uint64_t hash_field_name(std::string_view name);
 
-// Returns the same ID for requests with the same idempotency key, API key, route, date order and content.
+// Returns the same ID for requests with the same idempotency key, API key, route and content.
 // Returns an empty string if the request has no idempotency key.
 std::string compute_change_id(const WriteOrigin& origin, std::string_view route, std::string_view content);
 // Returns the ID of a part of a change, or an empty string if change_id is empty.

@@ -109,6 +109,18 @@ Status check_expansion(const DocumentLine& line, size_t id_bytes, size_t metadat
   return {};
 }
 
+// A later delete may have removed the document that the line would have changed, so all its IDs count.
+Status check_no_later_write(const DocumentLine& line, std::span<const std::string> ids,
+                            std::span<const DocumentChange> changes) {
+  for (const std::string& id : line.ids) {
+    const DocumentChange& change = changes[std::ranges::lower_bound(ids, id) - ids.begin()];
+    if (change.has_later_write && !(line.texts.empty() && change.stored_versions.empty())) {
+      return make_overtaken_error(id);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
@@ -116,6 +128,7 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   const size_t index = find_target_index(line, ids, changes);
   DocumentChange& change = changes[index];
   DRIFTLESS_RETURN_IF_ERROR(check_document_visible(change.metadata, rules.mandatory_filter));
+  DRIFTLESS_RETURN_IF_ERROR(check_no_later_write(line, ids, changes));
   if (line.texts.empty()) {
     change.metadata.clear();
     change.line = &line;
@@ -154,6 +167,14 @@ void apply_document_lines(std::span<const DocumentLine> lines, std::span<const s
       return;
     }
   }
+}
+
+Status make_overtaken_error(std::string_view id) {
+  return make_error(
+      ErrorCode::kConflict,
+      "the write with this Idempotency-Key was interrupted, and another request has changed the "
+      "document \"{}\" since: check the document, and send the line with a new key to write it",
+      id);
 }
 
 bool has_document_field(std::string_view id, std::string_view metadata) {

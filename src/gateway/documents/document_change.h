@@ -24,6 +24,7 @@ struct DocumentChange {
   // The last line that is accepted for this document, if any. It decides the texts.
   const DocumentLine* line = nullptr;
   absl::flat_hash_set<uint64_t> kept_indexes;  // The passages that are neither written nor deleted.
+  bool has_later_write = false;                // Another request has changed it since the first attempt.
 };
 
 // Each passage stores its document's metadata. So that a small request cannot fill a disk, the passages of a
@@ -46,7 +47,7 @@ struct DocumentRules {
 // The new passages keep each stored metadata field that the line does not name, because any field may place
 // the document behind a wall. It fails with kConflict if the stored passages have different values in such a
 // field, and with kForbidden if one of them, or the new metadata, does not match the mandatory filter.
-// It also fails if check_file_identity does.
+// It also fails if check_file_identity does, and with kConflict if it would undo a later write.
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
                                          std::span<DocumentChange> changes, DocumentRules& rules);
 
@@ -59,6 +60,9 @@ using LineResult = Result<size_t>;
 void apply_document_lines(std::span<const DocumentLine> lines, std::span<const std::string> ids,
                           std::span<DocumentChange> changes, DocumentRules& rules, TimePoint deadline,
                           std::vector<LineResult>& results);
+
+// For a line that a repetition of its request cannot apply without undoing a later write of the document id.
+[[nodiscard]] Status make_overtaken_error(std::string_view id);
 
 // Whether metadata has the field that a write of the document id gives each passage.
 bool has_document_field(std::string_view id, std::string_view metadata);

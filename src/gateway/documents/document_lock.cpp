@@ -112,6 +112,10 @@ Task<Status> DocumentLock::acquire(const ApiRequest& request) {
   co_return co_await visit_shards(state_->context, kMaxConcurrentReadCount, fence_shard);
 }
 
+uint64_t DocumentLock::get_owner() const {
+  return state_->owner;
+}
+
 void DocumentLock::add_fencing_token(proto::WriteBatch& batch) {
   // The next holder writes only after all shards reject this token, so any shard that accepts it confirms the
   // reads.

@@ -38,6 +38,8 @@ class DocumentLock {
   // If work succeeds, run_locked applies update with the release, and waits for that.
   void set_final_state(proto::ChangeStateUpdate update) { final_state_ = std::move(update); }
 
+  // As in proto::FencingToken.
+  uint64_t get_owner() const;
   // Adds the current tokens of this lock and the outer one.
   void add_fencing_token(proto::WriteBatch& batch);
   // Call it after a read that may follow a batch.

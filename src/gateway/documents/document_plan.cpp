@@ -42,12 +42,17 @@ Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules&
   return DocumentPlan{std::move(groups), std::move(*errors)};
 }
 
-std::string compute_plan_digest(const DocumentPlan& plan) {
+std::string compute_plan_digest(const DocumentPlan& plan, const DateOrderRules& date_order) {
   std::string digest;
   for (const DocumentGroup& group : plan.groups) {
     std::ignore = visit_buffer_lines(group.text, [&](const InputLine& input) {
-      extend_digest(digest, fmt::format("{} {} {}", group.first_line_number, input.number,
-                                        canonicalize_json(input.text)));
+      const std::string effect = describe_date_order_effect(date_order, [&](const DateOrderRules& rules) {
+        return parse_document_line(input.text, rules).map([](const PassageLine& line) {
+          return line.passage.metadata;
+        });
+      });
+      extend_digest(digest, fmt::format("{} {} {}{}", group.first_line_number, input.number,
+                                        canonicalize_json(input.text), effect));
       return Status();
     });
   }

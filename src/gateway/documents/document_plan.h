@@ -43,8 +43,9 @@ struct DocumentPlan {
 // Fails if more than kMaxInvalidLineCount lines are invalid.
 [[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules& date_order);
 
-// Returns the same digest for plans whose groups have equal JSON values under equal line numbers.
-std::string compute_plan_digest(const DocumentPlan& plan);
+// Returns the same digest for plans whose groups have equal JSON values under equal line numbers, and
+// whose date orders have the same effect on them.
+std::string compute_plan_digest(const DocumentPlan& plan, const DateOrderRules& date_order);
 
 // Returns the group's valid lines.
 std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const DateOrderRules& date_order);

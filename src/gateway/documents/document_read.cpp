@@ -5,8 +5,8 @@
 #include "common/hash.h"
 #include "common/passages/document_id.h"
 #include "common/value_digest.h"
-#include "gateway/documents/change_state.h"
 #include "gateway/documents/document_lock.h"
+#include "gateway/documents/incomplete_documents.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/write_batch.h"
@@ -92,9 +92,8 @@ Task<Result<DocumentSelection>> select_passages(const GatewayContext& context, c
 }
 
 Task<Result<bool>> is_document_unfinished(const GatewayContext& context, const std::string& id) {
-  std::string no_change_id;
-  const auto state = co_await read_lock_shard(context, std::span(&id, 1), std::move(no_change_id));
-  co_return state.map([](const LockShardState& found) { return !found.unfinished_documents.empty(); });
+  const auto documents = co_await read_incomplete_documents(context, std::span(&id, 1));
+  co_return documents.map([](const UnfinishedDocuments& found) { return !found.empty(); });
 }
 
 // Fails with kConflict if the document is unfinished after the selection. A hidden document is not found,

@@ -20,7 +20,7 @@ struct DocumentPage : PassagePage {
 // Returns up to range.limit passages from ID#start_index on that match mandatory_filter. Fails with kNotFound
 // if no passage of the whole document does. memory grows by the texts. The context must have a topology.
 //
-// Waits for a write of the document that has begun, and fails with kUnavailable if that ends unfinished.
+// Waits for a write that has changed a part of the document, and fails with kUnavailable if it ends there.
 Task<Result<DocumentPage>> read_document(const GatewayContext& context, const ApiRequest& request,
                                          const DocumentRange& range, const Filter& mandatory_filter,
                                          MemoryReservation& memory);

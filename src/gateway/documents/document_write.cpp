@@ -1,10 +1,14 @@
 #include "gateway/documents/document_write.h"
 
+#include <numeric>
+
 #include "common/passages/document_id.h"
 #include "common/passages/document_source.h"
 #include "gateway/documents/document_change.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/group_repetition.h"
+#include "gateway/documents/incomplete_documents.h"
+#include "gateway/documents/request_history.h"
 #include "gateway/documents/stored_copies.h"
 #include "gateway/documents/text_digests.h"
 #include "gateway/selection/change_audit.h"
@@ -12,6 +16,7 @@
 #include "gateway/selection/shard_selection.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
+#include "replication/number_ranges.h"
 
 namespace driftless {
 namespace {
@@ -28,6 +33,8 @@ struct RequestState {
   const ApiRequest& request;
   DocumentRules rules;
   std::string change_id;  // Empty without an idempotency key.
+  size_t group_count = 0;
+  RequestHistory history{context};
   ChangeAudit documents{request, "documents"};
   ChangeAudit deletions{request, "deleted_ids"};
   BulkResult result;  // Its errors are in no order yet.
@@ -50,6 +57,23 @@ std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
   return ids;
 }
 
+// Sets the fields of document that follow from the stored passages and from change.line.
+void describe_change(const DocumentChange& change, proto::UnfinishedDocument& document) {
+  std::vector<uint64_t> indexes(change.line->texts.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  for (const auto& [index, version] : change.stored_versions) {
+    document.set_stored_end_index(std::max<uint64_t>(document.stored_end_index(), index + 1));
+    if (index >= change.line->texts.size()) {
+      indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(indexes);
+  for (const uint64_t index : indexes) {
+    add_number(*document.mutable_written_indexes(), index);
+  }
+  document.set_metadata_hash(change.metadata.empty() ? 0 : hash_metadata(*change.metadata.begin()));
+}
+
 // Writes consecutive lines under one lock.
 class GroupWrite {
  public:
@@ -64,9 +88,12 @@ class GroupWrite {
         co_return status;
       }
     }
-    lock_.set_progress_id(derive_progress_id(change_id_));
+    lock_.set_progress_id(progress_id_);
     const std::function<Task<Status>()> write = [this] { return replace_documents(); };
-    const Status status = co_await lock_.run_locked(state_.request, write);
+    Status status = co_await lock_.run_locked(state_.request, write);
+    if (status) {
+      status = co_await state_.history.add_own_writes(change_id_);
+    }
     co_return status ? put_conflict_ : status;
   }
 
@@ -81,18 +108,19 @@ class GroupWrite {
       std::function<Status(const proto::DocumentPassage&, const std::string& metadata)>;
 
   Task<Status> replace_documents() {
-    Result<LockShardState> stored;
-    if (!change_id_.empty()) {
-      stored = co_await read_lock_shard(context_, locked_ids_, change_id_);
-    }
+    const Result<LockShardState> stored = co_await read_lock_shard(context_, locked_ids_, change_id_);
     if (!stored) {
       co_return tl::unexpected(stored.error());
     }
     const std::optional<proto::ChangeRecord>& record = stored->record;
+    if (record) {
+      state_.history.add_record(*record);
+    }
     if (is_cancellation(state_.request) && !(record && record->is_finished())) {
       co_return co_await cancel_change();
     }
-    Task<Status> start = record ? continue_change(*record, stored->unfinished_documents) : begin_change();
+    Task<Status> start =
+        record ? continue_change(*record, stored->unfinished_documents) : begin_change(*stored);
     Status status = co_await std::move(start);
     for (const Phase phase : {Phase::kPut, Phase::kDelete}) {
       for (std::vector<PassageReference> passages = list_passages(phase); status && !passages.empty();) {
@@ -100,7 +128,7 @@ class GroupWrite {
       }
     }
     if (status) {
-      lock_.set_final_state(make_state_update(/*is_finished=*/true));
+      lock_.set_final_state(make_final_update());
       count_results();
     }
     co_return status;
@@ -110,7 +138,7 @@ class GroupWrite {
     results_.assign(lines_.size(),
                     make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled"));
     count_results();
-    proto::ChangeStateUpdate update = make_state_update(/*is_finished=*/true);
+    proto::ChangeStateUpdate update = make_final_update();
     co_return co_await lock_.commit_state(state_.request, std::move(update));
   }
 
@@ -127,10 +155,21 @@ class GroupWrite {
     co_return status;
   }
 
-  Task<Status> begin_change() {
+  Task<Status> begin_change(const LockShardState& stored) {
     const StoredPassageVisitor add_passage = std::bind_front(&GroupWrite::add_stored_passage, this);
     if (const Status status = co_await visit_stored_passages(add_passage); !status) {
       co_return status;
+    }
+    RequestHistory& history = state_.history;
+    if (!change_id_.empty() && state_.group_count > 1 && !history.get_start()) {
+      history.begin_request(last_versions_, stored.position);
+    }
+    if (const Status status = co_await history.mark_later_writes(lines_, ids_, changes_); !status) {
+      co_return status;
+    }
+    const auto incomplete = co_await select_incomplete_documents(context_, stored.unfinished_documents);
+    if (!incomplete) {
+      co_return tl::unexpected(incomplete.error());
     }
     if (const Status status = co_await read_text_digests(context_, lines_, ids_, changes_, state_.rules);
         !status) {
@@ -142,7 +181,7 @@ class GroupWrite {
     std::optional<proto::ReplacedFields> replaced_fields;
     proto::ChangeStateUpdate update = co_await run_work(&context_.workers, [&] {
       replaced_fields = list_replaced_fields(changes_);
-      return make_state_update(/*is_finished=*/false);
+      return make_initial_update(*incomplete, stored.position);
     });
     if (update.unfinished_documents().empty()) {
       co_return Status();
@@ -187,21 +226,47 @@ class GroupWrite {
     return {};
   }
 
-  proto::ChangeStateUpdate make_state_update(bool is_finished) const {
-    proto::ChangeStateUpdate update;
+  proto::ChangeStateUpdate make_initial_update(const UnfinishedDocuments& incomplete,
+                                               LogPosition position) const {
+    proto::ChangeStateUpdate update = make_record_update(/*is_finished=*/false);
+    // With the request's start as their position, its deletes are no later writes for its other groups.
+    const std::optional<proto::RequestStart>& start = state_.history.get_start();
+    update.set_change_position(start ? start->position() : to_underlying(position));
     for (size_t index = 0; index < changes_.size(); ++index) {
-      if (const DocumentChange& change = changes_[index]; change.line != nullptr) {
-        proto::UnfinishedDocument& document =
-            is_finished ? *update.add_finished_documents() : *update.add_unfinished_documents();
-        document.set_id_digest(compute_id_digest(ids_[index]));
-        document.set_change_id(owner_id_);
-        for (const auto& [passage_index, version] : change.stored_versions) {
-          document.set_stored_end_index(std::max<uint64_t>(document.stored_end_index(), passage_index + 1));
-        }
-        document.set_metadata_hash(
-            is_finished || change.metadata.empty() ? 0 : hash_metadata(*change.metadata.begin()));
+      const DocumentChange& change = changes_[index];
+      if (change.line == nullptr) {
+        continue;
+      }
+      proto::UnfinishedDocument& document = *update.add_unfinished_documents() = make_document_row(index);
+      document.set_lock_owner(lock_.get_owner());
+      document.set_was_incomplete(incomplete.contains(ids_[index]));
+      describe_change(change, document);
+      if (change.line->texts.empty()) {
+        update.add_changed_id_digests(document.id_digest());
       }
     }
+    return update;
+  }
+
+  proto::ChangeStateUpdate make_final_update() const {
+    proto::ChangeStateUpdate update = make_record_update(/*is_finished=*/true);
+    for (size_t index = 0; index < changes_.size(); ++index) {
+      if (changes_[index].line != nullptr) {
+        *update.add_finished_documents() = make_document_row(index);
+      }
+    }
+    return update;
+  }
+
+  proto::UnfinishedDocument make_document_row(size_t document_index) const {
+    proto::UnfinishedDocument document;
+    document.set_id_digest(compute_id_digest(ids_[document_index]));
+    document.set_change_id(owner_id_);
+    return document;
+  }
+
+  proto::ChangeStateUpdate make_record_update(bool is_finished) const {
+    proto::ChangeStateUpdate update;
     if (!change_id_.empty()) {
       update.set_change_id(change_id_);
       proto::ChangeRecord& record = *update.mutable_record();
@@ -209,6 +274,9 @@ class GroupWrite {
       record_line_results(lines_, ids_, results_, record);
       if (!is_finished) {
         record.mutable_last_versions()->Add(last_versions_.begin(), last_versions_.end());
+      }
+      if (const std::optional<proto::RequestStart>& start = state_.history.get_start()) {
+        *record.mutable_request_start() = *start;
       }
     }
     return update;
@@ -321,8 +389,8 @@ class GroupWrite {
     for (std::vector<BulkBatch>& batches : plan->batches) {
       for (BulkBatch& batch : batches) {
         lock_.add_fencing_token(batch.batch);
-        batch.batch.set_progress_id(derive_progress_id(change_id_));
-        batch.batch.set_records_id_hashes(!change_id_.empty());
+        batch.batch.set_progress_id(progress_id_);
+        batch.batch.set_records_id_hashes(true);
       }
     }
     state_.has_sent_mutations = true;
@@ -414,6 +482,7 @@ class GroupWrite {
   const std::span<const DocumentLine> lines_;
   const std::string change_id_;  // Empty without an idempotency key.
   const std::string owner_id_ = change_id_.empty() ? generate_random_bytes(kRequestIdBytes) : change_id_;
+  const std::string progress_id_ = derive_progress_id(owner_id_);
   const std::vector<std::string> locked_ids_ =
       list_sorted_ids(lines_, /*includes_possible_duplicates=*/false);
   const std::vector<std::string> ids_ = list_sorted_ids(lines_, /*includes_possible_duplicates=*/true);
@@ -463,7 +532,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
     Result<DocumentPlan> result = plan_documents(body, origin->date_order);
     if (result && !origin->idempotency_key.empty()) {
-      change_id = compute_change_id(*origin, "documents", compute_plan_digest(*result));
+      change_id = compute_change_id(*origin, "documents", compute_plan_digest(*result, origin->date_order));
     }
     return result;
   });
@@ -471,7 +540,8 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   if (!plan || !mandatory_filter) {
     co_return tl::unexpected(plan ? mandatory_filter.error() : plan.error());
   }
-  RequestState state{context, request, {std::move(*mandatory_filter)}, std::move(change_id)};
+  RequestState state{
+      context, request, {std::move(*mandatory_filter)}, std::move(change_id), plan->groups.size()};
   state.rules.wall_exclusions = origin->caller.wall_exclusions;
   state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);

@@ -16,6 +16,11 @@ proto::ReplacedFields make_change_field(std::string_view change_id) {
   return fields;
 }
 
+// A refused attempt leaves an empty record.
+bool has_begun(const proto::ChangeRecord& record) {
+  return record.is_finished() || !record.last_versions().empty();
+}
+
 }  // namespace
 
 Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std::string& change_id) {
@@ -23,7 +28,7 @@ Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std:
     co_return false;
   }
   const Result<LockShardState> state = co_await read_lock_shard(context, {}, change_id);
-  co_return state.map([](const LockShardState& found) { return found.record.has_value(); });
+  co_return state.map([](const LockShardState& found) { return found.record && has_begun(*found.record); });
 }
 
 Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_ids,
@@ -59,9 +64,7 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   if (status) {
     co_return passage_count;
   }
-  if (const ErrorCode code = status.error().code;
-      !has_sent_mutations_ && (code == ErrorCode::kInvalidArgument || code == ErrorCode::kOverloaded ||
-                               code == ErrorCode::kConflict)) {
+  if (is_refusal(status.error().code)) {
     co_return tl::unexpected(status.error());
   }
   co_return make_error(ErrorCode::kUnavailable, "the {} stopped after {} or more passages, so repeat it: {}",
@@ -101,6 +104,11 @@ Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<
     }
     if (status) {
       finish_attempt(lock);
+    } else if (is_refusal(status.error().code) && !is_continued()) {
+      // The client learns that nothing has happened, so the writes before its next attempt are earlier ones.
+      record_.Clear();
+      proto::ChangeStateUpdate update = make_state_update();
+      std::ignore = co_await lock.commit_state(request_, std::move(update));
     }
   }
   co_return status;
@@ -122,11 +130,11 @@ Task<Status> FilterChange::begin_attempt(DocumentLock& lock) {
   for (const proto::ChangeState& shard : *shards) {
     earlier_count_ += shard.progress().applied_count();
   }
+  is_continued_ = has_begun(record_);
   if (is_continued()) {
     co_return co_await detect_later_changes();
   }
   record_.set_start_position(to_underlying(state->position));
-  record_.clear_last_versions();
   for (const proto::ChangeState& shard : *shards) {
     record_.add_last_versions(shard.last_version());
   }
@@ -136,7 +144,7 @@ Task<Status> FilterChange::begin_attempt(DocumentLock& lock) {
 
 Task<Status> FilterChange::cancel_change(DocumentLock& lock) {
   // The further attempts of such a change undo no later write, so a repetition may still complete it.
-  if (is_continued()) {
+  if (earlier_count_ != 0) {
     co_return make_error(ErrorCode::kConflict,
                          "the request with this Idempotency-Key has already changed {} passages: repeat it "
                          "to change the other matches of that time",
@@ -158,6 +166,11 @@ Task<Status> FilterChange::detect_later_changes() {
     record_.set_is_ambiguous(may_have_copied_fields(found.lock_table(), make_change_field(change_id_),
                                                     LogPosition{record_.start_position()}));
   });
+}
+
+bool FilterChange::is_refusal(ErrorCode code) const {
+  return !has_sent_mutations_ && (code == ErrorCode::kInvalidArgument || code == ErrorCode::kOverloaded ||
+                                  code == ErrorCode::kConflict);
 }
 
 void FilterChange::finish_attempt(DocumentLock& lock) {

@@ -40,8 +40,8 @@ class FilterChange {
   void register_update(DocumentLock& lock) const;
   // Null if no lock is held for the whole attempt.
   DocumentLock* get_lock() { return lock_ ? &*lock_ : nullptr; }
-  // Whether an earlier attempt has changed passages.
-  bool is_continued() const { return earlier_count_ != 0; }
+  // Whether an earlier attempt has begun, and was not refused.
+  bool is_continued() const { return is_continued_; }
   // Whether a match has been written since then. Leave it, and call record_left_match if it needs the change.
   bool is_later_write(ShardId shard, Version version) const;
   void record_left_match() { has_left_match_ = true; }
@@ -53,6 +53,7 @@ class FilterChange {
   Task<Status> begin_attempt(DocumentLock& lock);
   Task<Status> cancel_change(DocumentLock& lock);
   Task<Status> detect_later_changes();
+  bool is_refusal(ErrorCode code) const;
   void finish_attempt(DocumentLock& lock);
   proto::ChangeStateUpdate make_state_update() const;
 
@@ -64,6 +65,7 @@ class FilterChange {
   std::optional<DocumentLock> lock_;
   proto::ChangeRecord record_;
   uint64_t earlier_count_ = 0;
+  bool is_continued_ = false;
   bool has_left_match_ = false;
   bool has_sent_mutations_ = false;
 };

@@ -30,14 +30,6 @@ LineResult find_recorded_result(const DocumentLine& line, std::span<const std::s
                     "an earlier attempt with this Idempotency-Key refused the line: send it with a new key");
 }
 
-Status make_overtaken_error(std::string_view id) {
-  return make_error(
-      ErrorCode::kConflict,
-      "the write with this Idempotency-Key was interrupted, and another request has changed the "
-      "document \"{}\" since: check the document, and send the line with a new key to write it",
-      id);
-}
-
 // Returns the metadata that the remaining passages get, or nothing if the stored passages do not decide it.
 std::optional<std::string> restore_metadata(std::span<const DocumentLine* const> lines, std::string_view id,
                                             const proto::UnfinishedDocument& unfinished,
@@ -62,7 +54,7 @@ GroupRepetition::GroupRepetition(std::span<const DocumentLine> lines, std::span<
                                  std::span<const proto::ChangeState> progress)
     : lines_(lines),
       ids_(ids),
-      wall_exclusions_(caller.wall_exclusions),
+      walls_(caller.wall_exclusions),
       change_id_(std::move(change_id)),
       record_(std::move(record)),
       documents_(ids.size()) {
@@ -91,8 +83,9 @@ void GroupRepetition::add_stored_passage(const proto::DocumentPassage& passage, 
   // An update gives the old text a new version too.
   const bool is_later_put = document.unfinished && document.unfinished->updated_field_hashes().empty() &&
                             passage.version() > record_.last_versions(static_cast<int>(to_underlying(shard)));
-  if (is_later_put && !omits_wall_field(document, metadata)) {
+  if (is_later_put) {
     document.later_indexes.insert(passage.passage_index());
+    document.later_metadata.insert(metadata);
   } else {
     document.pending_metadata.insert(metadata);
   }
@@ -137,21 +130,12 @@ bool GroupRepetition::may_have_later_delete(size_t document_index, uint64_t pass
                              record_.last_versions(static_cast<int>(shard_index)));
 }
 
-// Such a put cannot count as later than the lines, because the shard would then have refused it.
-bool GroupRepetition::omits_wall_field(const Document& document, std::string_view metadata) const {
-  if (!wall_exclusions_) {
-    return false;
-  }
-  const json::object fields = parse_metadata(metadata);
-  const auto is_omitted = [&](const json::key_value_pair& member) {
-    return !member.value().is_null() && !fields.contains(member.key()) &&
-           std::ranges::any_of(*wall_exclusions_, [&](const auto& exclusion) {
-             return find_equal_fields(exclusion.first, TextMatch::kFolded)
-                 .contains(encode_field(member.key()));
-           });
-  };
-  return std::ranges::any_of(document.lines, [&](const DocumentLine* line) {
-    return std::ranges::any_of(parse_metadata(line->metadata), is_omitted);
+// The lines cannot succeed beside such a put, because its passage would stay outside their wall.
+bool GroupRepetition::has_put_outside_wall(const Document& document) {
+  return std::ranges::any_of(document.later_metadata, [&](const std::string& metadata) {
+    return std::ranges::any_of(document.lines, [&](const DocumentLine* line) {
+      return walls_.is_exposed(line->metadata, metadata);
+    });
   });
 }
 
@@ -166,7 +150,7 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
   if (unfinished.has_deleted_passages() && change.metadata.empty()) {
     return {};
   }
-  if (unfinished.change_id() != change_id_ ||
+  if (unfinished.change_id() != change_id_ || has_put_outside_wall(document) ||
       (unfinished.has_deleted_passages() && !last_line.texts.empty())) {
     return make_overtaken_error(ids_[index]);
   }

@@ -7,6 +7,7 @@
 
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/document_change.h"
+#include "gateway/write/long_walls.h"
 
 namespace driftless {
 
@@ -31,18 +32,19 @@ class GroupRepetition {
     std::vector<const DocumentLine*> lines;  // The accepted ones.
     std::optional<proto::UnfinishedDocument> unfinished;
     absl::flat_hash_set<uint64_t> later_indexes;  // Of the passages that puts have written.
+    MetadataSet later_metadata;                   // Of those passages.
     MetadataSet pending_metadata;                 // Of the passages that remain to be replaced.
   };
 
   bool is_applied(size_t document_index, uint64_t passage_index) const;
   bool may_have_later_delete(size_t document_index, uint64_t passage_index) const;
-  bool omits_wall_field(const Document& document, std::string_view metadata) const;
+  bool has_put_outside_wall(const Document& document);
   Status continue_document(size_t index, DocumentChange& change, const Filter& mandatory_filter);
   Status check_superseded(size_t index, const DocumentChange& change) const;
 
   const std::span<const DocumentLine> lines_;
   const std::span<const std::string> ids_;
-  const std::shared_ptr<const WallExclusions> wall_exclusions_;
+  WholeWalls walls_;
   const std::string change_id_;
   const proto::ChangeRecord record_;
   std::vector<LineResult> recorded_results_;  // Parallel to lines_.

@@ -61,6 +61,9 @@ std::vector<PassageFacts> inspect_page(const proto::DocumentResponse& page,
 
 Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller& caller,
                                      std::span<proto::Mutation* const> mutations) {
+  if (caller.mandatory_filter.empty()) {
+    co_return Status();
+  }
   const Result<WrittenDocuments> documents =
       co_await run_sized_work(context, mutations.size() * kMaxIdBytes + caller.mandatory_filter.size(),
                               [&] { return list_written_documents(caller, mutations); });
@@ -97,9 +100,6 @@ Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller
 }
 
 Task<Status> refuse_hidden_documents(const GatewayContext& context, const Caller& caller, BulkPlan& plan) {
-  if (caller.mandatory_filter.empty()) {
-    co_return Status();
-  }
   std::vector<proto::Mutation*> mutations;
   for (std::vector<BulkBatch>& batches : plan.batches) {
     for (BulkBatch& batch : batches) {

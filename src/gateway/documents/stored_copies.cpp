@@ -59,6 +59,17 @@ class CandidateTable {
     }
   }
 
+  // Makes a candidate of the document that line is likely to write, which is decided only under its lock.
+  void add_line(const DocumentLine& line, const std::string& source) {
+    const IdList& same_source_ids = ids_by_source_[source];
+    const auto found = std::ranges::find_first_of(
+        line.ids, same_source_ids, {}, {}, [](const std::string* id) -> const std::string& { return *id; });
+    const std::string& id = found == line.ids.end() ? line.ids.back() : *found;
+    for (const ValueDigest text_digest : hash_texts(line.texts)) {
+      add_id(ids_by_text_digest_[text_digest], id);
+    }
+  }
+
   std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source) {
     std::vector<StoredCopy> copies = match_texts(line.texts, source);
     for (const std::vector<std::string>& texts : line.released_texts) {
@@ -151,9 +162,11 @@ Task<Status> find_stored_copies(const GatewayContext& context, std::span<Documen
   }
   co_return co_await run_work(&context.workers, [&] {
     for (DocumentLine& line : lines) {
-      if (const std::string source = get_line_source(line); !source.empty()) {
+      const std::string source = get_line_source(line);
+      if (!source.empty()) {
         line.stored_copies = candidates.list_copies(line, source);
       }
+      candidates.add_line(line, source);
       line.released_texts.clear();
     }
     return Status();

@@ -8,8 +8,8 @@
 
 namespace driftless {
 
-// Sets the stored_copies of each line that comes from a file. Only passages that match mandatory_filter
-// count. The context must have a topology.
+// Sets the stored_copies of each line that comes from a file. The documents of the lines before it count as
+// stored, and so do the passages that match mandatory_filter. The context must have a topology.
 Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines,
                                 const std::string& mandatory_filter);
 

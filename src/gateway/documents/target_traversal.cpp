@@ -214,8 +214,9 @@ class TargetTraversal {
       end_id = std::max(end_id, bound);
     }
     Status status;
+    std::vector<proto::StoredPassage> deferred;  // Of the documents that the next listing may continue.
     while (status && after_id < end_id) {
-      const Result<PassagePage> listing =
+      Result<PassagePage> listing =
           co_await list_passage_ids(context_, targets_.get_listing_filter(), after_id, limit);
       if (!listing) {
         co_return tl::unexpected(listing.error());
@@ -223,22 +224,32 @@ class TargetTraversal {
       if (lock != nullptr) {
         lock->record_read();
       }
-      const PassagesByShard passages =
-          co_await run_sized_work(context_, listing->passages.size() * kMaxIdBytes,
-                                  [&] { return select_group_passages(*listing, document_ids); });
-      status = co_await visit_passages(passages, targets_.get_filter(), lock);
       after_id = listing->is_last ? end_id : listing->passages.back().id();
+      std::ranges::move(listing->passages, std::back_inserter(deferred));
+      const PassagesByShard passages = co_await run_sized_work(context_, deferred.size() * kMaxIdBytes, [&] {
+        return take_group_passages(deferred, document_ids,
+                                   after_id < end_id ? std::string_view(after_id) : "");
+      });
+      status = co_await visit_passages(passages, targets_.get_filter(), lock);
     }
     co_return status;
   }
 
-  PassagesByShard select_group_passages(const PassagePage& listing,
-                                        std::span<const std::string> document_ids) const {
+  // Returns the listed passages of document_ids. Those of a document that spans last_id stay in `listed`.
+  PassagesByShard take_group_passages(std::vector<proto::StoredPassage>& listed,
+                                      std::span<const std::string> document_ids,
+                                      std::string_view last_id) const {
+    const std::vector<std::string_view> spanning_ids = list_spanning_documents(last_id);
     PassagesByShard passages(shard_count_);
-    for (const proto::StoredPassage& passage : listing.passages) {
+    for (proto::StoredPassage& passage : std::exchange(listed, {})) {
       const std::optional<PassageLocation> location = parse_passage_id(passage.id());
-      if (location && std::ranges::binary_search(document_ids, location->document_id, std::less())) {
+      if (!location || !std::ranges::binary_search(document_ids, location->document_id, std::less())) {
+        continue;
+      }
+      if (std::ranges::count(spanning_ids, location->document_id) == 0) {
         add_target(*topology_, passage, passages);
+      } else {
+        listed.push_back(std::move(passage));
       }
     }
     return passages;

@@ -47,6 +47,19 @@ std::string canonicalize_json(std::string_view text) {
   return output;
 }
 
+std::string describe_date_order_effect(
+    const DateOrderRules& date_order,
+    absl::FunctionRef<Result<std::string>(const DateOrderRules&)> parse_values) {
+  if (date_order.default_order == DateOrder::kUnspecified && date_order.field_orders.empty()) {
+    return "";
+  }
+  const auto describe_values = [&](const DateOrderRules& rules) {
+    return parse_values(rules).map(canonicalize_json).value_or("refused");
+  };
+  const std::string values = describe_values(date_order);
+  return values == describe_values(DateOrderRules()) ? "" : "\n" + values;
+}
+
 void extend_digest(std::string& digest, std::string_view part) {
   digest = compute_sha256(digest + compute_sha256(part));
 }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/hash.h"
+#include "common/json.h"
 #include "gateway/write/content_digest.h"
 
 namespace driftless {
@@ -55,9 +56,6 @@ Result<RequestIdentity> RequestIdentity::create(const WriteOrigin& origin, uint3
   DRIFTLESS_RETURN_IF_ERROR(date_order);
   identity.released_date_order_ = std::move(*date_order);
   identity.released_date_order_.value_rules = ValueRules::kVersion3;
-  for (const std::string& line : origin.date_order_lines) {
-    extend_digest(identity.request_digest_, line);
-  }
   identity.shard_count_ = shard_count;
   for (size_t release = 0; release < kReleaseCount; ++release) {
     auto filter = parse_released_filter(origin.caller.mandatory_filter, static_cast<ValueRules>(release + 1));
@@ -97,6 +95,15 @@ void RequestIdentity::add_line(const InputLine& input, const std::optional<Relea
     extend_digest(request_digest_,
                   fmt::format("{} {} {} {}{}{}{}", line->id.size(), line->text.size(), condition.size(),
                               line->id, line->text, condition, canonicalize_json(*sent_metadata)));
+    const std::string effect =
+        describe_date_order_effect(origin_.date_order, [&](const DateOrderRules& rules) {
+          return parse_json(*sent_metadata).and_then([&](const boost::json::value& metadata) {
+            return serialize_metadata(metadata, rules);
+          });
+        });
+    if (!effect.empty()) {
+      extend_digest(request_digest_, effect);
+    }
   } else {
     extend_digest(request_digest_, fmt::format("invalid {}", input.text));
   }

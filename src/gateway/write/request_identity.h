@@ -1,8 +1,9 @@
 // Derives the request IDs of a put, delete or bulk request that has an idempotency key.
 //
-// The IDs, and the position of each line in a batch, depend only on what the client sent. They do not depend
-// on which lines this release accepts, or on what it stores for them. Each batch also names the batches in
-// which earlier releases would have sent its lines, so that a shard recognizes those too.
+// The IDs, and the position of each line in a batch, depend only on what the client sent, and on the values
+// that its date order changes. They do not otherwise depend on which lines this release accepts, or on what
+// it stores for them. Each batch also names the batches in which earlier releases would have sent its lines,
+// so that a shard recognizes those too.
 #pragma once
 
 #include "common/passages/line_reader.h"

@@ -1,10 +1,23 @@
 #include "storage/shard/change_rows.h"
 
+#include <map>
+
+#include "replication/number_ranges.h"
+#include "replication/recent_deletes.h"
 #include "replication/write_condition.h"
 #include "storage/tables/row_cursor.h"
 
 namespace driftless {
 namespace {
+
+// The lock shard lists the changed documents in 65,536 rows, by a prefix of their digests. A row rarely
+// evicts one before about 100,000 others have been added to all of them.
+constexpr size_t kChangedDocumentsPrefixBytes = 2;
+constexpr int kMaxChangedDocumentsPerRow = 8;
+
+Key make_changed_documents_key(ShardId shard, std::string_view id_digest) {
+  return Key(shard, StateRow::kChangedDocuments).append(id_digest.substr(0, kChangedDocumentsPrefixBytes));
+}
 
 // Calls get_output for the message to parse the row into, if the row exists.
 template <typename Message>
@@ -33,6 +46,26 @@ Status read_request_result(const Tables& tables, ShardId shard, std::string_view
   });
 }
 
+Status add_changed_documents(const Tables& tables, ShardId shard, const proto::ChangeStateUpdate& update,
+                             RowBatch& batch) {
+  // A read does not see the batch, so each row is read and written once.
+  std::map<std::string_view, std::vector<std::string_view>> digests_by_prefix;
+  for (const std::string_view id_digest : update.changed_id_digests()) {
+    digests_by_prefix[id_digest.substr(0, kChangedDocumentsPrefixBytes)].push_back(id_digest);
+  }
+  for (const auto& [prefix, id_digests] : digests_by_prefix) {
+    const Key key = make_changed_documents_key(shard, prefix);
+    proto::RecentDeletes row;
+    DRIFTLESS_RETURN_IF_ERROR(
+        read_state_row<proto::RecentDeletes>(tables, key, nullptr, [&] { return &row; }));
+    for (const std::string_view id_digest : id_digests) {
+      add_recent_delete(row, id_digest, update.change_position(), kMaxChangedDocumentsPerRow);
+    }
+    batch.put(Table::kState, key, row.SerializeAsString());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
@@ -56,6 +89,14 @@ Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
     DRIFTLESS_RETURN_IF_ERROR(read_state_row<proto::UnfinishedDocument>(
         tables, Key(shard, StateRow::kUnfinishedDocument).append(id_digest), snapshot,
         [&] { return state.add_unfinished_documents(); }));
+    if (request.changed_after_position() != 0) {
+      proto::RecentDeletes row;
+      DRIFTLESS_RETURN_IF_ERROR(read_state_row<proto::RecentDeletes>(
+          tables, make_changed_documents_key(shard, id_digest), snapshot, [&] { return &row; }));
+      if (is_possibly_deleted(row, id_digest, request.changed_after_position())) {
+        state.add_changed_id_digests(id_digest);
+      }
+    }
   }
   DRIFTLESS_RETURN_IF_ERROR(read_request_result<proto::ChangeRecord>(
       tables, shard, request.change_id(), snapshot, [&] { return state.mutable_record(); }));
@@ -83,6 +124,7 @@ Status apply_state_update(const Tables& tables, ShardId shard, const proto::Chan
       batch.remove(Table::kState, key);
     }
   }
+  DRIFTLESS_RETURN_IF_ERROR(add_changed_documents(tables, shard, update, batch));
   if (update.change_id().empty()) {
     return {};
   }
@@ -117,7 +159,10 @@ Status record_progress(const Tables& tables, const proto::WriteBatch& write,
     if (!write.request_id().empty()) {
       return {};
     }
+    proto::ChangeProgress initial;
+    initial.set_lock_owner(write.fencing_token().owner());
     record.emplace().set_position(to_underlying(position));
+    record->set_result(initial.SerializeAsString());
   }
   Result<proto::ChangeProgress> progress = tables.parse_row<proto::ChangeProgress>(record->result());
   DRIFTLESS_RETURN_IF_ERROR(progress);
@@ -126,6 +171,7 @@ Status record_progress(const Tables& tables, const proto::WriteBatch& write,
       progress->set_applied_count(progress->applied_count() + 1);
       if (!id_hashes.empty()) {
         progress->add_id_hashes(id_hashes[index]);
+        add_number(*progress->mutable_versions(), versions[index]);
       }
     }
   }

@@ -24,6 +24,12 @@ class DocumentReader {
       DRIFTLESS_RETURN_IF_ERROR(read_document(index, request.document_ids(index),
                                               index == 0 ? request.after_id() : std::string_view()));
     }
+    for (const std::string& id : request.passage_ids()) {
+      const Result<std::optional<PassageRecord>> found = reader_.find_record(id);
+      DRIFTLESS_RETURN_IF_ERROR(found);
+      const std::optional<PassageRecord>& record = *found;
+      response_.add_passage_metadata(record ? record->metadata : "");
+    }
     return std::move(response_);
   }
 

@@ -48,6 +48,27 @@ Status validate_write(const proto::WriteBatch& write, const proto::ShardState& s
   return {};
 }
 
+Status apply_fencing_tokens(proto::DocumentLockTable& table, const proto::WriteBatch& write) {
+  if (write.has_fencing_token()) {
+    DRIFTLESS_RETURN_IF_ERROR(apply_fencing_token(table, write.fencing_token()));
+  }
+  return write.has_outer_fencing_token() ? apply_fencing_token(table, write.outer_fencing_token()) : Status();
+}
+
+// deleted_version is zero if the passage was absent. The entries of earlier releases change nothing here,
+// because they have neither records_deletes nor the owner of a token.
+void record_delete(proto::DocumentLockTable& table, const proto::WriteBatch& write, std::string_view id,
+                   Version deleted_version, Version version) {
+  const std::optional<PassageLocation> location = parse_passage_id(id);
+  if (location && write.records_deletes()) {
+    add_recent_delete(*table.mutable_recent_deletes(), id, version);
+  }
+  const bool is_by_filter = write.fencing_token().owner() != 0 && !write.records_id_hashes();
+  if (location && location->index == 0 && (write.records_deletes() || is_by_filter)) {
+    table.set_max_deleted_first_version(std::max(table.max_deleted_first_version(), deleted_version));
+  }
+}
+
 }  // namespace
 
 Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload) {
@@ -109,14 +130,17 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   applied_.request_id = write.request_id();
   const uint64_t content_hash = hash_content(write, decoded.text_hashes);
 
-  const Result<Status> token_status = check_fencing_token(write);
-  DRIFTLESS_RETURN_IF_ERROR(token_status);
+  Result<proto::DocumentLockTable> lock_table =
+      write.has_fencing_token() || write.records_deletes() ? read_lock_table() : proto::DocumentLockTable();
+  DRIFTLESS_RETURN_IF_ERROR(lock_table);
+  const std::string previous_lock_row = lock_table->SerializeAsString();
+  const Status token_status = apply_fencing_tokens(*lock_table, write);
 
   std::optional<Error> rejection;
   const Result<std::string> result =
       apply_once(*this, write.request_id(), applied_.position, [&]() -> Result<std::string> {
         const Result<BatchFilters> filters =
-            token_status->and_then([&] { return validate_write(write, state_); })
+            token_status.and_then([&] { return validate_write(write, state_); })
                 .and_then([&] { return apply_restore_rules(write, state_); })
                 .and_then([&] { return parse_batch_filters(write); });
         if (!filters) {
@@ -124,7 +148,7 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
           return tl::unexpected(*rejection);
         }
         const std::vector<uint64_t> id_hashes = list_recorded_id_hashes(write);
-        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *filters));
+        DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *filters, *lock_table));
         DRIFTLESS_RETURN_IF_ERROR(
             record_progress(tables_, write, id_hashes, *applied_.versions, applied_.position, *this));
         write_changes();
@@ -134,6 +158,9 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
         outcome.mutable_versions()->Add(applied_.versions->begin(), applied_.versions->end());
         return outcome.SerializeAsString();
       });
+  if (const std::string lock_row = lock_table->SerializeAsString(); lock_row != previous_lock_row) {
+    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), lock_row);
+  }
   if (rejection) {
     applied_.versions = tl::unexpected(*rejection);
     return {};
@@ -171,34 +198,14 @@ Status EntryApplier::change_document_lock(const proto::DocumentLockChange& chang
              : Status();
 }
 
-Result<Status> EntryApplier::check_fencing_token(const proto::WriteBatch& write) {
-  if (!write.has_fencing_token()) {
-    return Result<Status>(tl::in_place);
-  }
-  Result<proto::DocumentLockTable> table = read_lock_table();
-  DRIFTLESS_RETURN_IF_ERROR(table);
-  const uint64_t previous_min_token = table->min_token();
-  Status status = apply_fencing_token(*table, write.fencing_token());
-  if (status && write.has_outer_fencing_token()) {
-    status = apply_fencing_token(*table, write.outer_fencing_token());
-  }
-  if (table->min_token() != previous_min_token) {
-    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), table->SerializeAsString());
-  }
-  return Result<Status>(tl::in_place, std::move(status));
-}
-
-Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& filters) {
+Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& filters,
+                                     proto::DocumentLockTable& lock_table) {
   proto::WriteBatch& write = *decoded.record.mutable_write();
   const auto earlier_versions = find_earlier_versions(write);
   DRIFTLESS_RETURN_IF_ERROR(earlier_versions);
   block_row_.mutable_versions()->Resize(write.mutations_size(), 0);
   applied_.changes.reserve(write.mutations_size());
   last_changes_.reserve(write.mutations_size());
-  Result<proto::DocumentLockTable> lock_table =
-      write.records_deletes() ? read_lock_table() : proto::DocumentLockTable();
-  DRIFTLESS_RETURN_IF_ERROR(lock_table);
-  bool has_recorded_delete = false;
   for (int index = 0; index < write.mutations_size(); ++index) {
     if (const auto earlier = earlier_versions->find(index); earlier != earlier_versions->end()) {
       applied_.versions->push_back(earlier->second);
@@ -218,16 +225,15 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     }
     state_.set_last_version(state_.last_version() + 1);
     applied_.versions->push_back(state_.last_version());
+    if (mutation.is_delete()) {
+      record_delete(lock_table, write, mutation.id(), current ? current->version : 0, state_.last_version());
+    }
     if (mutation.is_delete() && !*previous) {
       continue;
     }
     last_changes_[mutation.id()] = applied_.changes.size();
     PassageChange& change = applied_.changes.emplace_back(PassageChange{.previous = std::move(*previous)});
     if (mutation.is_delete()) {
-      if (write.records_deletes() && parse_passage_id(mutation.id())) {
-        add_recent_delete(*lock_table->mutable_recent_deletes(), mutation.id(), state_.last_version());
-        has_recorded_delete = true;
-      }
       continue;
     }
     change.text = std::move(*mutation.mutable_text());
@@ -243,9 +249,6 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
       record.digests.push_back(
           {SpaceId{space.space()}, mutation.code_digests(static_cast<int>(space_index))});
     }
-  }
-  if (has_recorded_delete) {
-    batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), lock_table->SerializeAsString());
   }
   return {};
 }

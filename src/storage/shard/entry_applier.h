@@ -40,9 +40,8 @@ class EntryApplier final : private RequestStore {
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
   [[nodiscard]] Result<proto::DocumentLockTable> read_lock_table() const;
   [[nodiscard]] Status change_document_lock(const proto::DocumentLockChange& change, Epoch epoch);
-  // The outer error is a storage failure, and the inner one rejects the write.
-  [[nodiscard]] Result<Status> check_fencing_token(const proto::WriteBatch& write);
-  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters);
+  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters,
+                                       proto::DocumentLockTable& lock_table);
   // Returns, by mutation index, the versions that are recorded for write.earlier_batches.
   [[nodiscard]] Result<absl::flat_hash_map<uint32_t, Version>> find_earlier_versions(
       const proto::WriteBatch& write);

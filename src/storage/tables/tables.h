@@ -34,11 +34,18 @@ enum class StateRow : char {
   kTextBlock = 'b',      // By log position.
   kDocumentLocks = 'k',
   kUnfinishedDocument = 'u',  // By the digest of its ID.
+  kChangedDocuments = 'c',    // By a prefix of that digest.
 };
 // All but kLogStart.
-inline constexpr std::array kSnapshotStateRows = {
-    StateRow::kShardState, StateRow::kRequestRecord, StateRow::kRequestId,     StateRow::kSuperseded,
-    StateRow::kPack,       StateRow::kTextBlock,     StateRow::kDocumentLocks, StateRow::kUnfinishedDocument};
+inline constexpr std::array kSnapshotStateRows = {StateRow::kShardState,
+                                                  StateRow::kRequestRecord,
+                                                  StateRow::kRequestId,
+                                                  StateRow::kSuperseded,
+                                                  StateRow::kPack,
+                                                  StateRow::kTextBlock,
+                                                  StateRow::kDocumentLocks,
+                                                  StateRow::kUnfinishedDocument,
+                                                  StateRow::kChangedDocuments};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

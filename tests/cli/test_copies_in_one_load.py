@@ -1,0 +1,16 @@
+"""A file is compared with the files before it in the same request, as with stored documents."""
+
+from support.documents import check_document, make_clauses
+
+
+def test_copy_of_an_amendment_in_the_same_load_needs_its_fields(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    (tmp_path / "lease.txt").write_text("A first draft.")
+    cluster.run_command("load", "--documents", "lease.txt", "--metadata", "client=acme", cwd=tmp_path)
+    clauses = make_clauses(6)
+    for name in ("lease.txt", "signed.txt"):
+        (tmp_path / name).write_text("\n\n".join(clauses))
+    result = cluster.run_command("load", "--documents", "lease.txt", "signed.txt", cwd=tmp_path, check=False)
+    check_document(cluster, "lease.txt", clauses, has_source=True, client="acme")
+    check_document(cluster, "signed.txt", [])
+    assert result.returncode == 1 and "--metadata client=" in result.stderr
