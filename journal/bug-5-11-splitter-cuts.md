@@ -21,11 +21,11 @@ and the copy check also looks up those passages. That costs a third split of eac
 On the 350 CUAD contracts, 45 of 32,406 passages changed, and 62 were added. Each of 30 sampled new passages starts with a clause's or an item's number.
 
 A run of short one-line paragraphs is a table if the types of its cells repeat every 2 to 8 cells, for at least four whole rows. A cell is text,
-text with a digit, or a number. Two tables of 120 rows were printed by Chromium and converted by `pdftotext`. Each had 4 cut rows before, and none after.
+text with a digit, or a number, and one column must hold numbers. Two tables of 120 rows were printed by Chromium and converted by `pdftotext`. Each had 4 cut rows before, and none after.
 
 ## Still open
 
-A table whose cells all have one type, or that has empty cells. The same 180 words are 60 rows of three cells or 90 rows of two, so no rule can tell
+A table without a column of numbers, with empty cells, or with a title or page number that continues its pattern. The same 180 words are 60 rows of three cells or 90 rows of two, so no rule can tell
 where a row ends. `pdftotext -layout` keeps the rows.
 
 **Tests:** `tests/api/test_splitter_cuts.py`, with an expected failure for a table of words, and

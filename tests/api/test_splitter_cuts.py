@@ -24,6 +24,25 @@ def test_table_with_one_cell_in_each_paragraph_is_cut_between_rows(split_text, t
     assert [row for row in rows if not any(row in passage for passage in passages)] == []
 
 
+@pytest.mark.parametrize("header", ["", "Service\n\nPrice\n\nBilling\n\n"])
+@pytest.mark.parametrize("total", ["", "\n\nTotal\n\n9000 EUR"])
+def test_table_with_a_header_and_a_total_is_cut_between_rows(split_text, header, total):
+    rows = [f"Maintenance of the line\n\n{index}00 EUR\n\nMonthly in advance" for index in range(1, 97)]
+    passages = split_text(header + "\n\n".join(rows) + total)
+    assert [row for row in rows if not any(row in passage for passage in passages)] == []
+
+
+def test_double_spaced_sentence_is_no_table(split_text):
+    lines = [
+        "the board shall nominate one more director as long as",
+        "the holder keeps 35% of all shares and",
+    ] * 4
+    text = "\n\n".join(
+        [*lines, "the holder has given its advance written approval.", "The company pays all costs " * 4]
+    )
+    assert any("shares and\n\nthe holder has given" in passage for passage in split_text(text))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text does not show which cells form a row")
 def test_table_with_only_words_in_its_cells_is_cut_between_rows(split_text):
     names = [first + second for first in "BCDFGHKLMN" for second in "aeiouy"]

@@ -139,6 +139,10 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
     expected["« la « date » fixée »"] = [[" la « date » fixée "], []]
     for query in ['"as is","where is"', '"as is"/"where is"', "“as is”“where is”"]:
         expected[query] = [["as is", "where is"], []]
+    expected["« force majeure »(art. 5)"] = [[" force majeure "], []]
+    expected["« a »,« b »"] = [[" a ", " b "], []]
+    expected["„höhere Gewalt“„grobe Schuld“"] = [["höhere Gewalt", "grobe Schuld"], []]
+    expected['"as is",-"where is"'] = [["as is"], ["where is"]]
     expected['-lease,"as is"'] = [["as is"], ["lease,"]]
     expected["包含“不可抗力”的条款"] = [["不可抗力"], []]
     expected['notice," and "as is"'] = [["as is"], []]

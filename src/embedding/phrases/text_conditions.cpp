@@ -10,8 +10,7 @@ namespace driftless {
 
 std::string_view normalize_words(std::string_view text) {
   thread_local PhraseText words;
-  const std::optional<std::string> masked_text = mask_letter_symbols(text);
-  words.assign(masked_text ? *masked_text : text);
+  words.assign(text);
   return words.get_words();
 }
 

@@ -3,10 +3,11 @@
 // A dash or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
 const SPACED_START = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}][^\s"“„«「『]*))/u;
 // A word also starts after a separator or another quotation, and anywhere in a script without spaces.
-const UNSPACED_START = /(?<=[,;:/，、；：。"”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedMark>["“„«「『])(?=\S)/u;
+const UNSPACED_START = /(?<=[,;:/，、；：。"“”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedDash>(?<=[,;，、；])[\p{Pd}−])?(?<unspacedMark>«|["“„「『](?=\S))/u;
 const CONDITION_START_PATTERN = new RegExp(`${SPACED_START.source}|${UNSPACED_START.source}`, "gu");
 const SINGLE_MARKS = "'‘’‚‛‹›＇";
 const ONLY_OPENING_MARKS = "“„«「『";
+const CLOSING_MARKS = { "«": "»", "“": "”", "「": "」", "『": "』" };
 const WORD_PATTERN = /[\p{L}\p{N}]/u;
 
 // Returns the index of the mark that closes the quotation at openIndex, or -1. Languages and word processors use most
@@ -23,7 +24,7 @@ function findClosingMark(text, openIndex) {
     const isOnlyOpening = mark === text[openIndex] && ONLY_OPENING_MARKS.includes(mark);
     const canOpen = index === openIndex + 1 || /[\s\p{Ps}]/u.test(text[index - 1]) || isOnlyOpening;
     // French sets a space after its opening mark.
-    if ((precedesText && canOpen) || (isOnlyOpening && mark === "«")) {
+    if ((precedesText && canOpen && mark !== CLOSING_MARKS[text[openIndex]]) || (isOnlyOpening && mark === "«")) {
       depth += 1;
     } else if (!precedesWord || !isSingle) {
       [depth, closeIndex] = [depth - 1, index];
@@ -37,13 +38,14 @@ export function parseQuery(text) {
   const [contains, excludes] = [[], []];
   let [query, parsedLength] = ["", 0];
   for (const { 0: source, index, groups } of text.matchAll(CONDITION_START_PATTERN)) {
+    const dash = groups.dash ?? groups.unspacedDash;
     const startEnd = index + source.length;
     const closeIndex = groups.mark || groups.unspacedMark ? findClosingMark(text, startEnd - 1) : -1;
-    const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : groups.dash && groups.word;
+    const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : dash && groups.word;
     if (index >= parsedLength && WORD_PATTERN.test(phrase ?? "")) {
-      (groups.dash ? excludes : contains).push(phrase);
+      (dash ? excludes : contains).push(phrase);
       const separator = index === parsedLength && index > 0 ? " " : "";
-      query += text.slice(parsedLength, index) + separator + (groups.dash ? "" : phrase);
+      query += text.slice(parsedLength, index) + separator + (dash ? "" : phrase);
       parsedLength = Math.max(startEnd, closeIndex + 1);
     }
   }

@@ -10,7 +10,7 @@ bool has_phrase(std::string_view text, std::string_view phrase) {
 }
 
 TEST(PhraseTextTest, symbols_separate_words) {
-  EXPECT_EQ(normalize_words("n° 78 at 25℃ Yes ☒ No 🙂"), " n 78 at 25 yes no ");
+  EXPECT_EQ(normalize_words("n° 78 at 25℃ Yes ☒ No 🙂"), " n 78 at 25 c yes no ");
   EXPECT_TRUE(has_phrase("at 25℃ in May", "25 °C in May"));
 }
 

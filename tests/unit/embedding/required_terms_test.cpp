@@ -8,6 +8,7 @@
 #include "embedding/embedder.h"
 #include "embedding/model/model_builder.h"
 #include "embedding/model/model_contents.h"
+#include "embedding/phrases/letter_symbols.h"
 
 namespace driftless {
 namespace {
@@ -62,6 +63,10 @@ std::vector<std::string> list_matching_words(std::string_view text) {
   std::istringstream stream{std::string(normalize_words(text))};
   const std::vector<std::string> words(std::istream_iterator<std::string>{stream}, {});
   std::vector<std::string> matches = words;
+  if (const std::optional<std::string> masked_text = mask_letter_symbols(text)) {
+    std::istringstream masked_stream{std::string(normalize_words(*masked_text))};
+    matches.insert(matches.end(), std::istream_iterator<std::string>{masked_stream}, {});
+  }
   for (size_t first = 0; first < words.size(); ++first) {
     std::string word = words[first];
     for (size_t last = first + 1;

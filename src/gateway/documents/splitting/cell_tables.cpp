@@ -12,6 +12,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxCellBytes = 100;
+constexpr size_t kMaxNumberBytes = 24;
 constexpr size_t kMaxColumnCount = 8;
 constexpr size_t kMinRowCount = 4;
 
@@ -29,6 +30,10 @@ bool may_be_cell(const LayoutLine& line) {
   if (line.text.size() > kMaxCellBytes || classify_ending(line.text) != Ending::kOpen) {
     return false;
   }
+  // A row of totals may have fewer cells than the others.
+  if (starts_with_any(line.text, {"Total", "TOTAL", "Subtotal", "Summe", "Gesamt", "合计", "合計"})) {
+    return false;
+  }
   const std::optional<ClauseMarker> marker = parse_clause_marker(line.text);
   return !marker || marker->is_doubtful;
 }
@@ -37,22 +42,36 @@ CellType classify_cell(std::string_view text) {
   if (std::ranges::none_of(text, absl::ascii_isdigit)) {
     return CellType::kText;
   }
-  return absl::ascii_isalpha(text.front()) ? CellType::kTextWithDigit : CellType::kNumber;
+  return absl::ascii_isalpha(text.front()) || text.size() > kMaxNumberBytes ? CellType::kTextWithDigit
+                                                                            : CellType::kNumber;
 }
 
-// Nothing marks the end of a row, so the types of the cells must repeat with the number of columns. The
-// repetition must also span whole rows, because it may otherwise have begun inside one.
+// The types of cells[begin, end) repeat every column_count cells. Returns the whole rows among them, or none
+// if it is unclear where a row begins.
+std::span<const Cell> select_rows(std::span<const Cell> cells, size_t begin, size_t end,
+                                  size_t column_count) {
+  // The last cells of a header row may have the types of their columns.
+  if (begin != 0 && begin <= column_count && end % column_count == 0) {
+    begin = column_count;
+  }
+  const std::span<const Cell> table = cells.subspan(begin, end - begin);
+  // The lines of double-spaced prose have no column of numbers.
+  const size_t number_count = std::ranges::count(table, CellType::kNumber, &Cell::type);
+  const bool is_table = table.size() >= kMinRowCount * column_count && table.size() % column_count == 0 &&
+                        number_count != 0 && number_count != table.size();
+  return is_table ? table : std::span<const Cell>();
+}
+
+// Nothing marks the end of a row, so the types of the cells must repeat with the number of columns.
 void mark_repeating_rows(std::span<const Cell> cells) {
+  const auto is_marked = [](const Cell& cell) { return cell.line->kind == LineKind::kTableRow; };
   for (size_t column_count = 2; column_count <= kMaxColumnCount; ++column_count) {
     for (size_t begin = 0; begin + kMinRowCount * column_count <= cells.size();) {
       size_t end = begin + column_count;
       while (end < cells.size() && cells[end].type == cells[end - column_count].type) {
         ++end;
       }
-      const std::span<const Cell> table = cells.subspan(begin, end - begin);
-      const auto is_marked = [](const Cell& cell) { return cell.line->kind == LineKind::kTableRow; };
-      if (table.size() >= kMinRowCount * column_count && table.size() % column_count == 0 &&
-          std::ranges::count(table, table.front().type, &Cell::type) != std::ssize(table) &&
+      if (const std::span<const Cell> table = select_rows(cells, begin, end, column_count);
           std::ranges::none_of(table, is_marked)) {
         for (size_t index = 0; index < table.size(); ++index) {
           table[index].line->kind =

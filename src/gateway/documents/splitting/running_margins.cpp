@@ -1,7 +1,6 @@
 #include "gateway/documents/splitting/running_margins.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
@@ -207,8 +206,10 @@ bool has_page_label(std::string_view line) {
     return false;
   }
   const auto is_label_with_page_count = [](std::string_view part) {
-    const std::vector<std::string> words = absl::StrSplit(std::string(part), ' ', absl::SkipEmpty());
-    return words.size() > 3 && is_page_label(part);
+    const std::string normalized = get_phrase_characters().normalize_text(part);
+    const std::string_view page_number = find_first_number(normalized);
+    return is_page_label(part) &&
+           !find_first_number({page_number.end(), std::string_view(normalized).end()}).empty();
   };
   return is_page_label(line) ||
          std::ranges::any_of(Words{" - ", " \u2013 ", " \u2014 ", " | "}, [&](std::string_view separator) {
