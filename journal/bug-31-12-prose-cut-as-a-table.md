@@ -1,4 +1,4 @@
-# Bug 32.3: double-spaced prose was cut as a table
+# Bug 31.12: double-spaced prose was cut as a table
 
 **Found by** an independent tester of the text fixes (a model). No release had the bug.
 

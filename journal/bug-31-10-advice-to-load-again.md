@@ -1,4 +1,4 @@
-# Bug 32.1: the manual again advised loading stored documents again
+# Bug 31.10: the manual again advised loading stored documents again
 
 **Found by** an independent tester of the text fixes (a model). No release had the bug.
 

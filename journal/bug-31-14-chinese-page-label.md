@@ -1,4 +1,4 @@
-# Bug 32.5: two new margin rules missed phrases
+# Bug 31.14: two new margin rules missed phrases
 
 **Found by** an independent tester of the text fixes (a model). No release had the bug.
 

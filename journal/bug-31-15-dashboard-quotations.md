@@ -1,4 +1,4 @@
-# Bug 32.6: the search box still dropped quotations
+# Bug 31.15: the search box still dropped quotations
 
 **Found by** an independent tester of the text fixes (a model). No release had the bug.
 

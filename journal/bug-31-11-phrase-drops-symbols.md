@@ -1,4 +1,4 @@
-# Bug 32.2: a phrase with a symbol missed a text that spells it
+# Bug 31.11: a phrase with a symbol missed a text that spells it
 
 **Found by** an independent tester of the text fixes (a model). No release had the bug.
 

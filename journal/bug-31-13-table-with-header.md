@@ -1,4 +1,4 @@
-# Bug 32.4: a header or a total hid the rows of a table
+# Bug 31.13: a header or a total hid the rows of a table
 
 **Found by** an independent tester of the text fixes (a model). No release had the bug.
 
