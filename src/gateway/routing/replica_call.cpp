@@ -28,9 +28,17 @@ std::vector<std::string> list_replica_addresses(const Topology& topology, ShardI
 
 }  // namespace
 
+Error add_previous_failure(Error error, std::string_view previous_message, TimePoint deadline) {
+  if (Clock::now() >= deadline && !previous_message.empty() && previous_message != error.message) {
+    error.message += fmt::format("; before that: {}", previous_message);
+  }
+  return error;
+}
+
 Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardId shard, MethodId method,
                                            std::string payload, TimePoint deadline, Duration hedge_delay) {
   const TaskExecutor executor = co_await boost::asio::this_coro::executor;
+  Error cause{ErrorCode::kUnavailable};
   while (true) {
     if (const Status status = check_client_connected(executor); !status) {
       co_return tl::unexpected(status.error());
@@ -49,9 +57,10 @@ Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardI
         reply.error().code == ErrorCode::kInvalidArgument) {
       co_return reply;
     }
+    cause = add_previous_failure(std::move(reply.error()), cause.message, deadline);
     if (Clock::now() + 2 * kRetryBackoff >= deadline) {
       co_return make_error(ErrorCode::kUnavailable, "no replica of shard {} answered before the deadline: {}",
-                           to_underlying(shard), reply.error().message);
+                           to_underlying(shard), cause.message);
     }
     co_await sleep_for(kRetryBackoff);
   }

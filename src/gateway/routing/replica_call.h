@@ -6,6 +6,10 @@
 
 namespace driftless {
 
+// Returns the failure of an attempt. One that the deadline has cut short says little about the shard, so it
+// also gets previous_message, that of the attempt before it.
+Error add_previous_failure(Error error, std::string_view previous_message, TimePoint deadline);
+
 // Asks a further replica after a failure or hedge_delay, and starts over until the deadline while the
 // replicas are unavailable and the client is connected. context must have a topology.
 Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardId shard, MethodId method,

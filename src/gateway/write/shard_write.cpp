@@ -4,6 +4,7 @@
 
 #include "common/concurrency/coroutine.h"
 #include "common/json.h"
+#include "gateway/routing/replica_call.h"
 #include "membership/view_store.h"
 #include "replication/batch_compression.h"
 #include "rpc/stream.h"
@@ -123,7 +124,7 @@ class ShardWrite {
         context_.write_failures->record_commit(shard_);
         co_return reply;
       }
-      cause = std::move(reply.error());
+      cause = add_previous_failure(std::move(reply.error()), cause.message, deadline_);
       if (!is_retryable(cause.code) || has_lost_access_ || has_client_left(client_connection_)) {
         break;
       }

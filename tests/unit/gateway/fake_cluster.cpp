@@ -157,11 +157,12 @@ void FakeCluster::serve_method(size_t node,
       [this, node, handler, unanswered = std::vector<Responder<Response>>()](
           const Request& request, Responder<Response> respond) mutable {
         const std::lock_guard lock(loop_mutex_);
-        const NodeBehavior& behavior = state_.behaviors[node];
+        NodeBehavior& behavior = state_.behaviors[node];
         if (behavior.is_paused ||
             (behavior.ignores_fetches && std::is_same_v<Request, proto::FetchRequest>)) {
           unanswered.push_back(std::move(respond));
         } else if (behavior.error) {
+          behavior.is_paused = behavior.pauses_after_error && !is_ping(request);
           respond(make_error(*behavior.error, "injected error"));
         } else if (is_ping(request)) {
           respond(Response());

@@ -22,6 +22,7 @@ struct NodeBehavior {
   bool ignores_fetches = false;
   bool loses_write_replies = false;  // Applies a write, and fails with kUnavailable.
   std::optional<ErrorCode> error;    // Fails every request.
+  bool pauses_after_error = false;
   std::map<uint32_t, proto::ExclusionReason> excluded_shards;
   bool refuses_once = false;  // A refusal removes the shard from excluded_shards.
   bool reports_other_space = false;

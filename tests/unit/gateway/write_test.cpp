@@ -69,6 +69,17 @@ TEST_F(WriteTest, applies_a_write_once_across_a_failover) {
   EXPECT_EQ(cluster.copy_state().last_version, 1);
 }
 
+TEST_F(WriteTest, names_the_cause_although_the_last_attempt_gets_no_reply) {
+  for (const std::string method : {"PUT", "GET"}) {
+    cluster.update([](ClusterState& state) {
+      std::ranges::fill(state.behaviors,
+                        NodeBehavior{.error = ErrorCode::kUnavailable, .pauses_after_error = true});
+    });
+    EXPECT_THAT(json::serialize(cluster.send(method, kTarget, method == "PUT" ? kBody : "").body),
+                testing::HasSubstr("injected error"));
+  }
+}
+
 TEST_F(WriteTest, leaves_a_paused_primary_for_its_successor) {
   cluster.update([](ClusterState& state) {
     state.behaviors[0].is_paused = true;
