@@ -67,6 +67,17 @@ def test_replicas_of_a_failed_disk_are_rebuilt_elsewhere(start_cluster):
         cluster.wait_until_verified()
 
 
+def test_drain_ends_although_the_disk_of_its_node_blocks(start_cluster, sample_passages):
+    cluster = start_cluster(nodes=4, shards=1, controller_argument="--rebuild-timeout-seconds=3")
+    cluster.client.load_passages(sample_passages)
+    with DiskFaults(cluster, "node-0") as faults:
+        faults.set_rule("sync", "view")
+        cluster.run_command("nodes", "drain", "node-0")
+        cluster.wait_for_state(lambda state: state["nodes"][0]["replica_count"] == 0, "the drain ends")
+        faults.wait_for_match()
+        assert cluster.client.count_passages() == len(sample_passages)
+
+
 def test_move_is_redirected_if_the_disk_of_its_destination_blocks(start_cluster, sample_passages):
     cluster = start_cluster(nodes=5, shards=1, controller_argument="--rebuild-timeout-seconds=3")
     cluster.client.load_passages(sample_passages)

@@ -37,6 +37,10 @@ struct MemberState {
 
   // The last observed time at which one of the node's replicas counted as failed. See replica_health.h.
   std::optional<Duration> last_replica_failure_time;
+  // For how long the node has been draining while no shard names it, and whether that exceeds the rebuild
+  // timeout. It normally hands over and deletes its moved replicas in that time.
+  Duration handover_duration{};
+  bool is_handover_overdue = false;
 
   // A dead node's last reports are kept, but not used.
   std::map<ShardId, proto::ReplicaStatus> replicas;
@@ -49,6 +53,7 @@ struct MemberState {
 
   bool is_node() const { return member.role() == proto::ROLE_NODE; }
   bool is_lost() const { return record && record->is_lost(); }
+  bool is_handover_awaited() const { return member.is_alive() && !is_handover_overdue; }
   bool is_reporting() const { return member.is_alive() && sequence > 0; }
 };
 

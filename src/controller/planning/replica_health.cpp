@@ -48,9 +48,24 @@ void track_replica(ClusterModel& model, ShardState& shard, const proto::ReplicaR
   }
 }
 
+void track_handover(const ClusterModel& model, MemberState& member, Duration elapsed,
+                    Duration rebuild_timeout) {
+  const auto is_hosted = [&](const auto& entry) {
+    return std::ranges::count(model.get_shard(entry.first).route.replicas(), member.member.name(),
+                              &proto::ReplicaRoute::node) != 0;
+  };
+  const bool is_handing_over = member.record && member.record->is_draining() && member.member.is_alive() &&
+                               std::ranges::none_of(member.assignment_versions, is_hosted);
+  member.handover_duration = is_handing_over ? member.handover_duration + elapsed : Duration::zero();
+  member.is_handover_overdue = member.handover_duration > rebuild_timeout;
+}
+
 }  // namespace
 
 void track_stalled_replicas(ClusterModel& model, Duration elapsed, Duration rebuild_timeout) {
+  for (auto& [name, member] : model.members) {
+    track_handover(model, member, elapsed, rebuild_timeout);
+  }
   for (ShardState& shard : model.shards) {
     const auto& replicas = shard.route.replicas();
     std::erase_if(shard.stalls, [&](const auto& entry) {

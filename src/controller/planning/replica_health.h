@@ -5,8 +5,8 @@
 
 namespace driftless {
 
-// Updates ShardState::stalls and MemberState::last_replica_failure_time. Call it whenever
-// model.observed_time has advanced by `elapsed`.
+// Updates ShardState::stalls, and MemberState::last_replica_failure_time and handover_duration. Call it
+// whenever model.observed_time has advanced by `elapsed`.
 void track_stalled_replicas(ClusterModel& model, Duration elapsed, Duration rebuild_timeout);
 
 // Whether the node's replica has been stalled for rebuild_timeout since its last progress.

@@ -247,9 +247,9 @@ std::vector<ShardId> list_unchecked_shards(const ClusterModel& model, const Memb
   return shards;
 }
 
-// Returns why a dead node that no shard names is still needed, or an empty string.
+// Returns why a dead or overdue node that no shard names is still needed, or an empty string.
 std::string describe_unchecked_texts(const ClusterModel& model, const MemberState& state) {
-  if (state.member.is_alive() || state.is_lost()) {
+  if (state.is_handover_awaited() || state.is_lost()) {
     return {};
   }
   for (const ShardId shard : list_unchecked_shards(model, state)) {
@@ -257,9 +257,9 @@ std::string describe_unchecked_texts(const ClusterModel& model, const MemberStat
                            &proto::ReplicaRoute::node) == 0) {
       return fmt::format(
           "not every replica of shard {} has found its texts intact, and {} may have the last copy of one: "
-          "if "
-          "this persists, start the node, or remove it with --lost",
-          to_underlying(shard), state.member.name());
+          "if this persists, {}, or remove it with --lost",
+          to_underlying(shard), state.member.name(),
+          state.member.is_alive() ? "check the node's disk and log" : "start the node");
     }
   }
   return {};
@@ -302,7 +302,7 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     // A moved replica is reported until it has handed over its texts.
     for (const auto& [name, state] : model.members) {
       if (state.replicas.contains(shard.get_id()) && !state.is_lost() &&
-          (state.member.is_alive() || !has_intact_texts(model, shard))) {
+          (state.is_handover_awaited() || !has_intact_texts(model, shard))) {
         nodes.insert(name);
       }
     }
@@ -317,7 +317,7 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     // A node that has not listed its replicas in this tenure is neither drained nor removed.
     const bool needs_listing = state.record->is_draining() || !state.member.is_alive();
     size_t needed_count = state.stored_replica_count.value_or(needs_listing ? 1 : 0);
-    if (!state.member.is_alive()) {
+    if (!state.is_handover_awaited()) {
       needed_count = std::min(needed_count, list_unchecked_shards(model, state).size());
     }
     counts[name] = std::max(counts[name], needed_count);

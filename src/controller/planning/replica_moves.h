@@ -18,7 +18,8 @@ Decision plan_replica_moves(const ClusterModel& model, Duration rebuild_timeout)
 std::vector<std::string> list_incoming_nodes(const proto::ShardRecord& shard);
 
 // Returns the number of shards that each node hosts or is about to host. A moved replica counts until it has
-// handed over its texts or, on a dead node, until the shard's replicas have found theirs intact.
+// handed over its texts or, on a node that is dead or overdue, until the shard's replicas have found theirs
+// intact.
 std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model);
 
 // Starts or cancels a drain. Refuses to leave fewer running nodes than a shard has replicas.
