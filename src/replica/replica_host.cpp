@@ -130,9 +130,6 @@ void ReplicaHost::open_storage(bool should_quarantine) {
           environment_.on_failure(stored_shards.error());
           return;
         }
-        if (const uint32_t value_rules = (*database)->get_previous_value_rules(); value_rules != 0) {
-          on_migrated_database_(value_rules);
-        }
         *is_checking_shards = is_database_corrupt_;
         auto damaged_shards =
             is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
@@ -276,6 +273,12 @@ void ReplicaHost::publish_report(const ReplicaDriver& driver) {
   // The primary takes any running installation for progress. The controller replaces an unreported replica.
   const bool is_reported = driver.is_running() &&
                            (driver.get_data() || !environment_.storage->snapshots.is_installation_blocked());
+  // A node that was stopped during the last release has an older database, but does not become a primary first.
+  if (const uint32_t value_rules = find_database()->get_previous_value_rules();
+      value_rules != 0 && on_migrated_database_ && is_reported &&
+      driver.get_replica()->get_report().prepared_position() != 0) {
+    std::exchange(on_migrated_database_, nullptr)(value_rules);
+  }
   const MutexLock lock(published_mutex_);
   if (is_reported) {
     published_[driver.get_shard()] = {driver.get_replica()->get_report(),

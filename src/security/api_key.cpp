@@ -173,6 +173,10 @@ ValueRules get_value_rules(const proto::ApiKey& key) {
   return std::max(ValueRules{key.value_rules()}, ValueRules::kVersion1);
 }
 
+bool lacks_value_rules(const proto::ApiKey& key) {
+  return key.value_rules() == 0 && !key.allow_filter().empty() && !key.is_revoked();
+}
+
 std::string build_mandatory_filter(const proto::ApiKey& key) {
   const json::value deny = parse_optional_filter(key.deny_filter());
   const json::value allow = parse_optional_filter(key.allow_filter());

@@ -38,6 +38,8 @@ std::string_view get_role_name(proto::KeyRole role);
 // Returns the rules of the key's allow filter. While they are unknown, that is version 1, which shows the
 // least.
 ValueRules get_value_rules(const proto::ApiKey& key);
+// Whether key is an active one of an earlier release, whose allow filter has no recorded value rules yet.
+bool lacks_value_rules(const proto::ApiKey& key);
 
 // Returns the filter, in JSON, of the passages that match the key's allow filter and have none of its
 // denied values. It is empty for an unrestricted key. key comes from parse_key_definition.

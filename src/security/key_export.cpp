@@ -46,7 +46,14 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_r
   fields.erase("value_rules");
   fields.erase("secret_sha256");
   fields.erase("revoked");
-  return parse_exported_key(*document).and_then([&](proto::ApiKey key) {
+  Result<proto::ApiKey> definition = parse_exported_key(*document);
+  // Release 41f7d39 accepted walls that later ones refuse, and the wall of a revoked key has no effect.
+  if (!definition && is_revoked.get_bool()) {
+    fields.erase("allow");
+    fields.erase("deny");
+    definition = parse_exported_key(*document);
+  }
+  return definition.and_then([&](proto::ApiKey key) {
     key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
     key.set_is_revoked(is_revoked.get_bool());
     key.set_value_rules(key.allow_filter().empty() ? 0 : to_underlying(rules));

@@ -32,6 +32,12 @@ bool lacks_imported_change(const std::map<std::string, proto::ApiKey>& keys, con
 
 }  // namespace
 
+Error make_pending_rules_error(std::string_view key_name) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the API key \"{}\" is from an earlier release, and is migrated once a shard has a primary",
+                      key_name)};
+}
+
 std::shared_ptr<const KeyGrant> KeyTable::find_grant(std::string_view secret) const {
   const auto found = grants_by_secret_hash_.find(compute_sha256(secret));
   return found == grants_by_secret_hash_.end() ? nullptr : found->second;
@@ -121,8 +127,13 @@ bool KeyTable::lacks_change(const proto::KeyVoters& voters) const {
 
 std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) const {
   std::vector<proto::ApiKey> keys;
+  size_t size_bytes = 0;
   for (const auto& [name, key] : keys_) {
-    if (value_rules != 0 && key.value_rules() == 0 && !key.allow_filter().empty() && !key.is_revoked()) {
+    if (value_rules != 0 && lacks_value_rules(key)) {
+      size_bytes += key.ByteSizeLong();
+      if (keys.size() == kMaxImportedKeyCount || (!keys.empty() && size_bytes > kMaxKeyImportBytes)) {
+        break;
+      }
       keys.emplace_back(key).set_value_rules(value_rules);
       keys.back().set_format_version(kApiKeyFormatVersion);
     }
@@ -219,7 +230,7 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
   if (!key.is_revoked()) {
     const std::string filter = build_mandatory_filter(key);
     const auto grant =
-        std::make_shared<KeyGrant>(KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter)});
+        std::make_shared<KeyGrant>(KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter), lacks_value_rules(key)});
     grants_by_secret_hash_[key.secret_sha256()] = grant;
     have_walls_changed |= !grant->wall_exclusions.empty();
   }

@@ -34,7 +34,10 @@ struct KeyGrant {
   proto::KeyRole role = proto::KEY_ROLE_NONE;
   std::string mandatory_filter;
   WallExclusions wall_exclusions;
+  bool lacks_value_rules = false;  // If so, mandatory_filter may hide too much.
 };
+
+Error make_pending_rules_error(std::string_view key_name);
 
 // Two tables that merge each other's records become equal, in whatever order they do so. Not thread-safe.
 class KeyTable {
@@ -61,8 +64,8 @@ class KeyTable {
   // Returns the records that the request's change has to store, without their revisions.
   [[nodiscard]] Result<std::vector<proto::ApiKey>> plan_change(const proto::KeyTableRequest& request) const;
 
-  // Returns the records that give value_rules to the keys of earlier releases that need them. Zero gives
-  // none.
+  // Returns the records that give value_rules to the next keys that lack them, within the limits of one
+  // import. Zero gives none.
   std::vector<proto::ApiKey> plan_value_rules(uint32_t value_rules) const;
 
   // Whether key is a creation, a revocation or a result of plan_value_rules that this table does not have.

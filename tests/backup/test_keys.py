@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 from support.binary import run_driftless
 from support.client import Client, encode_json_lines
+from support.format1_model import write_format1_model
 from support.http_proxy import run_http_proxy
 
 pytestmark = pytest.mark.xdist_group("backup_keys")
@@ -115,11 +116,11 @@ def test_key_at_the_size_limit_is_restored(start_cluster, tmp_path):
     assert connect(target, key["secret"]).count_passages() == 0
 
 
-def copy_backup_with_keys(source_directory, directory, keys):
+def copy_backup_with_keys(source_directory, directory, keys, **manifest_fields):
     shutil.copytree(source_directory, directory)
     content = encode_json_lines(keys)
     (directory / "api-keys.ndjson").write_bytes(content)
-    manifest = json.loads((directory / "manifest.json").read_text())
+    manifest = json.loads((directory / "manifest.json").read_text()) | manifest_fields
     manifest["keys"] |= {"size_bytes": len(content), "sha256": hashlib.sha256(content).hexdigest()}
     del manifest["sha256"]
     manifest["sha256"] = hashlib.sha256(json.dumps(manifest, separators=(",", ":")).encode()).hexdigest()
@@ -141,6 +142,38 @@ def test_restore_skips_only_an_invalid_key_and_only_on_request(source, start_clu
     assert connect(target, "wide").get_passage("visible") and not connect(target, "wide").get_passage(
         "hidden"
     )
+
+
+def test_revoked_key_with_a_wall_that_only_its_release_accepts_is_restored(source, start_cluster, tmp_path):
+    keys = [make_key("root", "admin"), make_key("former", revoked=True, deny={"client": []})]
+    target = start_cluster(shards=1)
+    target.run_command("restore", copy_backup_with_keys(source.directory, tmp_path / "backup", keys))
+    assert [key["revoked"] for key in list_keys(target) if key["name"] == "former"] == [True]
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        ("--written-by", "183e2a3"),
+        pytest.param(
+            (),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the backups of two releases are equal"
+            ),
+        ),
+    ],
+    ids=str,
+)
+def test_released_backup_with_an_old_model_keeps_its_walls(start_cluster, tmp_path, flags):
+    model = write_format1_model(tmp_path / "model")
+    cluster, target = start_cluster(shards=1, model=model), start_cluster(shards=1, model=model)
+    cluster.client.put_passage("lease", "Rent.", {"signed": "2024-03-01"})
+    cluster.run_command("backup", tmp_path / "new")
+    keys = [make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": 2020}})]
+    directory = copy_backup_with_keys(tmp_path / "new", tmp_path / "old", keys, format_version=2)
+    assert ("--written-by" in target.run_command("restore", directory, *flags).stderr) == (not flags)
+    if connect(target, "ann").get_passage("lease") is None:
+        pytest.fail("the key does not see what it saw in 183e2a3")
 
 
 def test_released_key_keeps_a_bound_that_only_its_release_reads(start_cluster):

@@ -1,14 +1,19 @@
 """After a release upgrade, log entries keep their outcome, and no key sees more than before."""
 
+import contextlib
 import json
 import shutil
 import tarfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from support import disk_faults
 from support.client import Client
 from support.cluster import Cluster, list_replicas
 from support.format1_model import write_format1_model
+from support.preload import preload_library
 from support.waiting import wait_until
 
 # All archives use the same ports.
@@ -91,15 +96,53 @@ def is_positive_wall(wall):
     return not any(part in json.dumps(wall) for part in ("deny", "none_of", "GMT +8"))
 
 
+def find_dated_key(expected):
+    return next(key for key in expected["keys"] if key["wall"] == {"allow": {"value": {"gte": "2024-03-01"}}})
+
+
 def wait_for_value_rules(cluster, expected):
-    """Wait until a node has reported the previous release. Until then, its keys may see less."""
-    key = next(key for key in expected["keys"] if key["wall"] == {"allow": {"value": {"gte": "2024-03-01"}}})
+    """Wait until the keys are migrated. The first answer must have the dates that their release read."""
+    key = find_dated_key(expected)
+    admin = connect(cluster, expected["admin_secret"])
+    wait_until(lambda: admin.send_request("GET", "/v1/export/keys").status == 200, "the keys are migrated")
     indexes = {expected["metadata"].index({"value": date}) for date in ("1 March 2024", "1st March 2024")}
-    client = connect(cluster, key["secret"])
-    wait_until(
-        lambda: indexes - set(key["hidden_indexes"]) <= list_indexes(client, "kept"),
-        "the key sees the dates that its release read",
-    )
+    assert indexes - set(key["hidden_indexes"]) <= list_indexes(connect(cluster, key["secret"]), "kept")
+
+
+@pytest.mark.parametrize("expected", ["183e2a3"], indirect=True)
+def test_key_is_refused_until_a_primary_has_reported_its_release(expected, tmp_path, monkeypatch):
+    preload_library(monkeypatch, Path(disk_faults.__file__).with_suffix(".c"), tmp_path)
+    monkeypatch.setenv("DISK_FAULT_RULE", str(tmp_path / "rule"))
+    (tmp_path / "rule").symlink_to("sync MANIFEST 0 0")  # No node can open its database.
+    cluster = Cluster(tmp_path / "released/cluster", expected["base_port"])
+    admin, walled = (Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"}) for secret in (expected["admin_secret"], find_dated_key(expected)["secret"]))
+
+    def has_key_lease():
+        with contextlib.suppress(OSError):
+            return admin.send_request("GET", "/v1/keys").status == 200
+        return False
+
+    def check_refusals():
+        assert "earlier release" in walled.send_request("GET", "/v1/cluster").expect_error(503)
+        assert "earlier release" in admin.send_request("GET", "/v1/export/keys").expect_error(503)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+        start = executor.submit(stack.enter_context, cluster)
+        try:
+            wait_until(has_key_lease, "the gateway has a key lease")
+            check_refusals()
+            # One node alone could be a spare one that has missed a release.
+            with contextlib.ExitStack() as paused_nodes:
+                paused_nodes.callback(cluster.resume_processes, "node-1", "node-2")
+                cluster.pause_processes("node-1", "node-2")
+                (tmp_path / "rule").unlink()
+                wait_until(lambda: "migrating the database" in cluster.read_log("node-0"), "node-0 migrates")
+                time.sleep(2)
+                check_refusals()
+        finally:
+            (tmp_path / "rule").unlink(missing_ok=True)
+        start.result()
+        wait_for_value_rules(cluster, expected)
 
 
 def test_no_key_sees_more_after_the_upgrade_or_a_later_restore(cluster, expected, start_cluster, tmp_path):

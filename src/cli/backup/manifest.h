@@ -33,6 +33,8 @@ struct BackupManifest {
   std::vector<std::string> unfinished_documents;
   // Derived from the manifest's checksum, and never zero. Set by verify_backup.
   uint64_t backup_id = 0;
+  // False before format 3. Set by verify_backup.
+  bool has_value_rules = true;
 };
 
 // Writes the file durably.

@@ -92,6 +92,9 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
                       secret.empty() ? "the request needs the header Authorization: Bearer API_KEY"
                                      : "the API key is unknown or revoked");
   }
+  if (lookup->second->lacks_value_rules) {
+    return tl::unexpected(make_pending_rules_error(lookup->second->name));
+  }
   return lookup->second;
 }
 
