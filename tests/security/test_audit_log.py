@@ -225,7 +225,8 @@ def test_lines_name_exported_passages(cluster, secret):
         assert client.send_request("GET", path).status == 200
         assert read_audit_lines(cluster, "root")[-1]["ids"] == expected_ids
     client.send_request("POST", "/v1/documents", {"id": "lease", "text": "notice"}).expect_json()
-    client.send_request("POST", "/v1/export/documents", json.dumps(["lease"]).encode()).expect_json()
+    body = {"ids": ["lease"], "exported_versions": [0] * len(client.get_cluster_state()["shards"])}
+    client.send_request("POST", "/v1/export/documents", body).expect_json()
     assert read_audit_lines(cluster, "root")[-1]["ids"] == ["lease#0"]
 
 

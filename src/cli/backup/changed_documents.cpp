@@ -110,45 +110,55 @@ Status add_moving_documents(const ExportClient& client, const PassageExport& exp
       kMaxListingRoundCount);
 }
 
-Status collect_exported_indexes(const PassageExport& exported, ExportedIndexes& documents) {
-  return visit_exported_ids(exported, [&](const std::string& passage_id) {
+IdVisitor make_index_collector(ExportedIndexes& documents) {
+  return [&documents](const std::string& passage_id) {
     if (const std::optional<PassageLocation> location = parse_passage_id(passage_id)) {
       if (const auto found = documents.find(location->document_id); found != documents.end()) {
         found->second.push_back(location->index);
       }
     }
     return Status();
-  });
+  };
 }
 
-// Exports and removes some of the first documents. Returns their lines.
-Result<std::string> export_leading_documents(const ExportClient& client, ExportedIndexes& documents,
-                                             BackupManifest& manifest) {
+Status write_lines(std::string lines, PassageWriter& writer, BackupManifest& manifest) {
+  manifest.line_count += std::ranges::count(lines, '\n');
+  return writer.add_page(std::move(lines));
+}
+
+std::string format_obsolete_deletes(std::string_view document_id, const std::vector<uint64_t>& exported_indexes,
+                                    std::vector<uint64_t> live_indexes) {
+  std::ranges::sort(live_indexes);
+  std::string lines;
+  for (const uint64_t index : exported_indexes) {
+    if (!std::ranges::binary_search(live_indexes, index)) {
+      lines += format_json(boost::json::object{{"id", format_passage_id({document_id, index})}, {"delete", true}}) + '\n';
+    }
+  }
+  return lines;
+}
+
+// Exports and removes some of the first documents.
+Status export_leading_documents(const ExportClient& client, const ClusterWriteState& start,
+                                ExportedIndexes& documents, PassageWriter& writer, BackupManifest& manifest) {
   std::vector<std::string> document_ids;
   for (auto entry = documents.begin();
        entry != documents.end() && document_ids.size() < kMaxRequestedDocumentCount; ++entry) {
     document_ids.push_back(entry->first);
   }
-  Result<DocumentPage> page = client.fetch_documents(document_ids);
-  DRIFTLESS_RETURN_IF_ERROR(page);
-  document_ids.resize(page->document_count);
-  std::set<std::string> obsolete_ids;
-  for (const std::string& document_id : document_ids) {
-    for (const uint64_t index : documents.at(document_id)) {
-      obsolete_ids.insert(format_passage_id({document_id, index}));
-    }
-    documents.erase(document_id);
+  Result<DocumentPage> page = client.fetch_documents(document_ids, start.last_versions);
+  while (page && page->passage_indexes.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(page->lines, make_line_visitor(make_index_collector(documents))));
+    DRIFTLESS_RETURN_IF_ERROR(write_lines(std::move(page->lines), writer, manifest));
+    page = client.fetch_documents(std::span(document_ids).first(1), page->exported_versions);
   }
-  DRIFTLESS_RETURN_IF_ERROR(
-      visit_buffer_lines(page->lines, make_line_visitor([&](const std::string& passage_id) {
-                           obsolete_ids.erase(passage_id);
-                           return Status();
-                         })));
-  for (const std::string& id : obsolete_ids) {
-    page->lines += format_json(boost::json::object{{"id", id}, {"delete", true}}) + '\n';
+  DRIFTLESS_RETURN_IF_ERROR(page);
+  for (std::vector<uint64_t>& live_indexes : page->passage_indexes) {
+    const auto document = documents.extract(documents.begin());
+    page->lines += format_obsolete_deletes(document.key(), document.mapped(), std::move(live_indexes));
   }
   std::ranges::move(page->unfinished_documents, std::back_inserter(manifest.unfinished_documents));
-  return std::move(page->lines);
+  return write_lines(std::move(page->lines), writer, manifest);
 }
 
 }  // namespace
@@ -162,12 +172,9 @@ Status export_changed_documents(const ExportClient& client, const PassageExport&
   Result<ExportedIndexes> documents = find_changed_documents(client, exported);
   DRIFTLESS_RETURN_IF_ERROR(documents);
   DRIFTLESS_RETURN_IF_ERROR(add_moving_documents(client, exported, *documents));
-  DRIFTLESS_RETURN_IF_ERROR(documents->empty() ? Status() : collect_exported_indexes(exported, *documents));
+  DRIFTLESS_RETURN_IF_ERROR(documents->empty() ? Status() : visit_exported_ids(exported, make_index_collector(*documents)));
   while (!documents->empty()) {
-    Result<std::string> lines = export_leading_documents(client, *documents, manifest);
-    DRIFTLESS_RETURN_IF_ERROR(lines);
-    manifest.line_count += std::ranges::count(*lines, '\n');
-    DRIFTLESS_RETURN_IF_ERROR(writer.add_page(std::move(*lines)));
+    DRIFTLESS_RETURN_IF_ERROR(export_leading_documents(client, exported.start, *documents, writer, manifest));
   }
   return {};
 }

@@ -38,8 +38,10 @@ struct ClusterWriteState {
   bool has_open_write(std::string_view document_id) const;
 };
 
+// The reply of POST /v1/export/documents.
 struct DocumentPage {
-  size_t document_count = 0;
+  std::vector<std::vector<uint64_t>> passage_indexes;  // By document.
+  std::vector<Version> exported_versions;
   std::string lines;
   std::vector<std::string> unfinished_documents;  // As in BackupManifest.
 };
@@ -61,8 +63,9 @@ class ExportClient {
   // Returns the IDs of the live passages with a version above after_version and up to last_version.
   [[nodiscard]] Result<std::set<std::string>> fetch_live_ids(ShardId shard, Version after_version,
                                                              Version last_version) const;
-  // Returns one whole version of each document in a non-empty prefix of document_ids.
-  [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids) const;
+  // Returns the passages after exported_versions of one whole version of each document in a prefix of
+  // document_ids. If that is empty, it returns a part of the first document, and the versions that continue it.
+  [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids, const std::vector<Version>& exported_versions) const;
 
  private:
   ExportClient(GatewayClient& client, std::string_view cluster_id)

@@ -172,16 +172,20 @@ Task<HttpResponse> handle_state_export(const GatewayContext& context, const ApiR
   co_return make_export_response(context, state.map(format_export_state), "application/json");
 }
 
-Result<std::vector<std::string>> parse_document_ids(std::string_view body) {
-  const Result<json::value> list = parse_json(body);
-  DRIFTLESS_RETURN_IF_ERROR(list);
-  const json::array* elements = list->if_array();
-  if (elements == nullptr || elements->empty() || elements->size() > kMaxLockedDocumentCount ||
-      !std::ranges::all_of(*elements, &json::value::is_string)) {
-    return make_error(ErrorCode::kInvalidArgument, "the body must be a list of 1 to {} document IDs, got {}",
-                      kMaxLockedDocumentCount, abbreviate_json(*list));
+Result<DocumentExportRequest> parse_document_export_request(std::string_view body, size_t shard_count) {
+  Result<json::value> fields = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(fields);
+  if (json::object* object = fields->if_object()) {
+    const auto ids = json::try_value_to<std::vector<std::string>>((*object)["ids"]);
+    const auto versions = json::try_value_to<std::vector<Version>>((*object)["exported_versions"]);
+    if (ids && !ids->empty() && ids->size() <= kMaxLockedDocumentCount && versions &&
+        versions->size() == shard_count) {
+      return DocumentExportRequest{*ids, *versions};
+    }
   }
-  return json::value_to<std::vector<std::string>>(*list);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the body must have 1 to {} document IDs in ids, and {} integers in exported_versions, got {}",
+                    kMaxLockedDocumentCount, shard_count, abbreviate_json(*fields));
 }
 
 std::string format_exported_documents(const ExportedDocuments& exported) {
@@ -189,21 +193,22 @@ std::string format_exported_documents(const ExportedDocuments& exported) {
   for (const proto::UnfinishedDocument& document : exported.unfinished_documents) {
     rows.emplace_back(absl::Base64Escape(document.SerializeAsString()));
   }
-  return format_json(json::object{{"document_count", exported.document_count},
+  return format_json(json::object{{"passage_indexes", json::value_from(exported.passage_indexes)},
+{"exported_versions", json::value_from(exported.exported_versions)},
                                   {"lines", exported.lines},
                                   {"unfinished_documents", std::move(rows)}});
 }
 
 Task<HttpResponse> handle_document_export(const GatewayContext& context, const ApiRequest& request,
-                                          const Topology& /*topology*/) {
-  const Result<std::vector<std::string>> ids = parse_document_ids(request.http.body);
-  if (!ids) {
-    co_return make_error_response(ids.error());
+                                          const Topology& topology) {
+  const auto export_request = parse_document_export_request(request.http.body, topology.shards.size());
+  if (!export_request) {
+    co_return make_error_response(export_request.error());
   }
   if (request.caller.audit) {
-    request.caller.audit->add_json("documents", format_json(json::value_from(*ids)));
+    request.caller.audit->add_json("documents", format_json(json::value_from(export_request->document_ids)));
   }
-  const Result<ExportedDocuments> exported = co_await export_documents(context, request, *ids);
+  const Result<ExportedDocuments> exported = co_await export_documents(context, request, *export_request);
   // The router repeats this check only after an administrator's GET.
   if (const auto& check_credentials = request.caller.check_credentials) {
     if (const Status status = check_credentials(); !status) {

@@ -1,7 +1,10 @@
 #include "gateway/backup/document_export.h"
 
+#include <absl/container/btree_map.h>
+
 #include "common/hash.h"
 #include "common/passages/document_id.h"
+#include "gateway/backup/shard_states.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/incomplete_documents.h"
 #include "gateway/selection/document_selection.h"
@@ -14,9 +17,12 @@ namespace {
 
 // A reply ends with the document that reaches this size.
 constexpr size_t kFullReplyBytes = size_t{4} << 20;
+// A larger document takes several replies, each of which lists all its passages.
+constexpr size_t kMaxReplyBytes = size_t{32} << 20;
 constexpr std::chrono::milliseconds kLockPollInterval{100};
 
-using VersionsByShard = std::map<ShardId, std::vector<Version>>;
+// The N of each passage ID#N, by shard and version.
+using VersionsByShard = std::map<ShardId, absl::btree_map<Version, uint64_t>>;
 
 Task<Status> add_changing_documents(const GatewayContext& context, ExportState& state) {
   proto::ChangeStateRequest request;
@@ -39,7 +45,7 @@ Task<Status> list_versions(const GatewayContext& context, std::span<const std::s
   const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
     const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
       for (const proto::DocumentPassage& passage : page.passages()) {
-        documents[passage.document_index()][shard].push_back(passage.version());
+        documents[passage.document_index()][shard].emplace(passage.version(), passage.passage_index());
       }
       return make_ready_task(Status());
     };
@@ -99,14 +105,23 @@ Task<Result<bool>> are_documents_idle(const GatewayContext& context,
   co_return status.map([&] { return current == documents; });
 }
 
-Task<Status> append_lines(const GatewayContext& context, const VersionsByShard& document,
-                          std::string& lines) {
+// Appends the passages after exported_versions, and advances those. Returns false if lines is full before all
+// are appended.
+Task<Result<bool>> append_lines(const GatewayContext& context, const VersionsByShard& document,
+                                std::vector<Version>& exported_versions, std::string& lines) {
+  bool is_complete = true;
   const ShardVisitor fetch_shard = [&](ShardId shard) -> Task<Status> {
     const auto found = document.find(shard);
     if (found == document.end()) {
       co_return Status();
     }
-    for (std::span<const Version> versions = found->second; !versions.empty();) {
+    Version& exported_version = exported_versions[to_underlying(shard)];
+    std::vector<Version> missing_versions;
+    for (auto entry = found->second.upper_bound(exported_version); entry != found->second.end(); ++entry) {
+      missing_versions.push_back(entry->first);
+    }
+    std::span<const Version> versions = missing_versions;
+    while (!versions.empty() && lines.size() < kMaxReplyBytes) {
       const auto passages = co_await fetch_leading_passages(context, shard, versions);
       if (!passages) {
         co_return tl::unexpected(passages.error());
@@ -114,11 +129,24 @@ Task<Status> append_lines(const GatewayContext& context, const VersionsByShard& 
       for (const proto::StoredPassage& passage : *passages) {
         lines += format_passage_line({passage.id(), passage.text(), passage.metadata()}) + '\n';
       }
+      exported_version = versions[passages->size() - 1];
       versions = versions.subspan(passages->size());
     }
+    is_complete &= versions.empty();
     co_return Status();
   };
-  co_return co_await visit_shards(context, kMaxConcurrentReadCount, fetch_shard);
+  const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, fetch_shard);
+  co_return status.map([&] { return is_complete; });
+}
+
+std::vector<uint64_t> list_passage_indexes(const VersionsByShard& document) {
+  std::vector<uint64_t> indexes;
+  for (const auto& [shard, indexes_by_version] : document) {
+    for (const auto& [version, index] : indexes_by_version) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
 }
 
 // The row's other fields refer to records that a backup lacks. A restored row is incomplete in any case.
@@ -150,7 +178,13 @@ Task<Result<ExportState>> read_export_state(const GatewayContext& context) {
 }
 
 Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, const ApiRequest& request,
-                                                 std::span<const std::string> document_ids) {
+                                                 const DocumentExportRequest& export_request) {
+  // The listing may miss a put after these versions, although it has later ones.
+  const auto listed_shards = co_await read_shard_states(context);
+  if (!listed_shards) {
+    co_return tl::unexpected(listed_shards.error());
+  }
+  const std::span<const std::string> document_ids = export_request.document_ids;
   std::vector<VersionsByShard> documents(document_ids.size());
   UnfinishedDocuments unfinished_documents;
   const std::function<Task<Status>()> read_documents = [&]() -> Task<Status> {
@@ -174,17 +208,35 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
     DocumentLock lock(context, document_ids);
     status = co_await lock.run_locked(request, read_documents);
   }
+  if (!status) {
+    co_return tl::unexpected(status.error());
+  }
 
   ExportedDocuments exported;
-  while (status && exported.document_count < documents.size() && exported.lines.size() < kFullReplyBytes) {
-    const size_t index = exported.document_count++;
-    status = co_await append_lines(context, documents[index], exported.lines);
+  for (size_t index = 0; index < documents.size() && exported.lines.size() < kFullReplyBytes; ++index) {
+    const size_t previous_size_bytes = exported.lines.size();
+    std::vector<Version> versions = export_request.exported_versions;
+    const Result<bool> is_complete = co_await append_lines(context, documents[index], versions, exported.lines);
+    if (!is_complete) {
+      co_return tl::unexpected(is_complete.error());
+    }
+    if (!*is_complete && index > 0) {
+      exported.lines.resize(previous_size_bytes);
+      break;
+    }
+    if (!*is_complete) {
+      for (size_t shard = 0; shard < versions.size(); ++shard) {
+        exported.exported_versions.push_back(std::min(versions[shard], (*listed_shards)[shard].state().last_version()));
+      }
+      break;
+    }
+    exported.passage_indexes.push_back(list_passage_indexes(documents[index]));
     if (const auto found = unfinished_documents.find(document_ids[index]);
         found != unfinished_documents.end()) {
       exported.unfinished_documents.push_back(make_exported_row(found->second));
     }
   }
-  co_return status.map([&] { return std::move(exported); });
+  co_return exported;
 }
 
 }  // namespace driftless

@@ -21,14 +21,23 @@ struct ExportState {
 
 Task<Result<ExportState>> read_export_state(const GatewayContext& context);
 
+struct DocumentExportRequest {
+  std::vector<std::string> document_ids;
+  // By shard: the caller has every live passage of these documents up to this version.
+  std::vector<Version> exported_versions;
+};
+
 struct ExportedDocuments {
-  size_t document_count = 0;
-  std::string lines;
+  // For each document of a prefix of the requested ones, the N of all its passages ID#N.
+  std::vector<std::vector<uint64_t>> passage_indexes;
+  std::string lines;  // Of the passages that the caller lacks.
+  // If the prefix is empty, lines has only a part of the first document, and these versions continue it.
+  std::vector<Version> exported_versions;
   std::vector<proto::UnfinishedDocument> unfinished_documents;
 };
 
-// Reads a non-empty prefix of document_ids under their lock.
+// Reads the documents under their lock.
 Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, const ApiRequest& request,
-                                                 std::span<const std::string> document_ids);
+                                                 const DocumentExportRequest& export_request);
 
 }  // namespace driftless
