@@ -273,7 +273,8 @@ void ReplicaHost::publish_report(const ReplicaDriver& driver) {
   // The primary takes any running installation for progress. The controller replaces an unreported replica.
   const bool is_reported = driver.is_running() &&
                            (driver.get_data() || !environment_.storage->snapshots.is_installation_blocked());
-  // A node that was stopped during the last release has an older database, but does not become a primary first.
+  // A node that was stopped during the last release has an older database, but does not become a primary
+  // first.
   if (const uint32_t value_rules = find_database()->get_previous_value_rules();
       value_rules != 0 && on_migrated_database_ && is_reported &&
       driver.get_replica()->get_report().prepared_position() != 0) {

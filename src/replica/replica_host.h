@@ -16,7 +16,8 @@ namespace driftless {
 struct ReplicaHostCallbacks {
   FailureHandler on_failure;
   Callback<void()> request_heartbeat;
-  // Runs when the first replica becomes a primary, if the database has a DatabaseIdentity.previous_value_rules.
+  // Runs when the first replica becomes a primary, if the database has a
+  // DatabaseIdentity.previous_value_rules.
   Callback<void(uint32_t previous_value_rules)> on_migrated_database;
 };
 

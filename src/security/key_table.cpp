@@ -33,9 +33,10 @@ bool lacks_imported_change(const std::map<std::string, proto::ApiKey>& keys, con
 }  // namespace
 
 Error make_pending_rules_error(std::string_view key_name) {
-  return {ErrorCode::kUnavailable,
-          fmt::format("the API key \"{}\" is from an earlier release, and is migrated once a shard has a primary",
-                      key_name)};
+  return {
+      ErrorCode::kUnavailable,
+      fmt::format("the API key \"{}\" is from an earlier release, and is migrated once a shard has a primary",
+                  key_name)};
 }
 
 std::shared_ptr<const KeyGrant> KeyTable::find_grant(std::string_view secret) const {
@@ -229,8 +230,8 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
   digest_ ^= compute_key_digest(key);
   if (!key.is_revoked()) {
     const std::string filter = build_mandatory_filter(key);
-    const auto grant =
-        std::make_shared<KeyGrant>(KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter), lacks_value_rules(key)});
+    const auto grant = std::make_shared<KeyGrant>(
+        KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter), lacks_value_rules(key)});
     grants_by_secret_hash_[key.secret_sha256()] = grant;
     have_walls_changed |= !grant->wall_exclusions.empty();
   }

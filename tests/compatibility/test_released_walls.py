@@ -115,7 +115,10 @@ def test_key_is_refused_until_a_primary_has_reported_its_release(expected, tmp_p
     monkeypatch.setenv("DISK_FAULT_RULE", str(tmp_path / "rule"))
     (tmp_path / "rule").symlink_to("sync MANIFEST 0 0")  # No node can open its database.
     cluster = Cluster(tmp_path / "released/cluster", expected["base_port"])
-    admin, walled = (Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"}) for secret in (expected["admin_secret"], find_dated_key(expected)["secret"]))
+    admin, walled = (
+        Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+        for secret in (expected["admin_secret"], find_dated_key(expected)["secret"])
+    )
 
     def has_key_lease():
         with contextlib.suppress(OSError):

@@ -1,7 +1,6 @@
 """No change and no disclosure goes without an audit line, whatever happens to the gateway or its disk."""
 
 import errno
-import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest

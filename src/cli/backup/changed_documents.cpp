@@ -126,13 +126,16 @@ Status write_lines(std::string lines, PassageWriter& writer, BackupManifest& man
   return writer.add_page(std::move(lines));
 }
 
-std::string format_obsolete_deletes(std::string_view document_id, const std::vector<uint64_t>& exported_indexes,
+std::string format_obsolete_deletes(std::string_view document_id,
+                                    const std::vector<uint64_t>& exported_indexes,
                                     std::vector<uint64_t> live_indexes) {
   std::ranges::sort(live_indexes);
   std::string lines;
   for (const uint64_t index : exported_indexes) {
     if (!std::ranges::binary_search(live_indexes, index)) {
-      lines += format_json(boost::json::object{{"id", format_passage_id({document_id, index})}, {"delete", true}}) + '\n';
+      lines += format_json(
+                   boost::json::object{{"id", format_passage_id({document_id, index})}, {"delete", true}}) +
+               '\n';
     }
   }
   return lines;
@@ -148,7 +151,8 @@ Status export_leading_documents(const ExportClient& client, const ClusterWriteSt
   }
   Result<DocumentPage> page = client.fetch_documents(document_ids, start.last_versions);
   while (page && page->passage_indexes.empty()) {
-    DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(page->lines, make_line_visitor(make_index_collector(documents))));
+    DRIFTLESS_RETURN_IF_ERROR(
+        visit_buffer_lines(page->lines, make_line_visitor(make_index_collector(documents))));
     DRIFTLESS_RETURN_IF_ERROR(write_lines(std::move(page->lines), writer, manifest));
     page = client.fetch_documents(std::span(document_ids).first(1), page->exported_versions);
   }
@@ -172,7 +176,8 @@ Status export_changed_documents(const ExportClient& client, const PassageExport&
   Result<ExportedIndexes> documents = find_changed_documents(client, exported);
   DRIFTLESS_RETURN_IF_ERROR(documents);
   DRIFTLESS_RETURN_IF_ERROR(add_moving_documents(client, exported, *documents));
-  DRIFTLESS_RETURN_IF_ERROR(documents->empty() ? Status() : visit_exported_ids(exported, make_index_collector(*documents)));
+  DRIFTLESS_RETURN_IF_ERROR(
+      documents->empty() ? Status() : visit_exported_ids(exported, make_index_collector(*documents)));
   while (!documents->empty()) {
     DRIFTLESS_RETURN_IF_ERROR(export_leading_documents(client, exported.start, *documents, writer, manifest));
   }

@@ -64,8 +64,10 @@ class ExportClient {
   [[nodiscard]] Result<std::set<std::string>> fetch_live_ids(ShardId shard, Version after_version,
                                                              Version last_version) const;
   // Returns the passages after exported_versions of one whole version of each document in a prefix of
-  // document_ids. If that is empty, it returns a part of the first document, and the versions that continue it.
-  [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids, const std::vector<Version>& exported_versions) const;
+  // document_ids. If that is empty, it returns a part of the first document, and the versions that continue
+  // it.
+  [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids,
+                                                     const std::vector<Version>& exported_versions) const;
 
  private:
   ExportClient(GatewayClient& client, std::string_view cluster_id)

@@ -46,7 +46,7 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
                           .line_count = json::value_to<uint64_t>(fields.at("line_count")),
                           .model = parse_file(fields.at("model")),
                           .backup_id = hash_bytes(checksum.as_string().subview()) | 1,
-.has_value_rules = version == kBackupFormatVersion};
+                          .has_value_rules = version == kBackupFormatVersion};
   if (version == kBackupFormatVersion) {
     manifest.unfinished_documents =
         json::value_to<std::vector<std::string>>(fields.at("unfinished_documents"));

@@ -53,8 +53,8 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
   const bool has_version_3_rules = *model_format >= 3 || options.release == "183e2a3";
   const Result<ParsedKeys> keys =
       read_file(options.directory / manifest.keys->name).map([&](const std::string& lines) {
-        return parse_key_lines_with_rules(lines,
-                                          has_version_3_rules ? ValueRules::kVersion3 : ValueRules::kVersion2);
+        return parse_key_lines_with_rules(
+            lines, has_version_3_rules ? ValueRules::kVersion3 : ValueRules::kVersion2);
       });
   DRIFTLESS_RETURN_IF_ERROR(keys);
   for (const Error& error : keys->errors) {
@@ -70,8 +70,10 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
   for (proto::ApiKey& key : *list.mutable_keys()) {
     key.set_is_revoked(key.is_revoked() || is_temporary_key(key));
     if (is_release_unknown && !key.is_revoked() && !key.allow_filter().empty()) {
-      print_diagnostic("the API key {} gets the stricter rules of 5c69bda: if 183e2a3 wrote this backup, restore it with --written-by 183e2a3\n",
-                       make_printable(key.name()));
+      print_diagnostic(
+          "the API key {} gets the stricter rules of 5c69bda: if 183e2a3 wrote this backup, restore it with "
+          "--written-by 183e2a3\n",
+          make_printable(key.name()));
     }
   }
   return list;
@@ -172,8 +174,9 @@ void add_restore_command(CLI::App& app) {
   command->add_flag("--skip-invalid", options->skips_invalid_lines,
                     "Leave out the API keys and passages that this release refuses, instead of failing");
   command
-      ->add_option("--written-by", options->release,
-                   "The release that wrote the backup, which decides how its keys' allow filters compare values")
+      ->add_option(
+          "--written-by", options->release,
+          "The release that wrote the backup, which decides how its keys' allow filters compare values")
       ->check(CLI::IsMember({"5c69bda", "183e2a3"}));
   add_client_options(*command, options->client);
   command->callback([options] { exit_on_error(restore_backup(*options)); });

@@ -67,7 +67,8 @@ Result<proto::KeyTableUpdate> KeyStore::handle_request(const proto::KeyTableRequ
   }
   DRIFTLESS_RETURN_IF_ERROR(recover_lost_records(request.known_records()));
   period_.record_request(request);
-  for (std::vector<proto::ApiKey> keys; !(keys = table_.plan_value_rules(request.previous_value_rules())).empty();) {
+  for (std::vector<proto::ApiKey> keys;
+       !(keys = table_.plan_value_rules(request.previous_value_rules())).empty();) {
     DRIFTLESS_RETURN_IF_ERROR(commit_keys(std::move(keys)));
   }
   if (request.change_case() != proto::KeyTableRequest::CHANGE_NOT_SET) {

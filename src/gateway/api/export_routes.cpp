@@ -183,9 +183,10 @@ Result<DocumentExportRequest> parse_document_export_request(std::string_view bod
       return DocumentExportRequest{*ids, *versions};
     }
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the body must have 1 to {} document IDs in ids, and {} integers in exported_versions, got {}",
-                    kMaxLockedDocumentCount, shard_count, abbreviate_json(*fields));
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the body must have 1 to {} document IDs in ids, and {} integers in exported_versions, got {}",
+      kMaxLockedDocumentCount, shard_count, abbreviate_json(*fields));
 }
 
 std::string format_exported_documents(const ExportedDocuments& exported) {
@@ -194,7 +195,7 @@ std::string format_exported_documents(const ExportedDocuments& exported) {
     rows.emplace_back(absl::Base64Escape(document.SerializeAsString()));
   }
   return format_json(json::object{{"passage_indexes", json::value_from(exported.passage_indexes)},
-{"exported_versions", json::value_from(exported.exported_versions)},
+                                  {"exported_versions", json::value_from(exported.exported_versions)},
                                   {"lines", exported.lines},
                                   {"unfinished_documents", std::move(rows)}});
 }

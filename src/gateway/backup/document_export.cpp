@@ -216,7 +216,8 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
   for (size_t index = 0; index < documents.size() && exported.lines.size() < kFullReplyBytes; ++index) {
     const size_t previous_size_bytes = exported.lines.size();
     std::vector<Version> versions = export_request.exported_versions;
-    const Result<bool> is_complete = co_await append_lines(context, documents[index], versions, exported.lines);
+    const Result<bool> is_complete =
+        co_await append_lines(context, documents[index], versions, exported.lines);
     if (!is_complete) {
       co_return tl::unexpected(is_complete.error());
     }
@@ -226,7 +227,8 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
     }
     if (!*is_complete) {
       for (size_t shard = 0; shard < versions.size(); ++shard) {
-        exported.exported_versions.push_back(std::min(versions[shard], (*listed_shards)[shard].state().last_version()));
+        exported.exported_versions.push_back(
+            std::min(versions[shard], (*listed_shards)[shard].state().last_version()));
       }
       break;
     }

@@ -9,6 +9,7 @@
 
 #include "common/files/file.h"
 #include "common/hash.h"
+#include "common/passages/stored_text.h"
 #include "storage/database.h"
 #include "storage/tables/tables.h"
 #include "support/temporary_directory.h"
@@ -53,7 +54,7 @@ inline std::map<std::string, std::string> read_all_texts(const ShardStore& store
   std::map<std::string, std::string> texts;
   EXPECT_TRUE(store.create_view()->visit_texts({}, [&](const PassageRecord& record, std::string_view text) {
     EXPECT_EQ(record.text_hash, hash_bytes(text));
-    EXPECT_TRUE(record.text_digest == compute_value_digest(text));
+    EXPECT_TRUE(record.text_digest == compute_value_digest(remove_margins(text)));
     return texts.emplace(record.id, text).second;
   }));
   return texts;
