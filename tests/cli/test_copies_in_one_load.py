@@ -2,6 +2,9 @@
 
 from support.documents import check_document, make_clauses
 
+# More than the documents that are compared with one file, and than those that make a passage standard.
+COPY_COUNT = 20
+
 
 def test_copy_of_an_amendment_in_the_same_load_needs_its_fields(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)
@@ -14,3 +17,15 @@ def test_copy_of_an_amendment_in_the_same_load_needs_its_fields(start_cluster, t
     check_document(cluster, "lease.txt", clauses, has_source=True, client="acme")
     check_document(cluster, "signed.txt", [])
     assert result.returncode == 1 and "--metadata client=" in result.stderr
+
+
+def test_refused_copies_do_not_displace_the_stored_document(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    text = "\n\n".join(make_clauses(6))
+    (tmp_path / "lease.txt").write_text(text)
+    cluster.run_command("load", "--documents", "lease.txt", "--metadata", "client=acme", cwd=tmp_path)
+    names = [f"scan-{index:02}.txt" for index in range(COPY_COUNT)]
+    for name in names:
+        (tmp_path / name).write_text(text)
+    cluster.run_command("load", "--documents", *names, cwd=tmp_path, check=False)
+    assert {passage["metadata"]["document"] for passage in cluster.client.list_passages({})} == {"lease.txt"}

@@ -151,11 +151,16 @@ Task<Status> find_stored_copies(const GatewayContext& context, std::span<Documen
   if (!request.has_copy_search()) {
     co_return Status();
   }
-  CandidateTable candidates;
+  // A line that will be refused must neither displace a stored document nor make one of its texts standard.
+  CandidateTable stored_candidates;
+  CandidateTable all_candidates;
   const ShardVisitor search_shard = [&](ShardId shard) -> Task<Status> {
     const Result<std::string> reply = co_await send_selection(context, shard, request);
     co_return reply.and_then(parse_message<proto::SelectResponse>)
-        .map([&](const proto::SelectResponse& response) { candidates.add_candidates(response); });
+        .map([&](const proto::SelectResponse& response) {
+          stored_candidates.add_candidates(response);
+          all_candidates.add_candidates(response);
+        });
   };
   if (const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, search_shard); !status) {
     co_return status;
@@ -164,9 +169,10 @@ Task<Status> find_stored_copies(const GatewayContext& context, std::span<Documen
     for (DocumentLine& line : lines) {
       const std::string source = get_line_source(line);
       if (!source.empty()) {
-        line.stored_copies = candidates.list_copies(line, source);
+        line.stored_copies = stored_candidates.list_copies(line, source);
+        std::ranges::move(all_candidates.list_copies(line, source), std::back_inserter(line.stored_copies));
       }
-      candidates.add_line(line, source);
+      all_candidates.add_line(line, source);
       line.released_texts.clear();
     }
     return Status();

@@ -1,0 +1,15 @@
+# Bug 33.1: from the ninth copy in one load on, a contract left its wall
+
+**Found by** an independent tester of the fixes for documents (a model). The fix of [28.3](bug-28-03-copy-within-one-load.md) had caused it,
+and no release has it.
+
+**How it showed.** `merger.txt` was stored with `client=acme`, and one `load --documents` had 12 copies of it without that field. Copies 9 to 12
+were stored, and a key that denies `acme` read them.
+
+**Cause.** Every earlier line became a candidate, even one that would be refused. Those displaced the stored document from the 8 that are compared.
+
+**Fix.** The stored documents are also ranked without the request's lines.
+
+**Cost.** Each line is ranked twice. This was not timed.
+
+**Test.** `test_refused_copies_do_not_displace_the_stored_document` in `tests/cli/test_copies_in_one_load.py`.
