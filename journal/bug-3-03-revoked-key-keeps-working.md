@@ -58,16 +58,42 @@ outdated disks, that etcd is not restored while a voter's disk is outdated (2), 
 - With most nodes down, a gateway keeps its lease across a controller outage of 4 s, instead of 10 s.
 - Keys can be changed only once the shards are placed.
 
-## Still open: less availability than `183e2a3` promised
+## Less availability than `183e2a3` promised
 
-That release promised a lease from a controller or half of the nodes, and that a member certificate works without one. Three cases get a 503
-instead. Each has an expected-failure test.
+That release promised a lease from a controller or half of the nodes, and that a member certificate works without one. Three cases got a 503
+instead. One is fixed, and the other two contradict the promise that a revocation holds.
 
-| Case | Why it stays | Test |
-|---|---|---|
-| The half includes a node that restarted without a controller. | The gateway sees the same replies as in `test_revocation_holds_with_an_outdated_disk`. An even number of voters would allow a little more within the fault model, but with two voters one old disk would then revive a key. | `test_half_of_the_nodes_renew_a_lease_although_one_has_restarted` |
-| A controller returns after over 4 s, while most nodes are down. | Another controller may have acknowledged a revocation meanwhile, and etcd may have been restored since. | `test_returning_controller_renews_a_lease_without_the_nodes` |
-| A member certificate puts a passage. | The put could remove a wall that the gateway does not know. One that creates a passage or keeps its metadata would be safe, but the shard would have to decide that, which was not built. | `test_member_certificate_can_put_without_a_lease` |
+### Fixed: a put with a member certificate
+
+The put could remove a wall that the gateway does not know. Without a lease, its batch now has `protects_all_fields`, and the shard skips a put
+that omits any stored field. What remains is safe under every wall. A document write keeps the stored fields anyway.
+
+**Cost.** Three requests depend on the actual walls, so they are still refused without a lease: a put that omits a stored field (409), a file
+that may be a copy of a stored document (409), and the continuation of an interrupted document request (503). `Wall-Removal: allow` admits them.
+The tests are `test_member_certificate_can_put_without_a_lease` and `test_member_certificate_can_write_documents_without_a_lease`.
+
+### No fix exists for the other two
+
+Take gateway G, nodes N0 to N2 and a key K. Each proof gives two executions within the fault model in which G and the processes that it reaches
+have the same state and get the same messages, so G answers the same in both. In the first it should accept K, and in the second it must not.
+
+**Half of the nodes, one of which has restarted** (`test_half_of_the_nodes_renew_a_lease_although_one_has_restarted`).
+
+1. The controller, N1 and N2 stop. N1 starts again from its disk.
+2. G and N0 are cut off. The controller, N1 and N2 acknowledge the revocation of K, as they must, since they are a majority. They then stop,
+   and N1 starts from a copy of its disk from the time of the cut, beside G and N0.
+
+A quick restart does not tell them apart: the revocation can be stored before the restart, and acknowledged after it. Requiring all nodes for a
+revocation would remove the second execution, but one stopped node would then keep a key alive.
+
+**A controller that returns while most nodes are down** (`test_returning_controller_renews_a_lease_without_the_nodes`).
+
+1. The controller, N1 and N2 stop. The controller starts again after more than 4 s.
+2. G and N0 are cut off. The others acknowledge the revocation, and stop. etcd and the controller's directory are restored to the time of the
+   cut, and the controller starts beside G and N0.
+
+Trusting the controller's own `keys` file would help only where that disk is never restored and no other controller exists, which a gateway
+cannot check.
 
 ## Tests
 

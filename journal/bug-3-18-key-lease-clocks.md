@@ -14,5 +14,14 @@ key until it reaches another process, and for at most 3 s. No lease can prevent 
 before it. The alternatives are a quorum round trip for every request, or a revocation that fails while any gateway is unreachable. The first makes
 each search wait for the control plane, and the second lets a crashed gateway block revocations.
 
+In detail, take a gateway G that is frozen just after a renewal, with its clocks, and gets a request with key K when it continues. In one
+execution the freeze is brief and K is valid. In the other it lasts 5 s, during which the revocation of K is acknowledged. Until G receives a
+message from another process the two are identical, so it either asks before every answer, or accepts K in both.
+
+A narrower remedy was considered and not built. Every passage that G returns comes from a node, so replies could carry the node's clock, and a
+jump against G's own would end the lease. That would leave only the requests that G answers by itself, such as the test's. It needs a clock in
+every RPC frame and a trusted offset for each new connection, and it fails if the nodes are frozen with G, as on one virtual machine. So it
+would shrink the exposure without closing it. A G that reaches a node or a controller learns of the revocation at its next poll, within about 1 s.
+
 **Tests.** In `tests/security/test_key_quorums.py`: `test_gateway_that_missed_a_revocation_does_not_verify_a_restored_etcd`, and
 `test_lease_ends_while_the_monotonic_clock_is_stopped`, whose second case is expected to fail.

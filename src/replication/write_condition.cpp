@@ -51,6 +51,12 @@ bool omits_wall_field(const proto::Mutation& mutation, const BatchFilters& filte
   if (mutation.is_delete()) {
     return false;
   }
+  if (filters.protects_all_fields) {
+    return std::ranges::any_of(extract_attributes(current.metadata), [&](const FieldAttributes& stored) {
+      return !is_field_named(mutation.metadata(),
+                             [&](std::string_view name) { return encode_field(name) == stored.field; });
+    });
+  }
   if (filters.wall_filter.conditions.empty()) {
     // Under version 3, every spelling of the field that the condition covers counts as naming it.
     return std::ranges::any_of(filters.released_wall_filter.conditions,
@@ -100,7 +106,9 @@ Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
       wall_filter->conditions.push_back({find_equal_fields(field, match), {{"", "\xFF"}}, /*negated=*/true});
     }
   }
-  return BatchFilters{std::move(*access_filter), std::move(*wall_filter)};
+  return BatchFilters{.access_filter = std::move(*access_filter),
+                      .wall_filter = std::move(*wall_filter),
+                      .protects_all_fields = batch.protects_all_fields()};
 }
 
 std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,

@@ -46,6 +46,7 @@ struct BatchFilters {
   Filter wall_filter;
   ReleasedFilter released_access_filter;
   ReleasedFilter released_wall_filter;
+  bool protects_all_fields = false;
 };
 
 [[nodiscard]] Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch);

@@ -9,8 +9,14 @@ import time
 from pathlib import Path
 
 import pytest
-from support.keys import connect, create_admin_key, get_access_status, wait_for_access_status
-from support.metrics import read_node_metric
+from support.client import Client
+from support.keys import (
+    connect,
+    create_admin_key,
+    get_access_status,
+    replace_voters_without_gateways,
+    wait_for_access_status,
+)
 from support.preload import preload_library
 from support.recovery import (
     NODES,
@@ -190,24 +196,14 @@ def test_revocation_succeeds_once_most_nodes_are_declared_lost(start_cluster):
 def test_restarted_gateway_knows_that_a_former_voter_is_removed(start_cluster):
     cluster = start_cluster(shards=1, replicas=4, nodes=6, controllers=1)
     admin, former = create_clients(cluster)
-    # Without a gateway, the voters stay node-0 to node-3 while the replicas move.
-    cluster.kill_processes("gateway-0", "gateway-1", "controller-0")
-    set_argument(cluster, "controller-0", "--rebuild-timeout-seconds", 1)
-    cluster.start_processes("controller-0")
-
-    def read_gauges():
-        series = ['members{alive="false",role="node"}', 'replicas{state="verified"}']
-        series += ['shards{condition="degraded"}', 'shards{condition="moving"}']
-        return [read_node_metric(cluster, "controller-0", f"driftless_cluster_{name}") for name in series]
-
-    for dead_count, name in enumerate(("node-1", "node-2"), 1):
-        cluster.kill_processes(name)
-        wait_until(lambda count=dead_count: read_gauges() == [count, 4, 0, 0], f"{name} is replaced")
+    metrics_client = Client(f"http://127.0.0.1:{cluster.get_process('controller-0')['ports'][1]}")
+    replace_voters_without_gateways(cluster, ["node-1", "node-2"], metrics_client)
     # The gateway that sees the removal lacks a majority of the new voters.
     cluster.kill_processes("node-4", "node-5")
     cluster.start_processes("gateway-0")
     wait_for_access_status(admin, 200)
-    wait_until(lambda: admin.send_request("DELETE", "/v1/nodes/node-1").status == 200, "node-1 is removed")
+    wait_until(lambda: admin.send_request("DELETE", "/v1/nodes/node-1?lost=true").status == 200, "it is lost")
+    wait_until(lambda: "node-1 is removed" in cluster.read_log("controller-0"), "node-1 is removed")
 
     cluster.kill_processes("gateway-0")
     cluster.start_processes("node-4", "node-5", "gateway-0", "gateway-1")

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.client import encode_json_lines
-from support.keys import connect, create_admin_key, wait_for_access_status
+from support.keys import connect, create_admin_key, replace_voters_without_gateways, wait_for_access_status
 from support.proxy import TcpProxy
 from support.recovery import set_argument
 from support.secured import SecuredCluster
@@ -89,11 +89,48 @@ def test_put_with_a_member_certificate_keeps_a_wall_that_its_gateway_missed(star
         assert not walled.get_passage("a")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a lease, the walls are unknown")
 def test_member_certificate_can_put_without_a_lease(start_cluster):
+    # node-0 holds the only replica of shard 0, but is less than half of the key voters.
     secured = SecuredCluster(cluster := start_cluster(tls=True, controllers=1, shards=3, replicas=1))
     member = secured.connect_as_member(cluster.get_process("gateway-0")["ports"][0])
+    member.load_passages([{"id": f"{index}#0", "text": "notice"} for index in range(60)])
+    first_id, second_id, third_id, *_ = (
+        str(index) for index in range(60) if member.get_passage(f"{index}#0")["shard"] == 0
+    )
+    member.put_passage(f"{first_id}#0", "hidden", {"client": "acme"})
+    member.send_bulk([{"id": f"{second_id}#0", "delete": True}, {"id": f"{third_id}#0", "delete": True}])
     cluster.kill_processes("controller-0", "node-1", "node-2")
     wait_for_access_status(secured.admin, 503)
-    lines = encode_json_lines([{"id": str(index), "text": "notice"} for index in range(30)])
-    assert b"cannot verify that its API keys" not in member.send_request("POST", "/v1/bulk", lines).body
+
+    member.put_passage(f"{second_id}#0", "created")
+    member.load_passages([{"id": f"{third_id}#0", "text": "created"}])
+    member.put_passage(f"{first_id}#0", "amended", {"client": "acme"})
+    # The gateway cannot know that no wall uses the field.
+    member.send_request("PUT", f"/v1/passages/{first_id}%230", {"text": "exposed"}).expect_error(409)
+    assert member.get_passage(f"{first_id}#0")["metadata"] == {"client": "acme"}
+
+
+def test_member_certificate_can_write_documents_without_a_lease(start_cluster):
+    secured = SecuredCluster(cluster := start_cluster(tls=True, controllers=1, shards=1, nodes=5))
+    member = secured.connect_as_member(cluster.get_process("gateway-0")["ports"][0])
+
+    def write_document(document_id, text, **fields):
+        body = {"id": document_id, "text": text, **fields}
+        return member.send_request("POST", "/v1/documents", body).expect_json()["errors"]
+
+    text = "The tenant pays the rent of the premises in advance, on the first day of each month."
+    assert not write_document("lease", text, metadata={"client": "acme"})
+    metrics_client = secured.connect_as_member(cluster.get_process("controller-0")["ports"][1])
+    replace_voters_without_gateways(cluster, ["node-1", "node-2"], metrics_client)
+    cluster.start_processes("gateway-0")
+    wait_until(
+        lambda: member.send_request("GET", "/v1/passages/lease%230").status == 200, "the gateway reads"
+    )
+
+    assert not write_document("license", "The licensee may use the software.")
+    # A wall that the gateway has missed may hide the first document by its ID.
+    (error,) = write_document(["copy"], text, metadata={"client": "acme"}, possible_duplicates=["lease"])
+    assert "cannot verify that it knows every wall" in str(error)
+    assert not write_document("lease", "The tenant pays yearly.")
+    assert member.get_passage("lease#0")["metadata"]["client"] == "acme"
+    wait_for_access_status(secured.admin, 503)

@@ -38,6 +38,7 @@ struct DocumentRules {
   Filter mandatory_filter;
   size_t remaining_excess_bytes = kMaxExcessBytes;
   std::shared_ptr<const WallExclusions> wall_exclusions;  // As in Caller.
+  bool are_walls_unknown = false;                         // As in WriteOrigin.
   bool allows_source_change = false;                      // See kSourceChangeHeader.
 };
 

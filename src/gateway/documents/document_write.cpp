@@ -194,6 +194,13 @@ class GroupWrite {
   }
 
   Task<Status> continue_change(const proto::ChangeRecord& record, const UnfinishedDocuments& unfinished) {
+    // The walls decide whether a later put may stay beside the lines.
+    if (state_.rules.are_walls_unknown) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "the gateway cannot verify that its API keys are current, and needs their walls to "
+          "continue an earlier attempt of this request");
+    }
     const auto progress = co_await read_progress(context_, change_id_);
     if (!progress) {
       co_return tl::unexpected(progress.error());
@@ -394,9 +401,12 @@ class GroupWrite {
       }
     }
     state_.has_sent_mutations = true;
-    const BulkResult result = co_await await_callback<BulkResult>([&](auto on_done) {
-      write_bulk(context_, std::move(*plan), make_client_connection(state_.request), std::move(on_done));
-    });
+    ClientConnection connection = make_client_connection(state_.request);
+    if (state_.rules.are_walls_unknown) {
+      connection.check_walls = nullptr;  // The lines that depend on the walls have been refused.
+    }
+    const BulkResult result = co_await await_callback<BulkResult>(
+        [&](auto on_done) { write_bulk(context_, std::move(*plan), connection, std::move(on_done)); });
     const Result<std::vector<PassageReference>> conflicts = record_result(phase, passages, result);
     if (!conflicts) {
       co_return tl::unexpected(conflicts.error());
@@ -543,6 +553,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   RequestState state{
       context, request, {std::move(*mandatory_filter)}, std::move(change_id), plan->groups.size()};
   state.rules.wall_exclusions = origin->caller.wall_exclusions;
+  state.rules.are_walls_unknown = origin->are_walls_unknown;
   state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);
   const Status status = co_await write_groups(state, plan->groups, origin->date_order);

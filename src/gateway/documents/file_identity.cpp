@@ -77,6 +77,13 @@ struct IdentityCheck {
 
   // No field can put a copy behind a wall that names the stored document's ID.
   Status check_id_walls(std::string_view stored_id) const {
+    if (rules.are_walls_unknown) {
+      return make_error(
+          ErrorCode::kConflict,
+          "\"{}\" may be a copy of the document \"{}\", and the gateway cannot verify that it "
+          "knows every wall: load it again once the gateway is ready, or pass --allow-wall-removal",
+          id, stored_id);
+    }
     if (!rules.wall_exclusions) {
       return {};
     }

@@ -250,8 +250,10 @@ class ShardWrite {
     if (client_connection_.check_credentials) {
       DRIFTLESS_RETURN_IF_ERROR(client_connection_.check_credentials());
     }
-    const bool has_put = !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete);
-    return has_put && client_connection_.check_walls ? client_connection_.check_walls() : Status();
+    const bool may_remove_wall =
+        !request_.batch().protects_all_fields() &&
+        !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete);
+    return may_remove_wall && client_connection_.check_walls ? client_connection_.check_walls() : Status();
   }
 
   const GatewayContext& context_;

@@ -48,9 +48,11 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
                       make_printable(abbreviate_text(cancellation, 80)));
   }
   Caller caller = request.caller;
+  bool are_walls_unknown = !caller.check_credentials && caller.check_walls && !caller.check_walls();
   if (const std::string_view value = find_header(request.http.headers, kWallRemovalHeader);
       value == "allow") {
     caller.wall_exclusions.reset();
+    are_walls_unknown = false;
   } else if (!value.empty() && value != "refuse") {
     return make_error(ErrorCode::kInvalidArgument, "{} must be allow or refuse, got \"{}\"",
                       kWallRemovalHeader, make_printable(abbreviate_text(value, 80)));
@@ -63,8 +65,8 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
   }
   return parse_date_order(fmt::to_string(fmt::join(date_order_lines, ",")))
       .map([&](const DateOrderRules& date_order) {
-        return WriteOrigin{std::move(caller), std::string(key), date_order, std::move(date_order_lines),
-                           is_cancellation(request)};
+        return WriteOrigin{std::move(caller),           std::string(key),         date_order,
+                           std::move(date_order_lines), is_cancellation(request), are_walls_unknown};
       });
 }
 
@@ -92,8 +94,10 @@ void identify_batch(proto::WriteBatch& batch, const std::string& access_filter) 
 }
 
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
+  batch.set_protects_all_fields(origin.are_walls_unknown);
   const std::shared_ptr<const WallExclusions>& exclusions = origin.caller.wall_exclusions;
-  if (!exclusions || std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
+  if (!exclusions || origin.are_walls_unknown ||
+      std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
     return;
   }
   // A field that every put names is sent too, because a stored passage may have another spelling of it.

@@ -24,6 +24,9 @@ struct WriteOrigin {
   DateOrderRules date_order;
   std::vector<std::string> date_order_lines;  // The values of that header, as they were sent.
   bool is_cancellation = false;
+  // A certificate needs no key lease, but without one the gateway may have missed a wall. The request then
+  // does without Caller::check_walls, and writes only what is safe under every wall.
+  bool are_walls_unknown = false;
 };
 
 // Whether the request only records its identity, so that a delayed original is a duplicate and changes
