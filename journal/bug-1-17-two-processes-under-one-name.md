@@ -28,13 +28,13 @@ was not empty. A log that ends before the committed entry marks its predecessor 
 The second fix left two cases. A current copy was taken for a restart. Outdated copies of a majority were taken for rolled-back disks once
 every in-sync node had restarted, so that two old disks recovered from the intact third without an operator. No promise requires either, so the
 third fix looks for evidence. With the first entry of its current epoch, a replica stores its incarnation, its process and the birth time of
-the database's directory. The next process learns from that row:
+the database's [files](bug-32-01-files-restored-in-place.md). The next process learns from that row:
 
 | Observation | Conclusion |
 |---|---|
-| The row records a shutdown. | The predecessor has stopped, and the directory has all its writes, wherever it was copied. |
+| That process has [recorded its shutdown](bug-32-03-shutdown-on-a-full-disk.md). | The predecessor has stopped, and the directory has all its writes, wherever it was copied. |
 | The boot and the PID namespace are the same, and the process is gone. | The predecessor has stopped. |
-| That process still runs, or the directory has another birth time. | This is a copy. |
+| That process still runs, or the files have other birth times. | This is a copy. |
 
 A copy or an outdated log marks its predecessor as replaced, unless the row shows that exactly that incarnation has stopped. The row changes
 only after the controller has issued an epoch, which stores the mark, so a second restart of the copy does not erase the evidence.
@@ -49,7 +49,7 @@ then need an operator. A file system without birth times detects no copy by that
 
 With one node down and another on an empty or outdated disk, a shard waits for the first node or for `--lost`. Before, it continued by
 itself. The same holds for a copy of a running or crashed node on another machine. A majority of such copies, or of outdated disks after a
-reboot, needs `--lost` even when the remaining node has reported. Each start and each shutdown of a replica writes one more row.
+reboot, needs `--lost` even when the remaining node has reported. Each start of a replica writes one more row.
 
 ## What stays open
 

@@ -60,6 +60,6 @@ first run too. A pause that stops the monotonic clock looks the same as a partit
 
 ## Tests
 
-`tests/cluster/test_lost_disks.py` has the fixed cases, and both open ones as expected failures. The tests that need a fork now roll a database
-back within its directory, because a copied one no longer causes a fork. `tests/simulator/lost_disk_test.cpp` has the waits and the pauses.
+`tests/cluster/test_lost_disks.py` has the fixed cases, and both open ones as expected failures. The tests that need a fork now keep the birth
+times of restored files, because a recognized copy no longer causes one. `tests/simulator/lost_disk_test.cpp` has the waits and the pauses.
 `tests/cluster/test_paused_majority.py` has the deposed controller and the separate pauses.

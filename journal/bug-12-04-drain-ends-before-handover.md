@@ -21,8 +21,10 @@ until every replica of the shard reports that, including the one that the move h
 controller requires it of every shard. This rule replaced the special case for one replica.
 
 **Cost.** A drain lasts until the handover has reread the shard's texts. A running node that cannot open its database must be stopped before
-its drain ends. The drain and the removal of a dead node wait for the first scrub of the new replicas' texts, which reads up to about 10,000
-texts a second on a node. The rebuild itself is not delayed. While a text has no intact copy, the node must be started or declared lost.
+its drain ends. The drain and the removal of a dead node wait for the first scrub of the new replicas' texts, whose steps are 32 times
+as large as those of later passes for that reason: up to 40,000 texts a second on a node, by its pacing. `nodes remove` repeats its request for 15 s. The rebuild itself is not delayed. While a text has no intact copy, the node must be started or declared lost.
+
+An independent tester (a model) measured 78 s for 100,000 passages before the steps were enlarged (bug 32.4).
 
 **Tests.** `test_drained_node_hosts_its_replica_until_the_handover_ends` and `test_dead_node_is_not_drained_while_it_has_the_last_intact_copy` in
 `tests/storage/test_last_text_copy.py`. `test_moved_replica_hands_over_the_last_intact_copy` waited for the wrong success of `drain --wait`, and now

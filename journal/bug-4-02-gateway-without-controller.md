@@ -7,8 +7,20 @@ ready.
 
 **Fix.** A gateway that has tried every controller sends its heartbeat to a node, which forwards it. The gateway thus stays a live member,
 gets each view, and an upgrade waits for it. It probes the controllers meanwhile, and returns to the direct link when the active one
-answers. One part is open, and no fix was attempted for lack of time: a restarted node does not serve until a controller has issued a new
-epoch. That rule is what keeps a node with an outdated disk from answering.
+answers.
+
+**What stays open.** A restarted node does not serve until a controller has issued a new epoch. The frozen promises disagree here (Z9): G17 lets a
+node start and serve without a controller, and G18 requires one after a restart of a shard's replicas.
+
+While a voter is absent, no fix is safe. Take replicas A, B and C, and two runs. In the first, C and the controllers die, and A restarts. In the
+second, B is cut off, a new epoch of A and C acknowledges a delete, C and the controllers die, and A restarts from a snapshot of its disk from
+before that epoch. One outdated disk is within the fault model (G2). A and B have the same state in both runs, so an answer in the first is a
+deleted passage in the second. If B and C still run, the shard serves without A anyway.
+
+That leaves the case in which every voter is reachable and a majority has restarted. Their logs can end in entries that an earlier read may or may
+not have returned, and only a new epoch decides those. Reads would be safe if all logs were equal and fully applied. That case is not shown to be
+impossible. It needs a second read protocol, without incarnations, and was not built: it would help only a shard that was idle, and a mistake in it
+would turn a wait into wrong answers.
 
 **Cost.** While no controller is active, each round of attempts includes one node, which takes up to 300 ms if that node is paused.
 Operators' commands are not relayed.

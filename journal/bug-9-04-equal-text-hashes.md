@@ -16,7 +16,6 @@ function is not designed to resist an attacker, with or without one.
 **Cost.** 18 bytes in each record, 8 bytes of memory for each row, and one SHA-256 for each written text on each replica. The first start after
 the upgrade reads every text once. The times were not measured.
 
-**Limit.** If a replica cannot read a text during that first start, the record stays without a digest until the first restart after the text's
-repair. Until then, this replica does not collapse that passage with its copies.
+A text that was unreadable during that first start caused [bug 29.1](bug-29-01-damaged-text-without-digest.md).
 
 **Test.** `tests/search/test_hash_collisions.py`, and `tests/compatibility/test_released_data.py` for old records.

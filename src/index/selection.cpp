@@ -1,6 +1,7 @@
 #include "index/selection.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "index/attributes/filter_evaluation.h"
 #include "index/range_check.h"
@@ -41,7 +42,7 @@ class PageCollector {
       if (!ordered_rows || ordered_rows->size() < view.row_count) {
         segments.emplace_back(after_id_, index);
       } else if (const std::span rows = skip_earlier_rows(view, *ordered_rows); !rows.empty()) {
-        segments.emplace_back(view.segment->get_id(rows.front()), index);
+        segments.emplace_back(view.segment->get_verified_id(rows.front()), index);
       }
     }
     std::ranges::sort(segments);
@@ -63,7 +64,7 @@ class PageCollector {
     }
     if (ordered_count < view.row_count) {
       rows.visit_rows([&](uint32_t row) {
-        return row >= ordered_count && view.segment->get_id(row) > after_id_ && offer_row(view, row);
+        return row >= ordered_count && view.segment->get_verified_id(row) > after_id_ && offer_row(view, row);
       });
     }
   }
@@ -76,13 +77,13 @@ class PageCollector {
  private:
   std::span<const uint16_t> skip_earlier_rows(const SegmentView& view,
                                               std::span<const uint16_t> ordered_rows) const {
-    const auto get_id = std::bind_front(&Segment::get_id, view.segment.get());
+    const auto get_id = std::bind_front(&Segment::get_verified_id, view.segment.get());
     return {std::ranges::upper_bound(ordered_rows, after_id_, {}, get_id), ordered_rows.end()};
   }
 
   // Returns false if the page is full of smaller IDs.
   bool offer_row(const SegmentView& view, uint32_t row) {
-    const std::string_view id = view.segment->get_id(row);
+    const std::string_view id = view.segment->get_verified_id(row);
     if (!has_room_for(id)) {
       return false;
     }
@@ -102,7 +103,35 @@ class PageCollector {
   std::vector<SelectedRow> heap_;  // A max-heap.
 };
 
+bool has_intact_attributes(const SegmentView& view) {
+  const auto is_visible = [&](uint32_t row) { return is_row_visible(view, row); };
+  for (const auto& part : view.attributes->get_parts()) {
+    if ((part.table->is_damaged() || !part.table->matches_checksum()) &&
+        std::ranges::any_of(std::views::iota(part.first_row, part.first_row + part.table->get_row_count()),
+                            is_visible)) {
+      return false;
+    }
+  }
+  for (uint32_t row = view.attributes->get_first_buffered_row(); row < view.row_count; ++row) {
+    if (is_visible(row) && !view.attributes->is_buffered_row_intact(row)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
+
+Status verify_selection(const IndexSnapshot& snapshot, bool uses_attributes) {
+  for (const SegmentView& view : snapshot.get_segments()) {
+    if (!view.segment->verify_deletions(view.deletion_count) || view.segment->is_damaged() ||
+        (uses_attributes && !has_intact_attributes(view))) {
+      return make_error(ErrorCode::kUnavailable, "segment {} of a shard's index is damaged in memory",
+                        view.segment->get_number());
+    }
+  }
+  return {};
+}
 
 Result<SegmentRows> select_rows(const IndexSnapshot& snapshot, const Filter& filter, TimePoint deadline) {
   SegmentRows rows;

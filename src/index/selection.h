@@ -36,4 +36,9 @@ std::vector<SelectedRow> list_visible_rows(const IndexSnapshot& snapshot, const 
                                                                   std::string_view after_id, size_t limit,
                                                                   TimePoint deadline);
 
+// Call it after a count or a list, whose result is valid only if it succeeds. It fails with kUnavailable if
+// memory has changed in a row that a list has read, in the deletion marks or, with uses_attributes, in the
+// metadata of a row that is not deleted. The scrub repairs that damage.
+[[nodiscard]] Status verify_selection(const IndexSnapshot& snapshot, bool uses_attributes);
+
 }  // namespace driftless

@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "node/node_instance.h"
+#include "replica/io/replica_owner.h"
 
 namespace driftless {
 namespace {
@@ -40,6 +41,7 @@ Node::~Node() {
     supervisor_.join();
   }
   instance_.reset();
+  record_shutdown(options_.data_directory);
 }
 
 Result<std::string> Node::start_instance(bool is_database_corrupt) {

@@ -33,6 +33,8 @@ struct ReplicaEnvironment {
 
   ClusterViewPointer view;
   bool is_controller_connected = false;
+  // Each is reopened only once for its text digests, or a disk that fails now and then would keep it closed.
+  std::set<ShardId> reopened_shards;
   std::unique_ptr<NodeStorage> storage;
   PeerLinks peers{loop, options.name, options.credentials};
   ThreadPool apply_pool{"apply", options.thread_count, shorten_time_slice};
@@ -159,6 +161,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
                        Callback<void(bool)> on_finished);
   // Requires that data_ is closed.
   void reopen_replica();
+  void reopen_for_text_digests();
   // Closes data_, and runs on_closed on a worker thread once no storage action is in progress.
   void close_data(Callback<void()> on_closed);
 

@@ -26,11 +26,7 @@ ReplicaHost::ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, Vie
       environment_{.options = options,
                    .loop = loop,
                    .view_store = view_store,
-                   .on_failure =
-                       [this, report = std::move(callbacks.on_failure)](const Error& error) {
-                         has_failed_ = true;
-                         report(error);
-                       },
+                   .on_failure = std::move(callbacks.on_failure),
                    .on_actions_pending = [this](auto driver) { schedule_actions(std::move(driver)); },
                    .on_report_changed =
                        [this](const ReplicaDriver& driver) {
@@ -126,8 +122,11 @@ void ReplicaHost::open_storage(bool should_quarantine) {
           copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
         }
         auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
-        if (!stored_shards) {
-          environment_.on_failure(stored_shards.error());
+        if (const Status status = stored_shards.and_then([&](const std::vector<ShardId>& shards) {
+              return prepare_shutdown_record(environment_.options.data_directory, **database, shards);
+            });
+            !status) {
+          environment_.on_failure(status.error());
           return;
         }
         *is_checking_shards = is_database_corrupt_;
@@ -334,13 +333,9 @@ void ReplicaHost::erase_replica(const ReplicaDriver& driver) {
 }
 
 void ReplicaHost::stop() {
-  std::map<ShardId, Incarnation> incarnations;
-  run_on_loop(environment_.loop, [&] {
+  run_on_loop(environment_.loop, [this] {
     is_stopped_ = true;
     for (const auto& [shard, driver] : drivers_) {
-      if (driver->is_running() && driver->get_data()) {
-        incarnations[shard] = driver->get_replica()->get_report().incarnation();
-      }
       driver->stop();
     }
   });
@@ -354,12 +349,6 @@ void ReplicaHost::stop() {
     storage->handover.stop();
     storage->snapshots.stop();
     storage->log_writer.stop();
-    for (const auto& [shard, incarnation] : incarnations) {
-      // Without the record, a copy of the directory counts as that of a crashed node.
-      if (has_failed_ || !record_shutdown(*storage->database, shard, incarnation)) {
-        break;
-      }
-    }
   }
 }
 

@@ -81,7 +81,6 @@ class ReplicaHost {
   Callback<void()> request_heartbeat_;
   Callback<void(uint32_t previous_value_rules)> on_migrated_database_;
   std::atomic<bool> is_stopped_ = false;
-  std::atomic<bool> has_failed_ = false;
   ReplicaEnvironment environment_;
   absl::flat_hash_map<ShardId, std::shared_ptr<ReplicaDriver>> drivers_;
   // Replicas that cannot be opened in a corrupt database that was kept, and those of them being deleted.

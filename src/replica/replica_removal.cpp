@@ -34,6 +34,17 @@ void ReplicaDriver::reopen_replica() {
   environment_.on_reopen_needed(shard_);
 }
 
+void ReplicaDriver::reopen_for_text_digests() {
+  // The next incarnation serves only in a new epoch.
+  if (environment_.is_controller_connected && !is_handing_over_ &&
+      environment_.reopened_shards.insert(shard_).second) {
+    spdlog::info("shard {}: reopening the replica to add the digests of its repaired texts",
+                 to_underlying(shard_));
+    stop();
+    close_data([this] { environment_.loop.post([self = shared_from_this()] { self->reopen_replica(); }); });
+  }
+}
+
 HandoverPeers ReplicaDriver::choose_handover_peers(const proto::ShardConfiguration& configuration) const {
   HandoverPeers peers{.required_count = compute_majority(configuration.activated().members())};
   for (const std::string& node : list_serving_nodes(configuration)) {

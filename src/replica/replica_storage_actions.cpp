@@ -20,10 +20,11 @@ void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_load
           })
           .and_then([&] { return log->load_state(); })
           .and_then([&](StoredReplicaState state) {
-            return inspect_predecessor(database, shard_).map([&](proto::Predecessor predecessor) {
-              state.predecessor = std::move(predecessor);
-              return std::move(state);
-            });
+            return inspect_predecessor(environment_.options.data_directory, database, shard_)
+                .map([&](proto::Predecessor predecessor) {
+                  state.predecessor = std::move(predecessor);
+                  return std::move(state);
+                });
           });
   const Result<bool> is_disputed = stored.and_then(
       [&](const StoredReplicaState& /*state*/) { return database.is_shard_disputed(shard_); });
@@ -73,9 +74,17 @@ VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
       }
     });
   };
+  auto on_missing_digests = [&loop = environment_.loop, weak_self = weak_from_this()] {
+    loop.post([weak_self] {
+      if (const auto self = weak_self.lock(); self && self->is_running() && self->data_) {
+        self->reopen_for_text_digests();
+      }
+    });
+  };
   return {.propose = std::move(propose_record),
           .on_source_damage = environment_.on_failure,
-          .on_comparison = std::move(on_comparison)};
+          .on_comparison = std::move(on_comparison),
+          .on_missing_digests = std::move(on_missing_digests)};
 }
 
 void ReplicaDriver::run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work) {

@@ -1,15 +1,15 @@
 #include "storage/database.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
+#include "common/files/file.h"
 #include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/store_rows.h"
 #include "storage/shard/table_shard_store.h"
 #include "storage/tables/bulk_mode.h"
 #include "storage/tables/row_cursor.h"
+#include "storage/tables/synced_prefix.h"
 #include "storage/tables/table_erasure.h"
 
 namespace driftless {
@@ -25,14 +25,6 @@ Key make_unconfirmed_copy_key(ShardId shard) {
 
 Key make_owner_key(ShardId shard) {
   return std::move(Key().append(kOwnerPrefix).append(to_underlying(shard)));
-}
-
-int64_t read_birth_time_ns(const std::filesystem::path& path) {
-  struct statx status = {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0) {
-    return 0;
-  }
-  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
 Status write_flag_row(const Tables& tables, const Key& key, bool is_set) {
@@ -101,10 +93,22 @@ Database::~Database() {
 
 Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& directory,
                                                  DatabaseHooks hooks) {
+  // A restore into the directory may skip this unchanged file, and RocksDB deletes the logs that reveal it.
+  const std::filesystem::path birth_path = directory / "birth";
+  std::error_code error;
+  if (has_copied_logs(directory)) {
+    if (remove(birth_path, error); error) {
+      return make_error(ErrorCode::kIoError, "cannot delete {}: {}", birth_path.string(), error.message());
+    }
+  }
   Result<std::shared_ptr<Tables>> tables = Tables::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(tables);
   std::unique_ptr<Database> database(new Database(std::move(*tables)));
-  database->birth_time_ns_ = read_birth_time_ns(directory);
+  // Writing the file after a failed lookup would make the database look like a copy.
+  if (!exists(birth_path, error) && !error) {
+    DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(birth_path, ""));
+  }
+  database->birth_time_ns_ = read_birth_time_ns(birth_path);
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());
   DRIFTLESS_RETURN_IF_ERROR(database->remove_incomplete_shards());
   return database;

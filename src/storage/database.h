@@ -50,8 +50,8 @@ class Database {
   // The row is durable after sync_logs(), and ends with the shard's removal or replacement.
   [[nodiscard]] Result<std::optional<proto::ReplicaOwner>> read_owner(ShardId shard) const;
   [[nodiscard]] Status write_owner(ShardId shard, const proto::ReplicaOwner& owner);
-  // Returns when the directory was created, which no copy of its files preserves, or zero if the file system
-  // does not store that.
+  // Changes when the database's files are copied, or replaced by copies. Zero if the file system stores no
+  // birth times.
   int64_t get_birth_time_ns() const { return birth_time_ns_; }
 
   // Makes the earlier calls of ShardLog::write_entries durable.

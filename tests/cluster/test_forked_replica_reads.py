@@ -5,11 +5,24 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.client import Client
-from support.recovery import NODES, copy_disks, erase_disks, roll_back_file_systems, wait_for_blocked_shards
+from support.recovery import (
+    NODES,
+    copy_disks,
+    erase_disks,
+    restore_disks,
+    simulate_snapshots,
+    wait_for_blocked_shards,
+)
 from support.waiting import wait_until
 
 PASSAGE_COUNT = 1200
+
+
+@pytest.fixture(autouse=True)
+def keep_birth_times(monkeypatch, tmp_path):
+    simulate_snapshots(monkeypatch, tmp_path)
 
 
 def write_branch(cluster, name):
@@ -32,7 +45,7 @@ def give_up_draft_branch(cluster, directory):
     copy_disks(cluster, directory, NODES[:2])
     write_branch(cluster, "draft")
     cluster.kill_processes(*NODES, *gateways, signal_number=signal.SIGTERM)
-    roll_back_file_systems(cluster, directory, NODES[:2])
+    restore_disks(cluster, directory, NODES[:2])
     erase_disks(cluster, gateways)
     cluster.start_processes("controller-0", *gateways, *NODES[:2])
     cluster.wait_for_full_answers()

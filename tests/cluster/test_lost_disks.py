@@ -1,6 +1,7 @@
 """Lost and old disks, up to a majority of them, and a controller that misjudges the nodes."""
 
 import contextlib
+import errno
 import shutil
 import signal
 import threading
@@ -8,6 +9,7 @@ import time
 
 import pytest
 from support.database_files import get_current_manifest, get_database
+from support.disk_faults import DiskFaults
 from support.proxy import TcpProxy
 from support.recovery import (
     NODES,
@@ -16,12 +18,13 @@ from support.recovery import (
     check_full_answer,
     copy_disks,
     erase_disks,
+    restore_changed_files,
     restore_disks,
-    roll_back_file_systems,
     run_unblock_command,
     search_all,
     set_argument,
     simulate_separate_machines,
+    simulate_snapshots,
     wait_for_blocked_shards,
     write_passages,
 )
@@ -29,7 +32,8 @@ from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, monkeypatch, tmp_path):
+    simulate_snapshots(monkeypatch, tmp_path)
     return start_cluster(shards=2, controllers=1)
 
 
@@ -49,9 +53,7 @@ def test_two_old_disks_wait_for_the_intact_third(cluster, tmp_path):
     assert_passage_ids(cluster, expected_ids)
 
 
-def roll_back_unrecorded_writes(
-    cluster, directory, erased_names=(), entry_count=1, restore=roll_back_file_systems
-):
+def roll_back_unrecorded_writes(cluster, directory, erased_names=(), entry_count=1, restore=restore_disks):
     """Restart two nodes without writes that no controller has recorded, and return all acknowledged IDs."""
     expected_ids = write_passages(cluster, "old")
     cluster.kill_processes("controller-0")
@@ -79,9 +81,16 @@ def test_two_old_disks_wait_a_while_for_the_third_if_no_gateway_knows_the_writes
     assert "waiting up to 5 s for node-2" in cluster.read_current_log("controller-0")
 
 
-def test_two_copied_directories_wait_for_the_third_although_no_process_knows_its_writes(cluster, tmp_path):
+@pytest.mark.parametrize("restore", [restore_disks, restore_changed_files])
+def test_two_copied_directories_wait_for_the_third_although_no_process_knows_its_writes(
+    start_cluster, tmp_path, restore
+):
+    cluster = start_cluster(shards=2, controllers=1)
     gateways = cluster.list_names("gateway")
-    expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, gateways, restore=restore_disks)
+    expected_ids = roll_back_unrecorded_writes(cluster, tmp_path, gateways, restore=restore)
+    assert_shards_wait(cluster, expected_ids, "copied directories")
+    cluster.kill_processes("controller-0", *NODES[:2], signal_number=signal.SIGTERM)
+    cluster.start_processes("controller-0", *NODES[:2])
     assert_shards_wait(cluster, expected_ids, "copied directories")
     wait_for_blocked_shards(cluster, "unblock_command", "driftless nodes remove node-2 --lost")
     cluster.start_processes("node-2")
@@ -117,13 +126,33 @@ def test_two_old_disks_give_no_wrong_answer_if_every_other_disk_is_away(cluster,
     assert_shards_wait(cluster, expected_ids, "a log that reaches position")
 
 
+def test_nodes_that_are_moved_off_full_disks_need_no_operator(start_cluster, monkeypatch, tmp_path):
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    with contextlib.ExitStack() as stack:
+        for faults in [stack.enter_context(DiskFaults(cluster, name)) for name in NODES]:
+            faults.set_rule("write", ".log", errno.ENOSPC)
+        cluster.client.send_request("PUT", "/v1/passages/old0", {"text": "clause"})
+        wait_until(
+            lambda: sum("out of service" in cluster.read_current_log(name) for name in NODES) >= 2,
+            "a majority has a full disk",
+        )
+        cluster.kill_processes("controller-0", *NODES, signal_number=signal.SIGTERM)
+    for name in NODES:
+        shutil.copytree(cluster.get_data_directory(name), tmp_path / name)
+    restore_disks(cluster, tmp_path, NODES)
+    cluster.start_processes("controller-0", *NODES)
+    assert_passage_ids(cluster, expected_ids)
+
+
 def test_late_gateway_stops_two_old_disks_that_lack_its_writes(cluster, tmp_path):
     write_passages(cluster, "old")
     cluster.kill_processes("controller-0")
     copy_disks(cluster, tmp_path, NODES[:2])
     write_passages(cluster, "new")
     cluster.kill_processes(*NODES, "gateway-0", signal_number=signal.SIGTERM)
-    roll_back_file_systems(cluster, tmp_path, NODES[:2])
+    restore_disks(cluster, tmp_path, NODES[:2])
     cluster.start_processes("controller-0", *NODES[:2])
     cluster.wait_for_state(lambda state: all(shard["searchable"] for shard in state["shards"]), "recovery")
     cluster.start_processes("gateway-0")

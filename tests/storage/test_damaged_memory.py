@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
+from support.waiting import wait_until
 
 PASSAGES = [
     {"id": "lease-first", "text": "The tenant pays the rent monthly."},
@@ -14,7 +15,9 @@ MAX_MAPPING_BYTES = 1 << 30
 
 
 def flip_memory_bit(cluster, name, content):
-    """Flips a bit in the first byte of each occurrence of content in the process's writable memory."""
+    """Flips a bit in the first byte of each occurrence of content in the process's writable memory.
+    It skips those in quotes, which are the stored JSON.
+    """
     directory = Path(f"/proc/{cluster.get_process(name)['pid']}")
     flip_count = 0
     cluster.pause_processes(name)
@@ -24,7 +27,7 @@ def flip_memory_bit(cluster, name, content):
             if end - begin > MAX_MAPPING_BYTES:
                 continue
             memory.seek(begin)
-            for match in re.finditer(re.escape(content), memory.read(end - begin)):
+            for match in re.finditer(b'(?<!")' + re.escape(content), memory.read(end - begin)):
                 memory.seek(begin + match.start())
                 flip_count += memory.write(bytes([content[0] ^ 1]))
     cluster.resume_processes(name)
@@ -36,19 +39,49 @@ def flip_memory_bit(cluster, name, content):
 def cluster(start_cluster):
     cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
     cluster.client.load_passages(PASSAGES)
-    flip_memory_bit(cluster, "node-0", b"lease-firstlease-second")  # Only the index stores adjacent IDs.
     return cluster
 
 
+def flip_id_bit(cluster):
+    flip_memory_bit(cluster, "node-0", b"lease-firstlease-second")  # Only the index stores adjacent IDs.
+
+
 def test_search_returns_no_changed_id(cluster):
+    flip_id_bit(cluster)
     response = cluster.client.send_request("POST", "/v1/search", {"query": "rent", "allow_partial": False})
     if response.status != 503:
         assert {hit["id"] for hit in response.expect_json()["hits"]} == {"lease-first", "lease-second"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the scrub checks the rows that an answer omits"
-)
 def test_list_omits_no_passage_whose_id_has_changed(cluster):
-    response = cluster.client.send_request("POST", "/v1/list", {"limit": 1})
-    assert response.status == 503 or response.expect_json()["passages"][0]["id"] == "lease-first"
+    def check_first_page():
+        response = cluster.client.send_request("POST", "/v1/list", {"limit": 1})
+        assert response.status == 503 or response.expect_json()["passages"][0]["id"] == "lease-first"
+        return response.status == 200
+
+    flip_id_bit(cluster)
+    wait_until(check_first_page, "the node has reloaded its index")
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/v1/count",
+        pytest.param(
+            "/v1/search",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only the scrub checks the rows that a search skips",
+            ),
+        ),
+    ],
+)
+def test_filter_omits_no_passage_whose_metadata_has_changed(cluster, path):
+    cluster.client.put_passage("lease-third", "The tenant insures the building.", {"client": "hollingsworth"})
+    flip_memory_bit(cluster, "node-0", b"hollingsworth")
+    body = {"filter": {"client": "hollingsworth"}} | ({"query": "tenant"} if path == "/v1/search" else {})
+    response = cluster.client.send_request("POST", path, body)
+    if response.status != 503:
+        answer = response.expect_json()
+        assert (answer["count"] if path == "/v1/count" else len(answer["hits"])) == 1

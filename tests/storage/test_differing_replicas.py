@@ -1,12 +1,21 @@
 """A replica whose passages differ from the majority's is rebuilt. Without a majority, the shard waits."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 from support.database_files import get_database, scan_state_rows
-from support.recovery import roll_back_directory
+from support.recovery import simulate_snapshots
 from support.waiting import wait_until
+
+
+@pytest.fixture(autouse=True)
+def keep_birth_times(monkeypatch, tmp_path):
+    simulate_snapshots(monkeypatch, tmp_path)
+
+
+def copy_directory(source, destination):
+    shutil.rmtree(destination, ignore_errors=True)
+    shutil.copytree(source, destination)
 
 
 def install_differing_database(cluster, name, lagging_name=None):
@@ -17,7 +26,7 @@ def install_differing_database(cluster, name, lagging_name=None):
     directories = [cluster.get_data_directory(process) for process in cluster.list_names()]
     cluster.kill_processes(*cluster.list_names())
     for directory in directories:
-        shutil.copytree(directory, f"{directory}.initial")
+        copy_directory(directory, f"{directory}.initial")
     database = get_database(cluster, name)
     databases_by_state = {}
     while True:
@@ -30,13 +39,13 @@ def install_differing_database(cluster, name, lagging_name=None):
         cluster.kill_processes(*(process for process in cluster.list_names() if process != lagging_name))
         state = scan_state_rows(database)[bytes(8) + b"s"]
         if state in databases_by_state:
-            roll_back_directory(databases_by_state[state], database)
+            copy_directory(databases_by_state[state], database)
             break
         databases_by_state[state] = shutil.copytree(
             database, cluster.directory / f"run-{len(databases_by_state)}"
         )
         for directory in directories:
-            roll_back_directory(Path(f"{directory}.initial"), directory)
+            copy_directory(f"{directory}.initial", directory)
     for copy in [*cluster.directory.glob("*.initial"), *databases_by_state.values()]:
         shutil.rmtree(copy)
     return text

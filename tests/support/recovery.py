@@ -94,19 +94,17 @@ def restore_disks(cluster, directory, names):
         shutil.move(directory / name, cluster.get_data_directory(name))
 
 
-def roll_back_directory(snapshot, directory):
-    """Replace the content of directory as a file system's rollback would: a database keeps its birth time."""
-    for path in list(directory.iterdir()):
-        if path.name == "database":
-            roll_back_directory(snapshot / path.name, path)
-        else:
-            (shutil.rmtree if path.is_dir() else Path.unlink)(path)
-    shutil.copytree(snapshot, directory, dirs_exist_ok=True)
-
-
-def roll_back_file_systems(cluster, directory, names):
+def restore_changed_files(cluster, directory, names):
+    """Like restore_disks, but keep the directories and the unchanged files, as `rsync --delete` does."""
     for name in names:
-        roll_back_directory(directory / name, cluster.get_data_directory(name))
+        source, destination = directory / name, cluster.get_data_directory(name)
+        for path in [path for path in destination.rglob("*") if path.is_file()]:
+            copy = source / path.relative_to(destination)
+            if copy.exists() and copy.read_bytes() == path.read_bytes():
+                copy.unlink()
+            else:
+                path.unlink()
+        shutil.copytree(source, destination, dirs_exist_ok=True)
 
 
 def simulate_separate_machines(monkeypatch, directory, are_disks_cloned=False):
@@ -116,6 +114,12 @@ def simulate_separate_machines(monkeypatch, directory, are_disks_cloned=False):
     preload_library(monkeypatch, Path(__file__).with_name("separate_machines.c"), directory)
     if are_disks_cloned:
         monkeypatch.setenv("CLONED_BLOCK_DEVICES", "1")
+
+
+def simulate_snapshots(monkeypatch, directory):
+    """Make a restored copy look like a rollback of the file system to the processes that start from now on."""
+    simulate_separate_machines(monkeypatch, directory, are_disks_cloned=True)
+    monkeypatch.setenv("SHARED_MACHINE", "1")
 
 
 def save_etcd_snapshot(cluster, snapshot_directory):

@@ -1,7 +1,6 @@
-// Preloaded into a process, so that it seems to run alone on a machine.
-//
-// Its PID namespace has a name of its own. With CLONED_BLOCK_DEVICES set, all files also have the same birth
-// time, as the directories on a clone of a block device keep theirs.
+// Preloaded into a process, so that it seems to run alone on a machine: its PID namespace has a name of its own,
+// unless SHARED_MACHINE is set. With CLONED_BLOCK_DEVICES set, all files have the same birth time, as those on a
+// clone or a snapshot of a block device keep theirs.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdio.h>
@@ -11,7 +10,7 @@
 #include <unistd.h>
 
 ssize_t readlink(const char* path, char* buffer, size_t size) {
-  if (strcmp(path, "/proc/self/ns/pid") == 0) {
+  if (strcmp(path, "/proc/self/ns/pid") == 0 && getenv("SHARED_MACHINE") == NULL) {
     return snprintf(buffer, size, "pid:[%d]", getpid());
   }
   const __typeof__(&readlink) call_original = dlsym(RTLD_NEXT, "readlink");

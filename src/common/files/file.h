@@ -11,6 +11,9 @@ namespace driftless {
 
 [[nodiscard]] Result<std::string> read_file(const std::filesystem::path& path);
 
+// Returns when the file was created, which no copy preserves, or zero if the file system does not tell.
+int64_t read_birth_time_ns(const std::filesystem::path& path);
+
 // Makes the creations, renames and removals in a directory durable.
 [[nodiscard]] Status sync_directory(const std::filesystem::path& path);
 

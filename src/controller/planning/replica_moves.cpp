@@ -368,7 +368,7 @@ Result<Decision> plan_node_removal(const ClusterModel& model, const std::string&
   DRIFTLESS_RETURN_IF_ERROR(state);
   if (const size_t replica_count = count_hosted_replicas(model)[node]; replica_count > 0) {
     if (const std::string reason = describe_unchecked_texts(model, **state); !reason.empty()) {
-      return make_error(ErrorCode::kConflict, "{}", reason);
+      return make_error(ErrorCode::kUnavailable, "{}", reason);  // The command repeats the request.
     }
     return make_error(
         ErrorCode::kConflict,

@@ -30,6 +30,17 @@ size_t count_attributes(const RowAttributes& fields) {
   return attribute_count;
 }
 
+uint64_t hash_attributes(const RowAttributes& fields) {
+  uint64_t hash = 0;
+  for (const FieldAttributes& field : fields) {
+    hash = hash_bytes(field.field, hash);
+    for (const std::string& attribute : field.attributes) {
+      hash = hash_bytes(attribute, hash);
+    }
+  }
+  return hash;
+}
+
 }  // namespace
 
 size_t estimate_size_bytes(const RowAttributes& attributes) {
@@ -61,6 +72,11 @@ std::vector<AttributeIndex::Part> AttributeIndex::list_parts_with_buffer(uint32_
 bool AttributeIndex::is_row_damaged(uint32_t row) const {
   const Part* part = find_part(row);
   return part != nullptr && part->table->is_damaged();
+}
+
+bool AttributeIndex::is_buffered_row_intact(uint32_t row) const {
+  const uint32_t index = row - first_buffered_row_;
+  return hash_attributes(*(*buffer_)[index]) == buffer_->checksums[index];
 }
 
 RowAttributes AttributeIndex::get_attributes(uint32_t row) const {
@@ -196,6 +212,7 @@ void AttributeIndexWriter::append_row(RowAttributesPointer attributes) {
     flush_evaluation_count_ = index_->get_evaluation_count() + kEvaluationsPerFlush;
   }
   buffered_bytes_ += estimate_size_bytes(*attributes);
+  index_->buffer_->checksums[buffered_row_count_] = hash_attributes(*attributes);
   (*index_->buffer_)[buffered_row_count_++] = std::move(attributes);
   if (buffered_row_count_ == index_->buffer_->size() || buffered_bytes_ >= kMaxBufferedBytes) {
     flush_buffer();
@@ -208,9 +225,16 @@ void AttributeIndexWriter::append_batch(const AttributeBatch& batch) {
 }
 
 void AttributeIndexWriter::flush_buffer() {
-  if (buffered_row_count_ > 0) {
-    add_part(AttributeBatch::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_)));
+  if (buffered_row_count_ == 0) {
+    return;
   }
+  const auto batch = AttributeBatch::build_from_rows(std::span(*index_->buffer_).first(buffered_row_count_));
+  for (uint32_t index = 0; index < buffered_row_count_; ++index) {
+    if (!index_->is_buffered_row_intact(index_->first_buffered_row_ + index)) {
+      batch.table->mark_damaged();  // Its own checksum would confirm the changed value.
+    }
+  }
+  add_part(batch);
 }
 
 void AttributeIndexWriter::add_part(const AttributeBatch& batch) {

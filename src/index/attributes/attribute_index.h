@@ -38,6 +38,8 @@ class AttributeIndex {
   // True if the row is in a table that failed its checksum. Such a row has no attributes, and passes no
   // filter.
   bool is_row_damaged(uint32_t row) const;
+  // Whether a buffered row's attributes have the checksum from its append.
+  bool is_buffered_row_intact(uint32_t row) const;
   RowAttributes get_attributes(uint32_t row) const;
   // Returns combine_attribute_digests() of the row's attributes in field, which is from
   // encode_field().
@@ -68,7 +70,10 @@ class AttributeIndex {
   friend class FieldReader;
   friend class AttributeIndexWriter;
   friend class AttributeTestPeer;
-  using Buffer = std::array<RowAttributesPointer, 128>;
+  static constexpr size_t kBufferRowCount = 128;
+  struct Buffer : std::array<RowAttributesPointer, kBufferRowCount> {
+    std::array<uint64_t, kBufferRowCount> checksums{};
+  };
 
   // Returns an index with the same tables and an empty buffer.
   std::shared_ptr<AttributeIndex> copy_index() const;

@@ -181,8 +181,8 @@ uint64_t AttributeTable::compute_checksum() const {
 }
 
 bool AttributeTable::verify_checksum() const {
-  if (compute_checksum() != checksum_) {
-    is_damaged_.store(true, std::memory_order_relaxed);
+  if (!matches_checksum()) {
+    mark_damaged();
   }
   return !is_damaged();
 }

@@ -70,6 +70,9 @@ class AttributeTable {
   // Compares the arrays with the checksum from their construction. After a mismatch, is_damaged() is true,
   // and the arrays must not be read.
   bool verify_checksum() const;
+  // The same comparison, which leaves is_damaged() as it is.
+  bool matches_checksum() const { return compute_checksum() == checksum_; }
+  void mark_damaged() const { is_damaged_.store(true, std::memory_order_relaxed); }
   bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
 
  private:

@@ -233,6 +233,9 @@ bool RowStore::run_compaction_step() {
     }
   }
   const Segment& segment = *slots_[*compaction_slot_];
+  if (!segment.verify_deletions(segment.get_deletion_count())) {
+    return false;  // A live row would be dropped, or a deleted one would return.
+  }
   for (size_t moved_bytes = 0; moved_bytes < kCompactionStepBytes; ++compaction_row_) {
     if (compaction_row_ == segment.get_row_count()) {
       std::erase(slots_by_age_, *compaction_slot_);
@@ -242,7 +245,8 @@ bool RowStore::run_compaction_step() {
     }
     if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
       const std::optional<EncodedVector> vector = segment.get_vectors()->find_vector(compaction_row_);
-      if (!vector || segment.get_attribute_index()->is_row_damaged(compaction_row_)) {
+      if (!vector || segment.get_attribute_index()->is_row_damaged(compaction_row_) ||
+          !segment.verify_row(compaction_row_)) {
         return false;  // The row is about to be repaired.
       }
       const std::string_view id = segment.get_id(compaction_row_);

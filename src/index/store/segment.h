@@ -64,9 +64,18 @@ class Segment {
     return absl::MakeUint128(packed_values_[row].text_digest_high, packed_values_[row].text_digest_low);
   }
   RowValues get_values(uint32_t row) const { return {get_version(row), get_text_digest(row)}; }
+
+  // These compare the row's ID and values, or the deletion marks, with their checks. After a mismatch,
+  // is_damaged() is true for good, because no repair can find such a row by its ID.
+  bool verify_row(uint32_t row) const;
+  bool verify_deletions(uint32_t deletion_count) const;
+  // Returns an empty ID after a mismatch.
+  std::string_view get_verified_id(uint32_t row) const { return verify_row(row) ? get_id(row) : ""; }
+  bool is_damaged() const { return is_damaged_; }
+
   // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
   std::shared_ptr<const std::vector<uint16_t>> get_rows_by_id(uint32_t row_count) const;
-  // Returns the latest result of get_rows_by_id(), or null.
+  // Returns the latest result of get_rows_by_id(), or null if there is none or it fails its checksum.
   std::shared_ptr<const std::vector<uint16_t>> find_rows_by_id() const;
 
  private:
@@ -83,6 +92,9 @@ class Segment {
     return row % kIdGroupRowCount == 0 ? 0 : id_ends_[row - 1];
   }
 
+  uint32_t compute_row_checksum(uint32_t row) const;
+  void discard_damaged_order() const EXCLUSIVE_LOCKS_REQUIRED(sort_mutex_);
+
   uint64_t number_;
   size_t capacity_;
   std::shared_ptr<VectorColumn> vectors_;
@@ -98,11 +110,14 @@ class Segment {
   std::vector<uint32_t> id_group_offsets_;  // Where the IDs of each group of rows begin in id_bytes_.
   MappedArray<uint16_t> id_ends_;           // Relative to the row's group.
   MappedArray<char> id_bytes_;
+  MappedArray<uint32_t> row_checksums_;
+  mutable std::atomic<bool> is_damaged_ = false;
   AttributeIndexWriter attributes_;
   uint32_t row_count_ = 0;
   uint32_t deletion_count_ = 0;
   mutable Mutex sort_mutex_;
   mutable std::shared_ptr<const std::vector<uint16_t>> rows_by_id_ GUARDED_BY(sort_mutex_);
+  mutable uint64_t order_checksum_ GUARDED_BY(sort_mutex_) = 0;
 };
 
 // Returns the first row of view from position on, or its row count.

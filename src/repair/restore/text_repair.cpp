@@ -19,12 +19,17 @@ bool TextRepair::run_step(bool is_scrubbed) {
     return false;
   }
   if (next_version_ == 0) {
-    is_pass_complete_ = is_scrubbed;
+    is_pass_scrubbed_ = is_scrubbed;
+    has_repaired_all_ = true;
   }
   const std::vector<Version> damaged_versions = replica_.store->list_damaged_texts(next_version_);
   if (damaged_versions.empty()) {
     next_version_ = 0;
-    replica_.has_intact_texts = is_pass_complete_;
+    replica_.has_intact_texts = is_pass_scrubbed_ && has_repaired_all_;
+    if (has_repaired_all_ && !replica_.store->get_state().has_text_digests() &&
+        replica_.hooks.on_missing_digests) {
+      replica_.hooks.on_missing_digests();
+    }
     return false;
   }
   next_version_ = damaged_versions.back() + 1;
@@ -40,7 +45,7 @@ bool TextRepair::run_step(bool is_scrubbed) {
   }
   if (!unrepaired || !unrepaired->empty()) {
     next_pass_time_ = Clock::now() + kRetryDelay;
-    replica_.has_intact_texts = is_pass_complete_ = false;
+    replica_.has_intact_texts = has_repaired_all_ = false;
   }
   return true;
 }

@@ -30,8 +30,9 @@ class TextRepair {
   // A pass visits the damaged packs in ascending order, so one without a copy does not block the others.
   Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
   TimePoint next_pass_time_ GUARDED_BY(mutex_);
-  // Whether this pass began after the scrub, and has repaired every live text so far.
-  bool is_pass_complete_ GUARDED_BY(mutex_) = false;
+  // Whether this pass began after the scrub, and whether it has repaired every live text so far.
+  bool is_pass_scrubbed_ GUARDED_BY(mutex_) = false;
+  bool has_repaired_all_ GUARDED_BY(mutex_) = false;
   // The first unrepaired version of each pack that has been logged.
   std::set<Version> logged_versions_ GUARDED_BY(mutex_);
 };

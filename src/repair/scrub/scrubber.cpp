@@ -12,6 +12,7 @@ bool Scrubber::run_step(SpaceVectors& vectors) {
     next_attribute_check_time_ = Clock::now() + kAttributeCheckInterval;
     vectors.check_next_attribute_tables();
     vectors.check_row_count();
+    vectors.check_segments(segment_check_count_++);
   }
   if (!lock || (next_version_ == 0 && Clock::now() < next_pass_time_) || !vectors.is_reported_verified()) {
     return is_attribute_check_due;

@@ -24,6 +24,7 @@ class Scrubber {
   Mutex mutex_;
   TimePoint next_pass_time_ GUARDED_BY(mutex_);
   TimePoint next_attribute_check_time_ GUARDED_BY(mutex_);
+  size_t segment_check_count_ GUARDED_BY(mutex_) = 0;
   Version next_version_ GUARDED_BY(mutex_) = 0;  // Zero between passes.
 };
 

@@ -10,7 +10,8 @@ bool TextScrubber::run_step() {
   if (next_version_ == 0) {
     next_pass_time_ = Clock::now() + kPeriodFactor * replica_.node.scrub_period;
   }
-  if (const Result<Version> next_version = replica_.store->check_texts(next_version_, kStepTextCount)) {
+  const size_t text_count = has_finished_pass_ ? kStepTextCount : kFirstPassStepTextCount;
+  if (const Result<Version> next_version = replica_.store->check_texts(next_version_, text_count)) {
     next_version_ = *next_version;
     if (next_version_ == 0) {
       has_finished_pass_ = true;

@@ -10,12 +10,14 @@ namespace driftless {
 class TextScrubber {
  public:
   static constexpr size_t kStepTextCount = 64;
+  // The removal of a dead node waits for the first pass.
+  static constexpr size_t kFirstPassStepTextCount = 2048;
   // A pass starts once in this many periods of the vector scrub.
   static constexpr int kPeriodFactor = 60;
 
   explicit TextScrubber(ReplicaContext& replica) : replica_(replica) {}
 
-  // Checks the next kStepTextCount versions. Returns false if none is due.
+  // Checks the next versions. Returns false if none is due.
   bool run_step();
   bool has_finished_pass() const { return has_finished_pass_; }
 

@@ -1,19 +1,43 @@
 #include "replica/io/replica_owner.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <set>
+
+#include "common/files/file.h"
 #include "common/process_identity.h"
+#include "common/random_id.h"
 
 namespace driftless {
 namespace {
 
-proto::Predecessor inspect_owner(const proto::ReplicaOwner& owner, int64_t birth_time_ns) {
+namespace fs = std::filesystem;
+
+uint64_t get_process_id() {
+  static const uint64_t process_id = generate_random_id();
+  return process_id;
+}
+
+fs::path get_process_path(const fs::path& data_directory, uint64_t process_id, std::string_view state) {
+  return data_directory / "database" / "processes" / fmt::format("{:016x}.{}", process_id, state);
+}
+
+// Both files exist if a copy of the running process was restored over its directory.
+bool has_shut_down(const fs::path& data_directory, uint64_t process_id) {
+  std::error_code error;
+  return exists(get_process_path(data_directory, process_id, "stopped"), error) &&
+         !exists(get_process_path(data_directory, process_id, "running"), error) && !error;
+}
+
+proto::Predecessor inspect_owner(const fs::path& data_directory, const proto::ReplicaOwner& owner,
+                                 int64_t birth_time_ns) {
   proto::Predecessor predecessor;
   predecessor.set_incarnation(owner.incarnation());
   predecessor.set_is_copy(owner.birth_time_ns() != 0 && birth_time_ns != 0 &&
                           owner.birth_time_ns() != birth_time_ns);
   const ProcessIdentity process{owner.pid(), owner.start_token()};
-  if (owner.has_shut_down()) {
+  if (has_shut_down(data_directory, owner.process_id())) {
     predecessor.set_state(proto::Predecessor::STATE_SHUT_DOWN);
   } else if (owner.pid_namespace().empty() || owner.pid_namespace() != identify_pid_namespace()) {
     predecessor.set_state(proto::Predecessor::STATE_UNKNOWN);
@@ -31,25 +55,50 @@ Status record_owner(Database& database, ShardId shard, Incarnation incarnation) 
   proto::ReplicaOwner owner;
   owner.set_incarnation(incarnation);
   owner.set_pid_namespace(identify_pid_namespace());
+  owner.set_process_id(get_process_id());
   owner.set_pid(getpid());
   owner.set_start_token(identify_process(getpid()).start_token);
   owner.set_birth_time_ns(database.get_birth_time_ns());
   return database.write_owner(shard, owner);
 }
 
-Status record_shutdown(Database& database, ShardId shard, Incarnation incarnation) {
-  return database.read_owner(shard).and_then([&](std::optional<proto::ReplicaOwner> owner) {
-    if (!owner || owner->incarnation() != incarnation) {
-      return Status();
+Status prepare_shutdown_record(const fs::path& data_directory, const Database& database,
+                               std::span<const ShardId> shards) {
+  const fs::path path = get_process_path(data_directory, get_process_id(), "running");
+  std::set<fs::path> retained_stems{path.stem()};
+  for (const ShardId shard : shards) {
+    const auto owner = database.read_owner(shard);
+    DRIFTLESS_RETURN_IF_ERROR(owner);
+    if (*owner) {
+      retained_stems.insert(get_process_path(data_directory, (*owner)->process_id(), "running").stem());
     }
-    owner->set_has_shut_down(true);
-    return database.write_owner(shard, *owner);
-  });
+  }
+  std::error_code ignored;  // The write reports a missing directory, and a surplus file is harmless.
+  create_directory(path.parent_path(), ignored);
+  for (fs::directory_iterator entry(path.parent_path(), ignored); entry != end(entry);
+       entry.increment(ignored)) {
+    if (!retained_stems.contains(entry->path().stem())) {
+      remove(entry->path(), ignored);
+    }
+  }
+  return write_file_atomically(path, "");
 }
 
-Result<proto::Predecessor> inspect_predecessor(const Database& database, ShardId shard) {
+void record_shutdown(const fs::path& data_directory) {
+  std::error_code error;
+  rename(get_process_path(data_directory, get_process_id(), "running"),
+         get_process_path(data_directory, get_process_id(), "stopped"), error);
+  // A process that has never opened the database owns no replica.
+  if (error && error != std::errc::no_such_file_or_directory) {
+    spdlog::warn("cannot record the shutdown, so a copy of {} counts as that of a crashed node: {}",
+                 data_directory.string(), error.message());
+  }
+}
+
+Result<proto::Predecessor> inspect_predecessor(const fs::path& data_directory, const Database& database,
+                                               ShardId shard) {
   return database.read_owner(shard).map([&](const std::optional<proto::ReplicaOwner>& owner) {
-    return owner ? inspect_owner(*owner, database.get_birth_time_ns()) : proto::Predecessor();
+    return owner ? inspect_owner(data_directory, *owner, database.get_birth_time_ns()) : proto::Predecessor();
   });
 }
 

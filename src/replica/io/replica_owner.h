@@ -10,10 +10,15 @@ namespace driftless {
 // Call it after the incarnation has logged an entry of its current epoch, before the log is synced.
 [[nodiscard]] Status record_owner(Database& database, ShardId shard, Incarnation incarnation);
 
-// Call it once the incarnation answers and logs nothing more. No effect unless it is the recorded owner.
-[[nodiscard]] Status record_shutdown(Database& database, ShardId shard, Incarnation incarnation);
+// Creates the file that record_shutdown renames, and deletes those of processes that own no replica.
+[[nodiscard]] Status prepare_shutdown_record(const std::filesystem::path& data_directory,
+                                             const Database& database, std::span<const ShardId> shards);
+
+// Call it once this process answers and logs nothing more. It needs neither the database nor free disk space.
+void record_shutdown(const std::filesystem::path& data_directory);
 
 // Requires that this process runs no earlier incarnation of the shard's replica.
-[[nodiscard]] Result<proto::Predecessor> inspect_predecessor(const Database& database, ShardId shard);
+[[nodiscard]] Result<proto::Predecessor> inspect_predecessor(const std::filesystem::path& data_directory,
+                                                             const Database& database, ShardId shard);
 
 }  // namespace driftless

@@ -15,6 +15,16 @@ bool has_drifted(const ScannedShard& shard) {
   return shard.snapshot && !shard.snapshot->is_still_verified();
 }
 
+// Such a hit stands apart from the copies of its text. See PassageRecord::get_indexed_text_digest.
+bool has_hit_without_digest(const ScannedShard& shard, const IndexHits& hits) {
+  return shard.snapshot && std::ranges::any_of(hits, [&](const IndexHit& hit) {
+           return absl::Uint128High64(hit.text_digest) == 0 &&
+                  std::ranges::any_of(shard.snapshot->index->get_segments(), [&](const SegmentView& view) {
+                    return view.segment.get() == hit.location.segment;
+                  });
+         });
+}
+
 }  // namespace
 
 std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContext> context,
@@ -74,12 +84,17 @@ void ScanAttempt::receive_result(size_t query_index, Result<IndexHits> hits) {
 }
 
 void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
-  if (std::ranges::any_of(shards_, has_drifted)) {
-    // The hits of a drifted shard may have displaced others, so the remaining shards are scanned again.
+  const auto has_invalid_hits = [&](const ScannedShard& shard) {
+    return has_drifted(shard) ||
+           (hits && context_->queries[query_index].collapse && has_hit_without_digest(shard, *hits));
+  };
+  if (std::ranges::any_of(shards_, has_invalid_hits)) {
+    // The hits of such a shard may have displaced others, so the remaining shards are scanned again.
     std::vector<ScannedShard> shards = shards_;
     for (ScannedShard& shard : shards) {
-      if (has_drifted(shard)) {
-        shard.snapshot = tl::unexpected(proto::EXCLUSION_DRIFTED);
+      if (has_invalid_hits(shard)) {
+        shard.snapshot =
+            tl::unexpected(has_drifted(shard) ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNVERIFIED);
       }
     }
     start(context_, std::move(shards), query_index, 1)->confirm();

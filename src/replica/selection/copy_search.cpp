@@ -19,7 +19,7 @@ Status visit_matching_rows(const IndexSnapshot& index, const Filter& filter, Tim
   for (size_t segment_index = 0; const SegmentView& view : index.get_segments()) {
     (*rows)[segment_index++].visit_rows([&](uint32_t row) {
       if (is_row_visible(view, row)) {
-        visitor(view.segment->get_id(row), view.segment->get_text_digest(row));
+        visitor(view.segment->get_verified_id(row), view.segment->get_text_digest(row));
       }
     });
   }
@@ -76,7 +76,7 @@ class CandidateCollector {
         add_source(*record);
       }
     }
-    return {};
+    return verify_selection(index, /*uses_attributes=*/true);
   }
 
   proto::SelectResponse take_response() { return std::move(response_); }

@@ -104,6 +104,9 @@ Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPoint
   DRIFTLESS_RETURN_IF_ERROR(request.limit() == 0
                                 ? count_matches(workers, shard, *data->store, request, budget, response)
                                 : list_matches(workers, shard, request, budget, response));
+  DRIFTLESS_RETURN_IF_ERROR(verify_selection(*snapshot->index, !request.filter().empty() ||
+                                                                   !request.group_field().empty() ||
+                                                                   !request.distinct_field().empty()));
   if (!snapshot->is_still_verified() || data->is_discarded) {
     return make_unverified_error();
   }

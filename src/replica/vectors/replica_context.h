@@ -32,6 +32,9 @@ struct VectorReplicaHooks {
   // The stored passages cannot be read, or contradict their own hashes. The replica has to be rebuilt.
   Callback<void(Error) const> on_source_damage;
   Callback<void(ComparisonResult) const> on_comparison;
+  // Records lack their text digests, and no text is known to be damaged any more. Opening the store adds
+  // them.
+  Callback<void() const> on_missing_digests;
 };
 
 // The log's view of the replica. The vector side needs it for proposals and for repair from peers.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "index/store/segment.h"
 #include "replica/vectors/row_integrity.h"
 
 namespace driftless {
@@ -330,6 +331,18 @@ void SpaceVectors::check_row_count() {
         {ErrorCode::kIoError,
          fmt::format("the index of shard {} is damaged in memory: row_count={}, passage_count={}",
                      to_underlying(replica_->shard), row_count, state.passage_count())});
+  }
+}
+
+void SpaceVectors::check_segments(size_t check_number) {
+  const IndexSnapshotPointer snapshot = index_.peek_snapshot();
+  for (const std::vector<SegmentView>& views = snapshot->get_segments(); const SegmentView& view : views) {
+    const bool is_due = &view == &views[check_number % views.size()];
+    if (view.segment->is_damaged() || (is_due && !view.segment->verify_deletions(view.deletion_count))) {
+      replica_->report_source_damage(
+          {ErrorCode::kIoError, fmt::format("the index of shard {} is damaged in memory: segment={}",
+                                            to_underlying(replica_->shard), view.segment->get_number())});
+    }
   }
 }
 

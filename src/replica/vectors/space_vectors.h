@@ -65,6 +65,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   // Rows are erased by ID, so one whose ID has changed in memory survives its repair and its passage's
   // deletion. If the index has such a surplus row, the node loads its replicas again.
   void check_row_count();
+  // The same once a row has failed its checksum, or a deletion mark has changed in the segment that
+  // check_number selects.
+  void check_segments(size_t check_number);
 
   void record_drift(const DriftEvidence& evidence);
   // A pending version has a wrong vector on disk. That is a new incident unless one is open.

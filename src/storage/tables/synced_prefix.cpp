@@ -31,6 +31,22 @@ struct Marker {
   uint64_t compute_checksum() const { return XXH3_64bits(this, offsetof(Marker, checksum)); }
 };
 
+// Follows the Marker in its file. Earlier releases wrote none.
+std::string encode_birth_time(int64_t birth_time_ns) {
+  const std::array<boost::endian::big_int64_buf_t, 2> fields{boost::endian::big_int64_buf_t(birth_time_ns),
+                                                             boost::endian::big_int64_buf_t(~birth_time_ns)};
+  return {reinterpret_cast<const char*>(fields.data()), sizeof(fields)};
+}
+
+// Returns zero if it is missing or damaged.
+int64_t read_marked_birth_time_ns(const fs::path& marker_path) {
+  std::string bytes = read_file(marker_path).value_or("");
+  bytes.erase(0, sizeof(Marker));
+  boost::endian::big_int64_buf_t birth_time_ns{0};
+  std::memcpy(birth_time_ns.data(), bytes.data(), std::min(bytes.size(), sizeof(birth_time_ns)));
+  return bytes == encode_birth_time(birth_time_ns.value()) ? birth_time_ns.value() : 0;
+}
+
 bool needs_marker(const fs::path& path) {
   return path.extension() == ".log" || path.filename().string().starts_with("MANIFEST-");
 }
@@ -111,7 +127,9 @@ class MarkingFileSystem final : public rocksdb::FileSystemWrapper {
     status = target()->CreateDirIfMissing(marker_path.parent_path(), {}, context);
     // No power loss may leave the marker without its file.
     status = status.ok() ? sync_parent_directory(path) : status;
-    status = status.ok() ? rocksdb::WriteStringToFile(target(), "", marker_path) : status;
+    const std::string content =
+        std::string(sizeof(Marker), '\0') + encode_birth_time(read_birth_time_ns(path));
+    status = status.ok() ? rocksdb::WriteStringToFile(target(), content, marker_path) : status;
     status = status.ok() ? target()->NewRandomRWFile(marker_path, {}, &marker_file, context) : status;
     if (status.ok()) {
       *file = std::make_unique<MarkedFile>(std::move(*file), std::move(marker_file));
@@ -163,6 +181,19 @@ Marker compute_marker(const fs::path& path, uint64_t max_bytes) {
 
 std::shared_ptr<rocksdb::FileSystem> create_marking_file_system() {
   return std::make_shared<MarkingFileSystem>();
+}
+
+bool has_copied_logs(const fs::path& directory) {
+  std::error_code ignored;
+  for (fs::directory_iterator entry(directory / kMarkerDirectory, ignored); entry != end(entry);
+       entry.increment(ignored)) {
+    const int64_t expected_ns = read_marked_birth_time_ns(entry->path());
+    const int64_t actual_ns = read_birth_time_ns(directory / entry->path().stem());
+    if (expected_ns != 0 && actual_ns != 0 && expected_ns != actual_ns) {
+      return true;
+    }
+  }
+  return false;
 }
 
 rocksdb::Status verify_synced_prefixes(const fs::path& directory) {

@@ -19,4 +19,7 @@ std::shared_ptr<rocksdb::FileSystem> create_marking_file_system();
 // Fails with Corruption if a file in directory lacks the prefix that its marker describes. Changes nothing.
 rocksdb::Status verify_synced_prefixes(const std::filesystem::path& directory);
 
+// Whether a write-ahead log or a manifest has another birth time than when its marker was created.
+bool has_copied_logs(const std::filesystem::path& directory);
+
 }  // namespace driftless

@@ -7,6 +7,7 @@
 
 #include "index/scan_engine.h"
 #include "index/store/segment.h"
+#include "unit/index/attribute_test_peer.h"
 #include "unit/index/reference_index.h"
 
 namespace driftless {
@@ -48,6 +49,73 @@ TEST(SelectionTest, pages_through_full_and_open_segments_in_id_order) {
   }
   EXPECT_EQ(ids, std::vector(expected_ids.begin(), expected_ids.end()));
   EXPECT_EQ(select_rows(*snapshot, filter, TimePoint::min()).error().code, ErrorCode::kTimeout);
+}
+
+// Has 300 rows in two segments, of which "1000" is deleted, and whose last attributes are buffered.
+class DamagedSelectionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (int row = 0; row < 300; ++row) {
+      put_row(std::to_string(1000 + row));
+    }
+    index.erase("1000");
+    ASSERT_TRUE(verify_selection(*publish_snapshot(), true));
+  }
+
+  void put_row(const std::string& id) {
+    index.put({.id = id, .vector = kZeroVector, .metadata = R"({"a":"b"})"});
+  }
+
+  IndexSnapshotPointer publish_snapshot() {
+    index.publish();
+    return index.get_snapshot();
+  }
+
+  ShardIndex index{SpaceId{1}, {.segment_capacity = 280}};
+};
+
+TEST_F(DamagedSelectionTest, refuses_a_sorted_page_that_reads_a_changed_id) {
+  const IndexSnapshotPointer snapshot = publish_snapshot();
+  const auto list_page = [&] {
+    return list_matching_rows(*snapshot, {}, "1100", 5, TimePoint::max()).value();
+  };
+  ASSERT_EQ(list_page().front().id, "1101");
+  const_cast<char&>(snapshot->get_segments()[0].segment->get_id(101).back()) ^= 1;
+  list_page();
+  EXPECT_FALSE(verify_selection(*snapshot, false));
+}
+
+TEST_F(DamagedSelectionTest, sorts_the_rows_again_after_their_order_has_changed) {
+  const IndexSnapshotPointer snapshot = publish_snapshot();
+  const_cast<uint16_t&>(snapshot->get_segments()[0].segment->get_rows_by_id(280)->at(101)) ^= 128;
+  EXPECT_EQ(list_matching_rows(*snapshot, {}, "1100", 5, TimePoint::max()).value().front().id, "1101");
+}
+
+TEST_F(DamagedSelectionTest, refuses_a_view_whose_deletion_marks_differ_from_its_count) {
+  const SegmentView view = publish_snapshot()->get_segments()[0];
+  EXPECT_FALSE(view.segment->verify_deletions(view.deletion_count + 1));
+  EXPECT_FALSE(verify_selection(*publish_snapshot(), false));
+}
+
+TEST_F(DamagedSelectionTest, refuses_a_changed_table_until_its_rows_are_replaced) {
+  const IndexSnapshotPointer snapshot = publish_snapshot();
+  AttributeTestPeer::flip_posting_bit(*snapshot->get_segments()[0].attributes->get_parts()[0].table);
+  EXPECT_TRUE(verify_selection(*snapshot, false));
+  EXPECT_FALSE(verify_selection(*snapshot, true));
+  for (int row = 1; row < 128; ++row) {
+    put_row(std::to_string(1000 + row));
+  }
+  EXPECT_TRUE(verify_selection(*publish_snapshot(), true));
+}
+
+TEST_F(DamagedSelectionTest, refuses_a_changed_buffered_attribute_also_after_its_flush) {
+  AttributeTestPeer::flip_buffered_attribute_bit(*publish_snapshot()->get_segments()[1].attributes);
+  EXPECT_FALSE(verify_selection(*publish_snapshot(), true));
+  for (int row = 0; row < 128; ++row) {
+    put_row(std::to_string(row));
+  }
+  EXPECT_FALSE(verify_selection(*publish_snapshot(), true));
+  EXPECT_EQ(index.find_damaged_rows().size(), 128);
 }
 
 TEST(SelectionTest, pages_skip_segments_without_losing_rows_that_are_written_meanwhile) {
