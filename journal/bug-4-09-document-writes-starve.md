@@ -18,6 +18,29 @@ then completed 23 amendments each time, and 40 clients 13, 14, 14, 10 and 17. Th
 duration of the failed run, on four cores of a machine whose load average was between about 50 and 100. Its oracle had changed for
 [bug 2.5](bug-2-05-document-filter.md), and its workload had not.
 
+**Review of the audit**, by a model that wrote neither the fix nor the oracle.
+
+- The oracle now collapses every ID with a `#` by the part before it, whatever the stored field `document` says. That is the rule of bug 2.5, and the
+  check is still exact. It also covers the plain IDs `a b?%#N`, which form one group.
+- The reader of backups applies their delete lines, which backup format 3 needs.
+- The scenario, the clients' timeouts of 0.5 to 4 s, and the limit of 120 s are those of the failed run on `1364ce9`.
+- The workload differs in two ways, both from before `183e2a3`. Some puts send `Wall-Removal: allow`, which they have needed since. And the action
+  `_omit_wall_field` was added, which makes document writes slightly rarer. Runs 2 and 3 therefore left it out.
+
+The failed run had a load of 3.75 for each core, and its median plain write took 0.2 to 2 s. Each run below had seed 34 and 200 s, on four cores that
+it shared with busy processes and with compilers.
+
+| Run | Commit | Busy processes for each core | Median plain write, over 20 s | Document writes, deletes and updates that succeeded | Result |
+|---|---|---|---|---|---|
+| 1 | `65b2ffa` | 3 | 0.30 to 0.46 s | 86, 67 and 8 | Passed |
+| 2 | `65b2ffa` | 6 | 0.55 to 1.54 s | 2, 2 and 0 | **Failed**: no wrong answer, but 4 clients timed out |
+| 3 | `ec6eed7` | 3 | 0.30 to 0.51 s | 84, 61 and 5 | Passed |
+
+**Still open.** Run 2 had more load than the failed run, but its plain writes were within that run's range, and it failed in the same way. The lock's order
+is probably not the cause, because each of those clients was deleting a document of its own. A document write took about six times as long as a plain one in runs 1 and 3
+(2.3 and 2.6 s), so from about 0.65 s for a plain write, it exceeds the longest timeout of 4 s. Only fewer commits in sequence would move that limit, and
+none would remove it. That was not attempted.
+
 **Cost.** Under such a load, an old request may be overtaken until its 429. A write needs five commits in sequence, so a client whose timeout is
 shorter than that completes none, and the bound was three commits before.
 

@@ -60,6 +60,19 @@ controller copies that into the routes. A gateway answers 429 instead of leaving
 controller reports that the shard cannot answer. A probe that has waited for 20 s means a hung thread, and no longer counts. With this, the same
 experiment gave **no partial answer in 2,300 searches**, all of which got a 429.
 
+The testers' scripts then ran on `b1933f5`, two at a time on four cores, at a load average of 79 to 137:
+
+| Trigger | Runs |
+|---|---|
+| Paused gateway | 5 passes |
+| Idle-class worker | 5 passes, whose slowest searches took 0.10 to 0.21 s |
+| Move | 3 passes, 2 failed setups, 2 passes |
+| Saturation | 3 passes, 2 failed setups, 2 passes |
+
+The failed setups sent no search under the trigger. Those of the move found their first port in use, and the other script, which came next on the same
+ports, had no verified cluster after 90 s. The
+last two runs used other ports. An earlier failure of the idle-class worker's script under load did not repeat.
+
 **Cost.** If a request thread hangs while the heartbeats go on, and its shard has no other majority, searches get a 429 for 25 s before they become
 partial. A shard whose replicas are cut off gets a 429 while one of their nodes is overloaded. Each change of the report changes the routes.
 
