@@ -19,6 +19,7 @@ build_and_test() {
   cmake -S . -B "$1" -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON -DDRIFTLESS_SANITIZERS="$2"
   nice -n "$3" cmake --build "$1"
   ctest --test-dir "$1" --output-on-failure --parallel "$cluster_count"
+  [[ -z "$2" ]] || export DRIFTLESS_WAIT_TIMEOUT_S=180
   DRIFTLESS_BINARY="$PWD/$1/driftless" /usr/bin/python3 -m pytest tests -q -n "$cluster_count" -m "$4"
 }
 

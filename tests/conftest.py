@@ -8,6 +8,7 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support import waiting  # noqa: E402
 from support.binary import get_model_space, run_driftless  # noqa: E402
 from support.cluster import Cluster  # noqa: E402
 from support.corpus import (  # noqa: E402
@@ -20,6 +21,14 @@ from support.embedder import Embedder  # noqa: E402
 from support.oracle import Oracle  # noqa: E402
 
 CLUSTER_DEFAULTS = {"shards": 4, "etcd_members": 1, "node_threads": 2, "enable_fault_injection": True}
+
+
+@pytest.fixture(autouse=True)
+def extend_timeout_of_long_test(request):
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        if request.node.get_closest_marker("long"):
+            monkeypatch.setattr(waiting, "DEFAULT_TIMEOUT_S", waiting.LONG_TIMEOUT_S)
+        yield
 
 
 @pytest.fixture(scope="session")

@@ -24,7 +24,10 @@ class PortRange:
     """Owns PORTS_PER_RANGE ports from base_port until release() or the exit of this process."""
 
     def __init__(self, base_ports=BASE_PORTS):
-        self.base_port = wait_until(lambda: self._reserve_range(base_ports), "a port range is free")
+        # Tests that need the same range run one after another.
+        self.base_port = wait_until(
+            lambda: self._reserve_range(base_ports), "a port range is free", timeout_s=600
+        )
 
     def release(self):
         self._lock.close()
