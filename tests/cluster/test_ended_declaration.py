@@ -87,3 +87,37 @@ def test_erasure_awaits_a_node_whose_declaration_a_restore_has_revived(cluster, 
     assert_erasure_awaits(cluster, "node-0")
     cluster.run_command("nodes", "remove", "node-0")
     cluster.run_command("erase", "--wait")
+
+
+def test_declaration_does_not_cover_the_replicas_of_a_running_node(start_cluster):
+    def list_nodes(shard):
+        return {replica["node"] for replica in shard["replicas"]}
+
+    def count_serving_replicas(state):
+        return sum(replica["state"] == "verified" for replica in state["shards"][0]["replicas"])
+
+    cluster = start_cluster(shards=2, nodes=4, controllers=1)
+    write_passages(cluster, "old")
+    first_nodes, second_nodes = map(list_nodes, cluster.wait_until_verified()["shards"])
+    lost_nodes = sorted(first_nodes & second_nodes)
+    assert len(lost_nodes) == 2
+    # Shard 1 waits for its last disk, so the declaration outlasts the rebuild of shard 0.
+    cluster.kill_processes(*second_nodes)
+    erase_disks(cluster, lost_nodes)
+    cluster.wait_for_state(lambda state: sum(node["alive"] for node in state["nodes"]) == 1, "three are dead")
+    cluster.run_command("nodes", "remove", *lost_nodes, "--lost")
+    cluster.start_processes(*lost_nodes)
+    cluster.wait_for_state(lambda state: count_serving_replicas(state) == 3, "shard 0 is rebuilt")
+    cluster.run_command("nodes", "remove", *lost_nodes, "--lost")
+
+    # A majority that is only cut off would keep serving beside the third replica.
+    cluster.pause_processes(*lost_nodes)
+    state = cluster.wait_for_state(
+        lambda state: (
+            sum(node["alive"] for node in state["nodes"]) == 1
+            and (state["shards"][0]["searchable"] or "unblock_command" in state["shards"][0])
+        ),
+        "the controller has planned shard 0",
+    )
+    assert "no majority" in state["shards"][0].get("blocked_reason", "")
+    cluster.resume_processes(*lost_nodes)

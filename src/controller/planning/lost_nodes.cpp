@@ -30,11 +30,12 @@ Decision plan_lost_flag(const MemberState& state, bool is_lost) {
 }  // namespace
 
 void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguration& configuration,
-                         Epoch max_known_epoch) {
+                         Epoch max_known_epoch, Incarnation running_incarnation) {
   (*node.mutable_lost_epochs())[configuration.shard()] =
       std::max(configuration.epoch(), to_underlying(max_known_epoch));
   for (const MemberList* members : {&configuration.members(), &configuration.activated().members()}) {
-    if (const proto::ShardMember* member = find_member(*members, node.name())) {
+    if (const proto::ShardMember* member = find_member(*members, node.name());
+        member != nullptr && member->incarnation() != running_incarnation) {
       node.add_lost_incarnations(member->incarnation());
     }
   }
@@ -80,7 +81,9 @@ Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& no
   record.set_lost_time_ns(model.observed_time / std::chrono::nanoseconds(1));
   for (const ShardState& shard : model.shards) {
     if (shard.record) {
-      record_lost_replica(record, shard.record->configuration(), shard.max_reported_epoch);
+      const proto::ReplicaStatus* replica = model.find_replica(node, shard.get_id());
+      record_lost_replica(record, shard.record->configuration(), shard.max_reported_epoch,
+                          replica == nullptr ? 0 : replica->log().incarnation());
     }
   }
   return decision;

@@ -6,9 +6,10 @@
 
 namespace driftless {
 
-// Extends the node's declaration to the shard.
+// Extends the node's declaration to the shard. It does not cover running_incarnation, which the node reports
+// now: that one has a disk, and may keep serving.
 void record_lost_replica(proto::NodeRecord& node, const proto::ShardConfiguration& configuration,
-                         Epoch max_known_epoch = {});
+                         Epoch max_known_epoch = {}, Incarnation running_incarnation = 0);
 
 // Whether the declaration holds for the shard: the node has not rejoined it since. applied_point is that of
 // the node's replica, if it reports one.
