@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 #include "common/metrics.h"
 #include "replica/io/replica_owner.h"
@@ -15,6 +16,7 @@ namespace {
 // A superseded text stays readable for one to two intervals, for the searches that scanned it.
 constexpr auto kPurgeInterval = std::chrono::seconds(10);
 constexpr auto kQuarantineTimeout = std::chrono::seconds(5);
+constexpr auto kDiscardRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -41,7 +43,9 @@ ReplicaHost::ReplicaHost(const ReplicaHostOptions& options, EventLoop& loop, Vie
                        [this](ShardId shard) {
                          drivers_.erase(shard);
                          open_replica(shard);
-                       }} {}
+                       }},
+      pack_handover_(is_database_corrupt ? std::make_unique<TextHandover>(loop, options.credentials)
+                                         : nullptr) {}
 
 void ReplicaHost::register_methods(RpcServer& server) {
   server.register_notification<proto::ReplicationBatch>([this](proto::ReplicationBatch batch) {
@@ -93,16 +97,42 @@ void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> cha
 
 // If the other replicas are damaged too, this copy may be the best one, and is never given up.
 void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
-  if (is_node_redundant(*environment_.view, environment_.options.name)) {
-    open_storage(true);
-  } else if (Clock::now() < deadline) {
+  if (!is_node_redundant(*environment_.view, environment_.options.name)) {
+    postpone_quarantine(deadline, "some of its shards have no majority without this node");
+    return;
+  }
+  // Only the copy shows which shards are unreadable, and a crash during it would skip their handover.
+  const auto shards = std::views::keys(environment_.view->assignments);
+  hand_over_packs(std::vector(shards.begin(), shards.end()), [this, deadline](const Status& status) {
+    if (status) {
+      open_storage(true);
+    } else {
+      postpone_quarantine(deadline, "it may have the last copy of a text: " + status.error().message);
+    }
+  });
+}
+
+void ReplicaHost::postpone_quarantine(TimePoint deadline, std::string_view reason) {
+  if (Clock::now() < deadline) {
     environment_.loop.post_after(kReplicaTimerInterval,
                                  [this, deadline] { quarantine_when_redundant(deadline); });
   } else {
-    spdlog::error(
-        "keeping the corrupt database, because some of its shards have no majority without this node");
+    spdlog::error("keeping the corrupt database, because {}", reason);
     open_storage(false);
   }
+}
+
+void ReplicaHost::hand_over_packs(std::span<const ShardId> shards,
+                                  Callback<void(const Status&)> on_finished) {
+  pack_handover_->send_packs(plan_pack_handover(environment_.options, *environment_.view, shards),
+                             [this, on_finished = std::move(on_finished)](Status status) mutable {
+                               environment_.loop.post([this, status = std::move(status),
+                                                       on_finished = std::move(on_finished)]() mutable {
+                                 if (!is_stopped_) {
+                                   on_finished(status);
+                                 }
+                               });
+                             });
 }
 
 void ReplicaHost::open_storage(bool should_quarantine) {
@@ -166,6 +196,21 @@ void ReplicaHost::discard_damaged_replica(ShardId shard) {
       !discarding_shards_.insert(shard).second) {
     return;
   }
+  hand_over_packs({&shard, 1}, [this, shard](const Status& status) {
+    if (status) {
+      delete_damaged_replica(shard);
+      return;
+    }
+    spdlog::warn("shard {}: keeping the damaged replica until another node holds all its texts: {}",
+                 to_underlying(shard), status.error().message);
+    environment_.loop.post_after(kDiscardRetryDelay, [this, shard] {
+      discarding_shards_.erase(shard);
+      discard_damaged_replica(shard);
+    });
+  });
+}
+
+void ReplicaHost::delete_damaged_replica(ShardId shard) {
   spdlog::error("shard {}: deleting the damaged replica, which is rebuilt from other nodes",
                 to_underlying(shard));
   environment_.maintenance_pool.submit([this, shard] {
@@ -339,6 +384,9 @@ void ReplicaHost::stop() {
       driver->stop();
     }
   });
+  if (pack_handover_) {
+    pack_handover_->stop();
+  }
   environment_.maintenance_pool.stop();
   environment_.apply_pool.stop();
   environment_.text_pool.stop();

@@ -67,9 +67,13 @@ class ReplicaHost {
   };
 
   void quarantine_when_redundant(TimePoint deadline);
+  void postpone_quarantine(TimePoint deadline, std::string_view reason);
+  // Runs on_finished on the loop, unless the host has stopped.
+  void hand_over_packs(std::span<const ShardId> shards, Callback<void(const Status&)> on_finished);
   void open_storage(bool should_quarantine);
   void open_replica(ShardId shard);
   void discard_damaged_replica(ShardId shard);
+  void delete_damaged_replica(ShardId shard);
   void apply_assignment(ShardId shard);
   void schedule_actions(std::shared_ptr<ReplicaDriver> driver);
   void run_replica_timers();
@@ -86,6 +90,8 @@ class ReplicaHost {
   // Replicas that cannot be opened in a corrupt database that was kept, and those of them being deleted.
   std::set<ShardId> damaged_shards_;
   std::set<ShardId> discarding_shards_;
+  // Null unless the database is corrupt. Unlike that of NodeStorage, it needs no open database.
+  std::unique_ptr<TextHandover> pack_handover_;
   std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
 
   mutable Mutex published_mutex_;

@@ -1,10 +1,12 @@
 """Neither a snapshot, a move nor the rewrite of a pack destroys the last intact copy of a text."""
 
 import errno
+import shutil
+import signal
 
 import pytest
 from support.corpus import generate_passages
-from support.database_files import flip_bit, get_database
+from support.database_files import flip_bit, get_current_manifest, get_database, list_live_tables, run_ldb
 from support.disk_faults import DiskFaults
 from support.waiting import wait_until
 
@@ -260,4 +262,43 @@ def test_drained_node_hosts_its_replica_until_the_handover_ends(
     cluster.run_command("nodes", "drain", source, "--wait")
     cluster.kill_processes(source)
     assert "deleting the replica" in cluster.read_log(source)
+    check_texts(cluster, passages)
+
+
+@pytest.mark.parametrize("damaged_file", ["table", "manifest"])
+def test_damaged_database_hands_over_the_last_intact_copy(start_cluster, passages, damaged_file):
+    cluster = start_cluster(shards=1)
+    *intact_names, damaged = load_shard(cluster, passages)
+    write_and_trim_log(cluster, damaged, *intact_names)
+    cluster.kill_processes(damaged)
+    for name in intact_names:
+        flip_bit(get_pack_path(cluster, name), 8)
+    database = get_database(cluster, damaged)
+    if damaged_file == "table":
+        flip_bit(list_live_tables(database, "records")[0], 100)
+    else:
+        flip_bit(get_current_manifest(database), 10)
+    cluster.start_processes(damaged)
+    wait_for_log_line(cluster, damaged, "the snapshot ended")
+    assert cluster.client.get_passage(passages[0]["id"])["text"] == passages[0]["text"]
+    check_texts(cluster, passages)
+
+
+def test_damaged_replica_in_a_kept_database_hands_over_the_last_intact_copy(start_cluster, passages):
+    cluster = start_cluster(shards=1)
+    *intact_names, damaged = load_shard(cluster, passages)
+    write_and_trim_log(cluster, damaged, *intact_names)
+    cluster.kill_processes(damaged, *intact_names, signal_number=signal.SIGTERM)
+    for name in intact_names:
+        flip_bit(get_pack_path(cluster, name), 8)
+    # Unlike a damaged block, a missing row fails no compaction, so the database stays open.
+    database = get_database(cluster, damaged)
+    run_ldb(f"--db={database}", "--column_family=state", "delete", "0x" + (bytes(8) + b"s").hex())
+    shutil.rmtree(database / "synced")  # ldb has replaced the files that these markers describe.
+    cluster.start_processes(damaged)
+    wait_for_log_line(cluster, damaged, "the replica stays closed")
+    cluster.start_processes(*intact_names)
+    wait_for_log_line(cluster, damaged, "the snapshot ended")
+    assert "deleting the damaged replica" in cluster.read_current_log(damaged)
+    assert cluster.client.get_passage(passages[0]["id"])["text"] == passages[0]["text"]
     check_texts(cluster, passages)

@@ -15,6 +15,10 @@ constexpr size_t kCopyChunkBytes = size_t{1} << 20;
 // A copy for the operator must not take the space that the running replicas need.
 constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 
+std::filesystem::path get_database_path(const std::filesystem::path& data_directory) {
+  return data_directory / "database";
+}
+
 std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
   return data_directory / "database.corrupt";
 }
@@ -88,10 +92,29 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
   return damaged_shards;
 }
 
+std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,
+    const ClusterView& view, std::span<const ShardId> shards) {
+  std::vector<std::pair<PackFiles, HandoverPeers>> replicas;
+  for (const ShardId shard : shards) {
+    const proto::ShardConfiguration& configuration = view.assignments.at(shard).configuration();
+    std::vector<std::string> nodes = list_serving_nodes(configuration);
+    // The primary is the source of the snapshot that follows.
+    std::ranges::stable_partition(nodes, [&](const auto& node) { return node == configuration.primary(); });
+    HandoverPeers peers;
+    for (const std::string& node : nodes) {
+      if (const proto::Member* peer = view.find_member(node)) {
+        peers.addresses.push_back(get_peer_address(*peer));
+      }
+    }
+    replicas.emplace_back(PackFiles(get_database_path(options.data_directory), shard), std::move(peers));
+  }
+  return replicas;
+}
+
 Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& options,
                                                      const std::string& cluster_id, bool should_quarantine,
                                                      DatabaseHooks hooks) {
-  const std::filesystem::path directory = options.data_directory / "database";
+  const std::filesystem::path directory = get_database_path(options.data_directory);
   if (should_quarantine) {
     DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(options.data_directory, directory));
   }

@@ -23,6 +23,11 @@ bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_
 // Returns the shards whose stores cannot be opened because their own files or rows are corrupt.
 std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards);
 
+// Returns the packs of each shard in <data directory>/database, with the peers of which one must hold their
+// texts before the damaged replica is given up. Each shard must have an assignment in the view.
+std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,
+    const ClusterView& view, std::span<const ShardId> shards);
+
 // Opens <data directory>/database for the cluster. If should_quarantine, it first renames that directory to
 // database.corrupt, and so starts empty.
 [[nodiscard]] Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& options,

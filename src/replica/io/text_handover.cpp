@@ -1,5 +1,6 @@
 #include "replica/io/text_handover.h"
 
+#include <functional>
 #include <set>
 
 #include "storage/text_replacement.h"
@@ -43,10 +44,23 @@ Status visit_unapplied_mutations(const HandoverSource& source,
                                      std::move(visitor));
 }
 
-// Adds to request the copies that source has of the damaged texts, except those of sent_versions, which it
-// extends.
-Status add_copies(const HandoverSource& source, const proto::TextHandoverResponse& response,
-                  std::set<Version>& sent_versions, proto::TextHandoverRequest& request) {
+}  // namespace
+
+struct TextHandover::TextSource {
+  // Adds to request the copies that the source has of the damaged texts, except those of sent_versions, which
+  // it extends.
+  Status add_copies(const proto::TextHandoverResponse& response, std::set<Version>& sent_versions,
+                    proto::TextHandoverRequest& request) const;
+
+  ShardId shard;
+  std::function<Status(Version, std::string&)> fetch_intact_passage;
+  // Null if the log cannot be read.
+  std::function<Status(Callback<void(const proto::Mutation&)>)> visit_logged_mutations;
+};
+
+Status TextHandover::TextSource::add_copies(const proto::TextHandoverResponse& response,
+                                            std::set<Version>& sent_versions,
+                                            proto::TextHandoverRequest& request) const {
   size_t size_bytes = 0;
   const auto add_copy = [&](const proto::DamagedText& damaged, const std::string& text) {
     if (size_bytes < kMaxRequestBytes && hash_bytes(text) == damaged.text_hash() &&
@@ -60,24 +74,22 @@ Status add_copies(const HandoverSource& source, const proto::TextHandoverRespons
   std::multimap<std::string_view, const proto::DamagedText*> unstored_texts;  // By ID.
   std::string row;
   for (const proto::DamagedText& damaged : response.damaged_texts()) {
-    DRIFTLESS_RETURN_IF_ERROR(source.store->fetch_intact_passage(damaged.version(), row));
+    DRIFTLESS_RETURN_IF_ERROR(fetch_intact_passage(damaged.version(), row));
     if (proto::StoredPassage passage; passage.ParseFromString(row) && passage.id() == damaged.id()) {
       add_copy(damaged, passage.text());
     } else {
       unstored_texts.emplace(damaged.id(), &damaged);
     }
   }
-  if (unstored_texts.empty()) {
+  if (unstored_texts.empty() || !visit_logged_mutations) {
     return {};
   }
-  return visit_unapplied_mutations(source, [&](const proto::Mutation& mutation) {
+  return visit_logged_mutations([&](const proto::Mutation& mutation) {
     for (auto [match, end] = unstored_texts.equal_range(mutation.id()); match != end; ++match) {
       add_copy(*match->second, mutation.text());
     }
   });
 }
-
-}  // namespace
 
 void TextHandover::serve_request(ReplicaDataPointer data, proto::TextHandoverRequest request,
                                  Responder<proto::TextHandoverResponse> respond) {
@@ -95,10 +107,24 @@ void TextHandover::send_texts(HandoverSource source, HandoverPeers peers,
                               Callback<void(Status)> on_finished) {
   senders_.submit(
       [this, source = std::move(source), peers = std::move(peers),
-       on_finished = std::move(on_finished)]() mutable { on_finished(send_to_peers(source, peers)); });
+       on_finished = std::move(on_finished)]() mutable { on_finished(send_stored_texts(source, peers)); });
 }
 
-Status TextHandover::send_to_peers(const HandoverSource& source, const HandoverPeers& peers) {
+void TextHandover::send_packs(std::vector<std::pair<PackFiles, HandoverPeers>> replicas,
+                              Callback<void(Status)> on_finished) {
+  senders_.submit([this, replicas = std::move(replicas), on_finished = std::move(on_finished)]() mutable {
+    Status status;
+    for (auto& [packs, peers] : replicas) {
+      if (status && !packs.is_empty()) {
+        status = send_to_peers({packs.get_shard(), std::bind_front(&PackFiles::fetch_intact_passage, &packs)},
+                               peers);
+      }
+    }
+    on_finished(std::move(status));
+  });
+}
+
+Status TextHandover::send_stored_texts(const HandoverSource& source, const HandoverPeers& peers) {
   bool has_texts = source.store->get_state().passage_count() > 0;
   if (!has_texts) {
     DRIFTLESS_RETURN_IF_ERROR(
@@ -107,6 +133,13 @@ Status TextHandover::send_to_peers(const HandoverSource& source, const HandoverP
   if (!has_texts) {
     return {};
   }
+  return send_to_peers(
+      {source.store->get_shard(), std::bind_front(&ShardStore::fetch_intact_passage, source.store),
+       std::bind_front(visit_unapplied_mutations, source)},
+      peers);
+}
+
+Status TextHandover::send_to_peers(const TextSource& source, const HandoverPeers& peers) {
   Status failure = make_error(ErrorCode::kUnavailable, "too few peers are known: expected={}, actual={}",
                               peers.required_count, peers.addresses.size());
   size_t success_count = 0;
@@ -120,7 +153,7 @@ Status TextHandover::send_to_peers(const HandoverSource& source, const HandoverP
   return failure;
 }
 
-Status TextHandover::send_to_peer(const HandoverSource& source, const std::string& address) {
+Status TextHandover::send_to_peer(const TextSource& source, const std::string& address) {
   Result<Version> begin = 0;
   do {
     begin = send_range(source, address, *begin);
@@ -129,10 +162,10 @@ Status TextHandover::send_to_peer(const HandoverSource& source, const std::strin
   return {};
 }
 
-Result<Version> TextHandover::send_range(const HandoverSource& source, const std::string& address,
+Result<Version> TextHandover::send_range(const TextSource& source, const std::string& address,
                                          Version begin) {
   proto::TextHandoverRequest request;
-  request.set_shard(to_underlying(source.store->get_shard()));
+  request.set_shard(to_underlying(source.shard));
   request.set_begin_version(begin);
   std::set<Version> sent_versions;
   while (!is_stopping_) {
@@ -141,7 +174,7 @@ Result<Version> TextHandover::send_range(const HandoverSource& source, const std
         kMinRequestTimeout + std::chrono::seconds(request.ByteSizeLong() / kMinBytesPerSecond));
     DRIFTLESS_RETURN_IF_ERROR(response);
     request.clear_copies();
-    DRIFTLESS_RETURN_IF_ERROR(add_copies(source, *response, sent_versions, request));
+    DRIFTLESS_RETURN_IF_ERROR(source.add_copies(*response, sent_versions, request));
     if (request.copies().empty()) {
       return response->end_version();
     }

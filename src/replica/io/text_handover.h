@@ -11,6 +11,7 @@
 #include "replica/replica_data.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
+#include "storage/pack_files.h"
 #include "storage/shard_log.h"
 
 namespace driftless {
@@ -38,13 +39,20 @@ class TextHandover {
   // on_finished on a worker thread. The source's rows must exist until then.
   void send_texts(HandoverSource source, HandoverPeers peers, Callback<void(Status)> on_finished);
 
+  // The same for damaged replicas, of which only the packs can be read. It ends at the first failure.
+  void send_packs(std::vector<std::pair<PackFiles, HandoverPeers>> replicas,
+                  Callback<void(Status)> on_finished);
+
   void stop();
 
  private:
-  [[nodiscard]] Status send_to_peers(const HandoverSource& source, const HandoverPeers& peers);
-  [[nodiscard]] Status send_to_peer(const HandoverSource& source, const std::string& address);
+  struct TextSource;
+
+  [[nodiscard]] Status send_stored_texts(const HandoverSource& source, const HandoverPeers& peers);
+  [[nodiscard]] Status send_to_peers(const TextSource& source, const HandoverPeers& peers);
+  [[nodiscard]] Status send_to_peer(const TextSource& source, const std::string& address);
   // Returns where the next range begins, or zero after the last one.
-  [[nodiscard]] Result<Version> send_range(const HandoverSource& source, const std::string& address,
+  [[nodiscard]] Result<Version> send_range(const TextSource& source, const std::string& address,
                                            Version begin);
 
   RpcClient client_;

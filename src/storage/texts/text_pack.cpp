@@ -20,6 +20,8 @@ namespace {
 
 // The last block holds the size of the directory's block.
 constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
+constexpr const char* kPackRootName = "texts";
+constexpr const char* kPatchExtension = "patch";
 
 // A missing file is damage. EIO, a bad sector or a transient fault, becomes TryAgain: it fails the same reads
 // as damage does, but the bytes may be intact. Other errors, such as the limit of open files, fail the
@@ -58,19 +60,27 @@ bool is_block_intact(std::string_view block, uint64_t seed) {
 }  // namespace
 
 std::filesystem::path get_pack_root(const Tables& tables) {
-  return std::filesystem::path(tables.get_database().GetName()) / "texts";
+  return std::filesystem::path(tables.get_database().GetName()) / kPackRootName;
+}
+
+std::filesystem::path get_pack_directory(const std::filesystem::path& database_directory, ShardId shard) {
+  return database_directory / kPackRootName / std::to_string(to_underlying(shard));
+}
+
+std::string get_pack_name(uint64_t pack_index) {
+  return fmt::format("{:06}.pack", pack_index);
 }
 
 std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard) {
-  return get_pack_root(tables) / std::to_string(to_underlying(shard));
+  return get_pack_directory(tables.get_database().GetName(), shard);
 }
 
 std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index) {
-  return get_pack_directory(tables, shard) / fmt::format("{:06}.pack", pack_index);
+  return get_pack_directory(tables, shard) / get_pack_name(pack_index);
 }
 
 std::filesystem::path get_patch_path(const Tables& tables, ShardId shard, uint64_t pack_index) {
-  return get_pack_path(tables, shard, pack_index).replace_extension("patch");
+  return get_pack_path(tables, shard, pack_index).replace_extension(kPatchExtension);
 }
 
 Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
@@ -98,12 +108,13 @@ void append_checked_block(std::string& output, std::string_view content, uint64_
   output.append(content).append(Key().append(hash_bytes(content, seed)).view());
 }
 
-TextPack::TextPack(const Tables& tables, ShardId shard, uint64_t pack_index, std::string path)
+TextPack::TextPack(const Tables* tables, ShardId shard, uint64_t pack_index, std::string path)
     : tables_(tables),
       shard_(shard),
       first_version_(pack_index * kPackVersionCount),
       path_(std::move(path)),
-      cached_read_flags_(choose_cached_read_flags(tables.get_database().GetName())) {}
+      cached_read_flags_(tables == nullptr ? 0 : choose_cached_read_flags(tables->get_database().GetName())) {
+}
 
 TextPack::~TextPack() {
   close(descriptor_);
@@ -111,15 +122,29 @@ TextPack::~TextPack() {
 
 Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, ShardId shard,
                                                        uint64_t pack_index) {
-  auto pack = open_file(tables, shard, pack_index, get_pack_path(tables, shard, pack_index));
+  auto pack = open_file(&tables, shard, pack_index, get_pack_path(tables, shard, pack_index));
   DRIFTLESS_RETURN_IF_ERROR(pack);
   DRIFTLESS_RETURN_IF_ERROR((*pack)->load_patch());
   return pack;
 }
 
+Result<std::shared_ptr<const TextPack>> TextPack::open_detached(const std::filesystem::path& path,
+                                                                ShardId shard, uint64_t pack_index) {
+  return open_file(nullptr, shard, pack_index, path).and_then([](const auto& pack) {
+    return pack->load_patch().map([&] { return pack; });
+  });
+}
+
+Status TextPack::check_status(const rocksdb::Status& status) const {
+  if (tables_ != nullptr) {
+    return tables_->check_status(status);
+  }
+  return status.ok() ? Status() : make_error(ErrorCode::kIoError, "{}", status.ToString());
+}
+
 Result<std::shared_ptr<const TextPack>> TextPack::open_patch() const {
   const uint64_t pack_index = first_version_ / kPackVersionCount;
-  const std::string path = get_patch_path(tables_, shard_, pack_index);
+  const std::string path = std::filesystem::path(path_).replace_extension(kPatchExtension);
   if (is_path_missing(path)) {
     return nullptr;
   }
@@ -148,7 +173,7 @@ Status TextPack::load_patch() const {
   return {};
 }
 
-Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables& tables, ShardId shard,
+Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables, ShardId shard,
                                                             uint64_t pack_index, std::string path) {
   std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index, std::move(path)));
   proto::PackDirectory directory;
@@ -163,7 +188,7 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables& tables
     }
     return pack;
   }
-  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(status));
+  DRIFTLESS_RETURN_IF_ERROR(pack->check_status(status));
   if (directory.format_version() > kPackFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "format version mismatch in {}: expected={}, actual={}",
                       pack->path_, kPackFormatVersion, directory.format_version());
@@ -188,7 +213,7 @@ std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables,
                                                            TextDictionaryPointer dictionary,
                                                            const TextFrames& frames) {
   std::shared_ptr<TextPack> pack(
-      new TextPack(tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
+      new TextPack(&tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
   pack->dictionary_ = std::move(dictionary);
   pack->offsets_.reserve(frames.size());
   pack->relative_versions_.reserve(frames.size());
@@ -320,7 +345,23 @@ Status TextPack::read_stored_row(size_t slot, std::optional<std::string_view>& c
   if (status.IsCorruption() || status.IsTryAgain()) {
     return read_patched_row(version, status.getState(), content);
   }
-  return tables_.check_status(status);
+  return check_status(status);
+}
+
+Status TextPack::read_intact_row(Version version, std::string& row) const {
+  row.clear();
+  const std::optional<size_t> slot = find_slot(version);
+  if (!slot) {
+    return {};
+  }
+  std::optional<std::string_view> content;
+  if (const Status status = read_stored_row(*slot, content); !status) {
+    return content && is_text_damage(status.error()) ? Status() : status;
+  }
+  if (!decode_row(*content, row)) {
+    row.clear();
+  }
+  return {};
 }
 
 Status TextPack::read_patched_row(Version version, std::string_view damage_cause,

@@ -27,6 +27,8 @@ bool is_text_damage(const Error& error);
 void append_checked_block(std::string& output, std::string_view content, uint64_t seed);
 
 std::filesystem::path get_pack_root(const Tables& tables);
+std::filesystem::path get_pack_directory(const std::filesystem::path& database_directory, ShardId shard);
+std::string get_pack_name(uint64_t pack_index);
 std::filesystem::path get_pack_directory(const Tables& tables, ShardId shard);
 std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_t pack_index);
 // A patch is an uncompressed pack with copies of damaged texts. It exists while read errors prevent the
@@ -52,6 +54,9 @@ class TextPack {
   // damaged text.
   [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open(const Tables& tables, ShardId shard,
                                                                     uint64_t pack_index);
+  // The same for a file of a database that is closed or damaged. No failure is reported to that database.
+  [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open_detached(
+      const std::filesystem::path& path, ShardId shard, uint64_t pack_index);
   // Returns null if the pack has no patch.
   [[nodiscard]] Result<std::shared_ptr<const TextPack>> open_patch() const;
   // Reads the patch into memory, from where its texts replace the damaged ones.
@@ -91,6 +96,8 @@ class TextPack {
 
   // Replaces row by the serialized StoredPassage, or clears it if the pack lacks version.
   [[nodiscard]] Status read_row(Version version, std::string& row) const;
+  // See ShardStore::fetch_intact_passage.
+  [[nodiscard]] Status read_intact_row(Version version, std::string& row) const;
   void prefetch_row(Version version) const;
   // Visits the intact rows that are in the page cache, without blocking. packs are consecutive.
   static void visit_cached_rows(std::span<const std::shared_ptr<const TextPack>> packs,
@@ -106,18 +113,19 @@ class TextPack {
  private:
   class CachedRowReader;
 
-  TextPack(const Tables& tables, ShardId shard, uint64_t pack_index, std::string path);
-  [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open_file(const Tables& tables, ShardId shard,
+  TextPack(const Tables* tables, ShardId shard, uint64_t pack_index, std::string path);
+  [[nodiscard]] static Result<std::shared_ptr<const TextPack>> open_file(const Tables* tables, ShardId shard,
                                                                          uint64_t pack_index,
                                                                          std::string path);
   // Sets content to the patch's copy of a damaged text. Without one, it reports the damage.
   [[nodiscard]] Status read_patched_row(Version version, std::string_view damage_cause,
                                         std::optional<std::string_view>& content) const;
+  [[nodiscard]] Status check_status(const rocksdb::Status& status) const;
   rocksdb::Status load_directory(proto::PackDirectory& directory);
   rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
                              std::string_view& content) const;
 
-  const Tables& tables_;
+  const Tables* const tables_;  // Null if the pack is detached.
   const ShardId shard_;
   const Version first_version_;
   const std::string path_;

@@ -152,20 +152,7 @@ Status TextStore::read_intact_row(Version version, std::string& row) const {
   if (version / kPackVersionCount >= packs->size()) {
     return read_row(version, row);
   }
-  row.clear();
-  const TextPack& pack = *(*packs)[version / kPackVersionCount];
-  const std::optional<size_t> slot = pack.find_slot(version);
-  if (!slot) {
-    return {};
-  }
-  std::optional<std::string_view> content;
-  if (const Status status = pack.read_stored_row(*slot, content); !status) {
-    return content && is_text_damage(status.error()) ? Status() : status;
-  }
-  if (!pack.decode_row(*content, row)) {
-    row.clear();
-  }
-  return {};
+  return (*packs)[version / kPackVersionCount]->read_intact_row(version, row);
 }
 
 void TextStore::visit_cached_rows(std::span<const Version> versions, PassageRowVisitor visitor) const {
