@@ -43,8 +43,8 @@ Status check_stored_cluster_id(const std::filesystem::path& data_directory,
 }
 
 ActiveTenure::ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model,
-                           EtcdClient& etcd, EtcdRevision leader_revision, RpcClient& rpc)
-    : options_(options), initial_model_(initial_model), rpc_(rpc), store_(etcd, leader_revision) {
+                           EtcdClient& etcd, const ElectionResult& election, RpcClient& rpc)
+    : options_(options), initial_model_(initial_model), rpc_(rpc), store_(etcd, election) {
   thread_ = std::thread([this] {
     set_thread_name("decisions");
     if (const Status status = load_records().and_then([this] { return commit_decisions(); }); !status) {

@@ -32,7 +32,7 @@ class ActiveTenure {
  public:
   // initial_model becomes the reference if etcd holds no cluster yet. The references must outlive stop().
   ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model, EtcdClient& etcd,
-               EtcdRevision leader_revision, RpcClient& rpc);
+               const ElectionResult& election, RpcClient& rpc);
   ~ActiveTenure() { stop(); }
 
   [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);

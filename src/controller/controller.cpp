@@ -188,7 +188,7 @@ class Controller::State {
       if (result) {
         control_.set_controller_addresses({result->leader.address()});
         if (result->has_won) {
-          serve_tenure(stop, election, result->revision);
+          serve_tenure(stop, election, *result);
         }
       } else if (Clock::now() >= next_log_time) {
         spdlog::warn("cannot campaign: {}", result.error().message);
@@ -197,10 +197,10 @@ class Controller::State {
     } while (sleep_unless_stopped(stop, kCampaignInterval));
   }
 
-  void serve_tenure(const std::stop_token& stop, Election& election, EtcdRevision leader_revision) {
+  void serve_tenure(const std::stop_token& stop, Election& election, const ElectionResult& result) {
     std::shared_ptr<ActiveTenure> tenure;
     try {
-      tenure = std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, leader_revision, rpc_);
+      tenure = std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, result, rpc_);
     } catch (const std::system_error& error) {
       spdlog::error("cannot start the tenure's thread: {}", error.what());
       std::ignore = election.resign_tenure();
@@ -222,11 +222,15 @@ class Controller::State {
         break;
       }
       const TimePoint renewal_start_time = Clock::now();
-      renewal = election.renew_tenure();
+      // After a longer pause, a restore of etcd may have revived the lease, and erased a successor's tenure.
+      renewal = renewal_start_time - renewal_time > kRenewalTimeout
+                    ? make_error(ErrorCode::kNotPrimary, "the lease was not renewed for more than {} s",
+                                 kRenewalTimeout / 1s)
+                    : election.renew_tenure();
       if (renewal) {
         view_confirmation_deadline_ = renewal_start_time + kViewConfirmationDuration;
         ++stalled_renewal_count;
-        renewal_time = Clock::now();
+        renewal_time = renewal_start_time;
         key_store_->schedule_reload();
       } else if (renewal.error().code == ErrorCode::kNotPrimary ||
                  Clock::now() - renewal_time > kRenewalTimeout) {

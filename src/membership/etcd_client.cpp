@@ -167,11 +167,17 @@ Result<std::vector<EtcdEntry>> EtcdClient::list_entries(std::string_view prefix)
 
 Result<EtcdRevision> EtcdClient::commit(const EtcdTransaction& transaction) {
   json::array conditions;
-  for (const auto& [key, expected_revision] : transaction.conditions) {
+  for (const auto& [key, expected_revision, expected_lease] : transaction.conditions) {
     conditions.push_back(json::object{{"key", encode_bytes(key)},
                                       {"target", "MOD"},
                                       {"result", "EQUAL"},
                                       {"mod_revision", std::to_string(expected_revision)}});
+    if (expected_lease != 0) {
+      conditions.push_back(json::object{{"key", encode_bytes(key)},
+                                        {"target", "LEASE"},
+                                        {"result", "EQUAL"},
+                                        {"lease", std::to_string(expected_lease)}});
+    }
   }
   json::array writes;
   for (const auto& [key, value, lease] : transaction.writes) {

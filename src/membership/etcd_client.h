@@ -30,6 +30,7 @@ struct EtcdTransaction {
   struct Condition {
     std::string key;
     EtcdRevision expected_revision = 0;
+    EtcdLease expected_lease = 0;  // Compared too, unless it is zero.
   };
   struct Write {
     std::string key;

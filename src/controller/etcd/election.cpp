@@ -45,14 +45,16 @@ Result<ElectionResult> Election::run_campaign(EtcdRevision deposed_revision) {
   DRIFTLESS_RETURN_IF_ERROR(revision);
   lease_ = *lease;
   won_revision_ = *revision;
-  return ElectionResult{candidate_, won_revision_, true};
+  return ElectionResult{candidate_, won_revision_, lease_, true};
 }
 
 Status Election::renew_tenure() {
-  if (Status renewal = etcd_.renew_lease(lease_); !renewal && renewal.error().code != ErrorCode::kNotFound) {
-    return renewal;
+  if (Status renewal = etcd_.renew_lease(lease_); !renewal) {
+    return renewal.error().code == ErrorCode::kNotFound
+               ? make_error(ErrorCode::kNotPrimary, "{}", renewal.error().message)
+               : renewal;
   }
-  // An expired lease has deleted the key. The read also shows that etcd has a quorum.
+  // A takeover leaves the lease alive. The read also shows that etcd has a quorum.
   const auto entry = etcd_.get_entry(kLeaderKey);
   DRIFTLESS_RETURN_IF_ERROR(entry);
   if (!*entry || (*entry)->revision != won_revision_) {

@@ -10,13 +10,15 @@ namespace driftless {
 
 struct ElectionResult {
   proto::LeaderRecord leader;
-  // Of the leader key. It identifies the tenure, and all of the tenure's transactions compare it.
+  // Of the leader key. Together they identify the tenure, and all of the tenure's transactions compare them.
+  // A restored etcd uses its revisions again, but not its lease IDs.
   EtcdRevision revision = 0;
+  EtcdLease lease = 0;  // Zero unless has_won.
   bool has_won = false;
 };
 
-// The lease only limits how long a dead controller holds the key; safety comes from comparing the key's
-// revision. Not thread-safe. Every method blocks.
+// The lease's expiry only limits how long a dead controller holds the key; safety comes from comparing the
+// key's revision and lease. Not thread-safe. Every method blocks.
 class Election {
  public:
   // Receives the ID of the cluster in etcd, or an empty string. After an error the key is not written.

@@ -32,7 +32,7 @@ Status RecordStore::commit(const Decision& decision) {
   for (const proto::StoredRecord& record : decision.deleted) {
     transaction.writes.push_back({make_record_key(record), std::nullopt});
   }
-  transaction.conditions.push_back({std::string(kLeaderKey), leader_revision_});
+  transaction.conditions.push_back({std::string(kLeaderKey), leader_revision_, leader_lease_});
   for (const EtcdTransaction::Write& write : transaction.writes) {
     transaction.conditions.push_back({write.key, revisions_[write.key]});
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/etcd/election.h"
 #include "controller/planning/decision.h"
 #include "membership/etcd_client.h"
 
@@ -14,9 +15,9 @@ namespace driftless {
 // Not thread-safe. Every method blocks.
 class RecordStore {
  public:
-  // leader_revision is that of the leader key which this tenure has written.
-  RecordStore(EtcdClient& etcd, EtcdRevision leader_revision)
-      : etcd_(etcd), leader_revision_(leader_revision), last_revision_(leader_revision) {}
+  // election is the win that began this tenure.
+  RecordStore(EtcdClient& etcd, const ElectionResult& election)
+      : etcd_(etcd), leader_revision_(election.revision), leader_lease_(election.lease) {}
 
   // Returns every record, the cluster record first.
   [[nodiscard]] Result<std::vector<proto::StoredRecord>> load_records();
@@ -36,7 +37,8 @@ class RecordStore {
 
   EtcdClient& etcd_;
   const EtcdRevision leader_revision_;
-  EtcdRevision last_revision_;
+  const EtcdLease leader_lease_;
+  EtcdRevision last_revision_ = leader_revision_;
   EtcdRevision compactable_revision_ = std::max<EtcdRevision>(0, leader_revision_ - kInheritedRevisionCount);
   EtcdRevision compacted_revision_ = 0;
   std::map<std::string, EtcdRevision> revisions_;

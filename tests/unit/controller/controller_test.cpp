@@ -124,7 +124,7 @@ TEST(ElectionTest, deposed_controller_cannot_commit) {
   const auto etcd = server.create_client();
   Election first(*etcd, make_candidate("first"));
   Election second(*etcd, make_candidate("second"));
-  RecordStore deposed_store(*etcd, first.run_campaign().value().revision);
+  RecordStore deposed_store(*etcd, first.run_campaign().value());
   ASSERT_TRUE(deposed_store.commit(make_decision(1)));
 
   // The first controller is paused, and its lease expires.
@@ -132,7 +132,21 @@ TEST(ElectionTest, deposed_controller_cannot_commit) {
   ASSERT_TRUE(wait_until([&] { return (result = second.run_campaign().value()).has_won; }));
   EXPECT_EQ(deposed_store.commit(make_decision(2)).error().code, ErrorCode::kConflict);
   EXPECT_EQ(first.renew_tenure().error().code, ErrorCode::kNotPrimary);
-  EXPECT_EQ(RecordStore(*etcd, result.revision).load_records().value().at(0).cluster().shard_count(), 1);
+  EXPECT_EQ(RecordStore(*etcd, result).load_records().value().at(0).cluster().shard_count(), 1);
+}
+
+// Two servers stand for one etcd before and after a restore.
+TEST(ElectionTest, tenure_is_fenced_although_its_revision_is_reused) {
+  EtcdServer original_server;
+  EtcdServer restored_server;
+  const auto original_etcd = original_server.create_client();
+  const auto restored_etcd = restored_server.create_client();
+  const ElectionResult first = Election(*original_etcd, make_candidate("first")).run_campaign().value();
+  const ElectionResult second = Election(*restored_etcd, make_candidate("second")).run_campaign().value();
+  ASSERT_EQ(first.revision, second.revision);
+  const Status status = RecordStore(*restored_etcd, first).commit(make_decision(1));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kConflict);
 }
 
 TEST(ElectionTest, standby_deposes_controller_that_nodes_cannot_reach) {
@@ -156,7 +170,7 @@ TEST(RecordStoreTest, compacts_history_from_before_previous_call) {
   EtcdServer server;
   const auto etcd = server.create_client();
   const EtcdRevision first_revision = etcd->commit({{}, {{std::string(kLeaderKey), "leader"}}}).value();
-  RecordStore store(*etcd, first_revision);
+  RecordStore store(*etcd, {.revision = first_revision});
   const auto client = HttpClient::create(server.get_loop(), server.get_url()).value();
   const auto is_readable = [&](EtcdRevision revision) {
     const std::string body = fmt::format(R"({{"key":"AA==","revision":{}}})", revision);
@@ -175,7 +189,7 @@ TEST(RecordStoreTest, first_compaction_discards_history_of_earlier_tenures) {
   EtcdServer server;
   const auto etcd = server.create_client();
   const EtcdRevision revision = etcd->commit({{}, {{std::string(kLeaderKey), "leader"}}}).value();
-  ASSERT_TRUE(RecordStore(*etcd, revision + 1000).compact_history());
+  ASSERT_TRUE(RecordStore(*etcd, {.revision = revision + 1000}).compact_history());
   const auto client = HttpClient::create(server.get_loop(), server.get_url()).value();
   const std::string body = fmt::format(R"({{"key":"AA==","revision":{}}})", revision - 1);
   EXPECT_THAT(client->send_blocking({"POST", "/v3/kv/range", body}, 10s).value().body,
