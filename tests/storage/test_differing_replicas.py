@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from support.database_files import get_database, scan_state_rows
-from support.recovery import simulate_snapshots
+from support.database_files import flip_bit, get_database, list_live_tables, scan_state_rows
+from support.recovery import run_unblock_command, simulate_snapshots
 from support.waiting import wait_until
 
 
@@ -141,3 +141,35 @@ def test_replica_that_catches_up_from_one_side_has_no_vote(start_cluster, is_dis
     cluster.run_command("nodes", "remove", "node-0", "node-2", "--lost")
     cluster.start_processes("node-0", "node-2")
     check_every_replica(cluster, text)
+
+
+def test_copy_gains_no_vote_when_its_database_is_rebuilt(start_cluster):
+    def count_differences():
+        return cluster.read_log("node-0").count("differ from those")
+
+    def is_outvoted():
+        return "until it is rebuilt" in cluster.read_log("node-0")
+
+    cluster = start_cluster(shards=1, gateways=1)
+    install_differing_database(cluster, "node-0")
+    shutil.rmtree(get_database(cluster, "node-2"))
+    cluster.start_processes(*(name for name in cluster.list_names() if name != "node-0"))
+    run_unblock_command(cluster, "node-0")
+    cluster.wait_for_state(
+        lambda state: state["shards"][0]["replicas"][2]["state"] == "verified", "node-2 has copied node-1"
+    )
+    cluster.kill_processes("node-2")
+    cluster.start_processes("node-2")  # Writes the tables.
+    wait_until(lambda: "opened with" in cluster.read_current_log("node-2"), "node-2 has opened its replica")
+    cluster.kill_processes("node-2")
+    cluster.start_processes("node-0")
+    wait_for_dispute(cluster, "node-0", "node-1")
+
+    # A snapshot does not read this table, so the shard is copied into the new database.
+    flip_bit(list_live_tables(get_database(cluster, "node-2"), "ids")[0], -1)
+    cluster.start_processes("node-2")
+    wait_until(lambda: "differ from those" in cluster.read_current_log("node-2"), "node-2 has compared")
+    assert "moving the corrupt database" in cluster.read_current_log("node-2")
+    expected_count = count_differences() + 4
+    wait_until(lambda: is_outvoted() or count_differences() >= expected_count, "node-0 has compared again")
+    assert not is_outvoted()

@@ -48,6 +48,23 @@ Status copy_shard(
   });
 }
 
+// Copies the entries that are published but not applied, as after a power loss. They may be acknowledged, and
+// the published position is what shows a fork.
+Status copy_published_entries(ShardLog& source, ShardLog& destination) {
+  const Result<StoredReplicaState> state = source.load_state();
+  DRIFTLESS_RETURN_IF_ERROR(state);
+  DRIFTLESS_RETURN_IF_ERROR(destination.load_state());
+  for (LogPosition position = state->applied_position + 1; position <= state->published_position;
+       ++position) {
+    const Result<LogSlice> slice =
+        source.read_entries({.first_position = position, .last_position = position});
+    DRIFTLESS_RETURN_IF_ERROR(slice);
+    DRIFTLESS_RETURN_IF_ERROR(destination.write_entries(*slice));
+    DRIFTLESS_RETURN_IF_ERROR(destination.write_published_position(position));
+  }
+  return {};
+}
+
 Status quarantine_directory(const std::filesystem::path& data_directory,
                             const std::filesystem::path& directory) {
   spdlog::error("moving the corrupt database to {}, and rebuilding its replicas",
@@ -93,7 +110,8 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 }
 
 std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,
-    const ClusterView& view, std::span<const ShardId> shards) {
+                                                                    const ClusterView& view,
+                                                                    std::span<const ShardId> shards) {
   std::vector<std::pair<PackFiles, HandoverPeers>> replicas;
   for (const ShardId shard : shards) {
     const proto::ShardConfiguration& configuration = view.assignments.at(shard).configuration();
@@ -136,16 +154,29 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
       continue;
     }
     bool has_all_texts = false;
+    // The mark outlasts the snapshot, whose sync makes it durable.
     const Status status =
-        (*source)->open_shard(shard).and_then([&](const std::shared_ptr<ShardStore>& store) {
-          return copy_shard(*store, database, is_stopped).map([&] {
-            has_all_texts = store->list_damaged_texts(0).empty();
-          });
-        });
+        database.set_unconfirmed_copy(shard, (*source)->is_unconfirmed_copy(shard).value_or(true))
+            .and_then([&] { return (*source)->open_shard(shard); })
+            .and_then([&](const std::shared_ptr<ShardStore>& store) {
+              return copy_shard(*store, database, is_stopped).map([&] {
+                has_all_texts = store->list_damaged_texts(0).empty();
+              });
+            });
     if (!status) {
       spdlog::error("shard {}: the replica is rebuilt from other nodes: {}", to_underlying(shard),
                     status.error().message);
-    } else if (has_all_texts) {
+      continue;
+    }
+    if (const Status copied =
+            copy_published_entries(*(*source)->open_log(shard), *database.open_log(shard)).and_then([&] {
+              return database.sync_logs();
+            });
+        !copied) {
+      spdlog::error("shard {}: the copy lacks the unapplied entries of the log: {}", to_underlying(shard),
+                    copied.error().message);
+    }
+    if (has_all_texts) {
       (*source)->share_shard_files(shard, database);
     }
   }

@@ -26,7 +26,8 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 // Returns the packs of each shard in <data directory>/database, with the peers of which one must hold their
 // texts before the damaged replica is given up. Each shard must have an assignment in the view.
 std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,
-    const ClusterView& view, std::span<const ShardId> shards);
+                                                                    const ClusterView& view,
+                                                                    std::span<const ShardId> shards);
 
 // Opens <data directory>/database for the cluster. If should_quarantine, it first renames that directory to
 // database.corrupt, and so starts empty.
