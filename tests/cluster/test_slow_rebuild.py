@@ -2,9 +2,11 @@
 
 import contextlib
 import random
+import re
 
 import pytest
 from support.cluster import list_replicas
+from support.database_files import get_database
 from support.disk_faults import DiskFaults
 from support.proxy import TcpProxy
 from support.recovery import erase_disks, set_argument
@@ -19,11 +21,7 @@ def cluster(start_cluster):
 
 
 @contextlib.contextmanager
-def start_slow_rebuild(cluster, bytes_per_s):
-    """Give node-2 an empty disk, and let it copy a shard of about 2 MB at bytes_per_s.
-
-    Yield the proxies of the other nodes, and the DiskFaults of node-2.
-    """
+def proxy_source_nodes(cluster):
     with contextlib.ExitStack() as stack:
         proxies = []
         for name in SOURCE_NODES:
@@ -34,6 +32,17 @@ def start_slow_rebuild(cluster, bytes_per_s):
             set_argument(cluster, name, "--advertise", proxies[-1].address)
             cluster.start_processes(name)
             cluster.wait_until_verified()
+        yield proxies
+
+
+@contextlib.contextmanager
+def start_slow_rebuild(cluster, bytes_per_s):
+    """Give node-2 an empty disk, and let it copy a shard of about 2 MB at bytes_per_s.
+
+    Yield the proxies of the other nodes, and the DiskFaults of node-2.
+    """
+    with contextlib.ExitStack() as stack:
+        proxies = stack.enter_context(proxy_source_nodes(cluster))
         faults = stack.enter_context(DiskFaults(cluster, "node-2"))
         generator = random.Random(1)
         cluster.client.load_passages(
@@ -88,4 +97,28 @@ def test_replica_is_rebuilt_elsewhere_if_its_snapshot_blocks_on_the_disk(start_c
         cluster.wait_for_state(
             lambda state: [replica["node"] for replica in list_replicas(state)] == [*SOURCE_NODES, "node-3"],
             "node-3 has replaced node-2",
+        )
+
+
+def test_deleted_pack_is_repaired_on_a_slow_link(cluster):
+    generator = random.Random(1)
+    # The first texts fill one reply. The others complete the pack.
+    passages = [
+        {"id": f"p{index}", "text": "supplier " + generator.randbytes(500 if index < 256 else 1).hex(" ", 4)}
+        for index in range(8300)
+    ]
+    pack_path = get_database(cluster, "node-2") / "texts/0/000000.pack"
+    with proxy_source_nodes(cluster) as proxies:
+        cluster.client.load_passages(passages)
+        wait_until(pack_path.exists, "the pack exists")
+        cluster.client.delete_passage("absent")
+        cluster.run_command("erase", "--wait")  # Makes the pack's row durable.
+        cluster.kill_processes("node-2")
+        pack_path.unlink()
+        for proxy in proxies:
+            proxy.response_bytes_per_s = 120_000
+        cluster.start_processes("node-2")
+        wait_until(
+            lambda: re.search(r"replaced (\d+) of \1 damaged", cluster.read_current_log("node-2")),
+            "the pack is repaired",
         )

@@ -7,7 +7,9 @@
 namespace driftless {
 namespace {
 
+// The first skips a paused peer quickly. The second lets a reply of 256 KiB pass at 20 kB/s.
 constexpr Duration kFetchTimeout = std::chrono::seconds(1);
+constexpr Duration kSlowFetchTimeout = std::chrono::seconds(15);
 constexpr size_t kFetchTextCount = 256;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
@@ -25,6 +27,7 @@ bool TextRepair::run_step(bool is_scrubbed) {
   const std::vector<Version> damaged_versions = replica_.store->list_damaged_texts(next_version_);
   if (damaged_versions.empty()) {
     next_version_ = 0;
+    uses_slow_timeout_ &= !has_repaired_all_;
     replica_.has_intact_texts = is_pass_scrubbed_ && has_repaired_all_;
     if (has_repaired_all_ && !replica_.store->get_state().has_text_digests() &&
         replica_.hooks.on_missing_digests) {
@@ -50,17 +53,20 @@ bool TextRepair::run_step(bool is_scrubbed) {
   return true;
 }
 
-Result<std::vector<Version>> TextRepair::repair_texts(std::span<const Version> damaged_versions) const {
+Result<std::vector<Version>> TextRepair::repair_texts(std::span<const Version> damaged_versions) {
   Result<TextReplacement> replacement = TextReplacement::create(*replica_.store, damaged_versions);
   DRIFTLESS_RETURN_IF_ERROR(replacement);
+  bool has_timed_out = false;
   for (const std::string& address : replica_.get_role().hosting_peer_addresses) {
-    fetch_copies(address, replacement->list_missing_versions(), *replacement);
+    const Status status = fetch_copies(address, replacement->list_missing_versions(), *replacement);
+    has_timed_out |= !status && status.error().code == ErrorCode::kTimeout;
   }
+  uses_slow_timeout_ |= has_timed_out && !replacement->get_missing_records().empty();
   return replacement->write_copies().map([&] { return replacement->list_missing_versions(); });
 }
 
-void TextRepair::fetch_copies(const std::string& address, std::span<const Version> versions,
-                              TextReplacement& replacement) const {
+Status TextRepair::fetch_copies(const std::string& address, std::span<const Version> versions,
+                                TextReplacement& replacement) const {
   while (!versions.empty()) {
     proto::FetchRequest request;
     for (const Version version : versions.first(std::min(versions.size(), kFetchTextCount))) {
@@ -69,15 +75,18 @@ void TextRepair::fetch_copies(const std::string& address, std::span<const Versio
       reference.set_version(version);
     }
     // A large reply ends early.
-    const auto reply = replica_.node.rpc.call_blocking<proto::FetchResponse>(address, request, kFetchTimeout);
-    if (!reply || reply->passages().empty() || reply->passages_size() > request.passages_size()) {
-      return;
+    const auto reply = replica_.node.rpc.call_blocking<proto::FetchResponse>(
+        address, request, uses_slow_timeout_ ? kSlowFetchTimeout : kFetchTimeout);
+    DRIFTLESS_RETURN_IF_ERROR(reply);
+    if (reply->passages().empty() || reply->passages_size() > request.passages_size()) {
+      break;
     }
     for (const proto::StoredPassage& copy : reply->passages()) {
       replacement.add_copy(copy.version(), copy.text());
     }
     versions = versions.subspan(reply->passages_size());
   }
+  return {};
 }
 
 }  // namespace driftless

@@ -21,9 +21,10 @@ class TextRepair {
 
  private:
   // Returns the live versions that no replica has supplied.
-  [[nodiscard]] Result<std::vector<Version>> repair_texts(std::span<const Version> damaged_versions) const;
-  void fetch_copies(const std::string& address, std::span<const Version> versions,
-                    TextReplacement& replacement) const;
+  [[nodiscard]] Result<std::vector<Version>> repair_texts(std::span<const Version> damaged_versions)
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] Status fetch_copies(const std::string& address, std::span<const Version> versions,
+                                    TextReplacement& replacement) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   ReplicaContext& replica_;
   Mutex mutex_;
@@ -33,6 +34,8 @@ class TextRepair {
   // Whether this pass began after the scrub, and whether it has repaired every live text so far.
   bool is_pass_scrubbed_ GUARDED_BY(mutex_) = false;
   bool has_repaired_all_ GUARDED_BY(mutex_) = false;
+  // Set when a timeout has left a text unrepaired, until a pass has repaired all.
+  bool uses_slow_timeout_ GUARDED_BY(mutex_) = false;
   // The first unrepaired version of each pack that has been logged.
   std::set<Version> logged_versions_ GUARDED_BY(mutex_);
 };
