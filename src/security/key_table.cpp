@@ -127,10 +127,19 @@ bool KeyTable::lacks_change(const proto::KeyVoters& voters) const {
 }
 
 std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) const {
+  if (value_rules == 0) {
+    return {};
+  }
+  // An interrupted migration keeps its rules, because a node that missed a release may have caught up since.
+  for (const auto& [name, key] : keys_) {
+    if (is_earlier_version(ValueRules{key.value_rules()})) {
+      value_rules = std::max(value_rules, key.value_rules());
+    }
+  }
   std::vector<proto::ApiKey> keys;
   size_t size_bytes = 0;
   for (const auto& [name, key] : keys_) {
-    if (value_rules != 0 && lacks_value_rules(key)) {
+    if (lacks_value_rules(key)) {
       size_bytes += key.ByteSizeLong();
       if (keys.size() == kMaxImportedKeyCount || (!keys.empty() && size_bytes > kMaxKeyImportBytes)) {
         break;

@@ -176,6 +176,19 @@ def test_released_backup_with_an_old_model_keeps_its_walls(start_cluster, tmp_pa
         pytest.fail("the key does not see what it saw in 183e2a3")
 
 
+def test_resumed_restore_refuses_other_value_rules(start_cluster, tmp_path):
+    model = write_format1_model(tmp_path / "model")
+    cluster, target = start_cluster(shards=1, model=model), start_cluster(shards=1, model=model)
+    cluster.run_command("backup", tmp_path / "new")
+    keys = [make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": 2020}})]
+    directory = copy_backup_with_keys(tmp_path / "new", tmp_path / "old", keys, format_version=2)
+    target.run_command("restore", directory)
+    arguments = ["restore", directory, "--merge", "--api-key", "root"]
+    result = target.run_command(*arguments, "--written-by", "183e2a3", check=False)
+    assert result.returncode == 1 and "same --written-by" in result.stderr
+    target.run_command(*arguments)
+
+
 def test_released_key_keeps_a_bound_that_only_its_release_reads(start_cluster):
     cluster = start_cluster(shards=1)
     # The release read the bound as 2024-03-02 05:00 in UTC.

@@ -111,7 +111,7 @@ Status KeyInstaller::use_secret(const std::string& secret) {
   return GatewayClient::create(options).map([this](auto client) { client_ = std::move(client); });
 }
 
-Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
+Status KeyInstaller::check_keys_installable(const proto::KeyList& list, bool is_resumed) {
   if (list.keys().empty()) {
     return {};
   }
@@ -121,6 +121,17 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
   *update.mutable_keys() = installed->list.keys();
   KeyTable table;
   table.merge_update(update);
+  for (const proto::ApiKey& key : list.keys()) {
+    const auto known = table.get_keys().find(key.name());
+    if (is_resumed && known != table.get_keys().end() && !known->second.is_revoked() &&
+        known->second.secret_sha256() == key.secret_sha256() &&
+        known->second.value_rules() != key.value_rules()) {
+      return make_error(ErrorCode::kConflict,
+                        "the API key {} is installed with value_rules {}, not {}: resume with the same "
+                        "--written-by as in the first run, or restore into a new cluster",
+                        key.name(), known->second.value_rules(), key.value_rules());
+    }
+  }
   proto::KeyTableRequest request;
   *request.mutable_imported_keys() = list;
   if (const auto changed_keys = table.plan_change(request); !changed_keys) {

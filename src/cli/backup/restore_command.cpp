@@ -71,7 +71,8 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
     key.set_is_revoked(key.is_revoked() || is_temporary_key(key));
     if (is_release_unknown && !key.is_revoked() && !key.allow_filter().empty()) {
       print_diagnostic(
-          "the API key {} gets the stricter rules of 5c69bda: if 183e2a3 wrote this backup, restore it with "
+          "the API key {} gets the stricter rules of 5c69bda: if 183e2a3 wrote this backup, restore it into "
+          "a new cluster with "
           "--written-by 183e2a3\n",
           make_printable(key.name()));
     }
@@ -100,7 +101,7 @@ Result<bool> begin_attempt(KeyInstaller& installer, const RestoreOptions& option
   // A wrong URL fails here at once.
   DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
   // The cluster serves nothing from the beginning of a restore until its end.
-  return installer.check_keys_installable(keys)
+  return installer.check_keys_installable(keys, options.is_merge)
       .and_then([&] {
         return client.send_with_retries(
             {"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}", manifest.backup_id,
