@@ -11,6 +11,7 @@
 That first fix still needed a write after a gateway's crash, because only a later lock request revokes its lock. The backup now watches such
 locks for the 3 s after which a request would revoke them. If none is renewed or released, it compares its listings as if there were no lock.
 A holder that was only paused does no harm: equal listings are one state, and the marks in between say whether that is whole.
+That held for an update only after [33.6](bug-33-06-partly-updated-document.md).
 
 **Cost.** One more listing, and two if the lock is needed. Each request for a crashed gateway's documents waits 3 s.
 

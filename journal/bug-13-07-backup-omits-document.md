@@ -17,7 +17,7 @@ the highest version of a passage 0 that was deleted singly or by filter. The com
 previous round began. Waiting for a round without any amendment or delete was rejected, because a busy cluster has none.
 
 **Cost.** If anything is written during a backup, each shard gets at least two more listings, and documents created meanwhile can be exported
-twice. The backup fails if 1,000 rounds in a row see such a delete.
+twice. The backup fails if 1,000 rounds in a row see such a delete. [33.5](bug-33-05-backup-fails-beside-deletes.md) narrowed that to amended passages.
 
 **Test.** `test_document_that_moves_to_an_exported_shard_is_saved` and `test_document_that_moves_between_the_listings_of_two_shards_is_saved`
 in `tests/backup/test_overlapping_changes.py`.

@@ -125,6 +125,48 @@ def test_repetition_does_not_take_its_own_writes_for_later_ones(cluster):
         check_document(cluster, prefix + name, NEW_CLAUSES, client="globex")
 
 
+@pytest.mark.parametrize("is_group_begun", [True, False])
+def test_repetition_creates_no_document_that_a_filter_has_deleted_by_its_id(cluster, is_group_begun):
+    def make_lines(prefix):
+        lines = [make_document(prefix + name, NEW_CLAUSES, client="acme") for name in ("deleted", "created")]
+        return lines if is_group_begun else [*make_filler_lines(prefix), *lines]
+
+    prefix, request = interrupt_request(cluster, make_lines, ["unused"])
+    change_by_filter(cluster, "/v1/delete", f"{prefix}deleted")
+    other_filter = {"document": f"{prefix}created", "client": "globex"}
+    change_by_filter(cluster, "/v1/delete", None, filter=other_filter, confirm=True)
+    errors = cluster.client.send_request(*request).expect_json()["errors"]
+    check_document(cluster, f"{prefix}deleted", [])
+    check_document(cluster, f"{prefix}created", NEW_CLAUSES, client="acme")
+    assert [error["status"] for error in errors] == ([] if is_group_begun else [409])
+
+
+@pytest.mark.parametrize("is_group_begun", [True, False])
+def test_repetition_keeps_a_later_delete_by_a_request_that_began_earlier(cluster, is_group_begun):
+    def make_delete_lines(prefix):
+        lines = [{"id": f"{prefix}lease", "delete": True}]
+        return lines if is_group_begun else [*make_filler_lines(prefix), *lines]
+
+    prefix, delete_request = interrupt_request(cluster, make_delete_lines, ["lease"])
+    amendment = make_document(f"{prefix}lease", NEW_CLAUSES)
+    _, request = interrupt_request(cluster, lambda other: [*make_filler_lines(other), amendment], ["unused"])
+    assert cluster.client.send_request(*delete_request).expect_json()["errors"] == []
+    errors = cluster.client.send_request(*request).expect_json()["errors"]
+    check_document(cluster, f"{prefix}lease", [])
+    assert [error["status"] for error in errors] == [409]
+
+
+def test_own_deletes_are_no_later_writes_after_their_eviction(cluster):
+    def make_lines(prefix):
+        # Each group lists the delete again, and a row of that list has 8 entries.
+        deletes = [{"id": f"{prefix}lease", "delete": True}] * (12 * GROUP_LINE_COUNT)
+        return [*deletes, *make_filler_lines(prefix), make_document(f"{prefix}lease", NEW_CLAUSES)]
+
+    prefix, request = interrupt_request(cluster, make_lines, ["lease"])
+    assert cluster.client.send_request(*request).expect_json()["errors"] == []
+    check_document(cluster, f"{prefix}lease", NEW_CLAUSES)
+
+
 @pytest.mark.parametrize(("office", "expected_errors"), [("paris", [(2, 409)]), ("rome", [])])
 def test_repetition_keeps_a_later_put_that_omits_the_field_of_a_wall(start_cluster, office, expected_errors):
     processes = start_cluster(shards=2)

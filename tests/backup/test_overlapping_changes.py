@@ -117,6 +117,27 @@ def test_document_that_moves_between_the_listings_of_two_shards_is_saved(start_c
     assert len(moves) == move_count
 
 
+def test_deletes_of_passages_that_no_amendment_has_written_need_no_further_listing(start_cluster, tmp_path):
+    source = start_cluster(shards=1)
+    write_documents(source, make_document("lease", make_clauses(2)))
+    listings = []
+
+    def select_url(path):
+        is_listing = path.startswith("/v1/export/ids") and str(2**63 - 1) in path
+        if is_listing:
+            listings.append(path)
+        if len(listings) < 10:
+            source.client.put_passage("note#0", "Note.")
+            source.client.delete_passage("note#0")
+            write_documents(source, make_document("draft", ["Draft."]), make_document("lease", ["Amended."]))
+            source.client.send_request("POST", "/v1/delete", {"filter": {"document": "draft"}}).expect_json()
+        return source.urls[0]
+
+    with run_http_proxy(select_url) as url:
+        run_driftless("backup", tmp_path, "--url", url)
+    assert len(listings) == 2
+
+
 @pytest.mark.parametrize("is_amended_again", [False, True])
 def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path, is_amended_again):
     source, target = start_cluster(shards=2), start_cluster(shards=2)

@@ -106,7 +106,8 @@ Status add_moving_documents(const ExportClient& client, const PassageExport& exp
   }
   return make_error(
       ErrorCode::kUnavailable,
-      "passages ID#0 were written and deleted during each of {} listings, so a document may be missing",
+      "documents were amended and then lost their passage ID#0 during each of {} listings, so one may be "
+      "missing",
       kMaxListingRoundCount);
 }
 

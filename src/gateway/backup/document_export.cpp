@@ -149,11 +149,27 @@ std::vector<uint64_t> list_passage_indexes(const VersionsByShard& document) {
   return indexes;
 }
 
-// The row's other fields refer to records that a backup lacks. A restored row is incomplete in any case.
+proto::FilterMark make_exported_mark(proto::FilterMark mark) {
+  mark.clear_shards();
+  mark.clear_last_versions();
+  mark.set_ignores_versions(true);
+  return mark;
+}
+
+// The row's other fields refer to versions and records that a backup lacks. A restored row of a write is
+// therefore incomplete until the next write, and one of a change by filter while the passages show it.
 proto::UnfinishedDocument make_exported_row(const proto::UnfinishedDocument& document) {
   proto::UnfinishedDocument row;
   row.set_id_digest(document.id_digest());
-  row.set_change_id(document.id_digest());
+  if (!document.change_id().empty()) {
+    row.set_change_id(document.id_digest());
+  }
+  if (document.has_delete_mark()) {
+    *row.mutable_delete_mark() = make_exported_mark(document.delete_mark());
+  }
+  if (document.has_update_mark()) {
+    *row.mutable_update_mark() = make_exported_mark(document.update_mark());
+  }
   return row;
 }
 

@@ -110,7 +110,7 @@ Task<Result<DocumentSelection>> select_finished_passages(const GatewayContext& c
     co_return make_error(
         ErrorCode::kConflict,
         "the document \"{}\" may be incomplete or a mixture of two versions, because its last "
-        "write has failed: write or delete it again",
+        "change has failed: repeat that request, or write or delete it again",
         range.document_id);
   }
   co_return is_unfinished.map([&](bool) { return std::move(*selection); });

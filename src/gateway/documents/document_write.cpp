@@ -34,7 +34,7 @@ struct RequestState {
   DocumentRules rules;
   std::string change_id;  // Empty without an idempotency key.
   size_t group_count = 0;
-  RequestHistory history{context};
+  RequestHistory history{context, change_id};
   ChangeAudit documents{request, "documents"};
   ChangeAudit deletions{request, "deleted_ids"};
   BulkResult result;  // Its errors are in no order yet.
@@ -181,7 +181,7 @@ class GroupWrite {
     std::optional<proto::ReplacedFields> replaced_fields;
     proto::ChangeStateUpdate update = co_await run_work(&context_.workers, [&] {
       replaced_fields = list_replaced_fields(changes_);
-      return make_initial_update(*incomplete, stored.position);
+      return make_initial_update(*incomplete);
     });
     if (update.unfinished_documents().empty()) {
       co_return Status();
@@ -223,7 +223,13 @@ class GroupWrite {
     }
     results_ = co_await run_work(
         &context_.workers, [&] { return repetition.continue_lines(changes_, trial_results, state_.rules); });
-    co_return Status();
+    // Other requests may have begun since the first attempt has listed them.
+    proto::ChangeStateUpdate update;
+    state_.history.add_deletes(ids_, changes_, update);
+    if (update.changed_id_digests().empty()) {
+      co_return Status();
+    }
+    co_return co_await lock_.commit_state(state_.request, std::move(update));
   }
 
   Status add_stored_passage(const proto::DocumentPassage& passage, const std::string& metadata) {
@@ -233,12 +239,9 @@ class GroupWrite {
     return {};
   }
 
-  proto::ChangeStateUpdate make_initial_update(const UnfinishedDocuments& incomplete,
-                                               LogPosition position) const {
+  proto::ChangeStateUpdate make_initial_update(const UnfinishedDocuments& incomplete) const {
     proto::ChangeStateUpdate update = make_record_update(/*is_finished=*/false);
-    // With the request's start as their position, its deletes are no later writes for its other groups.
-    const std::optional<proto::RequestStart>& start = state_.history.get_start();
-    update.set_change_position(start ? start->position() : to_underlying(position));
+    state_.history.add_deletes(ids_, changes_, update);
     for (size_t index = 0; index < changes_.size(); ++index) {
       const DocumentChange& change = changes_[index];
       if (change.line == nullptr) {
@@ -248,9 +251,6 @@ class GroupWrite {
       document.set_lock_owner(lock_.get_owner());
       document.set_was_incomplete(incomplete.contains(ids_[index]));
       describe_change(change, document);
-      if (change.line->texts.empty()) {
-        update.add_changed_id_digests(document.id_digest());
-      }
     }
     return update;
   }
@@ -380,6 +380,8 @@ class GroupWrite {
       // apply_document_line has checked the metadata against the mandatory filter.
       proto::Mutation& mutation = add_bulk_line(plan, planned_count, std::move(line));
       require_stored_version(passage, *mutation.mutable_condition());
+      mutation.set_amends_document(phase == Phase::kPut && passage.passage_index == 0 &&
+                                   !changes_[passage.document_index].stored_versions.empty());
     }
     identify_batches(plan, state_.request.caller.mandatory_filter);
     return plan;

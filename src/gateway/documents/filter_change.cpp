@@ -103,7 +103,7 @@ Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<
       status = co_await work();
     }
     if (status) {
-      finish_attempt(lock);
+      status = co_await finish_attempt(lock);
     } else if (is_refusal(status.error().code) && !is_continued()) {
       // The client learns that nothing has happened, so the writes before its next attempt are earlier ones.
       record_.Clear();
@@ -173,12 +173,35 @@ bool FilterChange::is_refusal(ErrorCode code) const {
                                   code == ErrorCode::kConflict);
 }
 
-void FilterChange::finish_attempt(DocumentLock& lock) {
-  record_.set_is_ambiguous(record_.is_ambiguous() || has_left_match_);
-  record_.set_is_finished(true);
-  record_.clear_last_versions();
-  record_.set_passage_count(earlier_count_ + changes_.get_passage_count());
-  lock.set_final_state(make_state_update());
+Task<Status> FilterChange::finish_attempt(DocumentLock& lock) {
+  const auto marks = co_await read_remaining_marks();
+  co_return marks.map([&](const std::vector<proto::UnfinishedDocument>& rows) {
+    record_.set_is_ambiguous(record_.is_ambiguous() || has_left_match_);
+    record_.set_is_finished(true);
+    record_.clear_last_versions();
+    record_.set_passage_count(earlier_count_ + changes_.get_passage_count());
+    proto::ChangeStateUpdate update = make_state_update();
+    update.mutable_finished_documents()->Add(rows.begin(), rows.end());
+    lock.set_final_state(std::move(update));
+  });
+}
+
+// A completed repetition has not visited the documents in which the earlier attempts had left no match.
+Task<Result<std::vector<proto::UnfinishedDocument>>> FilterChange::read_remaining_marks() const {
+  std::vector<proto::UnfinishedDocument> rows;
+  if (!is_continued() || record_.is_ambiguous() || has_left_match_) {
+    co_return rows;
+  }
+  proto::ChangeStateRequest request;
+  request.set_includes_all_unfinished_documents(true);
+  const Result<proto::ChangeState> state =
+      co_await read_change_state(context_, kLockShard, std::move(request));
+  co_return state.map([&](const proto::ChangeState& found) {
+    std::ranges::copy_if(
+        found.unfinished_documents(), std::back_inserter(rows),
+        [this](const proto::UnfinishedDocument& row) { return row.filter_change_id() == change_id_; });
+    return std::move(rows);
+  });
 }
 
 proto::ChangeStateUpdate FilterChange::make_state_update() const {

@@ -35,6 +35,7 @@ class FilterChange {
 
   // The other functions are for work.
   const ApiRequest& get_request() const { return request_; }
+  const std::string& get_change_id() const { return change_id_; }
   const std::optional<proto::ReplacedFields>& get_replaced_fields() const { return replaced_fields_; }
   // Makes the lock table record that this change held lock, if it is an update. Call it before run_locked.
   void register_update(DocumentLock& lock) const;
@@ -54,7 +55,8 @@ class FilterChange {
   Task<Status> cancel_change(DocumentLock& lock);
   Task<Status> detect_later_changes();
   bool is_refusal(ErrorCode code) const;
-  void finish_attempt(DocumentLock& lock);
+  Task<Status> finish_attempt(DocumentLock& lock);
+  Task<Result<std::vector<proto::UnfinishedDocument>>> read_remaining_marks() const;
   proto::ChangeStateUpdate make_state_update() const;
 
   const GatewayContext& context_;

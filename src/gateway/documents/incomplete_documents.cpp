@@ -3,8 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/passages/document_id.h"
-#include "gateway/selection/document_selection.h"
-#include "gateway/selection/shard_selection.h"
+#include "gateway/documents/filter_marks.h"
 #include "replication/deduplication.h"
 #include "replication/number_ranges.h"
 
@@ -48,13 +47,13 @@ void add_partly_written(std::span<const DocumentRow* const> rows, std::span<cons
 Task<Result<UnfinishedDocuments>> select_incomplete_documents(const GatewayContext& context,
                                                               UnfinishedDocuments documents) {
   std::map<std::string, std::vector<const DocumentRow*>> rows_by_change_id;
-  std::vector<std::string> deleted_ids;
+  std::vector<std::string> marked_ids;
   for (const DocumentRow& row : documents) {
     if (!row.second.change_id().empty()) {
       rows_by_change_id[row.second.change_id()].push_back(&row);
     }
-    if (!row.second.deleted_indexes().empty()) {
-      deleted_ids.push_back(row.first);
+    if (row.second.has_delete_mark() || row.second.has_update_mark()) {
+      marked_ids.push_back(row.first);
     }
   }
   UnfinishedDocuments incomplete;
@@ -68,11 +67,13 @@ Task<Result<UnfinishedDocuments>> select_incomplete_documents(const GatewayConte
       return Status();
     });
   }
-  const Result<StoredIndexes> stored = co_await read_stored_indexes(context, deleted_ids);
-  co_return stored.map([&](const StoredIndexes& indexes_by_id) {
-    for (const auto& [id, indexes] : indexes_by_id) {
-      if (is_partly_deleted(documents.at(id), indexes)) {
-        incomplete.emplace(id, documents.at(id));
+  const Result<StoredDocuments> stored = co_await StoredDocuments::read(context, marked_ids);
+  co_return stored.map([&](const StoredDocuments& passages) {
+    for (const std::string& id : marked_ids) {
+      const proto::UnfinishedDocument& document = documents.at(id);
+      if (passages.is_partly_deleted(id, document.delete_mark()) ||
+          passages.is_partly_updated(id, document.update_mark())) {
+        incomplete.emplace(id, document);
       }
     }
     return std::move(incomplete);
@@ -87,36 +88,6 @@ Task<Result<UnfinishedDocuments>> read_incomplete_documents(const GatewayContext
     co_return tl::unexpected(state.error());
   }
   co_return co_await select_incomplete_documents(context, std::move(state->unfinished_documents));
-}
-
-Task<Result<StoredIndexes>> read_stored_indexes(const GatewayContext& context,
-                                                std::span<const std::string> document_ids) {
-  StoredIndexes stored;
-  if (document_ids.empty()) {
-    co_return stored;
-  }
-  const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
-    for (const proto::DocumentPassage& passage : page.passages()) {
-      stored[document_ids[passage.document_index()]].push_back(passage.passage_index());
-    }
-    return make_ready_task(Status());
-  };
-  const ShardVisitor read_shard = [&](ShardId shard) {
-    return visit_document_passages(context, shard, document_ids, add_page);
-  };
-  const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, read_shard);
-  co_return status.map([&] {
-    for (const std::string& id : document_ids) {
-      std::ranges::sort(stored[id]);
-    }
-    return std::move(stored);
-  });
-}
-
-bool is_partly_deleted(const proto::UnfinishedDocument& document, std::span<const uint64_t> stored_indexes) {
-  return is_partly_applied(document.deleted_indexes(), [&](uint64_t index) {
-    return !std::ranges::binary_search(stored_indexes, index);
-  });
 }
 
 }  // namespace driftless

@@ -9,19 +9,10 @@
 
 namespace driftless {
 
-// Returns the rows of the documents of which a write or a delete by filter has done only a part.
+// Returns the rows of the documents of which a write, an update or a delete by filter has done only a part.
 Task<Result<UnfinishedDocuments>> select_incomplete_documents(const GatewayContext& context,
                                                               UnfinishedDocuments documents);
 Task<Result<UnfinishedDocuments>> read_incomplete_documents(const GatewayContext& context,
                                                             std::span<const std::string> document_ids);
-
-using StoredIndexes = std::map<std::string, std::vector<uint64_t>, std::less<>>;  // By ID. Each is ascending.
-
-// Has an element for each of document_ids, which are distinct.
-Task<Result<StoredIndexes>> read_stored_indexes(const GatewayContext& context,
-                                                std::span<const std::string> document_ids);
-
-// Whether some of document.deleted_indexes are in stored_indexes, and others are not.
-bool is_partly_deleted(const proto::UnfinishedDocument& document, std::span<const uint64_t> stored_indexes);
 
 }  // namespace driftless

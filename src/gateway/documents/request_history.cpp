@@ -24,6 +24,19 @@ bool may_have_later_delete(std::string_view document_id, const DocumentChange& c
 
 }  // namespace
 
+RequestHistory::RequestHistory(const GatewayContext& context, std::string_view change_id)
+    : context_(context), request_hash_(change_id.empty() ? 0 : hash_identifier(change_id)) {}
+
+void RequestHistory::add_deletes(std::span<const std::string> ids, std::span<const DocumentChange> changes,
+                                 proto::ChangeStateUpdate& update) const {
+  update.set_request_hash(request_hash_);
+  for (size_t index = 0; index < changes.size(); ++index) {
+    if (changes[index].line != nullptr && changes[index].line->texts.empty()) {
+      update.add_changed_id_digests(compute_id_digest(ids[index]));
+    }
+  }
+}
+
 void RequestHistory::begin_request(std::span<const Version> last_versions, LogPosition lock_shard_position) {
   proto::RequestStart& start = start_.emplace();
   start.mutable_last_versions()->Add(last_versions.begin(), last_versions.end());
@@ -60,6 +73,7 @@ Task<Status> RequestHistory::mark_later_writes(std::span<const DocumentLine> lin
   const proto::RequestStart& start = *start_;
   proto::ChangeStateRequest request;
   request.set_changed_after_position(start.position());
+  request.set_ignored_request_hash(request_hash_);
   for (const std::string& id : ids) {
     request.add_id_digests(compute_id_digest(id));
   }

@@ -12,7 +12,12 @@ namespace driftless {
 // For one attempt. The context must have a topology.
 class RequestHistory {
  public:
-  explicit RequestHistory(const GatewayContext& context) : context_(context) {}
+  // change_id is that of the whole request.
+  RequestHistory(const GatewayContext& context, std::string_view change_id);
+
+  // Lists the documents that are about to be deleted, as later writes for all requests but this one.
+  void add_deletes(std::span<const std::string> ids, std::span<const DocumentChange> changes,
+                   proto::ChangeStateUpdate& update) const;
 
   // Unset until a group has begun, or has found the record of an earlier attempt.
   const std::optional<proto::RequestStart>& get_start() const { return start_; }
@@ -32,6 +37,7 @@ class RequestHistory {
                      const proto::RequestStart& start) const;
 
   const GatewayContext& context_;
+  const uint64_t request_hash_;
   std::optional<proto::RequestStart> start_;
   bool is_repeated_ = false;
   // The first version of each range that the request has written, by its shard index and last version.

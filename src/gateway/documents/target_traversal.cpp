@@ -178,7 +178,7 @@ class TargetTraversal {
       unfinished_ = nullptr;
     }
     if (status) {
-      status = co_await unfinished.finish_deleted_documents();
+      status = co_await unfinished.finish_documents();
     }
     co_return status;
   }
@@ -186,8 +186,12 @@ class TargetTraversal {
   Task<Status> visit_named_group(std::span<const std::string> document_ids, DocumentLock* lock) {
     const TargetFilter& filter = targets_.get_filter();
     PassagesByShard passages(shard_count_);
+    std::vector<bool> is_stored(document_ids.size());
     const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
       const DocumentPageVisitor add_matches = [&](const proto::DocumentResponse& page) -> Task<Status> {
+        for (const proto::DocumentPassage& passage : page.passages()) {
+          is_stored[passage.document_index()] = true;
+        }
         std::vector<proto::SelectedPassage> matches = co_await run_sized_work(
             context_, page.ByteSizeLong(), [&] { return select_matches(page, document_ids, filter.parsed); });
         std::ranges::move(matches, std::back_inserter(passages[to_underlying(shard)]));
@@ -198,7 +202,13 @@ class TargetTraversal {
     if (const Status status = co_await visit_shards(context_, kMaxConcurrentReadCount, read_shard); !status) {
       co_return status;
     }
-    co_return co_await visit_passages(passages, filter, lock);
+    std::vector<std::string> absent_ids;
+    for (size_t index = 0; targets_.selects_whole_documents() && index < document_ids.size(); ++index) {
+      if (!is_stored[index]) {
+        absent_ids.push_back(document_ids[index]);
+      }
+    }
+    co_return co_await visit_passages(passages, filter, lock, absent_ids);
   }
 
   // Lists the matches in the documents' range of IDs again. A read by IDs would cost as much as all their
@@ -256,10 +266,10 @@ class TargetTraversal {
   }
 
   // Small batches are sent together, so that a small change takes one round of writes.
-  Task<Status> visit_passages(const PassagesByShard& passages, const TargetFilter& filter,
-                              DocumentLock* lock) {
+  Task<Status> visit_passages(const PassagesByShard& passages, const TargetFilter& filter, DocumentLock* lock,
+                              std::span<const std::string> absent_ids = {}) {
     if (unfinished_ != nullptr) {
-      if (const Status status = co_await unfinished_->record_targets(passages); !status) {
+      if (const Status status = co_await unfinished_->record_targets(passages, absent_ids); !status) {
         co_return status;
       }
     }

@@ -1,44 +1,38 @@
 #include "gateway/documents/unfinished_targets.h"
 
 #include "common/passages/document_id.h"
-#include "replication/number_ranges.h"
 
 namespace driftless {
 namespace {
 
-void record_change(const std::optional<proto::ReplacedFields>& updated_fields,
-                   proto::UnfinishedDocument& document) {
-  if (!updated_fields) {
-    document.set_has_deleted_passages(true);
-    return;
-  }
-  for (const uint64_t hash : updated_fields->hashes()) {
-    if (std::ranges::count(document.updated_field_hashes(), hash) == 0) {
-      document.add_updated_field_hashes(hash);
-    }
-  }
-}
+// By passage index.
+using DocumentTargets = std::map<uint64_t, std::pair<ShardId, Version>>;
 
-StoredIndexes group_by_document(std::span<const std::vector<proto::SelectedPassage>> targets_by_shard) {
-  StoredIndexes indexes_by_id;
-  for (const std::vector<proto::SelectedPassage>& targets : targets_by_shard) {
-    for (const proto::SelectedPassage& target : targets) {
+std::map<std::string, DocumentTargets> group_by_document(
+    std::span<const std::vector<proto::SelectedPassage>> targets_by_shard) {
+  std::map<std::string, DocumentTargets> targets_by_id;
+  for (uint32_t shard = 0; shard < targets_by_shard.size(); ++shard) {
+    for (const proto::SelectedPassage& target : targets_by_shard[shard]) {
       if (const std::optional<PassageLocation> location = parse_passage_id(target.id())) {
-        indexes_by_id[std::string(location->document_id)].push_back(location->index);
+        targets_by_id[std::string(location->document_id)][location->index] = {ShardId{shard},
+                                                                              target.version()};
       }
     }
   }
-  for (auto& [id, indexes] : indexes_by_id) {
-    std::ranges::sort(indexes);
-  }
-  return indexes_by_id;
+  return targets_by_id;
 }
 
-// Keeps the indexes of an earlier delete only if it has done a part of them.
-void prune_deleted_indexes(proto::UnfinishedDocument& document, std::span<const uint64_t> stored_indexes) {
-  if (!is_partly_deleted(document, stored_indexes)) {
-    document.clear_deleted_indexes();
+void add_field_hashes(const proto::ReplacedFields& fields,
+                      google::protobuf::RepeatedField<uint64_t>& hashes) {
+  for (const uint64_t hash : fields.hashes()) {
+    if (std::ranges::count(hashes, hash) == 0) {
+      hashes.Add(hash);
+    }
   }
+}
+
+bool has_unfinished_change(const proto::UnfinishedDocument& document) {
+  return !document.change_id().empty() || document.has_delete_mark() || document.has_update_mark();
 }
 
 }  // namespace
@@ -50,34 +44,30 @@ Task<Status> UnfinishedTargets::read_documents(std::span<const std::string> docu
     co_return tl::unexpected(state.error());
   }
   state_ = std::move(*state);
-  const Result<StoredIndexes> stored = co_await read_unfinished_indexes(document_ids);
-  co_return stored.map([this](const StoredIndexes& indexes_by_id) {
-    for (const auto& [id, indexes] : indexes_by_id) {
-      prune_deleted_indexes(state_.unfinished_documents.at(id), indexes);
-    }
-  });
+  co_return co_await prune_marks(document_ids);
 }
 
 Task<Status> UnfinishedTargets::record_targets(
-    std::span<const std::vector<proto::SelectedPassage>> targets_by_shard) {
+    std::span<const std::vector<proto::SelectedPassage>> targets_by_shard,
+    std::span<const std::string> absent_ids) {
+  std::map<std::string, DocumentTargets> targets_by_id = group_by_document(targets_by_shard);
+  for (size_t index = 0; is_delete() && index < absent_ids.size(); ++index) {
+    targets_by_id.try_emplace(absent_ids[index]);
+  }
   proto::ChangeStateUpdate update;
-  update.set_change_position(to_underlying(state_.position));
-  for (const auto& [id, indexes] : group_by_document(targets_by_shard)) {
+  for (const auto& [id, targets] : targets_by_id) {
     changed_ids_.push_back(id);
     update.add_changed_id_digests(compute_id_digest(id));
-    const auto found = state_.unfinished_documents.find(id);
-    const bool has_row = found != state_.unfinished_documents.end();
-    if (!has_row && !is_delete()) {
-      continue;
+    proto::UnfinishedDocument& row = state_.unfinished_documents[id];
+    row.set_id_digest(compute_id_digest(id));
+    record_change(row);
+    proto::UnfinishedDocument& document = *update.add_unfinished_documents() = row;
+    proto::FilterMark& mark = is_delete() ? *document.mutable_delete_mark() : *document.mutable_update_mark();
+    for (const auto& [index, target] : targets) {
+      add_mark_target(mark, index, target.first, target.second);
     }
-    proto::UnfinishedDocument& document = *update.add_unfinished_documents();
-    if (has_row) {
-      record_change(change_.get_replaced_fields(), found->second);
-      document = found->second;
-    }
-    document.set_id_digest(compute_id_digest(id));
-    for (size_t index = 0; is_delete() && index < indexes.size(); ++index) {
-      add_number(*document.mutable_deleted_indexes(), indexes[index]);
+    if (const std::optional<proto::ReplacedFields>& fields = change_.get_replaced_fields()) {
+      add_field_hashes(*fields, *mark.mutable_field_hashes());
     }
   }
   if (update.changed_id_digests().empty()) {
@@ -86,34 +76,63 @@ Task<Status> UnfinishedTargets::record_targets(
   co_return co_await lock_.commit_state(change_.get_request(), std::move(update));
 }
 
-Task<Status> UnfinishedTargets::finish_deleted_documents() {
-  if (changed_ids_.empty() || !is_delete()) {
+Task<Status> UnfinishedTargets::finish_documents() {
+  if (changed_ids_.empty()) {
     co_return Status();
   }
-  const Result<StoredIndexes> stored = co_await read_unfinished_indexes(changed_ids_);
-  if (!stored) {
-    co_return tl::unexpected(stored.error());
+  if (const Status status = co_await prune_marks(changed_ids_); !status) {
+    co_return status;
   }
   proto::ChangeStateUpdate update;
   for (const std::string& id : changed_ids_) {
-    proto::UnfinishedDocument& document = state_.unfinished_documents[id];
-    document.set_id_digest(compute_id_digest(id));
-    const auto found = stored->find(id);
-    const auto indexes = found == stored->end() ? std::span<const uint64_t>() : found->second;
-    prune_deleted_indexes(document, indexes);
-    const bool is_finished =
-        indexes.empty() || (document.change_id().empty() && document.deleted_indexes().empty());
+    const proto::UnfinishedDocument& document = state_.unfinished_documents.at(id);
+    const bool is_finished = emptied_ids_.contains(id) || !has_unfinished_change(document);
     *(is_finished ? update.add_finished_documents() : update.add_unfinished_documents()) = document;
   }
   co_return co_await lock_.commit_state(change_.get_request(), std::move(update));
 }
 
-Task<Result<StoredIndexes>> UnfinishedTargets::read_unfinished_indexes(
-    std::span<const std::string> document_ids) const {
+Task<Status> UnfinishedTargets::prune_marks(std::span<const std::string> document_ids) {
   std::vector<std::string> ids;
-  std::ranges::copy_if(document_ids, std::back_inserter(ids),
-                       [this](const std::string& id) { return state_.unfinished_documents.contains(id); });
-  co_return co_await read_stored_indexes(context_, ids);
+  std::ranges::copy_if(document_ids, std::back_inserter(ids), [this](const std::string& id) {
+    const auto found = state_.unfinished_documents.find(id);
+    return found != state_.unfinished_documents.end() && has_unfinished_change(found->second);
+  });
+  const Result<StoredDocuments> stored = co_await StoredDocuments::read(context_, ids);
+  co_return stored.map([&](const StoredDocuments& passages) {
+    emptied_ids_.clear();
+    for (const std::string& id : ids) {
+      proto::UnfinishedDocument& document = state_.unfinished_documents.at(id);
+      if (!passages.is_partly_deleted(id, document.delete_mark())) {
+        document.clear_delete_mark();
+      }
+      if (!passages.is_partly_updated(id, document.update_mark())) {
+        document.clear_update_mark();
+      }
+      if (!passages.has_passages(id)) {
+        emptied_ids_.insert(id);
+      }
+    }
+  });
+}
+
+void UnfinishedTargets::record_change(proto::UnfinishedDocument& document) const {
+  if (!has_unfinished_change(document)) {
+    document.set_filter_change_id(change_.get_change_id());
+  } else if (document.filter_change_id() != change_.get_change_id()) {
+    document.clear_filter_change_id();
+  }
+  if (is_delete()) {
+    document.set_has_deleted_passages(true);
+    return;
+  }
+  add_field_hashes(*change_.get_replaced_fields(), *document.mutable_updated_field_hashes());
+  if (document.has_delete_mark()) {
+    document.mutable_delete_mark()->set_ignores_versions(true);
+  }
+  if (document.has_update_mark()) {
+    document.mutable_update_mark()->set_ignores_versions(true);
+  }
 }
 
 }  // namespace driftless

@@ -1,10 +1,12 @@
 // Records on the lock shard which documents an update or a delete by filter changes, so that the repetition
-// of a failed document write does not undo that. A delete also marks its documents as unfinished while it
-// runs, so that a read does not present what remains of one as the whole.
+// of a failed document write does not undo that. It also marks its documents as unfinished while it
+// runs, so that a read does not present a partly changed one as a whole version.
 #pragma once
 
+#include <set>
+
 #include "gateway/documents/filter_change.h"
-#include "gateway/documents/incomplete_documents.h"
+#include "gateway/documents/filter_marks.h"
 #include "proto/selection.pb.h"
 
 namespace driftless {
@@ -17,21 +19,25 @@ class UnfinishedTargets {
 
   // Call it first.
   Task<Status> read_documents(std::span<const std::string> document_ids);
-  // Call it before the targets are changed, with all targets of each document at once.
-  Task<Status> record_targets(std::span<const std::vector<proto::SelectedPassage>> targets_by_shard);
-  // Call it last. Removes the marks of this delete, and all marks of a document without passages.
-  Task<Status> finish_deleted_documents();
+  // Call it before the targets are changed, with all targets of each document at once. A delete counts for
+  // absent_ids too, although those documents have no passage.
+  Task<Status> record_targets(std::span<const std::vector<proto::SelectedPassage>> targets_by_shard,
+                              std::span<const std::string> absent_ids);
+  // Call it last. Removes the marks of this change, and all marks of a document without passages.
+  Task<Status> finish_documents();
 
  private:
   bool is_delete() const { return !change_.get_replaced_fields(); }
-  // Returns the passage indexes of those of document_ids that had a row before this change.
-  Task<Result<StoredIndexes>> read_unfinished_indexes(std::span<const std::string> document_ids) const;
+  // Removes the marks of the earlier changes that are not partly applied. Sets emptied_ids_.
+  Task<Status> prune_marks(std::span<const std::string> document_ids);
+  void record_change(proto::UnfinishedDocument& document) const;
 
   const GatewayContext& context_;
   const FilterChange& change_;
   DocumentLock& lock_;
-  LockShardState state_;  // Its rows lack the deleted_indexes of this change.
+  LockShardState state_;  // Its rows lack the marks of this change.
   std::vector<std::string> changed_ids_;
+  std::set<std::string> emptied_ids_;  // Of the rows whose documents have no passage.
 };
 
 }  // namespace driftless

@@ -29,6 +29,16 @@ std::vector<std::string> extract_document_ids(const json::value& filter) {
   return {};
 }
 
+size_t count_conditions(const json::value& filter) {
+  size_t count = 0;
+  for (const json::value& object : view_elements(filter)) {
+    for (const json::key_value_pair& condition : object.as_object()) {
+      count += is_json_object(condition.value()) ? condition.value().get_object().size() : 1;
+    }
+  }
+  return count;
+}
+
 void add_skip_operators(json::value& filter) {
   for (json::value& object : filter.is_array() ? std::span(filter.get_array()) : std::span(&filter, 1)) {
     for (json::key_value_pair& condition : object.as_object()) {
@@ -58,6 +68,7 @@ Result<WriteTargets> WriteTargets::create(const GatewayContext& context, const s
   Result<json::value> requested = parse_json(requested_filter.empty() ? "{}" : requested_filter);
   DRIFTLESS_RETURN_IF_ERROR(requested);
   targets.document_ids_ = extract_document_ids(*requested);
+  targets.selects_whole_documents_ = !targets.document_ids_.empty() && count_conditions(*requested) == 1;
   targets.listing_filter_ = targets.filter_.text;
   if (targets.can_be_undecided()) {
     add_skip_operators(*requested);

@@ -25,6 +25,8 @@ class WriteTargets {
   const TargetFilter& get_filter() const { return filter_; }
   // The IDs that the filter requires `document` to equal, if any, in ascending order.
   std::span<const std::string> get_document_ids() const { return document_ids_; }
+  // Whether the requested filter has no other condition than those IDs.
+  bool selects_whole_documents() const { return selects_whole_documents_; }
   // Has the matches of get_filter(), but does not fail on an undecided value, which the change itself may
   // write.
   const std::string& get_listing_filter() const { return listing_filter_; }
@@ -38,6 +40,7 @@ class WriteTargets {
   const GatewayContext& context_;
   TargetFilter filter_;
   std::vector<std::string> document_ids_;
+  bool selects_whole_documents_ = false;
   std::string listing_filter_;
 };
 

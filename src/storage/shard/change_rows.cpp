@@ -3,8 +3,8 @@
 #include <map>
 
 #include "replication/number_ranges.h"
-#include "replication/recent_deletes.h"
 #include "replication/write_condition.h"
+#include "storage/shard/changed_documents.h"
 #include "storage/tables/row_cursor.h"
 
 namespace driftless {
@@ -13,7 +13,6 @@ namespace {
 // The lock shard lists the changed documents in 65,536 rows, by a prefix of their digests. A row rarely
 // evicts one before about 100,000 others have been added to all of them.
 constexpr size_t kChangedDocumentsPrefixBytes = 2;
-constexpr int kMaxChangedDocumentsPerRow = 8;
 
 Key make_changed_documents_key(ShardId shard, std::string_view id_digest) {
   return Key(shard, StateRow::kChangedDocuments).append(id_digest.substr(0, kChangedDocumentsPrefixBytes));
@@ -47,7 +46,7 @@ Status read_request_result(const Tables& tables, ShardId shard, std::string_view
 }
 
 Status add_changed_documents(const Tables& tables, ShardId shard, const proto::ChangeStateUpdate& update,
-                             RowBatch& batch) {
+                             LogPosition position, RowBatch& batch) {
   // A read does not see the batch, so each row is read and written once.
   std::map<std::string_view, std::vector<std::string_view>> digests_by_prefix;
   for (const std::string_view id_digest : update.changed_id_digests()) {
@@ -55,11 +54,11 @@ Status add_changed_documents(const Tables& tables, ShardId shard, const proto::C
   }
   for (const auto& [prefix, id_digests] : digests_by_prefix) {
     const Key key = make_changed_documents_key(shard, prefix);
-    proto::RecentDeletes row;
+    proto::ChangedDocuments row;
     DRIFTLESS_RETURN_IF_ERROR(
-        read_state_row<proto::RecentDeletes>(tables, key, nullptr, [&] { return &row; }));
+        read_state_row<proto::ChangedDocuments>(tables, key, nullptr, [&] { return &row; }));
     for (const std::string_view id_digest : id_digests) {
-      add_recent_delete(row, id_digest, update.change_position(), kMaxChangedDocumentsPerRow);
+      add_document_change(row, id_digest, position, update.request_hash());
     }
     batch.put(Table::kState, key, row.SerializeAsString());
   }
@@ -90,10 +89,11 @@ Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
         tables, Key(shard, StateRow::kUnfinishedDocument).append(id_digest), snapshot,
         [&] { return state.add_unfinished_documents(); }));
     if (request.changed_after_position() != 0) {
-      proto::RecentDeletes row;
-      DRIFTLESS_RETURN_IF_ERROR(read_state_row<proto::RecentDeletes>(
+      proto::ChangedDocuments row;
+      DRIFTLESS_RETURN_IF_ERROR(read_state_row<proto::ChangedDocuments>(
           tables, make_changed_documents_key(shard, id_digest), snapshot, [&] { return &row; }));
-      if (is_possibly_deleted(row, id_digest, request.changed_after_position())) {
+      if (is_possibly_changed(row, id_digest, LogPosition{request.changed_after_position()},
+                              request.ignored_request_hash())) {
         state.add_changed_id_digests(id_digest);
       }
     }
@@ -120,11 +120,12 @@ Status apply_state_update(const Tables& tables, ShardId shard, const proto::Chan
     proto::UnfinishedDocument stored;
     DRIFTLESS_RETURN_IF_ERROR(
         read_state_row<proto::UnfinishedDocument>(tables, key, nullptr, [&] { return &stored; }));
-    if (stored.change_id() == document.change_id()) {
+    if (stored.change_id() == document.change_id() &&
+        stored.filter_change_id() == document.filter_change_id()) {
       batch.remove(Table::kState, key);
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(add_changed_documents(tables, shard, update, batch));
+  DRIFTLESS_RETURN_IF_ERROR(add_changed_documents(tables, shard, update, position, batch));
   if (update.change_id().empty()) {
     return {};
   }

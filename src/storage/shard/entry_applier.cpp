@@ -65,7 +65,9 @@ void record_delete(proto::DocumentLockTable& table, const proto::WriteBatch& wri
   }
   const bool is_by_filter = write.fencing_token().owner() != 0 && !write.records_id_hashes();
   if (location && location->index == 0 && (write.records_deletes() || is_by_filter)) {
-    table.set_max_deleted_first_version(std::max(table.max_deleted_first_version(), deleted_version));
+    const Version amended_version =
+        std::min(deleted_version, find_max_possible_version(table.recent_amendments(), id));
+    table.set_max_deleted_first_version(std::max(table.max_deleted_first_version(), amended_version));
   }
 }
 
@@ -227,6 +229,8 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     applied_.versions->push_back(state_.last_version());
     if (mutation.is_delete()) {
       record_delete(lock_table, write, mutation.id(), current ? current->version : 0, state_.last_version());
+    } else if (mutation.amends_document()) {
+      add_recent_delete(*lock_table.mutable_recent_amendments(), mutation.id(), state_.last_version());
     }
     if (mutation.is_delete() && !*previous) {
       continue;

@@ -1,0 +1,105 @@
+"""After an interrupted update or delete by filter, only a document that it has changed in part is unreadable."""
+
+import contextlib
+import http.client
+import json
+import uuid
+from types import SimpleNamespace
+from urllib.parse import urlsplit
+
+import pytest
+from support.documents import check_document, make_clauses, make_document, write_documents
+from support.waiting import wait_until
+
+UPDATE_FIELDS = {"set": {"client": "acme"}}
+
+
+def interrupt_change(cluster, path, **fields):
+    """The change finishes one document of its group, changes a part of the next, and does not reach the last."""
+
+    def try_interruption():
+        prefix = uuid.uuid4().hex
+        ids = {name: f"{prefix}-{index}" for index, name in enumerate(["finished", "partial", "unreached"])}
+        lines = [
+            make_document(document_id, make_clauses(3000 if name == "partial" else 4), client=prefix)
+            for name, document_id in ids.items()
+        ]
+        write_documents(cluster, *lines)
+        body = json.dumps({"filter": {"client": prefix}, **fields}).encode()
+        request = ("POST", path, body, {"Idempotency-Key": prefix})
+
+        def count_remaining(name):
+            return cluster.client.count_passages({"document": ids[name], "client": prefix})
+
+        with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+            connection.request(*request)
+            wait_until(lambda: not count_remaining("finished"), "the change has begun", interval_s=0)
+        # A refused line waits for the group's lock.
+        assert write_documents(cluster, make_document(ids["partial"], ["Text."], document="other"))["errors"]
+        if count_remaining("unreached") == 4 and count_remaining("partial") > 1:
+            return SimpleNamespace(**ids, prefix=prefix, request=request)
+        write_documents(cluster, *({"id": document_id, "delete": True} for document_id in ids.values()))
+        return None
+
+    return wait_until(try_interruption, "a change is interrupted")
+
+
+def get_read_status(cluster, document_id):
+    return cluster.client.send_request("GET", f"/v1/document?id={document_id}&limit=1").status
+
+
+def list_marks(cluster):
+    return cluster.client.send_request("GET", "/v1/export/state").expect_json()["unfinished_id_digests"]
+
+
+def update_document(cluster, document_id, **values):
+    body = {"filter": {"document": document_id}, "set": values}
+    cluster.client.send_request("POST", "/v1/update", body).expect_json()
+
+
+@pytest.mark.parametrize(("path", "fields"), [("/v1/delete", {}), ("/v1/update", UPDATE_FIELDS)])
+def test_completed_repetition_leaves_no_mark(start_cluster, path, fields):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, path, **fields)
+    assert len(list_marks(cluster)) == 3
+    cluster.client.send_request(*change.request).expect_json()
+    assert list_marks(cluster) == []
+
+
+def test_later_writes_do_not_look_like_the_remains_of_an_abandoned_delete(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/delete")
+    cluster.client.put_passage(f"{change.finished}#0", "Later.")
+    cluster.client.delete_passage(f"{change.unreached}#1")
+    update_document(cluster, change.partial, state="signed")
+    statuses = [
+        get_read_status(cluster, each) for each in (change.finished, change.partial, change.unreached)
+    ]
+    assert statuses == [200, 503, 200]
+
+
+def test_partly_updated_document_is_unreadable_until_its_passages_agree(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    cluster.client.put_passage(f"{change.finished}#0", "Later.", {"client": "globex"})
+    cluster.client.put_passage(f"{change.unreached}#0", "Later.", {"client": change.prefix})
+    statuses = [
+        get_read_status(cluster, each) for each in (change.finished, change.partial, change.unreached)
+    ]
+    assert statuses == [200, 503, 200]
+    update_document(cluster, change.partial, state="signed")
+    assert get_read_status(cluster, change.partial) == 503
+    update_document(cluster, change.partial, client="acme")
+    assert get_read_status(cluster, change.partial) == 200
+
+
+@pytest.mark.parametrize(("path", "fields"), [("/v1/delete", {}), ("/v1/update", UPDATE_FIELDS)])
+def test_backup_marks_a_partly_changed_document(start_cluster, tmp_path, path, fields):
+    source, target = start_cluster(shards=2), start_cluster(shards=3)
+    change = interrupt_change(source, path, **fields)
+    source.run_command("backup", tmp_path)
+    target.run_command("restore", tmp_path)
+    assert [get_read_status(target, each) for each in (change.partial, change.unreached)] == [503, 200]
+    target.client.send_request(*change.request).expect_json()
+    check_document(target, change.partial, make_clauses(3000) if fields else [], client="acme")
+    assert list_marks(target) == []
