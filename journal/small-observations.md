@@ -17,6 +17,7 @@ The testers' reports end with things that they saw once, without a script. Their
 | Without a controller, a paused replica slows a backup. | Reproduced, and not fixed: 40,000 passages took 54 and 57 s instead of 0.5 s, because a page first waits 5 s for that replica. The backup succeeds, and no speed is promised. |
 | A gateway that is cut from a primary raises no alert. | `DriftlessShardUnwritable` now covers it. `tests/operations/test_write_health.py` checks its metric. |
 | `restore --tls-directory` gets a 401 if an admin key is given too. | Fixed (bug 31.9). |
+| A cluster without keys writes no audit line for its first key. | Reproduced, and no bug: the log is promised for authenticated requests, and such a cluster has none. The controller logs each new key, also of an import. The manual now says so. |
 
 ## Judged from the code
 
@@ -26,6 +27,10 @@ The testers' reports end with things that they saw once, without a script. Their
 | A non-Latin-1 `idempotency_key` raises `UnicodeEncodeError`. | Nothing is sent. |
 | `write_passages` stores a `Document` as one passage. | The call contradicts the type annotation. The text is stored whole. |
 | `load` exits with 0 for an empty JSON Lines file. | It reports 0 lines, which is right for the output of an empty `list`. |
+| No failover happens while all gateways are cut from a primary that reaches its peers and the controller. | The writes fail, which a failure may cause, and `DriftlessShardUnwritable` fires. The failover is promised for a replica that fails, and this one has not. |
+| Writes stop while one node is dead and a second is cut from the active controller only. | A failover needs a controller that reaches a majority of the shard. A standby takes over only when most nodes call it. |
+| With 400 ms of delay on a node's links, puts take 3.3 s, and document writes over 11 s. | No latency is promised on such links, and the node is slow, not stalled. |
+| A restore of etcd forgets later removals and `--lost` declarations. | Commands wait or fail until the operator repeats those, and no answer is wrong. [recovery.md](../docs/recovery.md#restoring-etcd) now says so. |
 
 ## Not tried again
 

@@ -21,13 +21,26 @@ constexpr Duration kStartTimeout = std::chrono::seconds(2);
 constexpr Duration kPeriodicInterval = std::chrono::milliseconds(100);
 constexpr Duration kCommitRecordInterval = std::chrono::milliseconds(500);
 
-// A replica that has caught up with the log may still be loading its model or its vectors.
-bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto::ShardConfiguration& next) {
-  const auto stays_searchable = [&](const proto::ReplicaRoute& replica) {
-    return is_searchable(replica) && find_member(next.members(), replica.node()) != nullptr;
+// A replica that has caught up with the log may still be loading its model or its vectors. Writes wait for
+// the activation of an epoch, so a replica that current has already removed does not count.
+bool removes_last_searchable_replica(const proto::ShardRoute& route, const proto::ShardConfiguration& current,
+                                     const proto::ShardConfiguration& next) {
+  const auto has_searchable_member = [&](const proto::ShardConfiguration& configuration) {
+    return std::ranges::any_of(route.replicas(), [&](const proto::ReplicaRoute& replica) {
+      return is_searchable(replica) && find_member(configuration.members(), replica.node()) != nullptr;
+    });
   };
-  return std::ranges::any_of(route.replicas(), is_searchable) &&
-         std::ranges::none_of(route.replicas(), stays_searchable);
+  return has_searchable_member(current) && !has_searchable_member(next);
+}
+
+// Whether writes wait for a member that next removes. No other epoch would then evict it.
+bool removes_stalled_member(const proto::ShardConfiguration& current, const ReplicaReports& reports,
+                            const proto::ShardConfiguration& next) {
+  const auto primary = reports.find(current.primary());
+  return primary != reports.end() && primary->second.epoch() == current.epoch() &&
+         std::ranges::any_of(primary->second.stalled_nodes(), [&](const std::string& node) {
+           return find_member(next.members(), node) == nullptr;
+         });
 }
 
 void set_blocked_reason(ShardState& shard, std::string reason) {
@@ -177,7 +190,11 @@ bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
       return false;
     }
   }
-  if (plan.configuration && removes_last_searchable_replica(state.route, *plan.configuration)) {
+  // A shard with one replica has no failover, so its move gives up no searchable source.
+  if (plan.configuration &&
+      removes_last_searchable_replica(state.route, configuration, *plan.configuration) &&
+      (model_.cluster.replica_count() == 1 ||
+       !removes_stalled_member(configuration, reports, *plan.configuration))) {
     return false;
   }
   if (plan.configuration) {
