@@ -112,3 +112,16 @@ def test_accepted_model_copy_path_allows_deletion(start_cluster, other_model_pat
     wait_until(
         lambda: len(list(directory.glob("*.model"))) == 1, "the retired model is deleted", timeout_s=10
     )
+
+
+def test_model_copy_replaces_the_target_of_a_link(start_cluster, model_path, other_model_path, tmp_path):
+    cluster = start_cluster(shards=1, controllers=1)
+    (tmp_path / "target.model").write_bytes(model_path.read_bytes())
+    (tmp_path / "link.model").symlink_to("target.model")
+    cluster.kill_processes("controller-0")
+    set_argument(cluster, "controller-0", "--active-model-copy", tmp_path / "link.model")
+    cluster.start_all()
+    cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+    cluster.run_command("erase", "--wait")
+    assert (tmp_path / "link.model").is_symlink()
+    assert (tmp_path / "target.model").read_bytes() == other_model_path.read_bytes()

@@ -31,8 +31,16 @@ Status read_password(const std::filesystem::path& path, std::string& password) {
   return {};
 }
 
-// An erasure waits until the copy has been replaced.
-Status check_model_copy_path(const std::filesystem::path& path) {
+// An erasure waits until the copy has been replaced. Replacing a symbolic link would keep its target's model.
+Status resolve_model_copy_path(std::filesystem::path& path) {
+  if (std::error_code error; is_symlink(path, error)) {
+    const std::filesystem::path target = canonical(path, error);
+    if (error) {
+      return make_error(ErrorCode::kInvalidArgument, "--active-model-copy {} is a broken link: {}",
+                        path.string(), error.message());
+    }
+    path = target;
+  }
   if (!path.empty() && access((path.parent_path() / ".").c_str(), W_OK) != 0) {
     const std::error_code error(errno, std::generic_category());
     return make_error(ErrorCode::kInvalidArgument,
@@ -65,7 +73,7 @@ Status run_controller(ControllerArguments& arguments) {
   if (should_load_initial_model(server.model_path, server.data_directory)) {
     options.model_path = server.model_path;
   }
-  DRIFTLESS_RETURN_IF_ERROR(check_model_copy_path(options.active_model_copy_path));
+  DRIFTLESS_RETURN_IF_ERROR(resolve_model_copy_path(options.active_model_copy_path));
   options.credentials.tls = server.tls;
   const auto controller = Controller::start(options);
   DRIFTLESS_RETURN_IF_ERROR(controller);
