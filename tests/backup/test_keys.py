@@ -249,3 +249,11 @@ def test_restore_accepts_a_tls_directory_with_any_url_and_key(source, start_clus
     assert [json.loads(line)["id"] for line in target.run_command("list", *flags).stdout.splitlines()] == [
         "visible"
     ]
+
+
+def test_restore_that_would_revoke_its_own_key_leaves_the_cluster_open(source, start_cluster):
+    target = start_cluster(shards=1)
+    import_keys(target.client, [make_key("former", "admin")]).expect_json()
+    result = target.run_command("restore", source.directory, "--api-key", "former", check=False)
+    assert result.returncode == 1 and "revokes the API key former" in result.stderr
+    assert connect(target, "former").count_passages() == 0

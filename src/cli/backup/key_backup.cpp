@@ -134,9 +134,16 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list, bool is_
   }
   proto::KeyTableRequest request;
   *request.mutable_imported_keys() = list;
-  if (const auto changed_keys = table.plan_change(request); !changed_keys) {
+  const auto changed_keys = table.plan_change(request);
+  if (!changed_keys) {
     return make_error(changed_keys.error().code, "the API keys of the backup cannot be restored: {}",
                       changed_keys.error().message);
+  }
+  const auto own_grant = table.find_grant(options_.api_key);
+  if (own_grant && std::ranges::count(*changed_keys, own_grant->name, &proto::ApiKey::name) != 0) {
+    return make_error(ErrorCode::kConflict,
+                      "the backup revokes the API key {}, which this command uses: pass another admin key",
+                      own_grant->name);
   }
   return {};
 }
