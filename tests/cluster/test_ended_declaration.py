@@ -1,7 +1,11 @@
 """A `--lost` declaration ends when its node starts, even if that node crashes or etcd is restored."""
 
+import re
+
 import pytest
 from support.erasure import assert_erasure_awaits
+from support.etcd import run_etcdctl
+from support.keys import connect, create_admin_key
 from support.recovery import (
     assert_passage_ids,
     assert_shards_wait,
@@ -18,9 +22,9 @@ from support.waiting import wait_until
 
 
 @pytest.fixture
-def cluster(start_cluster, tmp_path):
+def cluster(request, start_cluster, tmp_path):
     """node-0 has lost its disk and is declared lost. tmp_path has a snapshot of etcd from that time."""
-    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    cluster = start_cluster(shards=getattr(request, "param", 1), controllers=1, gateways=1)
     cluster.kill_processes("node-0")
     erase_disks(cluster, ["node-0"])
     write_passages(cluster, "old")
@@ -121,3 +125,27 @@ def test_declaration_does_not_cover_the_replicas_of_a_running_node(start_cluster
     )
     assert "no majority" in state["shards"][0].get("blocked_reason", "")
     cluster.resume_processes(*lost_nodes)
+
+
+@pytest.mark.parametrize("cluster", [4], indirect=True, ids=["4_shards"])
+def test_revocation_awaits_a_voter_whose_declaration_a_restore_has_revived(cluster, tmp_path):
+    def list_voter_names():
+        output = run_etcdctl(cluster, "get", "/driftless/keys-voters", "--print-value-only", "--hex")
+        return re.findall(rb"node-\d", bytes.fromhex(output.replace("\\x", "")))
+
+    cluster.options["nodes"] = 4
+    cluster.start_all()
+    wait_until(lambda: len(set(names := list_voter_names())) == len(names) == 4, "all four nodes vote")
+    admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    create_admin_key(admin, "former")
+    # Half of the voters can renew the lease of a gateway on their side of a partition.
+    cluster.kill_processes("node-0", "node-1", "etcd-0", "controller-0")
+    restore_etcd_snapshot(cluster, tmp_path / "etcd-0")
+    cluster.start_processes("etcd-0", "controller-0")
+
+    def is_declaration_revived():
+        response = admin.send_request("GET", "/v1/cluster")
+        return response.status == 200 and response.parse_json()["nodes"][0].get("lost")
+
+    wait_until(is_declaration_revived, "the declaration is revived")
+    assert "2 of 4 nodes do not answer" in admin.send_request("DELETE", "/v1/keys/former").expect_error(503)

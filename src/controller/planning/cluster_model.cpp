@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/text.h"
+#include "controller/planning/lost_nodes.h"
 #include "controller/planning/placement.h"
 #include "replication/configuration.h"
 
@@ -75,6 +76,12 @@ bool ClusterModel::is_alive(std::string_view name) const {
   return member != members.end() && member->second.member.is_alive();
 }
 
+bool ClusterModel::is_node_gone(const MemberState& state) const {
+  return is_loss_confirmed(*this, state) && !state.member.is_alive() &&
+         (state.sequence == 0 ||
+          state.last_heartbeat_time < std::chrono::nanoseconds(state.record->lost_time_ns()));
+}
+
 void ClusterModel::update_passage_count(ShardId shard) {
   ShardState& state = get_shard(shard);
   // A secondary may not have applied the last acknowledged write yet, so the primary's count takes
@@ -124,6 +131,7 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     replica.set_node(node);
     replica.set_is_reachable(is_alive(node));
     replica.set_is_lost(members.contains(node) && members.at(node).is_lost());
+    replica.set_is_node_gone(replica.is_lost() && is_node_gone(members.at(node)));
     const proto::ReplicaStatus* status = find_replica(node, shard);
     if (status == nullptr) {
       continue;

@@ -131,6 +131,9 @@ struct ClusterModel {
   // Fails unless the node is registered.
   [[nodiscard]] Result<const MemberState*> find_node(std::string_view name) const;
   bool is_alive(std::string_view name) const;
+  // Whether the node was declared lost in this tenure, and has not run since. Only then is it known to have
+  // neither a process nor a disk.
+  bool is_node_gone(const MemberState& state) const;
   void update_passage_count(ShardId shard);
   proto::ClusterTotals compute_totals() const;
   // Returns the greatest revision of the API keys among the live members.

@@ -98,9 +98,7 @@ Decision plan_lost_node_cleanup(const ClusterModel& model) {
       return plan_lost_flag(state, false);
     }
     // A process that has run since the declaration has a disk that an erasure must reach.
-    if (!is_loss_confirmed(model, state) ||
-        (state.sequence > 0 &&
-         state.last_heartbeat_time >= std::chrono::nanoseconds(state.record->lost_time_ns()))) {
+    if (!model.is_node_gone(state)) {
       continue;
     }
     if (Result<Decision> removal = plan_node_removal(model, name)) {

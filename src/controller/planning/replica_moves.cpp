@@ -249,7 +249,7 @@ std::vector<ShardId> list_unchecked_shards(const ClusterModel& model, const Memb
 
 // Returns why a dead or overdue node that no shard names is still needed, or an empty string.
 std::string describe_unchecked_texts(const ClusterModel& model, const MemberState& state) {
-  if (state.is_handover_awaited() || state.is_lost()) {
+  if (state.is_handover_awaited() || model.is_node_gone(state)) {
     return {};
   }
   for (const ShardId shard : list_unchecked_shards(model, state)) {
@@ -301,7 +301,7 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     }
     // A moved replica is reported until it has handed over its texts.
     for (const auto& [name, state] : model.members) {
-      if (state.replicas.contains(shard.get_id()) && !state.is_lost() &&
+      if (state.replicas.contains(shard.get_id()) && !model.is_node_gone(state) &&
           (state.is_handover_awaited() || !has_intact_texts(model, shard))) {
         nodes.insert(name);
       }
@@ -311,7 +311,7 @@ std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
     }
   }
   for (const auto& [name, state] : model.members) {
-    if (!state.record || state.is_lost()) {
+    if (!state.record || model.is_node_gone(state)) {
       continue;
     }
     // A node that has not listed its replicas in this tenure is neither drained nor removed.

@@ -48,7 +48,12 @@ Epoch compute_epoch_jump(const ClusterModel& model, Epoch floor) {
 std::vector<proto::Member> list_missing_members(const ClusterModel& model,
                                                 const proto::HeartbeatRequest& request) {
   // A view that is newer than the records also lists a member that has joined again since its removal.
+  const auto is_commit_lost = [&](const auto& entry) {
+    return entry.first < model.shards.size() && model.shards[entry.first].record &&
+           entry.second.epoch() > model.shards[entry.first].record->configuration().epoch();
+  };
   const bool is_view_newer = is_lost(request.known_spaces(), model) ||
+                             std::ranges::any_of(request.known_commits(), is_commit_lost) ||
                              std::ranges::any_of(request.known_configurations(),
                                                  [&](const proto::ShardConfiguration& configuration) {
                                                    return is_lost(configuration, model);

@@ -76,7 +76,7 @@ std::string check_recovery_witnesses(const ClusterModel& model, const ShardState
   const Duration start_time = shard.recovery_start_time.value_or(model.observed_time);
   for (const std::string& node : list_serving_nodes(shard.record->configuration())) {
     if (model.observed_time < start_time + recovery_delay && !reports.contains(node) &&
-        !model.members.at(node).is_lost()) {
+        !model.is_node_gone(model.members.at(node))) {
       return fmt::format("waiting up to {} s for {}, which may hold later writes than the restarted replicas",
                          recovery_delay / std::chrono::seconds(1), node);
     }

@@ -15,13 +15,14 @@ void KeyVoterUpdater::apply_view(const ClusterViewPointer& view) {
   host_names_.clear();
   for (const proto::ShardRoute& route : view->routes) {
     for (const proto::ReplicaRoute& replica : route.replicas()) {
-      (replica.is_lost() ? removed_names_ : host_names_).insert(replica.node());
+      // A node whose declaration may have ended gets no new vote, but may still be confirming leases.
+      if (replica.is_node_gone()) {
+        removed_names_.insert(replica.node());
+      } else if (!replica.is_lost()) {
+        host_names_.insert(replica.node());
+      }
     }
   }
-  std::erase_if(removed_names_, [&](const std::string& name) {
-    const proto::Member* member = view->find_member(name);
-    return host_names_.contains(name) || (member != nullptr && member->is_alive());
-  });
 }
 
 Task<bool> KeyVoterUpdater::update_voters() {

@@ -4,6 +4,7 @@
 
 #include "unit/controller/coordinator_harness.h"
 
+#include "controller/planning/replica_moves.h"
 #include "replication/planner.h"
 
 namespace driftless {
@@ -51,6 +52,44 @@ TEST(LostNodesTest, keeps_node_that_has_run_since_its_declaration) {
   ASSERT_EQ(cluster.run_command(plan_node_loss, "node-0"), "");
   cluster.run_for(1s);
   EXPECT_FALSE(cluster.records.contains("/driftless/state/nodes/node-0"));
+}
+
+TEST(LostNodesTest, inherited_declaration_gives_up_no_last_copy_of_a_text) {
+  using namespace std::chrono_literals;
+  CoordinatorHarness cluster(2, 3, 3);
+  cluster.run_for(2s);
+  cluster.members["node-0"].is_running = false;
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.run_command(plan_node_loss, "node-0"), "");
+  cluster.start_tenure();
+  cluster.start_member("node-3");
+  cluster.members["node-3"].edit_report = [](proto::MemberReport& report) {
+    for (proto::ReplicaStatus& replica : *report.mutable_replicas()) {
+      replica.mutable_vectors()->set_has_intact_texts(false);
+    }
+  };
+  cluster.run_for(10s);
+  EXPECT_NE(cluster.run_command(plan_node_removal, "node-0").find("last copy"), std::string::npos);
+
+  ASSERT_EQ(cluster.run_command(plan_node_loss, "node-0"), "");
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.records.contains("/driftless/state/nodes/node-0"));
+}
+
+TEST(LostNodesTest, view_of_a_gateway_shows_that_a_removed_node_has_joined_again) {
+  using namespace std::chrono_literals;
+  CoordinatorHarness cluster(4, 1, 1);
+  cluster.run_for(2s);
+  cluster.records.at("/driftless/state/cluster").mutable_cluster()->add_removed_nodes("node-1");
+  const auto snapshot = cluster.records;
+  cluster.start_member("node-1");
+  cluster.run_for(10s);
+
+  cluster.members["node-0"].is_running = cluster.members["node-1"].is_running = false;
+  cluster.records = snapshot;
+  cluster.start_tenure();
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.members["gateway-0"].view.members.contains("node-1"));
 }
 
 }  // namespace
