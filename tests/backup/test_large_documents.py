@@ -1,5 +1,6 @@
 """A backup exports a changed document in bounded replies, however many passages have its ID."""
 
+import itertools
 import json
 
 from support.binary import run_driftless
@@ -67,3 +68,18 @@ def test_many_new_passages_of_one_document_take_several_replies(start_cluster, t
     assert run_backup_with_changes(source, tmp_path, changes).count("/v1/export/documents") > 1
     target.run_command("restore", tmp_path)
     assert read_texts(target) == read_texts(source)
+
+
+def test_backup_ends_although_a_large_document_is_rewritten_before_every_reply(start_cluster, tmp_path):
+    source = start_cluster(shards=2)
+    source.client.load_passages(make_passages(range(1800)))
+    revisions = itertools.count()
+
+    def update_document():
+        source.run_command("update", "--filter", "document=email", "--set", f"revision={next(revisions)}")
+
+    changes = {
+        "/v1/export/state": [lambda: None, lambda: None, update_document],
+        "/v1/export/documents": [lambda: None, update_document, update_document],
+    }
+    assert run_backup_with_changes(source, tmp_path, changes).count("/v1/export/documents") == 2

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/backup_headers.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/line_reader.h"
@@ -142,6 +143,15 @@ std::string format_obsolete_deletes(std::string_view document_id,
   return lines;
 }
 
+// Returns whether there were any.
+bool remove_duplicates(std::vector<uint64_t>& indexes) {
+  std::ranges::sort(indexes);
+  const auto duplicates = std::ranges::unique(indexes);
+  const bool has_duplicates = !duplicates.empty();
+  indexes.erase(duplicates.begin(), duplicates.end());
+  return has_duplicates;
+}
+
 // Exports and removes some of the first documents.
 Status export_leading_documents(const ExportClient& client, const ClusterWriteState& start,
                                 ExportedIndexes& documents, PassageWriter& writer, BackupManifest& manifest) {
@@ -150,12 +160,17 @@ Status export_leading_documents(const ExportClient& client, const ClusterWriteSt
        entry != documents.end() && document_ids.size() < kMaxRequestedDocumentCount; ++entry) {
     document_ids.push_back(entry->first);
   }
-  Result<DocumentPage> page = client.fetch_documents(document_ids, start.last_versions);
+  size_t max_bytes = kMinDocumentExportBytes;
+  Result<DocumentPage> page = client.fetch_documents(document_ids, start.last_versions, max_bytes);
   while (page && page->passage_indexes.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(
         visit_buffer_lines(page->lines, make_line_visitor(make_index_collector(documents))));
     DRIFTLESS_RETURN_IF_ERROR(write_lines(std::move(page->lines), writer, manifest));
-    page = client.fetch_documents(std::span(document_ids).first(1), page->exported_versions);
+    // A document that is rewritten again and again ends only with a reply that holds all of it.
+    if (remove_duplicates(documents.begin()->second)) {
+      max_bytes = std::min(2 * max_bytes, kMaxDocumentExportBytes);
+    }
+    page = client.fetch_documents(std::span(document_ids).first(1), page->exported_versions, max_bytes);
   }
   DRIFTLESS_RETURN_IF_ERROR(page);
   for (std::vector<uint64_t>& live_indexes : page->passage_indexes) {

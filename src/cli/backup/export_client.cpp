@@ -117,9 +117,11 @@ Result<std::set<std::string>> ExportClient::fetch_live_ids(ShardId shard, Versio
 }
 
 Result<DocumentPage> ExportClient::fetch_documents(std::span<const std::string> document_ids,
-                                                   const std::vector<Version>& exported_versions) const {
+                                                   const std::vector<Version>& exported_versions,
+                                                   size_t max_bytes) const {
   const json::object body{{"ids", json::array(document_ids.begin(), document_ids.end())},
-                          {"exported_versions", json::value_from(exported_versions)}};
+                          {"exported_versions", json::value_from(exported_versions)},
+                          {"max_bytes", max_bytes}};
   return send_request({"POST", "/v1/export/documents", format_json(body)})
       .and_then(parse_body)
       .map([](const json::value& page) {

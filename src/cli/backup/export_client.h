@@ -67,7 +67,8 @@ class ExportClient {
   // document_ids. If that is empty, it returns a part of the first document, and the versions that continue
   // it.
   [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids,
-                                                     const std::vector<Version>& exported_versions) const;
+                                                     const std::vector<Version>& exported_versions,
+                                                     size_t max_bytes) const;
 
  private:
   ExportClient(GatewayClient& client, std::string_view cluster_id)

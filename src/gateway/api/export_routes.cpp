@@ -178,9 +178,11 @@ Result<DocumentExportRequest> parse_document_export_request(std::string_view bod
   if (json::object* object = fields->if_object()) {
     const auto ids = json::try_value_to<std::vector<std::string>>((*object)["ids"]);
     const auto versions = json::try_value_to<std::vector<Version>>((*object)["exported_versions"]);
-    if (ids && !ids->empty() && ids->size() <= kMaxLockedDocumentCount && versions &&
+    const auto max_bytes = json::try_value_to<size_t>(object->emplace("max_bytes", 0).first->value());
+    if (max_bytes && ids && !ids->empty() && ids->size() <= kMaxLockedDocumentCount && versions &&
         versions->size() == shard_count) {
-      return DocumentExportRequest{*ids, *versions};
+      return DocumentExportRequest{*ids, *versions,
+                                   std::clamp(*max_bytes, kMinDocumentExportBytes, kMaxDocumentExportBytes)};
     }
   }
   return make_error(

@@ -17,8 +17,6 @@ namespace {
 
 // A reply ends with the document that reaches this size.
 constexpr size_t kFullReplyBytes = size_t{4} << 20;
-// A larger document takes several replies, each of which lists all its passages.
-constexpr size_t kMaxReplyBytes = size_t{32} << 20;
 constexpr std::chrono::milliseconds kLockPollInterval{100};
 
 // The N of each passage ID#N, by shard and version.
@@ -108,7 +106,8 @@ Task<Result<bool>> are_documents_idle(const GatewayContext& context,
 // Appends the passages after exported_versions, and advances those. Returns false if lines is full before all
 // are appended.
 Task<Result<bool>> append_lines(const GatewayContext& context, const VersionsByShard& document,
-                                std::vector<Version>& exported_versions, std::string& lines) {
+                                std::vector<Version>& exported_versions, size_t max_bytes,
+                                std::string& lines) {
   bool is_complete = true;
   const ShardVisitor fetch_shard = [&](ShardId shard) -> Task<Status> {
     const auto found = document.find(shard);
@@ -121,7 +120,7 @@ Task<Result<bool>> append_lines(const GatewayContext& context, const VersionsByS
       missing_versions.push_back(entry->first);
     }
     std::span<const Version> versions = missing_versions;
-    while (!versions.empty() && lines.size() < kMaxReplyBytes) {
+    while (!versions.empty() && lines.size() < max_bytes) {
       const auto passages = co_await fetch_leading_passages(context, shard, versions);
       if (!passages) {
         co_return tl::unexpected(passages.error());
@@ -233,7 +232,7 @@ Task<Result<ExportedDocuments>> export_documents(const GatewayContext& context, 
     const size_t previous_size_bytes = exported.lines.size();
     std::vector<Version> versions = export_request.exported_versions;
     const Result<bool> is_complete =
-        co_await append_lines(context, documents[index], versions, exported.lines);
+        co_await append_lines(context, documents[index], versions, export_request.max_bytes, exported.lines);
     if (!is_complete) {
       co_return tl::unexpected(is_complete.error());
     }

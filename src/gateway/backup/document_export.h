@@ -25,6 +25,8 @@ struct DocumentExportRequest {
   std::vector<std::string> document_ids;
   // By shard: the caller has every live passage of these documents up to this version.
   std::vector<Version> exported_versions;
+  // A larger document takes several replies, each of which lists all its passages.
+  size_t max_bytes = 0;
 };
 
 struct ExportedDocuments {
