@@ -25,6 +25,7 @@ listed. Making an amendment atomic would need a commit across shards in every se
 No fix exists for the mixture of an earlier release. Those releases recorded nothing of a document write but its passages. A half-done amendment
 leaves exactly the rows that puts of the same passages leave, and a document that puts have corrected must stay readable. Versions do not help,
 because each shard counts its own. Differing metadata or a gap is no proof either, since a put or a delete of a passage leaves that too.
+`tests/compatibility/test_released_mixture.py` shows it with a backup by `183e2a3`, as an expected failure.
 
 **Test.** `test_mixture_is_not_read_as_the_document_and_a_repetition_repairs_it` in `tests/api/test_repeated_changes.py`, and
 `tests/unit/replication/document_locks_test.cpp`.

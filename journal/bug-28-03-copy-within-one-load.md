@@ -9,9 +9,8 @@ stored `client=acme`, and the second had no such field. Two loads would have ref
 
 **Fix.** Each line's texts become candidates for the lines after it. The comparison already used the metadata that the earlier lines leave.
 
-**Limit.** The search runs before the lock that decides which of a line's IDs it writes. It assumes the one that has the file's source, or
-else the last, which a new document gets. The first amendment of a document without a source, under another spelling of its path, is not
-compared within its group.
+That fix guessed each line's ID before the lock, and so missed the first amendment of a document without a source, under another spelling of its
+path. It also counted refused lines. [33.1](bug-33-01-refused-copies-displace-stored-copy.md) corrected both.
 
 **Cost.** The texts of each line are hashed once more. This was not timed.
 

@@ -8,8 +8,10 @@ were stored, and a key that denies `acme` read them.
 
 **Cause.** Every earlier line became a candidate, even one that would be refused. Those displaced the stored document from the 8 that are compared.
 
-**Fix.** The stored documents are also ranked without the request's lines.
+**Fix.** A line now becomes a candidate under the lock, once it is accepted, and with the ID that it really writes (`copy_table.h`). The best
+stored matches are always compared. A first fix only ranked the stored documents once more without the request's lines. Refused copies could
+then still displace an amendment in the same load.
 
-**Cost.** Each line is ranked twice. This was not timed.
+**Cost.** Each line is ranked twice, the second time under the lock. This was not timed.
 
-**Test.** `test_refused_copies_do_not_displace_the_stored_document` in `tests/cli/test_copies_in_one_load.py`.
+**Test.** `tests/cli/test_copies_in_one_load.py`.

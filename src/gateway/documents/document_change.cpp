@@ -124,7 +124,7 @@ Status check_no_later_write(const DocumentLine& line, std::span<const std::strin
 }  // namespace
 
 Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
-                           std::span<DocumentChange> changes, DocumentRules& rules) {
+                           std::span<DocumentChange> changes, CopyTable& copy_table, DocumentRules& rules) {
   const size_t index = find_target_index(line, ids, changes);
   DocumentChange& change = changes[index];
   DRIFTLESS_RETURN_IF_ERROR(check_document_visible(change.metadata, rules.mandatory_filter));
@@ -143,16 +143,17 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
   const Result<std::string> metadata = build_metadata(line, ids[index], change.metadata);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, rules.mandatory_filter));
-  DRIFTLESS_RETURN_IF_ERROR(check_file_identity(line, index, *metadata, ids, changes, rules));
+  DRIFTLESS_RETURN_IF_ERROR(check_file_identity(line, index, *metadata, ids, changes, copy_table, rules));
   DRIFTLESS_RETURN_IF_ERROR(check_expansion(line, ids[index].size(), metadata->size(), rules));
+  copy_table.add_line(line, ids[index]);
   change.metadata = {*metadata};
   change.line = &line;
   return {};
 }
 
 void apply_document_lines(std::span<const DocumentLine> lines, std::span<const std::string> ids,
-                          std::span<DocumentChange> changes, DocumentRules& rules, TimePoint deadline,
-                          std::vector<LineResult>& results) {
+                          std::span<DocumentChange> changes, CopyTable& copy_table, DocumentRules& rules,
+                          TimePoint deadline, std::vector<LineResult>& results) {
   for (size_t index = 0; results.empty() && index < ids.size(); ++index) {
     MetadataSet& metadata = changes[index].metadata;
     if (metadata.size() == 2 && check_document_visible(metadata, rules.mandatory_filter)) {
@@ -160,7 +161,7 @@ void apply_document_lines(std::span<const DocumentLine> lines, std::span<const s
     }
   }
   for (const DocumentLine& line : lines.subspan(results.size())) {
-    results.push_back(apply_document_line(line, ids, changes, rules).map([&]() -> size_t {
+    results.push_back(apply_document_line(line, ids, changes, copy_table, rules).map([&]() -> size_t {
       return std::ranges::find(changes, &line, &DocumentChange::line) - changes.begin();
     }));
     if (Clock::now() > deadline) {

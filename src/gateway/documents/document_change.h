@@ -9,7 +9,7 @@
 #include <boost/json/object.hpp>
 #include <span>
 
-#include "gateway/documents/document_plan.h"
+#include "gateway/documents/copy_table.h"
 
 namespace driftless {
 
@@ -43,14 +43,16 @@ struct DocumentRules {
 };
 
 // Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids,
-// line.possible_duplicates and line.stored_copies, and is parallel to changes.
+// line.possible_duplicates and line.copy_ids, and is parallel to changes. An accepted line is added to
+// copy_table.
 //
 // The new passages keep each stored metadata field that the line does not name, because any field may place
 // the document behind a wall. It fails with kConflict if the stored passages have different values in such a
 // field, and with kForbidden if one of them, or the new metadata, does not match the mandatory filter.
 // It also fails if check_file_identity does, and with kConflict if it would undo a later write.
 [[nodiscard]] Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
-                                         std::span<DocumentChange> changes, DocumentRules& rules);
+                                         std::span<DocumentChange> changes, CopyTable& copy_table,
+                                         DocumentRules& rules);
 
 // The index in ids of the document that a line changes, or why the line is refused.
 using LineResult = Result<size_t>;
@@ -59,8 +61,8 @@ using LineResult = Result<size_t>;
 // that ends after deadline. The passages that a failed write of the same lines has left do not count as
 // differing from the others.
 void apply_document_lines(std::span<const DocumentLine> lines, std::span<const std::string> ids,
-                          std::span<DocumentChange> changes, DocumentRules& rules, TimePoint deadline,
-                          std::vector<LineResult>& results);
+                          std::span<DocumentChange> changes, CopyTable& copy_table, DocumentRules& rules,
+                          TimePoint deadline, std::vector<LineResult>& results);
 
 // For a line that a repetition of its request cannot apply without undoing a later write of the document id.
 [[nodiscard]] Status make_overtaken_error(std::string_view id);

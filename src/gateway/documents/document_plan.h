@@ -4,15 +4,15 @@
 #include <string>
 #include <vector>
 
+#include "common/value_digest.h"
 #include "gateway/write/bulk_plan.h"
 
 namespace driftless {
 
-// A stored document that has a line's source, or at least half of its texts.
-struct StoredCopy {
-  std::string id;
-  bool is_whole = false;       // It has the source, or all of the texts.
-  size_t rare_text_count = 0;  // The shared texts that few documents have.
+// The passages into which one release splits a text.
+struct SplitDigests {
+  std::vector<ValueDigest> digests;  // Distinct.
+  size_t text_count = 0;
 };
 
 struct DocumentLine {
@@ -22,7 +22,9 @@ struct DocumentLine {
   std::vector<std::string> possible_duplicates;  // As in PassageLine.
   std::string metadata;                          // As the line gives it.
   std::vector<std::string> texts;                // Of the passages, as stored. Empty for a delete.
-  std::vector<StoredCopy> stored_copies;         // Set by find_stored_copies.
+  // Set by find_stored_copies: the digests of texts and then of released_texts, and the best stored matches.
+  std::vector<SplitDigests> splits;
+  std::vector<std::string> copy_ids;
   // The texts under each earlier release's splitter, if the line has possible_duplicates. find_stored_copies
   // clears it.
   std::vector<std::vector<std::string>> released_texts;

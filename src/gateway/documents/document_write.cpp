@@ -49,7 +49,7 @@ std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
     ids.insert(ids.end(), line.ids.begin(), line.ids.end());
     if (includes_possible_duplicates) {
       ids.insert(ids.end(), line.possible_duplicates.begin(), line.possible_duplicates.end());
-      std::ranges::transform(line.stored_copies, std::back_inserter(ids), &StoredCopy::id);
+      ids.insert(ids.end(), line.copy_ids.begin(), line.copy_ids.end());
     }
   }
   std::ranges::sort(ids);
@@ -77,9 +77,11 @@ void describe_change(const DocumentChange& change, proto::UnfinishedDocument& do
 // Writes consecutive lines under one lock.
 class GroupWrite {
  public:
-  GroupWrite(RequestState& state, const DocumentGroup& group, std::span<const DocumentLine> lines)
+  GroupWrite(RequestState& state, const DocumentGroup& group, std::span<const DocumentLine> lines,
+             CopyTable copy_table)
       : state_(state),
         lines_(lines),
+        copy_table_(std::move(copy_table)),
         change_id_(derive_change_id(state.change_id, std::to_string(group.first_line_number))) {}
 
   Task<Status> write_group() {
@@ -143,12 +145,14 @@ class GroupWrite {
   }
 
   // Uses several tasks, so that other flows get the workers in between, and a disconnect ends the work.
+  // Call it once.
   Task<Status> apply_lines(std::span<DocumentChange> changes, std::vector<LineResult>& results) {
     results.clear();
     Status status;
     while (status && results.size() < lines_.size()) {
       status = co_await run_work(&context_.workers, [&] {
-        apply_document_lines(lines_, ids_, changes, state_.rules, Clock::now() + kTaskTimeSlice, results);
+        apply_document_lines(lines_, ids_, changes, copy_table_, state_.rules, Clock::now() + kTaskTimeSlice,
+                             results);
         return Status();
       });
     }
@@ -492,6 +496,7 @@ class GroupWrite {
   RequestState& state_;
   const GatewayContext& context_ = state_.context;
   const std::span<const DocumentLine> lines_;
+  CopyTable copy_table_;
   const std::string change_id_;  // Empty without an idempotency key.
   const std::string owner_id_ = change_id_.empty() ? generate_random_bytes(kRequestIdBytes) : change_id_;
   const std::string progress_id_ = derive_progress_id(owner_id_);
@@ -513,12 +518,12 @@ Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> gr
     if (lines.empty()) {
       continue;
     }
-    if (const Status status =
-            co_await find_stored_copies(state.context, lines, state.request.caller.mandatory_filter);
-        !status) {
-      co_return status;
+    Result<CopyTable> copy_table =
+        co_await find_stored_copies(state.context, lines, state.request.caller.mandatory_filter);
+    if (!copy_table) {
+      co_return tl::unexpected(copy_table.error());
     }
-    GroupWrite write(state, group, lines);
+    GroupWrite write(state, group, lines, std::move(*copy_table));
     if (const Status status = co_await write.write_group(); !status) {
       co_return status;
     }

@@ -136,9 +136,9 @@ struct IdentityCheck {
   }
 
   // Even --amend lets no file replace a document while another one is that file's own.
-  Status check_source_is_unused(const DocumentLine& line, std::span<const std::string> ids,
+  Status check_source_is_unused(std::span<const StoredCopy> copies, std::span<const std::string> ids,
                                 std::span<const DocumentChange> changes) const {
-    for (const StoredCopy& copy : line.stored_copies) {
+    for (const StoredCopy& copy : copies) {
       if (std::ranges::any_of(changes[find_id_index(ids, copy.id)].metadata,
                               [&](const std::string& metadata) {
                                 return find_document_source(metadata) == source &&
@@ -218,7 +218,7 @@ size_t find_target_index(const DocumentLine& line, std::span<const std::string> 
 
 Status check_file_identity(const DocumentLine& line, size_t target_index, std::string_view new_metadata,
                            std::span<const std::string> ids, std::span<const DocumentChange> changes,
-                           const DocumentRules& rules) {
+                           const CopyTable& copy_table, const DocumentRules& rules) {
   if (line.possible_duplicates.empty()) {
     return {};
   }
@@ -239,17 +239,21 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
       DRIFTLESS_RETURN_IF_ERROR(check.check_possible_duplicate(duplicate_id, metadata));
     }
   }
+  const std::vector<StoredCopy> copies =
+      copy_table.list_copies(line, check.source, [&](const std::string& copy_id) {
+        return std::ranges::binary_search(ids, copy_id) &&
+               !changes[find_id_index(ids, copy_id)].metadata.empty();
+      });
   const Status same_file_status = check.check_same_file(line, changes[target_index]);
   if (!same_file_status ||
       (rules.allows_source_change && is_amendment && !has_source(changes[target_index], check.source))) {
-    DRIFTLESS_RETURN_IF_ERROR(check.check_source_is_unused(line, ids, changes));
+    DRIFTLESS_RETURN_IF_ERROR(check.check_source_is_unused(copies, ids, changes));
   }
   DRIFTLESS_RETURN_IF_ERROR(same_file_status);
 
-  const auto stored_version = std::ranges::find(line.stored_copies, id, &StoredCopy::id);
-  const size_t kept_text_count =
-      stored_version == line.stored_copies.end() ? 0 : stored_version->rare_text_count;
-  for (const StoredCopy& copy : line.stored_copies) {
+  const auto stored_version = std::ranges::find(copies, id, &StoredCopy::id);
+  const size_t kept_text_count = stored_version == copies.end() ? 0 : stored_version->rare_text_count;
+  for (const StoredCopy& copy : copies) {
     // An amendment is compared only with the documents that it resembles more than its own.
     if (is_amendment && copy.rare_text_count <= kept_text_count) {
       continue;

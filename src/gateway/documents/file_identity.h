@@ -24,6 +24,7 @@ size_t find_target_index(const DocumentLine& line, std::span<const std::string> 
 // line.possible_duplicates is hidden.
 [[nodiscard]] Status check_file_identity(const DocumentLine& line, size_t target_index,
                                          std::string_view new_metadata, std::span<const std::string> ids,
-                                         std::span<const DocumentChange> changes, const DocumentRules& rules);
+                                         std::span<const DocumentChange> changes, const CopyTable& copy_table,
+                                         const DocumentRules& rules);
 
 }  // namespace driftless

@@ -3,14 +3,14 @@
 
 #include <span>
 
-#include "gateway/documents/document_plan.h"
+#include "gateway/documents/copy_table.h"
 #include "gateway/gateway_context.h"
 
 namespace driftless {
 
-// Sets the stored_copies of each line that comes from a file. The documents of the lines before it count as
-// stored, and so do the passages that match mandatory_filter. The context must have a topology.
-Task<Status> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines,
-                                const std::string& mandatory_filter);
+// Sets the splits and copy_ids of the lines, if one comes from a file. Only the passages that match
+// mandatory_filter count. The context must have a topology.
+Task<Result<CopyTable>> find_stored_copies(const GatewayContext& context, std::span<DocumentLine> lines,
+                                           const std::string& mandatory_filter);
 
 }  // namespace driftless

@@ -1,0 +1,45 @@
+// Finds the documents of which a loaded file may be a copy, among the stored ones that the shards have named
+// and those that the accepted lines before it write. Has no I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "gateway/documents/document_plan.h"
+#include "proto/selection.pb.h"
+
+namespace driftless {
+
+// A text that this many documents have is a standard clause, and only this many of them are listed.
+inline constexpr size_t kStandardTextDocumentCount = 16;
+
+// A document that has a line's source, or at least half of its texts.
+struct StoredCopy {
+  std::string id;
+  bool is_whole = false;       // It has the source, or all of the texts.
+  size_t rare_text_count = 0;  // The shared texts that few documents have.
+};
+
+class CopyTable {
+ public:
+  void add_candidates(const proto::SelectResponse& response);
+  // Call it only for an accepted line, since a refused one would displace the document that it copies.
+  void add_line(const DocumentLine& line, const std::string& document_id);
+
+  // Returns the best matches of a line with this source, and all that line.copy_ids names.
+  std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source,
+                                      absl::FunctionRef<bool(const std::string& id)> is_candidate) const;
+
+ private:
+  using IdList = std::vector<size_t>;  // Distinct indexes in ids_.
+
+  std::vector<StoredCopy> match_texts(const SplitDigests& split, const std::string& source) const;
+  void add_id(IdList& list, const std::string& id);
+
+  std::vector<std::string> ids_;
+  absl::flat_hash_map<std::string, size_t> indexes_by_id_;
+  absl::flat_hash_map<ValueDigest, IdList> ids_by_text_digest_;
+  absl::flat_hash_map<std::string, IdList> ids_by_source_;
+};
+
+}  // namespace driftless
