@@ -182,6 +182,82 @@ def test_a_range_skips_no_unreadable_date(admin, seed):
                     assert f'"{field}-{index}"' in response.expect_error(400)
 
 
+def generate_numeric_dates(generator):
+    """Return the first instant of each value, and ranges with bounds of all forms amid those values."""
+    year = generator.randint(2001, 2040)
+    starts = {}
+    for day in (datetime(year + offset, month, 15) for offset in (-1, 0, 1) for month in (2, 11)):
+        starts |= {
+            day.strftime(pattern): day for pattern in ("%Y-%m-%d", "%Y%m%d", "%d%m%Y", "%y%m%d", "%Y.%j")
+        }
+        starts |= {day.strftime(pattern): day.replace(day=1) for pattern in ("%Y.%m", "%m.%Y", "%Y%m")}
+        starts |= {float(day.strftime("%Y.%m")): day.replace(day=1), int(day.strftime("%Y%m%d")): day}
+        starts[str(day.year)] = datetime(day.year, 1, 1)
+    patterns = ("%Y", "%Y-%m", "%Y-%m-%d", "%Y%m%d")
+    lower_bounds = [
+        {name: (datetime(year - 1, 6, 1), pattern)} for name in ("gt", "gte") for pattern in patterns
+    ]
+    upper_bounds = [{name: (datetime(year, 6, 1), pattern)} for name in ("lt", "lte") for pattern in patterns]
+    ranges = lower_bounds + upper_bounds + [lower | upper for lower in lower_bounds for upper in upper_bounds]
+    return starts, ranges
+
+
+def format_bounds(bounds):
+    return {name: day.strftime(pattern) for name, (day, pattern) in bounds.items()}
+
+
+def is_in_range(start, bounds):
+    comparisons = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
+    return all(
+        comparisons[name](start.strftime(pattern), day.strftime(pattern))
+        for name, (day, pattern) in bounds.items()
+    )
+
+
+def list_indexes(client, condition):
+    return {passage["metadata"]["index"] for passage in client.list_passages(condition)}
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_a_range_answers_rightly_or_fails_for_a_numeric_date(admin, seed):
+    field = f"numeric{seed}"
+    starts, ranges = generate_numeric_dates(random.Random(400 + seed))
+    store_values(admin, field, starts)
+    for bounds in ranges:
+        condition = format_bounds(bounds)
+        expected = {index for index, start in enumerate(starts.values()) if is_in_range(start, bounds)}
+        matches = list_indexes(admin, {field: condition | {"skip_unreadable": True}})
+        assert matches <= expected, (condition, [list(starts)[index] for index in matches - expected])
+        for index in expected - matches:
+            response = admin.send_request("POST", "/v1/count", {"filter": {"index": index, field: condition}})
+            assert response.status == 400, (condition, list(starts)[index])
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_a_list_matches_a_range_if_one_element_does(cluster, admin, seed):
+    field, generator = f"list{seed}", random.Random(500 + seed)
+    starts, ranges = generate_numeric_dates(generator)
+    # No two elements are the same number, since the one that is undecided would stand for both.
+    elements = [value for value in starts if isinstance(value, str)] + [7, 5000, 1500.25, 30_000_000]
+    lists = [[value] for value in elements] + [generator.sample(elements, 2 + i % 2) for i in range(1500)]
+    store_values(admin, field, lists)
+    for range_index, bounds in enumerate(ranges[:16] + generator.sample(ranges[16:], 8)):
+        condition = {field: format_bounds(bounds) | {"skip_unreadable": True}}
+        matches = list_indexes(admin, condition)
+        matching_elements = {value for index, value in enumerate(elements) if index in matches}
+        expected = {index for index, values in enumerate(lists) if matching_elements.intersection(values)}
+        assert matches == expected, (condition, [lists[index] for index in matches ^ expected][:5])
+        definition = {
+            "name": f"{field}-{range_index}",
+            "role": "read",
+            "allow": {field: format_bounds(bounds)},
+        }
+        reader = connect(cluster, admin.send_request("POST", "/v1/keys", definition).expect_json()["secret"])
+        assert reader.count_passages({field: {"exists": True}}) == len(expected), condition
+        hits = reader.search("clause", k=100, filter={"index": {"lt": 99.5}})["hits"]
+        assert {hit["metadata"]["index"] for hit in hits} == expected & set(range(100)), condition
+
+
 def test_a_list_of_equal_values_collapses_with_that_value(admin):
     groups = [
         [7, "7", [7, "7"], [7.0, 7]],

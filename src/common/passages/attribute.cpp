@@ -1,5 +1,7 @@
 #include "common/passages/attribute.h"
 
+#include <absl/time/civil_time.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -203,6 +205,21 @@ std::string make_time_attribute(const Timestamp& time) {
 std::string make_number_like_date_attribute(DateResemblance resemblance, std::string_view number_attribute) {
   return std::string{to_underlying(AttributeType::kNumberLikeDate), to_underlying(resemblance)}.append(
       number_attribute);
+}
+
+AttributeInterval find_equal_numbers(const std::string& attribute) {
+  switch (static_cast<AttributeType>(attribute.front())) {
+    case AttributeType::kNumberLikeDate:
+      return make_prefix_interval(attribute.substr(2));
+    case AttributeType::kTimeInNumber:
+    case AttributeType::kTimeInNumericString: {
+      const absl::CivilSecond time = absl::CivilSecond() + get_unix_seconds(attribute);
+      return make_prefix_interval(
+          make_number_attribute((time.year() * 100 + time.month()) * 100 + time.day()));
+    }
+    default:
+      return make_point_interval(attribute);
+  }
 }
 
 json::value find_adjacent_double(const json::value& scalar, bool is_above) {

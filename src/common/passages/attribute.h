@@ -88,6 +88,10 @@ std::string make_time_attribute(const Timestamp& time);
 // The attributes of one resemblance have the order of their number attributes.
 std::string make_number_like_date_attribute(DateResemblance resemblance, std::string_view number_attribute);
 
+// Returns the number attributes that equal the value which has attribute, a kNumberLikeDate, kTimeInNumber or
+// kTimeInNumericString. For any other attribute, returns an interval with only that one.
+AttributeInterval find_equal_numbers(const std::string& attribute);
+
 // Returns the NFC text of an encoded field.
 std::string_view get_field_name(std::string_view field);
 // Returns the NFC text of an attribute that has one of the text types.

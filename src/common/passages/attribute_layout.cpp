@@ -14,6 +14,7 @@ namespace {
 constexpr char kSeparator = '\xFF';  // Never occurs in UTF-8, like the next.
 constexpr char kEditMarker = '\xFE';
 constexpr int kReplacementBit = 0x80;
+constexpr int64_t kBiasSeconds = int64_t{1} << 37;  // Exceeds the time from the year 0 to 1970.
 
 // Returns the edits that turn key into text, or nothing unless they are shorter than text. Each is an offset
 // in text and an ASCII character, which is inserted there or, with kReplacementBit, replaces one of the key.
@@ -95,12 +96,19 @@ std::string make_unnormalized_attribute(std::string_view field, const boost::jso
 }
 
 std::string make_time_prefix(AttributeType type, int64_t unix_seconds, std::string_view fraction) {
-  constexpr int64_t kBiasSeconds = int64_t{1} << 37;  // Exceeds the time from the year 0 to 1970.
   std::string prefix{to_underlying(type)};
   for (int shift = 32; shift >= 0; shift -= 8) {
     prefix += static_cast<char>((unix_seconds + kBiasSeconds) >> shift);
   }
   return prefix.append(fraction) + '\0';
+}
+
+int64_t get_unix_seconds(std::string_view attribute) {
+  int64_t biased_seconds = 0;
+  for (const char byte : attribute.substr(1, 5)) {
+    biased_seconds = biased_seconds << 8 | static_cast<uint8_t>(byte);
+  }
+  return biased_seconds - kBiasSeconds;
 }
 
 AttributeInterval make_time_interval(AttributeType type, const Timestamp& time) {

@@ -22,6 +22,8 @@ std::string append_text_key(std::string prefix, std::string_view folded, std::st
 std::string make_number_prefix(const Decimal& number);
 std::string make_number_prefix(const Decimal& number, NumberSource source);
 std::string make_time_prefix(AttributeType type, int64_t unix_seconds, std::string_view fraction);
+// attribute starts with a result of make_time_prefix().
+int64_t get_unix_seconds(std::string_view attribute);
 
 // The kUnnormalizedText attributes of a text start with this, under every form of the text and its field.
 std::string make_unnormalized_prefix(const Scalar& scalar);

@@ -55,6 +55,24 @@ bool is_redundant(const Condition& wider, const Condition& narrower) {
           is_subset(narrower.undecided_intervals, wider.undecided_intervals));
 }
 
+// Whether an element of field is in exclusion.exempting_intervals, and has no excluded attribute.
+bool has_exempting_element(const Condition& exclusion, const FieldAttributes& field) {
+  if (exclusion.exempting_intervals.empty()) {
+    return false;
+  }
+  std::vector<AttributeInterval> excluded_numbers;
+  for (const std::string& attribute : field.attributes) {
+    if (exclusion.matches_attribute(attribute)) {
+      excluded_numbers.push_back(find_equal_numbers(attribute));
+    }
+  }
+  excluded_numbers = merge_intervals(std::move(excluded_numbers));
+  return std::ranges::any_of(field.attributes, [&](const std::string& attribute) {
+    return find_interval(exclusion.exempting_intervals, attribute) != nullptr &&
+           find_interval(excluded_numbers, attribute) == nullptr;
+  });
+}
+
 bool is_bound_operator(std::string_view name) {
   return name == "gt" || name == "gte" || name == "lt" || name == "lte";
 }
@@ -83,7 +101,7 @@ class FilterBuilder {
             !is_from_client_ && is_json_object(operand) && find_wall_rules(operand.get_object());
         equal_fields_.clear();
         DRIFTLESS_RETURN_IF_ERROR(add_conditions(field, operand));
-        if (is_from_client_ && requirement_count_ + exclusions_.size() > kMaxFilterConditionCount) {
+        if (is_from_client_ && count_conditions() > kMaxFilterConditionCount) {
           return make_error(ErrorCode::kInvalidArgument,
                             "filter has more independent conditions than the limit of {}, at filter.{}",
                             kMaxFilterConditionCount, abbreviate_text(field, 80));
@@ -99,10 +117,15 @@ class FilterBuilder {
     for (auto& [fields, intervals] : exclusions_) {
       filter.conditions.push_back({fields, merge_intervals(std::move(intervals)), true});
     }
+    std::ranges::move(range_exclusions_, std::back_inserter(filter.conditions));
     return filter;
   }
 
  private:
+  size_t count_conditions() const {
+    return requirement_count_ + exclusions_.size() + range_exclusions_.size();
+  }
+
   Status add_conditions(std::string_view field, const json::value& operand) {
     if (!is_json_object(operand) || operand.get_object().empty()) {
       return add_value_set(field, "any_of", operand, std::nullopt);
@@ -135,7 +158,9 @@ class FilterBuilder {
     skips_undecided |= wall_rules.has_value();
     add_requirement(field, range->list_accepted_attributes(), TextMatch::kCanonical,
                     skips_undecided ? Intervals() : range->list_undecided_attributes());
-    add_exclusion(field, skips_undecided ? range->list_undecided_matches() : Intervals());
+    if (skips_undecided) {
+      exclude_undecided_matches(field, *range);
+    }
     add_exclusion(field, range->list_excluded_attributes(field));
     return count_values(1);
   }
@@ -206,6 +231,19 @@ class FilterBuilder {
     }
   }
 
+  // It cannot be merged with other exclusions of the field, from which no element of a list exempts.
+  void exclude_undecided_matches(std::string_view field, const Range& range) {
+    const AttributeInterval& fields = get_equal_fields(field, TextMatch::kCanonical);
+    Condition added{.fields = fields,
+                    .intervals = merge_intervals(
+                        add_document_intervals(fields, range.list_undecided_matches(), is_wall_condition_)),
+                    .negated = true,
+                    .exempting_intervals = merge_intervals(range.list_accepted_attributes())};
+    if (!added.intervals.empty() && std::ranges::count(range_exclusions_, added) == 0) {
+      range_exclusions_.push_back(std::move(added));
+    }
+  }
+
   // Two requirements cannot be intersected, because different elements of a list may satisfy them.
   void add_requirement(std::string_view field, Intervals accepted, TextMatch match = TextMatch::kCanonical,
                        Intervals undecided = {}) {
@@ -241,6 +279,7 @@ class FilterBuilder {
   // Both by Condition::fields.
   std::map<AttributeInterval, std::vector<Condition>> requirements_;
   std::map<AttributeInterval, Intervals> exclusions_;
+  std::vector<Condition> range_exclusions_;
 };
 
 // Calls visit with the field and the operators of each condition of a valid filter.
@@ -298,7 +337,9 @@ json::value mark_wall_conditions(json::value filter, ValueRules rules) {
 bool Condition::matches(std::span<const FieldAttributes> passage_fields) const {
   return negated != std::ranges::any_of(passage_fields, [&](const FieldAttributes& field) {
            return fields.contains(field.field) &&
-                  std::ranges::any_of(field.attributes, std::bind_front(&Condition::matches_attribute, this));
+                  std::ranges::any_of(field.attributes,
+                                      std::bind_front(&Condition::matches_attribute, this)) &&
+                  !has_exempting_element(*this, field);
          });
 }
 

@@ -35,6 +35,10 @@ struct Condition {
   // Of a range: the values that may be dates, but cannot be compared with its bounds. A search or a selection
   // that depends on one fails. Sorted and disjoint.
   std::vector<AttributeInterval> undecided_intervals;
+  // Only if negated, and if `intervals` are the undecided matches of a range: the attributes that the range
+  // accepts. A list also satisfies the condition if an element without an undecided match has one of them.
+  // Sorted and disjoint.
+  std::vector<AttributeInterval> exempting_intervals;
 
   bool matches(std::span<const FieldAttributes> passage_fields) const;
   bool matches_attribute(std::string_view attribute) const;

@@ -33,6 +33,15 @@ AttributeInterval find_year_numbers(const AttributeInterval& times, int first_ye
           make_number_attribute(find_first_year(times.end))};
 }
 
+// Returns the numbers of the recent years that are entirely in times.
+AttributeInterval find_whole_year_numbers(const AttributeInterval& times) {
+  const auto years = std::views::iota(kFirstRecentYear, kLastRecentYear + 1);
+  const auto end = std::ranges::partition_point(
+      years, [&](int year) { return make_time_attribute(make_year_timestamp(year + 1)) <= times.end; });
+  const std::string begin = find_year_numbers(times, kFirstRecentYear, kLastRecentYear).begin;
+  return {begin, std::max(begin, make_number_attribute(kFirstRecentYear + (end - years.begin())))};
+}
+
 // Returns the numbers below and above the four-digit ones.
 std::vector<AttributeInterval> list_numbers_outside_years() {
   const AttributeInterval numbers = find_all_attributes(AttributeType::kNumber);
@@ -74,8 +83,9 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
       intervals_.contains(AttributeType::kNumber)) {
     narrow_intervals(fmt::format("{}e", name), parse_bound(find_adjacent_double(operand, name == "gt")));
   }
-  has_upper_bound_ |= name.starts_with('l');
   has_year_bound_ |= bound.year.has_value();
+  has_upper_year_bound_ |= bound.year && name.starts_with('l');
+  has_other_bound_ |= !bound.year;
   const bool is_recent_year = bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear;
   recent_year_bound_count_ += is_recent_year ? 1 : 0;
   has_evident_year_bound_ |= is_recent_year && bound.year.value_or(0) % kRoundAmountStep != 0;
@@ -161,11 +171,16 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
 // less a value has to.
 void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
                                       const std::vector<AttributeInterval>& numbers) const {
-  const bool includes_weak_resemblance = !intervals_.contains(AttributeType::kNumber) || !has_year_bound_ ||
-                                         recent_year_bound_count_ > 1 || has_evident_year_bound_;
+  const bool includes_weak_resemblance =
+      has_other_bound_ || recent_year_bound_count_ > 1 || has_evident_year_bound_;
+  const DateResemblance min_resemblance = !intervals_.contains(AttributeType::kNumber)
+                                              ? DateResemblance::kFraction
+                                          : includes_weak_resemblance ? DateResemblance::kWeak
+                                                                      : DateResemblance::kStrong;
   for (const auto& [begin, end] : numbers) {
-    for (const DateResemblance resemblance : {DateResemblance::kStrong, DateResemblance::kWeak}) {
-      if (resemblance == DateResemblance::kStrong || includes_weak_resemblance) {
+    for (const DateResemblance resemblance :
+         {DateResemblance::kStrong, DateResemblance::kWeak, DateResemblance::kFraction}) {
+      if (resemblance >= min_resemblance) {
         attributes.push_back({make_number_like_date_attribute(resemblance, begin),
                               make_number_like_date_attribute(resemblance, end)});
       }
@@ -187,16 +202,16 @@ std::vector<AttributeInterval> Range::list_undecided_numbers() const {
   const AttributeInterval years = find_year_numbers(times, kFirstRecentYear, kLastRecentYear);
   std::vector<AttributeInterval> undecided;
   std::vector<AttributeInterval> candidates;
-  if (has_year_bound_) {
-    // As a number, 20240301 is above every year.
-    if (has_upper_bound_) {
-      append_compact_dates(undecided, times);
-    }
-    candidates = list_numbers_outside_years();
-    candidates.push_back(years);
-  } else {
+  if (has_other_bound_) {
     undecided = subtract_interval({years}, numbers);
     candidates = {find_all_attributes(AttributeType::kNumber)};
+  } else {
+    candidates = list_numbers_outside_years();
+    candidates.push_back(years);
+  }
+  // As a number, 20240301 is above every year.
+  if (has_upper_year_bound_) {
+    append_compact_dates(undecided, times);
   }
   append_numbers_like_dates(undecided, subtract_interval(candidates, numbers));
   return undecided;
@@ -220,15 +235,16 @@ std::vector<AttributeInterval> Range::list_undecided_matches() const {
   if (years == all_years) {
     return {};
   }
-  if (!has_year_bound_) {
+  if (has_other_bound_) {
     // As a number, every year is below 20200101.
     undecided = subtract_interval(
         {{std::max(numbers.begin, all_years.begin), std::min(numbers.end, all_years.end)}}, years);
-  } else if (!has_upper_bound_) {
+  }
+  if (has_year_bound_ && !has_upper_year_bound_) {
     append_compact_dates(undecided, {all_times.begin, times.begin});
   }
-  // "2024.03" is decided if its year is in the range.
-  append_numbers_like_dates(undecided, subtract_interval({numbers}, years));
+  // "2024.03" is decided if all of its year is in the range.
+  append_numbers_like_dates(undecided, subtract_interval({numbers}, find_whole_year_numbers(times)));
   return undecided;
 }
 

@@ -44,8 +44,10 @@ class Range {
   std::map<AttributeType, AttributeInterval> intervals_{
       {AttributeType::kNumber, find_all_attributes(AttributeType::kNumber)},
       {AttributeType::kTime, find_all_attributes(AttributeType::kTime)}};
-  bool has_upper_bound_ = false;
   bool has_year_bound_ = false;
+  bool has_upper_year_bound_ = false;
+  bool has_other_bound_ =
+      false;  // A bound is no year. If the range has both types, it is a day like 20240301.
   int recent_year_bound_count_ = 0;
   bool has_evident_year_bound_ = false;  // A bound is a recent year, and no round amount such as 2000.
 };

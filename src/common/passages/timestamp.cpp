@@ -417,6 +417,9 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   if ((integer.size() == 8 && has_century) || (is_short_date && !is_json_number)) {
     return DateResemblance::kWeak;
   }
+  if (has_fraction && integer.size() == 4) {
+    return DateResemblance::kFraction;
+  }
   return std::nullopt;
 }
 

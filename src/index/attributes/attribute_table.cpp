@@ -85,7 +85,7 @@ bool AttributeTable::satisfies_condition(const Condition& condition, uint32_t ru
   const OrdinalRange fields = dictionary_.find_fields(condition.fields);
   const RunOrdinals::Reader reader = create_reader(fields);
   cost += WorkCost(reader.count_reads(run));
-  return condition.negated != reader.find_ordinal(run, [&](uint32_t ordinal) {
+  const bool has_match = reader.find_ordinal(run, [&](uint32_t ordinal) {
     cost += kAttributeDecodingCost;
     const uint32_t field =
         fields.get_size() == 1 ? fields.begin : dictionary_.find_field_of_attribute(ordinal);
@@ -98,6 +98,11 @@ bool AttributeTable::satisfies_condition(const Condition& condition, uint32_t ru
     }
     return is_match;
   });
+  if (has_match && !condition.exempting_intervals.empty()) {
+    cost += kAttributeDecodingCost * reader.count_reads(run);
+    return condition.matches(get_attributes(run));
+  }
+  return condition.negated != has_match;
 }
 
 RunOrdinals::Reader AttributeTable::create_reader(const Condition& condition) const {
