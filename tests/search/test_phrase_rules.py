@@ -110,8 +110,11 @@ LEGEND = "This document is the property of Acme Corporation, and may not be copi
         (LEGEND + "\n\n", "{0}"),
         ("Acme Corporation" + " " * 150 + "Execution Version\n\n", "Confidential" + " " * 150 + "Page {0}"),
         ("ACME CORPORATION\n100 Main Street\nSpringfield\nTel. 555 0100\nwww.acme.example\n\n", "{0}"),
+        ("", "Exhibit A-{0}"),
+        ("", "Exhibit 10.{0}"),
+        ("", "Schedule A - Page {0}\nAll rights reserved."),
     ],
-    ids=range(9),
+    ids=range(12),
 )
 def test_margin_of_any_documented_form_keeps_its_sentence_whole(cluster, header, footer):
     end = "The supplier shall keep complete records of each delivery.\n" * 4 + SENTENCE_START
@@ -119,11 +122,31 @@ def test_margin_of_any_documented_form_keeps_its_sentence_whole(cluster, header,
     assert count_contracts(cluster.client, "change of control event") == 1
 
 
+@pytest.mark.parametrize(
+    ("footer", "start"),
+    [("Exhibit 10.1\n\n{0}", "until"), ("Exhibit 10.1\n\n{0}", "Until"), (LEGEND + "\n{0}", "until")],
+    ids=range(3),
+)
+def test_margin_after_a_short_paragraph_keeps_its_sentence_whole(cluster, footer, start):
+    end = "The supplier shall keep complete records of each delivery.\n" * 4
+    end += "\n(i) the records are the Confidential Information of both Parties"
+    write_contract(cluster.client, format_pages("", footer, end, f"{start} the deadline has passed."))
+    assert count_contracts(cluster.client, "both parties until the deadline") == 1
+
+
 def test_count_finds_a_phrase_around_a_page_number_in_arabic_indic_digits(cluster):
     write_contract(
         cluster.client, format_pages("", "{0}").translate({48 + digit: 0x660 + digit for digit in range(10)})
     )
     assert count_contracts(cluster.client, "change of control") == 1
+
+
+@pytest.mark.parametrize(
+    "last_line", ["{0}. The Supplier", "Section {0} The supplier pays", "Section {0} Void."]
+)
+def test_phrase_skips_no_clause_at_the_bottom_of_each_page(cluster, last_line):
+    write_contract(cluster.client, format_pages("", last_line))
+    assert count_contracts(cluster.client, "change of control") == 0
 
 
 def test_phrase_skips_no_heading_whose_number_counts_the_pages(cluster):

@@ -78,10 +78,14 @@ bool is_in_short_paragraph(Lines lines, size_t index) {
          lines[first].text.size() + (last == first ? 0 : lines[last].text.size()) <= kMaxShortParagraphBytes;
 }
 
+bool is_open_text(const LayoutLine& line) {
+  const Ending ending = classify_ending(line.text);
+  return line.kind == LineKind::kText && (ending == Ending::kOpen || ending == Ending::kContinued);
+}
+
 bool is_unfinished_sentence(Lines lines, size_t index) {
   const std::string_view text = lines[index].text;
-  const Ending ending = classify_ending(text);
-  return lines[index].kind == LineKind::kText && (ending == Ending::kOpen || ending == Ending::kContinued) &&
+  return is_open_text(lines[index]) &&
          (!is_in_short_paragraph(lines, index) || starts_with_lowercase(text.substr(text.rfind(' ') + 1)));
 }
 
@@ -117,18 +121,26 @@ void mark_interrupting_margins(Lines lines, size_t page_start) {
   }
 }
 
-// Marks only those that interrupt a sentence. Elsewhere, a line that the pages repeat may be a clause's text.
+// Marks only those that may interrupt a sentence. After a heading or a sentence, a line that the pages repeat
+// may be a clause's text.
 void mark_known_margins(Lines lines, std::string_view document, std::span<const MarginRange> margins) {
   const auto get_offset = [&](const LayoutLine& line) {
     return static_cast<uint32_t>(line.text.begin() - document.begin());
   };
   for (const MarginRange& margin : margins) {
-    size_t index = std::ranges::lower_bound(lines, margin.begin, {}, get_offset) - lines.begin();
-    if (index == 0 || !is_unfinished_sentence(lines, index - 1)) {
+    const size_t begin = std::ranges::lower_bound(lines, margin.begin, {}, get_offset) - lines.begin();
+    const size_t end = std::ranges::lower_bound(lines, margin.end, {}, get_offset) - lines.begin();
+    if (begin == 0 || !is_open_text(lines[begin - 1])) {
       continue;
     }
-    for (; index < lines.size() && get_offset(lines[index]) < margin.end; ++index) {
-      lines[index].kind = LineKind::kPageMargin;
+    const Lines margin_lines = lines.subspan(begin, end - begin);
+    const bool has_sentence = std::ranges::any_of(
+        margin_lines, [](const LayoutLine& line) { return classify_ending(line.text) == Ending::kSentence; });
+    if (!has_sentence || is_unfinished_sentence(lines, begin - 1) ||
+        (end < lines.size() && starts_with_lowercase(lines[end].text))) {
+      for (LayoutLine& line : margin_lines) {
+        line.kind = LineKind::kPageMargin;
+      }
     }
   }
 }

@@ -79,6 +79,13 @@ std::string_view find_first_number(std::string_view text) {
   return text.substr(0, text.find_first_not_of("0123456789."));
 }
 
+// For a line with a clause marker. True for "Exhibit A-3", but not for "3. Rent" or "Section 3 The buyer
+// pays".
+bool is_named_label(std::string_view text) {
+  return absl::ascii_isalpha(text.front()) && classify_ending(text) == Ending::kOpen &&
+         !starts_with_lowercase(text.substr(text.rfind(' ') + 1));
+}
+
 // A line's depth is the number of lines between it and the edge of its page.
 class MarginFinder {
  public:
@@ -146,10 +153,13 @@ class MarginFinder {
   }
 
   // "Schedule 2" and "Schedule 3" each start a clause. So does a header such as "Exhibit 10.1" on its first
-  // page.
+  // page. A footer such as "Exhibit A-3" starts none.
   bool may_start_clause(int page, PageEdge edge, size_t depth) const {
     const std::string_view text = get_candidate_text(page, edge, depth);
     if (text.find_first_not_of("0123456789.") == std::string_view::npos || !parse_clause_marker(text)) {
+      return false;
+    }
+    if (edge == PageEdge::kBottom && is_named_label(text)) {
       return false;
     }
     return std::ranges::none_of(std::initializer_list<int>{-1, -2, 1, 2}, [&](int step) {
