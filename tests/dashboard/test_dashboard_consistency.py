@@ -142,7 +142,11 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
     expected["« force majeure »(art. 5)"] = [[" force majeure "], []]
     expected["« a »,« b »"] = [[" a ", " b "], []]
     expected["„höhere Gewalt“„grobe Schuld“"] = [["höhere Gewalt", "grobe Schuld"], []]
-    expected['"as is",-"where is"'] = [["as is"], ["where is"]]
+    for opening, closing in ['""', "“”", "„“", "«»", "「」"]:
+        exclusion = f"-{opening}where is{closing}"
+        expected[f"{opening}as is{closing},{exclusion}"] = [["as is"], ["where is"]]
+        expected[f"rent;{exclusion}"] = [[], ["where is"]]
+        expected[f"-lease,{exclusion}"] = [[], ["lease", "where is"]]
     expected['-lease,"as is"'] = [["as is"], ["lease,"]]
     expected["包含“不可抗力”的条款"] = [["不可抗力"], []]
     expected['notice," and "as is"'] = [["as is"], []]

@@ -1,7 +1,8 @@
 // Reads the search box: "a phrase" has to occur, and -word or -"a phrase" must not.
 
 // A dash or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
-const SPACED_START = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}][^\s"“„«「『]*))/u;
+// A word ends before a quotation, and before the separator and the dash that exclude one.
+const SPACED_START = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}](?:(?![,;，、；][\p{Pd}−]["“„«「『])[^\s"“„«「『])*))/u;
 // A word also starts after a separator or another quotation, and anywhere in a script without spaces.
 const UNSPACED_START = /(?<=[,;:/，、；：。"“”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedDash>(?<=[,;，、；])[\p{Pd}−])?(?<unspacedMark>«|["“„「『](?=\S))/u;
 const CONDITION_START_PATTERN = new RegExp(`${SPACED_START.source}|${UNSPACED_START.source}`, "gu");
