@@ -150,6 +150,19 @@ def test_long_deny_list_refuses_no_put_that_exposes_nothing(private_secured):
     ]
 
 
+def test_long_deny_list_refuses_no_put_after_a_delete_in_the_same_request(private_secured):
+    values = [f"value-{index}" for index in range(2000)]
+    for field in ("client", "office"):
+        private_secured.create_key(f"{field}-wall", deny={field: values})
+    private_secured.admin.put_passage("stored", TEXT, {"client": "value-7"})
+    lines = [
+        {"id": "stored", "delete": True},
+        {"id": "stored", "text": TEXT, "metadata": {"office": "rome"}},
+        {"id": "stored", "text": "changed"},
+    ]
+    assert private_secured.admin.send_bulk(lines).expect_json()["errors"] == []
+
+
 def test_possible_duplicate_behind_the_wall_is_refused(secured, tmp_path):
     (tmp_path / "contracts").mkdir()
     (tmp_path / "contracts/lease.txt").write_text(TEXT)

@@ -37,7 +37,8 @@ class PutCheck {
   PutCheck(const std::shared_ptr<const WallExclusions>& exclusions, const proto::WriteBatch& batch)
       : whole_walls_(exclusions), batch_(batch) {}
 
-  // stored has the metadata that each of puts would replace if the request had no other.
+  // stored has the metadata that each of puts would replace if the request had no other. puts includes the
+  // deletes, which leave no metadata.
   Status check_puts(std::span<proto::Mutation* const> puts, const proto::DocumentResponse& stored) {
     const Result<BatchFilters> batch_walls = parse_batch_filters(batch_);
     DRIFTLESS_RETURN_IF_ERROR(batch_walls);
@@ -46,7 +47,7 @@ class PutCheck {
       const auto earlier = earlier_puts_.find(put.id());
       const std::string& metadata =
           earlier == earlier_puts_.end() ? stored.passage_metadata(index) : earlier->second->metadata();
-      if (omits_wall_field(*batch_walls, metadata, put.metadata())) {
+      if (!put.is_delete() && omits_wall_field(*batch_walls, metadata, put.metadata())) {
         if (whole_walls_.is_exposed(metadata, put.metadata())) {
           continue;
         }
@@ -83,11 +84,10 @@ Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller,
     if (!batch->wall_fields().empty() && batch->restore_attempt_id() == 0) {
       walled_batch = batch;
       auto& mutations = *batch->mutable_mutations();
-      std::copy_if(mutations.pointer_begin(), mutations.pointer_end(), std::back_inserter(puts),
-                   std::not_fn(&proto::Mutation::is_delete));
+      puts.insert(puts.end(), mutations.pointer_begin(), mutations.pointer_end());
     }
   }
-  if (walled_batch == nullptr) {
+  if (std::ranges::all_of(puts, &proto::Mutation::is_delete)) {
     co_return;
   }
   PutCheck check(caller.wall_exclusions, *walled_batch);
