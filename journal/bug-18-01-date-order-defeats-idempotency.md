@@ -11,7 +11,8 @@ undo a later write.
 **Fix.** The identity includes the header only by its effect: the values of a line, of an update or of a filter, if they differ from those
 without the header (`describe_date_order_effect`). Leaving the header out altogether was rejected. A put that was refused for an ambiguous
 date could then not be sent again with an order and the same key, and the same text under another order would be acknowledged without being
-stored. `183e2a3` applied both.
+stored. `183e2a3` applied both. The header also rewrites an unambiguous date such as `13/03/2024`, so the two attempts then store different
+values, and remain two requests.
 
 **Cost.** With the header and a key, each line's metadata is parsed twice more. This was not timed.
 

@@ -15,3 +15,6 @@ years alone, so `{"gte": 2020, "lt": 20240301}` matched `"2025"`. It now follows
 
 **Test.** `test_a_range_answers_rightly_or_fails_for_a_numeric_date` in `tests/api/test_value_properties.py` compares all pairs of four forms of bounds with
 the dates that the generator wrote. `test_a_numeric_bound_deletes_no_date_of_another_year` in `tests/api/test_dates.py` has the three cases.
+
+The first fix looked for exactly four digits before the point, so `"01500.25"` and `"2.02411e3"` still counted as years. Leading zeros are now skipped, and
+a number with an exponent is never a year. The second test has both spellings.

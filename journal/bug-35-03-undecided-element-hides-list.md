@@ -16,3 +16,4 @@ intervals of each equality, and separate equal values in groups.
 **Cost.** The scan of cells does not use bins for this condition. If a list holds one number twice, and only one spelling is undecided, both count as undecided.
 
 **Test.** `test_a_list_matches_a_range_if_one_element_does` in `tests/api/test_value_properties.py`, for lists, counts, searches and walls.
+`test_a_list_with_two_spellings_of_one_number_matches_a_range` in `tests/api/test_dates.py` shows the remaining case, and is expected to fail.

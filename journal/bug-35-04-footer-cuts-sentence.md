@@ -23,3 +23,4 @@ heading, its text and a new paragraph.
 
 **Test.** `test_margin_of_any_documented_form_keeps_its_sentence_whole` and `test_margin_after_a_short_paragraph_keeps_its_sentence_whole` in
 `tests/search/test_phrase_rules.py`.
+`test_margin_like_a_clause_keeps_its_sentence_whole` shows the two remaining cases, and is expected to fail.

@@ -211,7 +211,8 @@ def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
      ("2024.03", {"gt": 2024}), ("20032024", {"lt": 20200101}), ("2024", {"lt": 20200101}),
      ("202403", {"gte": 2025}), ("202403", {"lte": 2024}), ("20240320", {"gte": 2025}),
      ("2024.11", {"lt": "2024-03-01"}), (2024.11, {"gte": 2020, "lte": "2024-03"}),
-     ("2024.11", {"lt": 20240301}), ("2025", {"gte": 2020, "lt": 20240301}), ("1500.25", {"lt": "2024-03-01"})],
+     ("2024.11", {"lt": 20240301}), ("2025", {"gte": 2020, "lt": 20240301}), ("1500.25", {"lt": "2024-03-01"}),
+     ("2.02411e3", {"lt": "2024-03-01"}), ("202411E-2", {"lt": "2024-03-01"}), ("01500.25", {"lt": "2024-03-01"})],
     ids=str,
 )  # fmt: skip
 def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
@@ -296,6 +297,12 @@ def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
     cluster.client.load_passages(make_passages("round", ["991231"]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"round": {"gte": 2000}}})
     assert response.status == 400 or response.expect_json()["count"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both spellings have one numeric attribute")
+def test_a_list_with_two_spellings_of_one_number_matches_a_range(cluster):
+    cluster.client.load_passages(make_passages("twice", [[3.2024], [3.2024, "3.2024"]]))
+    assert cluster.client.count_passages({"twice": {"lt": 1500, "skip_unreadable": True}}) == 2
 
 
 def test_the_advice_for_a_refused_range_of_amounts_gives_all_matches(cluster):

@@ -259,6 +259,21 @@ def test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer(cluster):
     assert count_contracts(cluster.client, "change of control") == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margin has the form of a clause")
+@pytest.mark.parametrize(
+    ("footer", "end"),
+    [
+        ("{0}. Master Agreement", "It binds both Parties"),
+        (LEGEND + "\n{0}", "\n(i) the records are the Confidential Information of both Parties"),
+    ],
+    ids=["numbered_title", "legend_after_short_paragraph"],
+)
+def test_margin_like_a_clause_keeps_its_sentence_whole(cluster, footer, end):
+    end = "The supplier shall keep complete records of each delivery.\n" * 4 + end
+    write_contract(cluster.client, format_pages("", footer, end, "Until the deadline has passed."))
+    assert count_contracts(cluster.client, "both parties until the deadline") == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a phrase is matched within one passage")
 def test_count_finds_a_phrase_across_two_passages(cluster):
     words = [f"term{index}x" for index in range(500)]

@@ -417,7 +417,8 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   if ((integer.size() == 8 && has_century) || (is_short_date && !is_json_number)) {
     return DateResemblance::kWeak;
   }
-  if (has_fraction && integer.size() == 4) {
+  const size_t leading_zero_count = std::min(integer.find_first_not_of('0'), integer.size());
+  if (text.starts_with('e') || (has_fraction && integer.size() - leading_zero_count == 4)) {
     return DateResemblance::kFraction;
   }
   return std::nullopt;

@@ -42,7 +42,7 @@ Timestamp make_year_timestamp(int year);
 bool resembles_date(std::string_view text);
 
 enum class DateResemblance : char {
-  kFraction,  // No date, but it lies between two four-digit years: 1500.25.
+  kFraction,  // No date, but it may lie between two four-digit years: 1500.25 and "1.50025e3".
   kWeak,      // As likely an amount: "240301", "03.24" and the JSON number 2024.03.
   kStrong,    // A string with a recent year: "03.2024", "2024.03", "20032024" and "202403011030".
 };
