@@ -35,6 +35,7 @@ proto::HeartbeatRequest ReportEncoder::encode_report(proto::MemberReport report)
   delta.set_has_corrupt_database(report.has_corrupt_database());
   delta.set_stored_replica_count(report.stored_replica_count());
   delta.set_is_opening_database(report.is_opening_database());
+  delta.mutable_closed_logs()->swap(*report.mutable_closed_logs());
   delta.mutable_embedder()->Swap(report.mutable_embedder());
   for (int index = 0; index < std::min(report.incidents_size(), kMaxIncidentCount); ++index) {
     delta.add_incidents()->Swap(report.mutable_incidents(index));

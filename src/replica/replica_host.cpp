@@ -162,7 +162,12 @@ void ReplicaHost::open_storage(bool should_quarantine) {
         *is_checking_shards = is_database_corrupt_;
         auto damaged_shards =
             is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
+        auto closed_logs = read_closed_logs(environment_.options.data_directory, **database, damaged_shards);
         *is_checking_shards = false;
+        {
+          const MutexLock lock(published_mutex_);
+          closed_logs_ = std::move(closed_logs);
+        }
         environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
                                 damaged_shards = std::move(damaged_shards)]() mutable {
           damaged_shards_ = std::move(damaged_shards);
@@ -217,6 +222,10 @@ void ReplicaHost::delete_damaged_replica(ShardId shard) {
     if (environment_.storage->database->remove_shard(shard)) {
       environment_.loop.post([this, shard] {
         damaged_shards_.erase(shard);
+        {
+          const MutexLock lock(published_mutex_);
+          closed_logs_.erase(shard);
+        }
         apply_assignment(shard);
       });
     }
@@ -352,6 +361,9 @@ void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
   report.set_has_corrupt_database(is_database_corrupt_ || !outvoted_shards_.empty());
   report.set_stored_replica_count(stored_replica_count_.value_or(0));
   report.set_is_opening_database(!stored_replica_count_);
+  for (const auto& [shard, log] : closed_logs_) {
+    (*report.mutable_closed_logs())[to_underlying(shard)] = encode_closed_log(log);
+  }
   lock.unlock();
   for (const auto& [shard, replica] : replicas) {
     proto::ReplicaStatus& status = *report.add_replicas();

@@ -9,6 +9,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "replica/replica_driver.h"
+#include "replication/closed_log.h"
 #include "rpc/server.h"
 
 namespace driftless {
@@ -97,6 +98,7 @@ class ReplicaHost {
   mutable Mutex published_mutex_;
   std::map<ShardId, PublishedReplica> published_ GUARDED_BY(published_mutex_);
   std::set<ShardId> outvoted_shards_ GUARDED_BY(published_mutex_);
+  std::map<ShardId, ClosedLog> closed_logs_ GUARDED_BY(published_mutex_);  // Of damaged_shards_.
   // Unset until the database is open.
   std::optional<size_t> stored_replica_count_ GUARDED_BY(published_mutex_);
 };

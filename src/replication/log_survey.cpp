@@ -140,6 +140,18 @@ std::optional<std::string> LogSurvey::find_forked_node() const {
   return found == candidates.end() ? std::nullopt : std::optional(*found);
 }
 
+bool LogSurvey::is_confirmed_by_closed_log(const std::string& node, const std::string& closed_node) const {
+  const auto found = evidence_.closed_logs.find(closed_node);
+  if (found == evidence_.closed_logs.end() || reports_.contains(closed_node) || is_lost(closed_node)) {
+    return false;
+  }
+  const auto& [end, published] = found->second;
+  const proto::ReplicaReport& report = *find_report(node);
+  // A log that ends before the committed point is outdated, or its report is a delayed one.
+  return end >= get_committed_point() && get_log_end(report) >= published &&
+         std::ranges::none_of(report.later_epochs(), std::bind_front(is_dropped_by, published));
+}
+
 std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
                                                              size_t voter_count) const {
   std::optional<std::string> best_node;
@@ -157,6 +169,9 @@ std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<s
       best_node = node;
     }
   }
+  report_count += std::ranges::count_if(in_sync_nodes, [&](const auto& node) {
+    return best_node && is_confirmed_by_closed_log(*best_node, node);
+  });
   if (!best_node || report_count <= voter_count / 2 || are_only_copies_complete() ||
       get_log_end(*find_report(*best_node)) < get_committed_point()) {
     return std::nullopt;

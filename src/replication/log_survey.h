@@ -38,7 +38,7 @@ class LogSurvey {
 
   // Returns the first of the restarted in-sync nodes with the most complete log, once they are a majority of
   // the voters. One of their disks is then intact, and the old epoch can commit nothing more. A lost node
-  // counts as one that has restarted with an empty disk.
+  // counts as one that has restarted with an empty disk. A closed replica counts if it confirms the result.
   std::optional<std::string> find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
                                                     size_t voter_count) const;
 
@@ -53,6 +53,9 @@ class LogSurvey {
  private:
   bool has_forked_log(const proto::ReplicaReport& report) const;
   bool is_declared_lost(const std::string& node) const;
+  // Whether the log of node, which must have reported, holds every write that was acknowledged with
+  // closed_node in sync, according to the latter's entry in ShardEvidence::closed_logs.
+  bool is_confirmed_by_closed_log(const std::string& node, const std::string& closed_node) const;
   // The node must have reported. These two refer to its incarnation in the activated epoch.
   proto::Predecessor::State get_predecessor_state(const std::string& node) const;
   // Returns the log end below which the node's earlier incarnation may be running on another data directory.

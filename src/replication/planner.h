@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "replication/closed_log.h"
 #include "replication/types.h"
 
 namespace driftless {
@@ -55,6 +56,8 @@ struct ShardEvidence {
   Epoch max_known_epoch{};
   // A committed entry that a recovery has dropped, which one of the nodes that were absent then may hold.
   LogPoint dropped_commit;
+  // By node: the logs of the replicas that cannot run, because their stores are damaged.
+  std::map<std::string, ClosedLog> closed_logs;
 };
 
 // Returns epoch 1, which has no primary and makes the nodes create their replicas and report.

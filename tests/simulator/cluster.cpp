@@ -100,8 +100,10 @@ bool Cluster::can_lose_disk(const std::string& node) const {
   if (options_.has_etcd_restores) {
     return replaced_nodes_.contains(node) || replaced_nodes_.size() < (options_.replica_count - 1) / 2;
   }
+  // Unlike an empty replica, a closed one cannot join the majority of the next epoch.
+  const size_t max_lost_count = (options_.replica_count - (options_.has_damaged_databases ? 1 : 0)) / 2;
   return count_replicas() == options_.replica_count &&
-         (lost_disks_.contains(node) || lost_disks_.size() < options_.replica_count / 2);
+         (lost_disks_.contains(node) || lost_disks_.size() < max_lost_count);
 }
 
 bool Cluster::is_outdated_copy(const DiskImage& image) const {
@@ -122,9 +124,21 @@ void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
   } else if (image.owner.state() != proto::Predecessor::STATE_UNKNOWN) {
     replaced_incarnations_[node].erase(image.owner.incarnation());
   }
-  replaced_nodes_.insert(node);
   scheduler_.write_trace("{} gets a disk whose log ends at {}", node, image.get_last_position());
-  get_node(node).get_disk().replace_image(image);
+  DiskImage intact_image = image;
+  intact_image.has_damaged_store = false;
+  get_node(node).get_disk().replace_image(intact_image);
+  record_lost_disk(node);
+}
+
+void Cluster::damage_store(const std::string& node) {
+  scheduler_.write_trace("the store of {} is damaged", node);
+  get_node(node).damage_store();
+  record_lost_disk(node);
+}
+
+void Cluster::record_lost_disk(const std::string& node) {
+  replaced_nodes_.insert(node);
   lost_disks_[node] = last_incarnation_;
   ++statistics_.lost_disk_count;
 }

@@ -32,6 +32,8 @@ struct ClusterOptions {
   bool has_etcd_restores = false;
   // In random runs, the operator then declares some of the lost disks.
   bool has_declared_losses = false;
+  // Random runs then damage the stores of replicas. Requires has_coordinator.
+  bool has_damaged_databases = false;
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);
@@ -88,6 +90,9 @@ class Cluster {
   bool can_lose_disk(const std::string& node) const;
   // Kills the node and gives it an old or empty disk.
   void replace_disk(const std::string& node, const DiskImage& image);
+  // Node::damage_store, after which the disk counts as lost.
+  void damage_store(const std::string& node);
+  bool is_disk_lost(const std::string& node) const { return lost_disks_.contains(node); }
   // The operator's `nodes remove --lost`. It lasts as long as the disk counts as lost.
   void declare_lost(const std::string& node);
   const std::vector<std::string>& list_declared_nodes() const { return declared_nodes_; }
@@ -107,6 +112,7 @@ class Cluster {
  private:
   // Only declared losses can make it less than the option.
   size_t count_replicas() const;
+  void record_lost_disk(const std::string& node);
   bool is_outdated_copy(const DiskImage& image) const;
   void check_transition(const proto::ShardConfiguration& next);
   void check_old_read_quorum(const proto::ShardConfiguration& next);

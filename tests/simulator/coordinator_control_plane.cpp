@@ -161,11 +161,17 @@ class CoordinatorControlPlane : public ControlPlane {
     });
   }
 
-  static proto::HeartbeatRequest build_heartbeat(const std::string& node, Agent& agent,
-                                                 const std::optional<proto::ReplicaReport>& report) {
+  proto::HeartbeatRequest build_heartbeat(const std::string& node, Agent& agent,
+                                          const std::optional<proto::ReplicaReport>& report) {
     proto::MemberReport member_report;
     if (report) {
       *member_report.add_replicas()->mutable_log() = *report;
+    }
+    if (Node& sender = cluster_.get_node(node); sender.has_damaged_store()) {
+      member_report.set_has_corrupt_database(true);
+      if (const auto log = summarize_closed_log(sender.get_disk().get_current_image().describe_state())) {
+        (*member_report.mutable_closed_logs())[0] = encode_closed_log(*log);
+      }
     }
     proto::HeartbeatRequest request = agent.encoder.encode_report(std::move(member_report));
     request.mutable_member()->set_name(node);

@@ -53,6 +53,31 @@ class LostDisk : public Scenario {
     ASSERT_EQ(get_configuration().forked_node(), "c");
   }
 
+  // "b" and "c" acknowledge "x" alone, and lose power before they report it. Returns their earlier disks.
+  std::map<std::string, DiskImage> write_without_controller() {
+    get_node("a").cut_power();
+    evict_all_but({"b", "c"});
+    cluster->run_for(seconds(1));
+    std::map<std::string, DiskImage> old_images;
+    for (const auto& node : {"b", "c"}) {
+      old_images[node] = get_image(node);
+      cluster->cut_controller_links(node);
+    }
+    EXPECT_TRUE(write_to_primary("x"));
+    get_node("b").cut_power();
+    get_node("c").cut_power();
+    cluster->get_network().restore_links();
+    return old_images;
+  }
+
+  void expect_no_service_with_damaged_store(const std::string& damaged_node) {
+    get_node(damaged_node).damage_store();
+    for (const auto& node : cluster->get_node_names()) {
+      get_node(node).start_process();
+    }
+    expect_no_service();
+  }
+
   void lose_for_good(const std::string& node) {
     cluster->replace_disk(node, {});
     cluster->declare_lost(node);
@@ -321,6 +346,56 @@ TEST_F(LostDisk, last_in_sync_disk_is_trusted_once_the_other_is_declared_lost) {
   expect_no_service();
   cluster->declare_lost("b");
   wait_for_serving_nodes({"a", "c"});
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, log_of_a_damaged_store_confirms_the_other_in_sync_disk) {
+  get_node("a").cut_power();
+  evict_all_but({"b", "c"});
+  ASSERT_TRUE(write_to_primary("x"));
+  get_node("b").damage_store();
+  restart_node("c");
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, log_of_a_damaged_store_confirms_no_disk_that_lacks_its_unrecorded_writes) {
+  cluster->replace_disk("c", write_without_controller().at("c"));
+  expect_no_service_with_damaged_store("b");
+}
+
+TEST_F(LostDisk, log_of_a_damaged_store_confirms_a_disk_that_lacks_only_uncommitted_entries) {
+  get_node("a").cut_power();
+  evict_all_but({"b", "c"});
+  ASSERT_TRUE(write_to("b", "x"));
+  get_node("c").cut_power();
+  start_write("b", "uncommitted");
+  get_node("b").damage_store();
+  ASSERT_GT(get_image("b").get_last_position(), get_image("c").get_last_position());
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, copied_log_of_a_damaged_store_confirms_no_disk) {
+  const auto old_images = write_without_controller();
+  cluster->replace_disk("b", old_images.at("b").create_copy(true, proto::Predecessor::STATE_EXITED));
+  cluster->replace_disk("c", old_images.at("c"));
+  expect_no_service_with_damaged_store("b");
+}
+
+TEST_F(LostDisk, outdated_log_of_a_damaged_store_confirms_no_disk) {
+  const DiskImage initial_image = get_image("b");
+  const auto old_images = write_without_controller();
+  cluster->replace_disk("b", initial_image);
+  cluster->replace_disk("c", old_images.at("c"));
+  expect_no_service_with_damaged_store("b");
+}
+
+TEST_F(LostDisk, new_controller_does_not_await_a_damaged_store_beside_an_unfinished_snapshot) {
+  get_node("a").cut_power();
+  evict_all_but({"b", "c"});
+  ASSERT_TRUE(write_to_primary("x"));
+  get_node("a").get_disk().replace_image({});
+  cluster->damage_store("b");
+  cluster->get_control_plane().restart_controller(0);
   expect_recovery_with({"x"});
 }
 

@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   unsigned thread_count = std::thread::hardware_concurrency();
   int trace_level = 0;
   FaultSet fault_set = FaultSet::kLoseDisks;
+  driftless::simulator::OptionalFaults optional_faults;
   CLI::App app("Runs the replication simulator");
   app.add_option("--seed", first_seed, "The first seed")->capture_default_str();
   app.add_option("--count", seed_count, "The number of seeds")->capture_default_str();
@@ -41,6 +42,8 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--restore-etcd", [&] { fault_set = FaultSet::kRestoreEtcd; },
       "Restore etcd from old snapshots and set clocks back, instead of restoring old disks");
+  app.add_flag("--damage-databases", optional_faults.has_damaged_databases,
+               "Also damage the databases of nodes");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, print_abort_message);
 
@@ -51,7 +54,7 @@ int main(int argc, char** argv) {
   const auto run_seeds = [&] {
     for (uint64_t seed = next_seed++; seed < first_seed + seed_count; seed = next_seed++) {
       abort_message = fmt::format("seed {}: aborted\n", seed);
-      const RunResult result = driftless::simulator::run_seed(seed, trace_level, fault_set);
+      const RunResult result = driftless::simulator::run_seed(seed, trace_level, fault_set, optional_faults);
       const std::lock_guard lock(mutex);
       total.statistics += result.statistics;
       total.event_count += result.event_count;

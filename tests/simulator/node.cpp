@@ -30,7 +30,7 @@ void Node::start_process() {
   cluster_.get_scheduler().write_trace("start {}", name_);
   process_ = std::make_unique<Process>();
   disk_.sync_changes();
-  if (disk_.get_current_image().get_last_position() > LogPosition{}) {
+  if (!has_damaged_store() && disk_.get_current_image().get_last_position() > LogPosition{}) {
     create_replica();
   }
   schedule_timer(++start_count_, 0);
@@ -44,6 +44,12 @@ void Node::kill_process() {
 void Node::cut_power() {
   kill_process();
   disk_.lose_unsynced_changes(cluster_.get_random());
+}
+
+void Node::damage_store() {
+  kill_process();
+  disk_.write_change([](DiskImage& image) { image.has_damaged_store = true; });
+  disk_.sync_changes();
 }
 
 void Node::run_under_other_name() {
@@ -194,6 +200,12 @@ void Node::delete_replica() {
 
 void Node::receive_configuration(const proto::ShardConfiguration& configuration) {
   run_task([this, configuration] {
+    if (has_damaged_store()) {
+      if (std::ranges::count(list_serving_nodes(configuration), name_) != 0) {
+        return;
+      }
+      disk_.replace_image({});
+    }
     const auto nodes = list_hosting_nodes(configuration);
     if (!process_->replica && std::count(nodes.begin(), nodes.end(), name_) > 0) {
       create_replica();

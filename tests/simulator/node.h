@@ -37,6 +37,9 @@ class Node {
   void kill_process();
   // Kills the process, and drops unsynced writes.
   void cut_power();
+  // Kills the process. The next ones report only the closed log, and rebuild the replica once it is evicted.
+  void damage_store();
+  bool has_damaged_store() const { return disk_.get_current_image().has_damaged_store; }
   // Kills the process, and lets one with another name open the disk and learn the configuration in etcd.
   void run_under_other_name();
   void pause_process();

@@ -13,7 +13,8 @@ using std::chrono::seconds;
 constexpr seconds kFaultDuration{15};
 constexpr seconds kRecoveryTimeout{30};
 
-ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) {
+ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set,
+                            OptionalFaults optional_faults) {
   Random random(~seed);
   ClusterOptions options{
       .seed = seed, .is_tracing = trace_level >= 1, .is_tracing_messages = trace_level >= 2};
@@ -22,7 +23,9 @@ ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set) 
   options.controller_count = 1 + random.draw_below(2);
   options.has_etcd_restores = fault_set == FaultSet::kRestoreEtcd;
   options.has_declared_losses = fault_set == FaultSet::kDeclareLostDisks;
-  options.has_coordinator = random.draw_percent(40) || options.has_etcd_restores;
+  options.has_damaged_databases = optional_faults.has_damaged_databases;
+  options.has_coordinator =
+      random.draw_percent(40) || options.has_etcd_restores || options.has_damaged_databases;
   options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
   if (seed % 2 == 0) {
@@ -137,6 +140,9 @@ class RandomRun {
     if (cluster_.get_options().has_declared_losses) {
       faults.insert(faults.end(), 3, &RandomRun::declare_lost_disk);
     }
+    if (cluster_.get_options().has_damaged_databases) {
+      faults.insert(faults.end(), 3, &RandomRun::damage_store);
+    }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
     while (cluster_.get_scheduler().get_time() < kFaultDuration) {
       if (random_.draw_percent(30)) {
@@ -225,6 +231,19 @@ class RandomRun {
     const auto state =
         random_.draw_percent(30) ? proto::Predecessor::STATE_EXITED : proto::Predecessor::STATE_UNKNOWN;
     cluster_.replace_disk(node.get_name(), image.create_copy(is_file_copy, state));
+    schedule_start(node);
+  }
+
+  // If the disk is outdated too, the shard may wait for the operator.
+  void damage_store() {
+    Node& node = draw_node();
+    if (!cluster_.can_lose_disk(node.get_name()) || cluster_.is_disk_lost(node.get_name())) {
+      return;
+    }
+    if (random_.draw_percent(50)) {
+      cut_all_power();
+    }
+    cluster_.damage_store(node.get_name());
     schedule_start(node);
   }
 
@@ -458,8 +477,8 @@ class RandomRun {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, int trace_level, FaultSet fault_set) {
-  Cluster cluster(draw_options(seed, trace_level, fault_set));
+RunResult run_seed(uint64_t seed, int trace_level, FaultSet fault_set, OptionalFaults optional_faults) {
+  Cluster cluster(draw_options(seed, trace_level, fault_set, optional_faults));
   RandomRun run(cluster);
   RunResult result;
   try {

@@ -36,6 +36,13 @@ TEST(RandomRun, keeps_all_properties_when_disks_are_declared_lost) {
   }
 }
 
+TEST(RandomRun, keeps_all_properties_when_databases_are_damaged) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_EQ(run_seed(seed, 0, FaultSet::kLoseDisks, {.has_damaged_databases = true}).violation, "")
+        << "replay with: simulate -v --damage-databases --seed " << seed;
+  }
+}
+
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);

@@ -191,6 +191,24 @@ def test_cluster_recovers_from_a_damaged_table_on_every_node(
     check_answers(cluster, embedder, passages)
 
 
+def test_log_of_a_damaged_replica_confirms_the_only_other_one_in_sync(start_cluster, embedder, passages):
+    cluster = start_cluster(shards=1, nodes=3)
+    cluster.kill_processes("node-0")
+    cluster.client.load_passages(passages[:3000], batch_size=50)
+    # A restart writes the tables, which were in memory until then.
+    cluster.kill_processes("node-1", "node-2", signal_number=signal.SIGTERM)
+    cluster.start_processes("node-1", "node-2")
+    cluster.wait_for_full_answers()
+    cluster.kill_processes("node-1", "node-2", signal_number=signal.SIGTERM)
+    path = max(list_live_tables(get_database(cluster, "node-1"), "texts"), key=os.path.getsize)
+    flip_bit(path, path.stat().st_size // 2)
+    cluster.start_processes("node-1")
+    wait_for_log(cluster, "node-1", "shard 0: the replica stays closed")
+    cluster.start_processes("node-0", "node-2")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages[:3000])
+
+
 def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):
     other = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
     for index in range(50):

@@ -101,6 +101,9 @@ void Coordinator::apply_known_decisions(const proto::HeartbeatRequest& request) 
   for (const proto::ShardConfiguration& configuration : request.known_configurations()) {
     raise_epoch(configuration.shard(), Epoch{configuration.epoch()});
   }
+  for (const auto& [number, log] : request.report().closed_logs()) {
+    raise_epoch(number, Epoch{log.end().epoch()});
+  }
   for (const auto& [number, point] : request.known_commits()) {
     raise_epoch(number, Epoch{point.epoch()});
     if (number < model_.shards.size()) {
@@ -149,8 +152,15 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     sender.stored_replica_count = request.report().stored_replica_count();
   }
   std::set<ShardId> changed_shards;
+  std::map<ShardId, ClosedLog> closed_logs;
+  for (const auto& [number, log] : request.report().closed_logs()) {
+    if (number < model_.shards.size()) {
+      closed_logs[ShardId{number}] = decode_closed_log(log);
+    }
+  }
+  const bool have_logs_changed = std::exchange(sender.closed_logs, closed_logs) != closed_logs;
   if (const bool is_corrupt = request.report().has_corrupt_database();
-      std::exchange(sender.has_corrupt_database, is_corrupt) != is_corrupt) {
+      std::exchange(sender.has_corrupt_database, is_corrupt) != is_corrupt || have_logs_changed) {
     for (const auto& [shard, version] : sender.assignment_versions) {
       changed_shards.insert(shard);
     }
@@ -196,13 +206,20 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
   }
   // A heartbeat that does not name this tenure may be a delayed one, from before decisions that etcd has
   // lost.
-  for (const auto& [shard, status] : sender.replicas) {
+  const std::string& node = request.member().name();
+  const auto record_report = [&](ShardId shard) {
     ShardState& state = model_.get_shard(shard);
-    const std::string& node = request.member().name();
     if (request.tenure() == model_.tenure && state.reported_nodes.insert(node).second) {
       state.nodes_without_log.insert(node);
       changed_shards.insert(shard);
     }
+  };
+  for (const auto& [shard, log] : sender.closed_logs) {
+    record_report(shard);
+  }
+  for (const auto& [shard, status] : sender.replicas) {
+    record_report(shard);
+    ShardState& state = model_.get_shard(shard);
     if (state.nodes_without_log.contains(node) && has_log(state, node, status.log())) {
       state.nodes_without_log.erase(node);
       changed_shards.insert(shard);

@@ -11,6 +11,7 @@
 #include "common/types.h"
 #include "proto/control.pb.h"
 #include "proto/controller.pb.h"
+#include "replication/closed_log.h"
 #include "replication/types.h"
 
 namespace driftless {
@@ -46,6 +47,7 @@ struct MemberState {
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
   bool has_corrupt_database = false;
+  std::map<ShardId, ClosedLog> closed_logs;  // See MemberReport.
   // The replicas on the node's disk, running or not. Unset until the node has listed them in this tenure.
   std::optional<size_t> stored_replica_count;
   // The shards that the node hosts, has hosted or has reported in this tenure, with their last change.

@@ -25,6 +25,10 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
                         report == reports.end() ? LogPoint{} : decode_log_point(report->second.applied()))) {
       evidence.lost_nodes.push_back(node);
     }
+    if (const auto log = state.closed_logs.find(shard.get_id());
+        log != state.closed_logs.end() && state.member.is_alive()) {
+      evidence.closed_logs[node] = log->second;
+    }
     evidence.has_corrupt_member |= state.has_corrupt_database && !reports.contains(node) &&
                                    find_member(shard.record->configuration().members(), node) != nullptr;
   }

@@ -6,6 +6,7 @@
 
 #include "common/files/file.h"
 #include "common/random_id.h"
+#include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -107,6 +108,23 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
     }
   }
   return damaged_shards;
+}
+
+std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
+                                              const Database& database, const std::set<ShardId>& shards) {
+  std::map<ShardId, ClosedLog> logs;
+  for (const ShardId shard : shards) {
+    Result<StoredReplicaState> state = database.open_log(shard)->load_state();
+    const Result<proto::Predecessor> predecessor = inspect_predecessor(data_directory, database, shard);
+    if (!state || !predecessor || database.is_shard_disputed(shard).value_or(true)) {
+      continue;
+    }
+    state->predecessor = *predecessor;
+    if (const std::optional<ClosedLog> log = summarize_closed_log(*state)) {
+      logs[shard] = *log;
+    }
+  }
+  return logs;
 }
 
 std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,

@@ -1,6 +1,7 @@
 // A node's open database, with the threads that write to it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -10,6 +11,7 @@
 #include "replica/io/log_writer.h"
 #include "replica/io/snapshot_transfer.h"
 #include "replica/io/text_handover.h"
+#include "replication/closed_log.h"
 
 namespace driftless {
 
@@ -22,6 +24,10 @@ bool is_replica_redundant(const proto::ShardAssignment& assignment, std::string_
 
 // Returns the shards whose stores cannot be opened because their own files or rows are corrupt.
 std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardId> shards);
+
+// Omits a shard whose log is unreadable too, or whose replica is disputed or a copy.
+std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
+                                              const Database& database, const std::set<ShardId>& shards);
 
 // Returns the packs of each shard in <data directory>/database, with the peers of which one must hold their
 // texts before the damaged replica is given up. Each shard must have an assignment in the view.
