@@ -189,6 +189,21 @@ def test_resumed_restore_refuses_other_value_rules(start_cluster, tmp_path):
     target.run_command(*arguments)
 
 
+def test_restore_checks_value_rules_alike_with_and_without_merge(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, model=write_format1_model(tmp_path / "model"))
+    cluster.run_command("backup", tmp_path / "empty")
+    root, ann = make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": 2020}})
+    old = copy_backup_with_keys(tmp_path / "empty", tmp_path / "old", [root, ann], format_version=2)
+    new = copy_backup_with_keys(tmp_path / "empty", tmp_path / "new", [root, ann | {"value_rules": 2}])
+    import_keys(cluster.client, [root, ann | {"value_rules": 3}]).expect_json()
+    for flags in (["--api-key", "root"], ["--api-key", "root", "--merge"]):
+        for arguments in ([new], [old], [old, "--written-by", "5c69bda"]):
+            result = cluster.run_command("restore", *arguments, *flags, check=False)
+            assert result.returncode == 1 and "value_rules 3, not 2" in result.stderr
+            assert connect(cluster, "root").count_passages() == 0
+        cluster.run_command("restore", old, "--written-by", "183e2a3", *flags)
+
+
 def test_released_key_keeps_a_bound_that_only_its_release_reads(start_cluster):
     cluster = start_cluster(shards=1)
     # The release read the bound as 2024-03-02 05:00 in UTC.

@@ -111,7 +111,7 @@ Status KeyInstaller::use_secret(const std::string& secret) {
   return GatewayClient::create(options).map([this](auto client) { client_ = std::move(client); });
 }
 
-Status KeyInstaller::check_keys_installable(const proto::KeyList& list, bool is_resumed) {
+Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
   if (list.keys().empty()) {
     return {};
   }
@@ -123,12 +123,13 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list, bool is_
   table.merge_update(update);
   for (const proto::ApiKey& key : list.keys()) {
     const auto known = table.get_keys().find(key.name());
-    if (is_resumed && known != table.get_keys().end() && !known->second.is_revoked() &&
+    if (known != table.get_keys().end() && !known->second.is_revoked() &&
         known->second.secret_sha256() == key.secret_sha256() &&
         known->second.value_rules() != key.value_rules()) {
       return make_error(ErrorCode::kConflict,
-                        "the API key {} is installed with value_rules {}, not {}: resume with the same "
-                        "--written-by as in the first run, or restore into a new cluster",
+                        "the API key {} is installed with value_rules {}, not {}, and a restore cannot "
+                        "change them: restore into a new cluster. For a backup by an earlier release, the "
+                        "same --written-by as the installed rules also works (5c69bda for 2, 183e2a3 for 3)",
                         key.name(), known->second.value_rules(), key.value_rules());
     }
   }

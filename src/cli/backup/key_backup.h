@@ -23,8 +23,8 @@ class KeyInstaller {
   bool is_cluster_open() const { return is_cluster_open_; }
 
   // Fails if the cluster would refuse list in every attempt, such as for a secret under two names.
-  // If is_resumed, it also fails if a key has been installed with other value rules.
-  [[nodiscard]] Status check_keys_installable(const proto::KeyList& list, bool is_resumed);
+  // It also fails if a key has been installed with other value rules.
+  [[nodiscard]] Status check_keys_installable(const proto::KeyList& list);
   // After success, no gateway serves without these keys. In an open cluster it adds a temporary admin key,
   // unless options.api_key is one of the admin keys.
   [[nodiscard]] Status install_keys(const proto::KeyList& list);

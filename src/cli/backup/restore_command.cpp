@@ -101,7 +101,7 @@ Result<bool> begin_attempt(KeyInstaller& installer, const RestoreOptions& option
   // A wrong URL fails here at once.
   DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
   // The cluster serves nothing from the beginning of a restore until its end.
-  return installer.check_keys_installable(keys, options.is_merge)
+  return installer.check_keys_installable(keys)
       .and_then([&] {
         return client.send_with_retries(
             {"POST", fmt::format("/v1/restore/begin?backup={}&attempt={}&resume={:d}", manifest.backup_id,
