@@ -49,8 +49,7 @@ Status apply_restore_rules(const proto::WriteBatch& write, proto::ShardState& st
   if (write.has_restore_change()) {
     return change_restore_state(write.restore_change(), state);
   }
-  const uint64_t attempt_id = has_unfinished_restore(state) ? state.restore().attempt_id() : 0;
-  if (write.mutations().empty() || write.restore_attempt_id() == attempt_id) {
+  if (write.mutations().empty() || write.restore_attempt_id() == get_active_attempt_id(state)) {
     return {};
   }
   if (write.restore_attempt_id() != 0) {

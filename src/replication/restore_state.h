@@ -18,6 +18,11 @@ inline bool has_unfinished_restore(const proto::ShardState& state) {
   return state.restore().stage() == proto::RestoreState::WRITING;
 }
 
+// Zero unless a restore is unfinished.
+inline uint64_t get_active_attempt_id(const proto::ShardState& state) {
+  return has_unfinished_restore(state) ? state.restore().attempt_id() : 0;
+}
+
 // Applies write.restore_change, if it is set. Fails, and changes nothing, if the shard must reject write.
 [[nodiscard]] Status apply_restore_rules(const proto::WriteBatch& write, proto::ShardState& state);
 

@@ -539,6 +539,23 @@ def test_backup_after_a_gateway_crash_needs_no_write(start_cluster, tmp_path):
     assert json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]
 
 
+def test_restore_into_an_emptied_cluster_supersedes_a_failed_amendment(start_cluster, tmp_path):
+    source, target = start_cluster(shards=1), start_cluster(shards=2)
+    document_id, request = interrupt_amendment(target, {})
+    write_documents(source, make_document(document_id, make_clauses(2)))
+    source.run_command("backup", tmp_path)
+    target.client.send_request("POST", "/v1/restore/finish?attempt=1", b"").expect_error(412)
+    read_document(target, document_id).expect_error(503)
+    # Unlike a delete of the document, these keep the mark of the failed amendment.
+    target.client.load_passages(
+        [{"id": passage["id"], "delete": True} for passage in target.client.list_passages()]
+    )
+    target.run_command("restore", tmp_path)
+    read_document(target, document_id).expect_json()
+    request.send().expect_json()
+    check_document(target, document_id, make_clauses(2))
+
+
 def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):
     source, target = start_cluster(shards=2), start_cluster(shards=3)
     document_id, _ = interrupt_amendment(source, {})

@@ -8,9 +8,7 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/backup/restore_steps.h"
-#include "gateway/backup/shard_states.h"
 #include "replication/document_locks.h"
-#include "replication/restore_state.h"
 
 namespace driftless {
 namespace {
@@ -56,15 +54,7 @@ Task<Status> store_unfinished_documents(const GatewayContext& context, const Api
   if (!batch) {
     co_return tl::unexpected(batch.error());
   }
-  const auto shards = co_await read_shard_states(context);
-  if (!shards) {
-    co_return tl::unexpected(shards.error());
-  }
-  // If the request is a repetition, a client may have repaired the documents since.
-  const proto::ShardState& state = (*shards)[to_underlying(kLockShard)].state();
-  if (!has_unfinished_restore(state) || state.restore().attempt_id() != attempt_id) {
-    co_return Status();
-  }
+  batch->mutable_lock_change()->mutable_state_update()->set_restore_attempt_id(attempt_id);
   co_return co_await commit_barrier(context, kLockShard, request, std::move(*batch));
 }
 

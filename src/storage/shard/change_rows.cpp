@@ -45,6 +45,16 @@ Status read_request_result(const Tables& tables, ShardId shard, std::string_view
   });
 }
 
+Status visit_unfinished_digests(const Tables& tables, ShardId shard, const rocksdb::Snapshot* snapshot,
+                                absl::FunctionRef<void(std::string_view id_digest)> visit_digest) {
+  const Key prefix(shard, StateRow::kUnfinishedDocument);
+  KeyScanner scanner(tables, Table::kState, snapshot);
+  return scanner.visit_keys(prefix, prefix.get_prefix_end(), [&](std::string_view key) {
+    visit_digest(key.substr(prefix.view().size()));
+    return true;
+  });
+}
+
 Status add_changed_documents(const Tables& tables, ShardId shard, const proto::ChangeStateUpdate& update,
                              LogPosition position, RowBatch& batch) {
   // A read does not see the batch, so each row is read and written once.
@@ -77,12 +87,8 @@ Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
   state.set_applied_position(shard_state->applied_position());
   std::vector<std::string> id_digests(request.id_digests().begin(), request.id_digests().end());
   if (request.includes_all_unfinished_documents()) {
-    const Key prefix(shard, StateRow::kUnfinishedDocument);
-    KeyScanner scanner(tables, Table::kState, snapshot);
-    DRIFTLESS_RETURN_IF_ERROR(scanner.visit_keys(prefix, prefix.get_prefix_end(), [&](std::string_view key) {
-      id_digests.emplace_back(key.substr(prefix.view().size()));
-      return true;
-    }));
+    DRIFTLESS_RETURN_IF_ERROR(visit_unfinished_digests(
+        tables, shard, snapshot, [&](std::string_view id_digest) { id_digests.emplace_back(id_digest); }));
   }
   for (const std::string& id_digest : id_digests) {
     DRIFTLESS_RETURN_IF_ERROR(read_state_row<proto::UnfinishedDocument>(
@@ -111,6 +117,12 @@ Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
 
 Status apply_state_update(const Tables& tables, ShardId shard, const proto::ChangeStateUpdate& update,
                           LogPosition position, RequestStore& requests, RowBatch& batch) {
+  if (update.restore_attempt_id() != 0) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        visit_unfinished_digests(tables, shard, nullptr, [&](std::string_view id_digest) {
+          batch.remove(Table::kState, Key(shard, StateRow::kUnfinishedDocument).append(id_digest));
+        }));
+  }
   for (const proto::UnfinishedDocument& document : update.unfinished_documents()) {
     batch.put(Table::kState, Key(shard, StateRow::kUnfinishedDocument).append(document.id_digest()),
               document.SerializeAsString());

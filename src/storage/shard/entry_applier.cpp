@@ -187,6 +187,10 @@ Result<proto::DocumentLockTable> EntryApplier::read_lock_table() const {
 }
 
 Status EntryApplier::change_document_lock(const proto::DocumentLockChange& change, Epoch epoch) {
+  if (const uint64_t attempt_id = change.state_update().restore_attempt_id();
+      attempt_id != 0 && attempt_id != get_active_attempt_id(state_)) {
+    return {};
+  }
   Result<proto::DocumentLockTable> table = read_lock_table();
   DRIFTLESS_RETURN_IF_ERROR(table);
   const auto token = apply_lock_change(*table, change, {epoch, applied_.position});
