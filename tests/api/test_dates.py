@@ -212,7 +212,11 @@ def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
      ("202403", {"gte": 2025}), ("202403", {"lte": 2024}), ("20240320", {"gte": 2025}),
      ("2024.11", {"lt": "2024-03-01"}), (2024.11, {"gte": 2020, "lte": "2024-03"}),
      ("2024.11", {"lt": 20240301}), ("2025", {"gte": 2020, "lt": 20240301}), ("1500.25", {"lt": "2024-03-01"}),
-     ("2.02411e3", {"lt": "2024-03-01"}), ("202411E-2", {"lt": "2024-03-01"}), ("01500.25", {"lt": "2024-03-01"})],
+     ("2.02411e3", {"lt": "2024-03-01"}), ("202411E-2", {"lt": "2024-03-01"}), ("01500.25", {"lt": "2024-03-01"}),
+     ("03.2025", {"lt": "06.2024"}), ("11.2019", {"lt": "06.2024"}), ("03.2025", {"lt": 11.2024}),
+     ("13032025", {"lt": 15062024}), (13032025, {"lt": 15062024}), ("20190301", {"gte": "01062024"}),
+     ("2025", {"lt": 202406}), ("20190301", {"gte": 2020, "lt": 202406}), ("03.2025", {"lt": 2024.06}),
+     ("20250301", {"lt": 20240601120000}), (202503, {"lt": 20240601})],
     ids=str,
 )  # fmt: skip
 def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
@@ -221,6 +225,20 @@ def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds)
     assert '"numeric"' in cluster.client.send_request("POST", "/v1/delete", deletion).expect_error(400)
     deletion = {"filter": {"numeric": bounds | {"skip_unreadable": True}}}
     assert cluster.client.send_request("POST", "/v1/delete", deletion).expect_json()["deleted_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("earlier", "bound", "later"),
+    [("202405", 202406, "202501"), (201911, 202406, 202503), ("2023", "2024.06", "2024.11"),
+     ("20240601115959", 20240601120000, "20250101000000"), (2025, 202406.0, 13032025),
+     ("12.2024", 1999.99, "20032024"), (2000, 200000, 200001), ("1.1950", "1.2000", "1.2050")],
+)  # fmt: skip
+def test_a_numeric_bound_compares_amounts_and_dates_of_its_own_format(cluster, earlier, bound, later):
+    cluster.client.load_passages(make_passages("ordered", [earlier, later]))
+    for operator, expected in (("lt", earlier), ("gte", later)):
+        body = {"filter": {"ordered": {operator: bound}}}
+        passages = cluster.client.send_request("POST", "/v1/list", body).expect_json()["passages"]
+        assert [passage["metadata"]["ordered"] for passage in passages] == [expected]
 
 
 def test_a_wall_with_a_year_bound_shows_no_date_of_another_year(start_cluster):

@@ -100,7 +100,8 @@ std::string get_attribute_text(std::string_view attribute);
 struct Bound {
   // For kNumber and kTime, if the scalar is one: the attributes that are neither below nor above it.
   std::map<AttributeType, AttributeInterval> attributes;
-  std::optional<int> year;  // Set for four digits, which are both.
+  std::optional<int> year;             // Set for four digits, which are both.
+  std::optional<int64_t> year_factor;  // See find_year_factor().
 };
 
 // Returns the double that is next above or below the one nearest to scalar, which must spell a number.

@@ -49,6 +49,20 @@ std::vector<AttributeInterval> list_numbers_outside_years() {
           {make_number_attribute(kLastFourDigitYear + 1), numbers.end}};
 }
 
+AttributeInterval intersect_intervals(const AttributeInterval& left, const AttributeInterval& right) {
+  return {std::max(left.begin, right.begin), std::min(left.end, right.end)};
+}
+
+AttributeInterval find_compact_date_numbers() {
+  return {make_number_attribute(kFirstCompactDate), make_number_attribute(kCompactDateLimit)};
+}
+
+// Returns the numbers that start with a recent year. See find_year_factor().
+AttributeInterval find_recent_numbers(int64_t year_factor) {
+  return {make_number_attribute(kFirstRecentYear * year_factor),
+          make_number_attribute((kLastRecentYear + 1) * year_factor)};
+}
+
 std::vector<AttributeInterval> subtract_interval(const std::vector<AttributeInterval>& intervals,
                                                  const AttributeInterval& removed) {
   std::vector<AttributeInterval> remaining;
@@ -89,6 +103,11 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
   const bool is_recent_year = bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear;
   recent_year_bound_count_ += is_recent_year ? 1 : 0;
   has_evident_year_bound_ |= is_recent_year && bound.year.value_or(0) % kRoundAmountStep != 0;
+  const std::optional<int64_t> year_factor = is_recent_year ? 1 : bound.year_factor;
+  comparable_dates_ =
+      comparable_dates_ && year_factor
+          ? std::optional(intersect_intervals(*comparable_dates_, find_recent_numbers(*year_factor)))
+          : std::nullopt;
   return {};
 }
 
@@ -150,15 +169,15 @@ std::vector<AttributeInterval> Range::list_excluded_attributes(std::string_view 
 std::vector<AttributeInterval> Range::list_undecided_attributes() const {
   std::vector<AttributeInterval> undecided;
   if (!intervals_.contains(AttributeType::kTime)) {
-    undecided = {find_all_attributes(AttributeType::kTime),
-                 find_all_attributes(AttributeType::kAmbiguousTime)};
+    undecided = list_incomparable_dates(find_all_attributes(AttributeType::kNumber));
+    undecided.push_back(find_all_attributes(AttributeType::kTime));
+    undecided.push_back(find_all_attributes(AttributeType::kAmbiguousTime));
   } else {
     if (intervals_.contains(AttributeType::kNumber)) {
       undecided = list_undecided_numbers();
       std::ranges::move(list_undecided_matches(), std::back_inserter(undecided));
     } else {
-      undecided = subtract_interval(list_numbers_outside_years(), {make_number_attribute(kFirstCompactDate),
-                                                                   make_number_attribute(kCompactDateLimit)});
+      undecided = subtract_interval(list_numbers_outside_years(), find_compact_date_numbers());
       undecided.push_back(find_all_attributes(AttributeType::kNumberLikeDate));
     }
     undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
@@ -186,6 +205,18 @@ void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes
       }
     }
   }
+}
+
+std::vector<AttributeInterval> Range::list_incomparable_dates(const AttributeInterval& numbers) const {
+  if (!comparable_dates_) {
+    return {};
+  }
+  std::vector<AttributeInterval> attributes =
+      subtract_interval({intersect_intervals(numbers, find_recent_numbers(1)),
+                         intersect_intervals(numbers, find_compact_date_numbers())},
+                        *comparable_dates_);
+  append_numbers_like_dates(attributes, subtract_interval({numbers}, *comparable_dates_));
+  return attributes;
 }
 
 void Range::append_compact_dates(std::vector<AttributeInterval>& attributes,
@@ -219,7 +250,7 @@ std::vector<AttributeInterval> Range::list_undecided_numbers() const {
 
 std::vector<AttributeInterval> Range::list_undecided_matches() const {
   if (!intervals_.contains(AttributeType::kTime)) {
-    return {};
+    return list_incomparable_dates(intervals_.at(AttributeType::kNumber));
   }
   const AttributeInterval& times = intervals_.at(AttributeType::kTime);
   std::vector<AttributeInterval> undecided;
@@ -237,8 +268,7 @@ std::vector<AttributeInterval> Range::list_undecided_matches() const {
   }
   if (has_other_bound_) {
     // As a number, every year is below 20200101.
-    undecided = subtract_interval(
-        {{std::max(numbers.begin, all_years.begin), std::min(numbers.end, all_years.end)}}, years);
+    undecided = subtract_interval({intersect_intervals(numbers, all_years)}, years);
   }
   if (has_year_bound_ && !has_upper_year_bound_) {
     append_compact_dates(undecided, {all_times.begin, times.begin});
@@ -263,8 +293,7 @@ std::string explain_undecided_attribute(std::string_view attribute) {
              "bounds with a decimal point, as in 1999.0";
     case AttributeType::kNumber:
       return "a number that may count days or seconds, and a bound is a date: write the bounds as numbers, "
-             "or "
-             "store dates as YYYY-MM-DD";
+             "with a decimal point if their digits spell a date, or store dates as YYYY-MM-DD";
     default:
       return fmt::format(
           "\"{}\", which is no date with one meaning: store it as YYYY-MM-DD, as "

@@ -34,6 +34,8 @@ class Range {
   void narrow_intervals(std::string_view name, const Bound& bound);
   // For bounds that are numbers and dates: the numbers outside the range that may be dates inside it.
   std::vector<AttributeInterval> list_undecided_numbers() const;
+  // For bounds that are only numbers, but spell dates: those of numbers that may be dates in another order.
+  std::vector<AttributeInterval> list_incomparable_dates(const AttributeInterval& numbers) const;
   // Appends the attributes of those numbers that resemble a date enough for these bounds.
   void append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
                                  const std::vector<AttributeInterval>& numbers) const;
@@ -44,6 +46,8 @@ class Range {
   std::map<AttributeType, AttributeInterval> intervals_{
       {AttributeType::kNumber, find_all_attributes(AttributeType::kNumber)},
       {AttributeType::kTime, find_all_attributes(AttributeType::kTime)}};
+  // If every bound spells a date: the numbers that compare with all of them as their dates do.
+  std::optional<AttributeInterval> comparable_dates_ = find_all_attributes(AttributeType::kNumber);
   bool has_year_bound_ = false;
   bool has_upper_year_bound_ = false;
   bool has_other_bound_ =

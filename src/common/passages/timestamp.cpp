@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <cmath>
 #include <utility>
 
 #include "common/passages/date_order.h"
@@ -339,6 +340,14 @@ bool is_day_or_month(std::string_view two_digits) {
   return two_digits >= "01" && two_digits <= "31";
 }
 
+bool is_month(std::string_view digits) {
+  return digits.size() == 2 && digits >= "01" && digits <= "12";
+}
+
+bool starts_with_year_and_month(std::string_view digits) {
+  return is_recent_year(digits.substr(0, 4)) && is_month(digits.substr(4, 2));
+}
+
 // True if the eight digits are a recent year, before or after a day and a month in either order.
 bool is_compact_date(std::string_view digits) {
   const auto has_parts = [&](size_t year_offset, size_t day_offset) {
@@ -403,9 +412,8 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   const std::string_view fraction = consume_digits(text);
   const bool has_fraction = fraction.find_first_not_of('0') != std::string_view::npos;
   const bool has_date_length = integer.size() == 8 || integer.size() == 12 || integer.size() == 14;
-  const bool is_compact_month = integer.size() == 6 && fraction.empty() && !is_json_number &&
-                                is_recent_year(integer.substr(0, 4)) && integer.substr(4) >= "01" &&
-                                integer.substr(4) <= "12";
+  const bool is_compact_month =
+      integer.size() == 6 && fraction.empty() && starts_with_year_and_month(integer);
   if (has_fraction ? is_recent_year(integer) || (integer.size() <= 2 && is_recent_year(fraction))
                    : is_compact_month || (has_date_length && is_compact_date(integer.substr(0, 8)))) {
     return is_json_number ? DateResemblance::kWeak : DateResemblance::kStrong;
@@ -422,6 +430,21 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
     return DateResemblance::kFraction;
   }
   return std::nullopt;
+}
+
+std::optional<int64_t> find_year_factor(std::string_view text) {
+  const std::string_view integer = consume_digits(text);
+  if (consume_any_of(text, ".")) {
+    const std::string_view fraction = consume_digits(text);
+    if (is_recent_year(integer) && is_month(fraction)) {
+      return 1;
+    }
+    return is_month(integer) && is_recent_year(fraction) ? std::optional(0) : std::nullopt;
+  }
+  if (find_date_resemblance(integer, /*is_json_number=*/false) != DateResemblance::kStrong) {
+    return std::nullopt;
+  }
+  return starts_with_year_and_month(integer) ? std::llround(std::pow(10, integer.size() - 4)) : 0;
 }
 
 }  // namespace driftless
