@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 from support.client import Client, encode_json_lines
 from support.documents import check_document, make_clauses, make_document, write_documents
+from support.keys import connect
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("interrupted_groups")
@@ -138,7 +139,7 @@ def test_repetition_creates_no_document_that_a_filter_has_deleted_by_its_id(clus
     errors = cluster.client.send_request(*request).expect_json()["errors"]
     check_document(cluster, f"{prefix}deleted", [])
     check_document(cluster, f"{prefix}created", NEW_CLAUSES, client="acme")
-    assert [error["status"] for error in errors] == ([] if is_group_begun else [409])
+    assert [error["status"] for error in errors] == [409]
 
 
 @pytest.mark.parametrize("is_group_begun", [True, False])
@@ -167,14 +168,34 @@ def test_own_deletes_are_no_later_writes_after_their_eviction(cluster):
     check_document(cluster, f"{prefix}lease", NEW_CLAUSES)
 
 
-@pytest.mark.parametrize(("office", "expected_errors"), [("paris", [(2, 409)]), ("rome", [])])
-def test_repetition_keeps_a_later_put_that_omits_the_field_of_a_wall(start_cluster, office, expected_errors):
+def start_walled_cluster(start_cluster, role):
+    """Return the cluster with an admin's client, its headers, and a client that denies office=paris."""
     processes = start_cluster(shards=2)
     secret = processes.run_command("key", "create", "root", "--role", "admin").stdout.strip()
     headers = {"Authorization": f"Bearer {secret}"}
     cluster = SimpleNamespace(urls=processes.urls, client=Client(processes.urls[0], headers=headers))
-    wall = {"name": "reader", "role": "read", "deny": {"office": "paris"}}
-    cluster.client.send_request("POST", "/v1/keys", wall).expect_json()
+    wall = {"name": "walled", "role": role, "deny": {"office": "paris"}}
+    walled_secret = cluster.client.send_request("POST", "/v1/keys", wall).expect_json()["secret"]
+    return cluster, headers, connect(processes, walled_secret)
+
+
+@pytest.mark.parametrize("later_write", ["delete", "filter"])
+def test_delete_from_outside_the_wall_drops_no_line_silently(start_cluster, later_write):
+    cluster, headers, walled_client = start_walled_cluster(start_cluster, "write")
+    prefix, request = interrupt_request(
+        cluster,
+        lambda prefix: [make_document(f"{prefix}new", NEW_CLAUSES, office="paris")],
+        ["unused"],
+        **headers,
+    )
+    LATER_WRITES[later_write](SimpleNamespace(client=walled_client), f"{prefix}new")
+    errors = cluster.client.send_request(*request).expect_json()["errors"]
+    assert [(error["line"], error["status"]) for error in errors] == [(2, 409)]
+
+
+@pytest.mark.parametrize(("office", "expected_errors"), [("paris", [(2, 409)]), ("rome", [])])
+def test_repetition_keeps_a_later_put_that_omits_the_field_of_a_wall(start_cluster, office, expected_errors):
+    cluster, headers, _ = start_walled_cluster(start_cluster, "read")
     prefix, request = interrupt_request(
         cluster,
         lambda prefix: [make_document(f"{prefix}late", NEW_CLAUSES, office=office)],
@@ -210,6 +231,28 @@ def test_only_a_partly_written_document_is_unreadable(cluster):
         "deleted": OLD_CLAUSES,
         "-long": None,
     }
+
+
+def test_repetition_of_an_applied_line_keeps_the_mark_of_a_later_update(cluster):
+    def try_interruption():
+        prefix, request = interrupt_request(
+            cluster, lambda prefix: [make_document(f"{prefix}-early", LONG_CLAUSES)], ["unused"]
+        )
+        update = {"filter": {"document": f"{prefix}-early"}, "set": {"note": NOTE, "run": prefix}}
+        with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+            connection.request("POST", "/v1/update", encode_json_lines([update]))
+            wait_until(lambda: cluster.client.count_passages({"run": prefix}), "it has begun", interval_s=0)
+        # A refused line waits for the document's lock.
+        assert write_documents(cluster, make_document(f"{prefix}-early", ["Text."], document="other"))[
+            "errors"
+        ]
+        return cluster.client.count_passages({"run": prefix}) < len(LONG_CLAUSES) and (prefix, request)
+
+    prefix, request = wait_until(try_interruption, "an update is interrupted")
+    assert cluster.client.send_request(*request).expect_json()["errors"] == []
+    assert read_texts(cluster, f"{prefix}-early") is None
+    change_by_filter(cluster, "/v1/update", f"{prefix}-early", remove=["note", "run"])
+    assert read_texts(cluster, f"{prefix}-early")
 
 
 def test_second_interrupted_request_changes_the_state_of_no_document_that_it_has_not_reached(cluster):

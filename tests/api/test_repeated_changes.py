@@ -334,7 +334,7 @@ def test_interrupted_amendment_stays_replaced_by_a_later_write(cluster, later_wr
         write_documents(cluster, {"id": document_id, "delete": True})
     else:
         write_documents(cluster, make_document(document_id, ["Later."], note=None))
-    assert request.send().expect_json()["errors"] == []
+    assert [error["status"] for error in request.send().expect_json()["errors"]] == [409]
     assert count_new_passages(cluster, document_id) == (later_write == "amendment", 0)
     cluster.client.put_passage(f"{document_id}#0", "Edited.")
     read_document(cluster, document_id).expect_json()
@@ -412,6 +412,25 @@ def test_completed_change_counts_all_attempts(cluster, name):
     write_documents(cluster, make_document(uuid.uuid4().hex, ["Unrelated."]))
     assert request.send().expect_json() == {f"{name}d_count": DOCUMENT_COUNT}
     assert cluster.client.count_passages(matter_filter | {"client": "acme"}) == 0
+
+
+def test_repeated_delete_by_id_drops_no_later_write_silently(cluster):
+    def try_interruptions():
+        first_id, document_id, last_id = sorted(uuid.uuid4().hex for _ in range(3))
+        write_documents(cluster, make_document(document_id, ["Old."]), make_document(last_id, OLD_CLAUSES))
+        delete = Request(cluster, "/v1/delete", {"filter": {"document": [document_id, last_id]}})
+        delete.abandon_when(lambda: not get_text(cluster, document_id, 0))
+        lines = [make_document(first_id, NEW_CLAUSES, note=NOTE), make_document(document_id, ["New."])]
+        write = Request(cluster, "/v1/documents", *lines)
+        write.abandon_when(lambda: get_text(cluster, first_id, 0))
+        wait_for_document_lock(cluster, document_id)
+        is_delete_unfinished = cluster.client.count_passages({"document": last_id})
+        return is_delete_unfinished and not get_text(cluster, document_id, 0) and (document_id, delete, write)
+
+    document_id, delete, write = wait_until(try_interruptions, "both requests are interrupted")
+    delete.send().expect_json()
+    errors = [(error["line"], error["status"]) for error in write.send().expect_json()["errors"]]
+    assert (errors, get_text(cluster, document_id, 0)) == ([(2, 409)], None)
 
 
 def test_repeated_delete_keeps_later_documents(cluster):

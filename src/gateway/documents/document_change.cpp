@@ -170,6 +170,17 @@ void apply_document_lines(std::span<const DocumentLine> lines, std::span<const s
   }
 }
 
+std::vector<uint64_t> list_deleted_indexes(const DocumentChange& change) {
+  std::vector<uint64_t> indexes;
+  for (const auto& [index, version] : change.stored_versions) {
+    if (index >= change.line->texts.size()) {
+      indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
 Status make_overtaken_error(std::string_view id) {
   return make_error(
       ErrorCode::kConflict,

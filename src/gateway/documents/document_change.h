@@ -64,6 +64,9 @@ void apply_document_lines(std::span<const DocumentLine> lines, std::span<const s
                           std::span<DocumentChange> changes, CopyTable& copy_table, DocumentRules& rules,
                           TimePoint deadline, std::vector<LineResult>& results);
 
+// Returns the indexes of the stored passages beyond the end of change.line, in ascending order.
+std::vector<uint64_t> list_deleted_indexes(const DocumentChange& change);
+
 // For a line that a repetition of its request cannot apply without undoing a later write of the document id.
 [[nodiscard]] Status make_overtaken_error(std::string_view id);
 

@@ -1,7 +1,5 @@
 #include "gateway/documents/document_write.h"
 
-#include <numeric>
-
 #include "common/passages/document_id.h"
 #include "common/passages/document_source.h"
 #include "gateway/documents/document_change.h"
@@ -59,16 +57,13 @@ std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
 
 // Sets the fields of document that follow from the stored passages and from change.line.
 void describe_change(const DocumentChange& change, proto::UnfinishedDocument& document) {
-  std::vector<uint64_t> indexes(change.line->texts.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
   for (const auto& [index, version] : change.stored_versions) {
     document.set_stored_end_index(std::max<uint64_t>(document.stored_end_index(), index + 1));
-    if (index >= change.line->texts.size()) {
-      indexes.push_back(index);
-    }
   }
-  std::ranges::sort(indexes);
-  for (const uint64_t index : indexes) {
+  for (uint64_t index = 0; index < change.line->texts.size(); ++index) {
+    add_number(*document.mutable_written_indexes(), index);
+  }
+  for (const uint64_t index : list_deleted_indexes(change)) {
     add_number(*document.mutable_written_indexes(), index);
   }
   document.set_metadata_hash(change.metadata.empty() ? 0 : hash_metadata(*change.metadata.begin()));
@@ -225,12 +220,14 @@ class GroupWrite {
     if (const Status status = co_await apply_lines(trial_changes, trial_results); !status) {
       co_return status;
     }
-    results_ = co_await run_work(
-        &context_.workers, [&] { return repetition.continue_lines(changes_, trial_results, state_.rules); });
+    proto::ChangeStateUpdate update = co_await run_work(&context_.workers, [&] {
+      results_ = repetition.continue_lines(changes_, trial_results, state_.rules);
+      return repetition.make_completion_update(changes_);
+    });
     // Other requests may have begun since the first attempt has listed them.
-    proto::ChangeStateUpdate update;
     state_.history.add_deletes(ids_, changes_, update);
-    if (update.changed_id_digests().empty()) {
+    if (update.changed_id_digests().empty() && update.unfinished_documents().empty() &&
+        update.finished_documents().empty()) {
       co_return Status();
     }
     co_return co_await lock_.commit_state(state_.request, std::move(update));
@@ -282,7 +279,7 @@ class GroupWrite {
       update.set_change_id(change_id_);
       proto::ChangeRecord& record = *update.mutable_record();
       record.set_is_finished(is_finished);
-      record_line_results(lines_, ids_, results_, record);
+      record_line_results(lines_, ids_, changes_, results_, record);
       if (!is_finished) {
         record.mutable_last_versions()->Add(last_versions_.begin(), last_versions_.end());
       }

@@ -6,6 +6,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "replication/deduplication.h"
+#include "replication/number_ranges.h"
 #include "replication/recent_deletes.h"
 
 namespace driftless {
@@ -13,13 +14,18 @@ namespace {
 
 namespace json = boost::json;
 
-// A record holds no message, because that may quote data that has to be erased.
-LineResult find_recorded_result(const DocumentLine& line, std::span<const std::string> ids,
-                                const proto::ChangeRecord& record) {
+// Returns null if the record lacks the line.
+const proto::LineOutcome* find_outcome(const DocumentLine& line, const proto::ChangeRecord& record) {
   const auto outcome = std::partition_point(
       record.lines().begin(), record.lines().end(),
       [&](const proto::LineOutcome& other) { return other.line_number() < line.line_number; });
-  const bool is_recorded = outcome != record.lines().end() && outcome->line_number() == line.line_number;
+  return outcome != record.lines().end() && outcome->line_number() == line.line_number ? &*outcome : nullptr;
+}
+
+// A record holds no message, because that may quote data that has to be erased.
+LineResult find_recorded_result(const DocumentLine& line, std::span<const std::string> ids,
+                                const proto::LineOutcome* outcome) {
+  const bool is_recorded = outcome != nullptr;
   for (const std::string& id : line.ids) {
     if (is_recorded && outcome->error_code() == 0 && hash_identifier(id) == outcome->id_hash()) {
       return std::ranges::lower_bound(ids, id) - ids.begin();
@@ -49,22 +55,25 @@ std::optional<std::string> restore_metadata(std::span<const DocumentLine* const>
 }  // namespace
 
 GroupRepetition::GroupRepetition(std::span<const DocumentLine> lines, std::span<const std::string> ids,
-                                 const Caller& caller, std::string change_id, proto::ChangeRecord record,
+                                 const Caller& caller, std::string_view change_id, proto::ChangeRecord record,
                                  const UnfinishedDocuments& unfinished,
                                  std::span<const proto::ChangeState> progress)
     : lines_(lines),
       ids_(ids),
       walls_(caller.wall_exclusions),
-      change_id_(std::move(change_id)),
       record_(std::move(record)),
       documents_(ids.size()) {
   for (const DocumentLine& line : lines) {
-    if (const LineResult& index = recorded_results_.emplace_back(find_recorded_result(line, ids, record_))) {
+    const proto::LineOutcome* outcome = find_outcome(line, record_);
+    if (const LineResult& index = recorded_results_.emplace_back(find_recorded_result(line, ids, outcome))) {
       documents_[*index].lines.push_back(&line);
+      documents_[*index].deleted_indexes = list_numbers(outcome->deleted_indexes());
     }
   }
   for (const auto& [id, document] : unfinished) {
-    documents_[std::ranges::lower_bound(ids, id) - ids.begin()].unfinished = document;
+    if (document.change_id() == change_id) {
+      documents_[std::ranges::lower_bound(ids, id) - ids.begin()].unfinished = document;
+    }
   }
   for (const proto::ChangeState& shard : progress) {
     applied_id_hashes_.insert(shard.progress().id_hashes().begin(), shard.progress().id_hashes().end());
@@ -80,9 +89,7 @@ void GroupRepetition::add_stored_passage(const proto::DocumentPassage& passage, 
   const ShardId shard =
       compute_shard(format_passage_id({ids_[passage.document_index()], passage.passage_index()}),
                     record_.last_versions_size());
-  // An update gives the old text a new version too.
-  const bool is_later_put = document.unfinished && document.unfinished->updated_field_hashes().empty() &&
-                            passage.version() > record_.last_versions(static_cast<int>(to_underlying(shard)));
+  const bool is_later_put = passage.version() > record_.last_versions(static_cast<int>(to_underlying(shard)));
   if (is_later_put) {
     document.later_indexes.insert(passage.passage_index());
     document.later_metadata.insert(metadata);
@@ -103,7 +110,7 @@ std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange
     }
   }
   for (size_t index = 0; !record_.is_finished() && index < documents_.size(); ++index) {
-    if (documents_[index].lines.empty()) {
+    if (documents_[index].lines.empty() || is_complete(index, changes[index])) {
       continue;
     }
     if (const Status status = continue_document(index, changes[index], rules.mandatory_filter); !status) {
@@ -115,9 +122,40 @@ std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange
   return results;
 }
 
+proto::ChangeStateUpdate GroupRepetition::make_completion_update(
+    std::span<const DocumentChange> changes) const {
+  proto::ChangeStateUpdate update;
+  for (size_t index = 0; !record_.is_finished() && index < documents_.size(); ++index) {
+    const std::optional<proto::UnfinishedDocument>& row = documents_[index].unfinished;
+    if (!row || documents_[index].lines.empty() || !is_complete(index, changes[index])) {
+      continue;
+    }
+    // The marks belong to later changes by filter, which are unfinished.
+    if ((row->has_delete_mark() || row->has_update_mark()) && !changes[index].stored_versions.empty()) {
+      (*update.add_unfinished_documents() = *row).clear_change_id();
+    } else {
+      *update.add_finished_documents() = *row;
+    }
+  }
+  return update;
+}
+
 bool GroupRepetition::is_applied(size_t document_index, uint64_t passage_index) const {
   return applied_id_hashes_.contains(
       hash_identifier(format_passage_id({ids_[document_index], passage_index})));
+}
+
+bool GroupRepetition::is_complete(size_t index, const DocumentChange& change) const {
+  const Document& document = documents_[index];
+  const size_t passage_count = document.lines.back()->texts.size();
+  for (uint64_t passage_index = 0; passage_index < passage_count; ++passage_index) {
+    if (!is_applied(index, passage_index)) {
+      return false;
+    }
+  }
+  return (passage_count == 0 && change.stored_versions.empty()) ||
+         std::ranges::all_of(document.deleted_indexes,
+                             std::bind_front(&GroupRepetition::is_applied, this, index));
 }
 
 // For an absent passage of an unfinished document. Beyond the old end, a put may have preceded the delete.
@@ -143,14 +181,12 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
                                           const Filter& mandatory_filter) {
   Document& document = documents_[index];
   if (!document.unfinished) {
-    return check_superseded(index, change);
+    return make_overtaken_error(ids_[index]);
   }
   const proto::UnfinishedDocument& unfinished = *document.unfinished;
   const DocumentLine& last_line = *document.lines.back();
-  if (unfinished.has_deleted_passages() && change.metadata.empty()) {
-    return {};
-  }
-  if (unfinished.change_id() != change_id_ || has_put_outside_wall(document) ||
+  // After an update, versions do not distinguish the old text from that of a later put.
+  if (!unfinished.updated_field_hashes().empty() || has_put_outside_wall(document) ||
       (unfinished.has_deleted_passages() && !last_line.texts.empty())) {
     return make_overtaken_error(ids_[index]);
   }
@@ -174,10 +210,6 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
     }
     has_pending_put = true;
   }
-  // After an update, versions do not distinguish the old text from that of a later put.
-  if (!unfinished.updated_field_hashes().empty() && (has_pending_put || !document.pending_metadata.empty())) {
-    return make_overtaken_error(ids_[index]);
-  }
   if (has_pending_put) {
     const std::optional<std::string> metadata =
         restore_metadata(document.lines, ids_[index], unfinished, document.pending_metadata, change.metadata);
@@ -192,33 +224,19 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
   return {};
 }
 
-// A later write has replaced or deleted the document. If it saw none of the new passages, it has kept the old
-// values of the fields that the lines name.
-Status GroupRepetition::check_superseded(size_t index, const DocumentChange& change) const {
-  const std::vector<const DocumentLine*>& lines = documents_[index].lines;
-  if (change.metadata.empty() || lines.back()->texts.empty()) {
-    return {};
-  }
-  for (uint64_t passage_index = 0; passage_index < lines.back()->texts.size(); ++passage_index) {
-    if (is_applied(index, passage_index)) {
-      return {};
-    }
-  }
-  const Result<std::string> metadata = build_final_metadata(lines, ids_[index], change.metadata);
-  const bool has_named_values =
-      metadata && std::ranges::all_of(change.metadata, [&](const std::string& stored) {
-        return hash_metadata(stored) == hash_metadata(*metadata);
-      });
-  return has_named_values ? Status() : make_overtaken_error(ids_[index]);
-}
-
 void record_line_results(std::span<const DocumentLine> lines, std::span<const std::string> ids,
-                         std::span<const LineResult> results, proto::ChangeRecord& record) {
+                         std::span<const DocumentChange> changes, std::span<const LineResult> results,
+                         proto::ChangeRecord& record) {
   for (size_t index = 0; index < lines.size(); ++index) {
     proto::LineOutcome& outcome = *record.add_lines();
     outcome.set_line_number(lines[index].line_number);
     if (const LineResult& result = results[index]) {
       outcome.set_id_hash(hash_identifier(ids[*result]));
+      if (!record.is_finished() && changes[*result].line == &lines[index]) {
+        for (const uint64_t passage_index : list_deleted_indexes(changes[*result])) {
+          add_number(*outcome.mutable_deleted_indexes(), passage_index);
+        }
+      }
     } else {
       outcome.set_error_code(to_underlying(result.error().code));
     }
