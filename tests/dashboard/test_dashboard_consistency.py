@@ -147,6 +147,12 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
         expected[f"{opening}as is{closing},{exclusion}"] = [["as is"], ["where is"]]
         expected[f"rent;{exclusion}"] = [[], ["where is"]]
         expected[f"-lease,{exclusion}"] = [[], ["lease", "where is"]]
+    expected['"as is",-software'] = [["as is"], ["software"]]
+    expected["rent -lease,-license;-2019,-2020"] = [[], ["lease", "license", "2019", "2020"]]
+    expected["5.000,-EUR;\u2014and more"] = [[], []]
+    for dash in "\u2013\u2014":
+        expected[f"Supplier {dash}including its affiliates{dash} shall -lease"] = [[], ["lease"]]
+        expected[f"rent {dash}lease {dash}license non{dash}compete"] = [[], ["lease", "license"]]
     expected['-lease,"as is"'] = [["as is"], ["lease,"]]
     expected["包含“不可抗力”的条款"] = [["不可抗力"], []]
     expected['notice," and "as is"'] = [["as is"], []]

@@ -1,8 +1,12 @@
 // Reads the search box: "a phrase" has to occur, and -word or -"a phrase" must not.
 
 // A dash or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
-// A word ends before a quotation, and before the separator and the dash that exclude one.
-const SPACED_START = /(?<=(?:^|\s)[(\[{（]*)(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}](?:(?![,;，、；][\p{Pd}−]["“„«「『])[^\s"“„«「『])*))/u;
+const AFTER_SPACE = /(?<=(?:^|\s)[(\[{（]*)/u;
+// An excluded word may also follow a separator, except in an amount such as 100,-EUR and in punctuation such as ";—and".
+const AFTER_SEPARATOR = /(?<=[,;，、；])(?!—)(?=[\p{Pd}−][\p{L}\p{N}])(?<!(?:^|\s)[^\s\p{Pd}−]*\p{N},)/u;
+// A word ends before a quotation, and before the separator and the dash of the next exclusion.
+const MARK_OR_WORD = /(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}](?:(?![,;，、；][\p{Pd}−]["“„«「『\p{L}\p{N}])[^\s"“„«「『])*))/u;
+const SPACED_START = new RegExp(`(?:${AFTER_SPACE.source}|${AFTER_SEPARATOR.source})${MARK_OR_WORD.source}`, "u");
 // A word also starts after a separator or another quotation, and anywhere in a script without spaces.
 const UNSPACED_START = /(?<=[,;:/，、；：。"“”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedDash>(?<=[,;，、；])[\p{Pd}−])?(?<unspacedMark>«|["“„「『](?=\S))/u;
 const CONDITION_START_PATTERN = new RegExp(`${SPACED_START.source}|${UNSPACED_START.source}`, "gu");
@@ -34,16 +38,22 @@ function findClosingMark(text, openIndex) {
   return closeIndex;
 }
 
+// Whether the typographic dash at dashIndex has a counterpart at the end of a word, as in "—including affiliates— shall".
+function opensParenthesis(text, dashIndex) {
+  const closeIndex = text.indexOf(text[dashIndex], dashIndex + 1);
+  return text[dashIndex] !== "-" && closeIndex >= 0 && /\S/u.test(text[closeIndex - 1]) && /^(?:$|[\s.,;:)])/u.test(text.slice(closeIndex + 1));
+}
+
 // Returns the fields query, contains and excludes of POST /v1/search. A required phrase stays in the query.
 export function parseQuery(text) {
   const [contains, excludes] = [[], []];
   let [query, parsedLength] = ["", 0];
   for (const { 0: source, index, groups } of text.matchAll(CONDITION_START_PATTERN)) {
-    const dash = groups.dash ?? groups.unspacedDash;
+    const dash = (groups.dash ?? groups.unspacedDash) && !opensParenthesis(text, index);
     const startEnd = index + source.length;
     const closeIndex = groups.mark || groups.unspacedMark ? findClosingMark(text, startEnd - 1) : -1;
     const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : dash && groups.word;
-    if (index >= parsedLength && WORD_PATTERN.test(phrase ?? "")) {
+    if (index >= parsedLength && WORD_PATTERN.test(phrase || "")) {
       (dash ? excludes : contains).push(phrase);
       const separator = index === parsedLength && index > 0 ? " " : "";
       query += text.slice(parsedLength, index) + separator + (dash ? "" : phrase);
