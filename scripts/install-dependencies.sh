@@ -15,7 +15,7 @@ if [[ "${1:-build}" == test ]]; then
     python3-numpy python3-pytest python3-pytest-xdist python3-xxhash python3-venv util-linux
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
     python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
-    etcd-client haproxy nginx prometheus python3-zstandard
+    etcd-client haproxy nginx pandoc poppler-utils prometheus python3-zstandard
   )
 fi
 

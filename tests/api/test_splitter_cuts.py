@@ -79,3 +79,33 @@ def test_japanese_title_that_starts_like_a_particle_starts_a_passage(split_text,
         for index, title in enumerate(["目的", "のれん", "対価"], 1)
     ]
     assert split_text("\n\n".join(clauses)) == clauses
+
+
+def test_double_spaced_chinese_sentence_stays_whole(split_text):
+    text = "\n\n".join(f"{party}方应当按期付款" * 5 for party in "甲乙丙丁戊己") + "。"
+    assert split_text(text) == [text]
+
+
+def test_list_without_punctuation_is_not_double_spaced_text(split_text):
+    items = [f"- Maintenance and repair of all production lines at the site in {city}" for city in "ABCDEFGH"]
+    assert split_text("\n\n".join(items)) == ["\n\n".join(items[:4]), "\n\n".join(items[4:])]
+
+
+@pytest.mark.parametrize(
+    "page_end",
+    [
+        "By: Ann Smith\nTitle: Director\n\n[SIGNATURE PAGE TO THE MASTER SERVICES AGREEMENT]",
+        "Maintenance      100 per month\nConsulting       200 per month",
+    ],
+)
+def test_exhibit_after_a_page_without_a_full_stop_starts_a_passage(split_text, page_end):
+    exhibit = "EXHIBIT A\n\nThe fees are fixed."
+    assert split_text(f"{page_end}\n\f{exhibit}") == [page_end, exhibit]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reference resembles the next clause")
+def test_reference_that_continues_the_numbering_starts_no_passage(split_text):
+    text = (
+        "5.1 The buyer pays each invoice as is described in Sections 4.1 (Credit) and\n5.2 (Transfer) below."
+    )
+    assert split_text(text) == [text]

@@ -23,7 +23,7 @@ Status check_signature(const std::filesystem::path& path, std::string_view first
       {"\x28\xB5\x2F\xFD", "compressed with zstd"},
       {"\xFD\x37zXZ", "compressed with xz"},
       {"BZh9", "compressed with bzip2"},
-      {"PK\x03\x04", "a zip archive or an Office file (convert Word files with pandoc)"},
+      {"PK\x03\x04", "a zip archive or an Office file (convert Word files with pandoc --wrap=none)"},
       {"%PDF-", "a PDF (convert it with pdftotext)"},
       {"PAR1\x15", "in Parquet format"},
       {"\xFF\xFE", "in UTF-16"},

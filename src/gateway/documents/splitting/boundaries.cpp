@@ -8,6 +8,7 @@
 #include "common/text.h"
 #include "gateway/documents/splitting/cell_tables.h"
 #include "gateway/documents/splitting/clause_marker.h"
+#include "gateway/documents/splitting/line_spacing.h"
 #include "gateway/documents/splitting/page_layout.h"
 #include "gateway/documents/splitting/punctuation.h"
 
@@ -75,6 +76,7 @@ class BoundaryFinder {
       : document_(document), rules_(rules), lines_(analyze_layout(document, margins)) {
     if (rules == SplitRules::kCurrent) {
       mark_cell_tables(lines_);
+      join_double_spaced_lines(lines_);
     }
   }
 
@@ -92,7 +94,9 @@ class BoundaryFinder {
       identify_line(line, index + 1 == lines_.size() || lines_[index + 1].starts_paragraph ||
                               lines_[index + 1].kind == LineKind::kRule);
       add_line_boundary(line);
-      if (!line.is_in_table()) {
+      // A line that exceeds a passage has to be cut even in a table.
+      if (!line.is_in_table() ||
+          (rules_ == SplitRules::kCurrent && layout.text.size() > kMaxSplitPassageBytes)) {
         add_inner_boundaries(line);
       }
       line.is_heading |= layout.kind == LineKind::kRule && previous_.is_heading && !line.starts_paragraph();
@@ -115,6 +119,21 @@ class BoundaryFinder {
                                    kind});
   }
 
+  // Whether a page break before line may interrupt a sentence in a table's row.
+  bool may_continue_row(const BodyLine& line) const {
+    return rules_ == SplitRules::kCurrent && line.follows_page_break && previous_.layout != nullptr &&
+           previous_.is_in_table() && previous_.layout->kind != LineKind::kRule &&
+           (previous_.ending == Ending::kOpen || previous_.ending == Ending::kContinued ||
+            starts_with_lowercase(line.layout->text));
+  }
+
+  // Whether previous_ may be a line of an uppercase sentence that only resembles a heading.
+  bool may_continue_uppercase_text(const BodyLine& line) const {
+    return rules_ == SplitRules::kCurrent && previous_.is_heading && previous_.ending == Ending::kOpen &&
+           (!line.layout->starts_paragraph || line.follows_page_break) &&
+           is_uppercase(previous_.layout->text) && is_uppercase(line.layout->text);
+  }
+
   void identify_line(BodyLine& line, bool ends_paragraph) {
     const std::string_view text = line.layout->text;
     if (line.is_in_table()) {
@@ -127,8 +146,15 @@ class BoundaryFinder {
                                 previous_.ending != Ending::kItem &&
                                 (!line.layout->starts_paragraph || line.follows_page_break);
     if (const auto marker = find_clause_marker(text)) {
-      const bool is_after_reference = is_in_sentence && ends_with_reference_word(previous_.layout->text);
-      if (!is_after_reference && clauses_.accept_marker(*marker, is_in_sentence)) {
+      const bool is_in_uppercase_text = may_continue_uppercase_text(line);
+      const bool is_after_reference = (is_in_sentence || is_in_uppercase_text || may_continue_row(line)) &&
+                                      ends_with_reference_word(previous_.layout->text);
+      // A numbered or short line is rather a real heading, and the last one of a page may be a legend.
+      const bool is_position_doubtful =
+          is_in_sentence ||
+          (is_in_uppercase_text && !line.follows_page_break && previous_.clause.depth == 0 &&
+           previous_.layout->text.size() >= kMaxPunctuatedHeadingBytes);
+      if (!is_after_reference && clauses_.accept_marker(*marker, is_position_doubtful)) {
         line.clause = *marker;
       }
     }
@@ -185,7 +211,7 @@ class BoundaryFinder {
       if (line.layout->kind != LineKind::kTableRow) {
         return BoundaryKind::kLine;
       }
-      return line.starts_paragraph() || previous_.layout->kind == LineKind::kRule
+      return (line.starts_paragraph() && !may_continue_row(line)) || previous_.layout->kind == LineKind::kRule
                  ? BoundaryKind::kSeparatedTableRow
                  : BoundaryKind::kTableRow;
     }
@@ -194,6 +220,9 @@ class BoundaryFinder {
       return kind == BoundaryKind::kSentence && previous_.layout->text.size() >= kMaxWrappedLineBytes
                  ? BoundaryKind::kParagraph
                  : kind.value_or(BoundaryKind::kLine);
+    }
+    if (may_continue_row(line) && !line.is_heading) {
+      return BoundaryKind::kLine;
     }
     if (previous_.ending == Ending::kSentence || previous_.is_in_table()) {
       return line.is_heading && is_uppercase(text) ? BoundaryKind::kClause : BoundaryKind::kParagraph;

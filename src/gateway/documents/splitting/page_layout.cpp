@@ -86,7 +86,7 @@ bool is_open_text(const LayoutLine& line) {
 bool is_unfinished_sentence(Lines lines, size_t index) {
   const std::string_view text = lines[index].text;
   return is_open_text(lines[index]) &&
-         (!is_in_short_paragraph(lines, index) || starts_with_lowercase(text.substr(text.rfind(' ') + 1)));
+         (!is_in_short_paragraph(lines, index) || ends_with_lowercase_word(text));
 }
 
 // If a sentence is unfinished where the page before lines[page_start] ends, marks the short paragraphs

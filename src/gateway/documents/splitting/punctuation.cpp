@@ -75,6 +75,10 @@ bool starts_with_lowercase(std::string_view text) {
   return !text.empty() && utf8proc_category(consume_code_point(text)) == UTF8PROC_CATEGORY_LL;
 }
 
+bool ends_with_lowercase_word(std::string_view text) {
+  return starts_with_lowercase(text.substr(text.rfind(' ') + 1));
+}
+
 bool is_uppercase(std::string_view text) {
   bool has_uppercase = false;
   while (!text.empty()) {

@@ -12,6 +12,7 @@ bool starts_with_any(std::string_view text, Words prefixes);
 bool ends_with_any(std::string_view text, Words suffixes);
 
 bool starts_with_lowercase(std::string_view text);
+bool ends_with_lowercase_word(std::string_view text);
 // True if text has an uppercase letter, and no lowercase one.
 bool is_uppercase(std::string_view text);
 

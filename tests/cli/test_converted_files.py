@@ -1,0 +1,131 @@
+"""Phrases are found in PDF and Word files that the walk-through's own commands have converted."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from support.pdf import write_pdf
+
+WALKTHROUGH_PATH = Path(__file__).parents[2] / "docs/walkthrough.md"
+
+
+@pytest.fixture
+def input_directory(tmp_path):
+    (tmp_path / "room").mkdir()
+    return tmp_path / "room"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1, etcd_members=1)
+
+
+def convert_and_load(cluster, input_directory):
+    commands = re.search(r"```sh\n(.*?)```", WALKTHROUGH_PATH.read_text(), re.DOTALL)[1]
+    subprocess.run(["sh", "-ec", commands], cwd=input_directory.parent, check=True)
+    cluster.run_command("load", "--documents", "room", cwd=input_directory.parent)
+
+
+def count_phrase(cluster, phrase):
+    return int(cluster.run_command("count", "--contains", phrase).stdout)
+
+
+def write_docx(path, html):
+    subprocess.run(["pandoc", "-f", "html", "-t", "docx", "-o", path], input=html, text=True, check=True)
+
+
+def make_page(lines, line_height=14, x=72):
+    return [(x, 700 - line_height * index, line) for index, line in enumerate(lines)]
+
+
+def test_every_original_gets_its_own_text_file(cluster, input_directory):
+    names = ["supply.pdf", "supply.docx", "OLD LEASE.PDF", "OLD LEASE.DOCX"]
+    for name in names:
+        if name.lower().endswith(".pdf"):
+            write_pdf(input_directory / name, [make_page([f"The text of {name}."])])
+        else:
+            write_docx(input_directory / name, f"The text of {name}.")
+    convert_and_load(cluster, input_directory)
+    assert [name for name in names if count_phrase(cluster, name) != 1] == []
+
+
+@pytest.mark.parametrize("second_paragraph", ["", "<p>It excludes a merger.</p>"])
+def test_sentences_of_a_word_table_stay_whole(cluster, input_directory, second_paragraph):
+    sentences = [f"Event {index} is a sale of the assets or a change of control." for index in range(60)]
+    rows = "".join(
+        f"<tr><td>Mandatory Prepayment Event</td><td><p>{' '.join(cell)}</p>{second_paragraph}</td></tr>"
+        for cell in (sentences[:2], sentences[2:5], sentences[5:])
+    )
+    write_docx(input_directory / "loan.docx", f"<table><col width=25%><col width=75%>{rows}</table>")
+    convert_and_load(cluster, input_directory)
+    assert [sentence for sentence in sentences if count_phrase(cluster, sentence) != 1] == []
+    assert not any("-" * 100 in passage["text"] for passage in cluster.client.list_passages())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pdftotext -layout interleaves the columns")
+def test_phrase_is_found_in_a_pdf_with_two_columns(cluster, input_directory):
+    left = ["The Customer may terminate on a change of", "control of the Supplier."]
+    right = ["The fees are payable within thirty", "days after the invoice."]
+    write_pdf(input_directory / "terms.pdf", [make_page(left) + make_page(right, x=340)])
+    convert_and_load(cluster, input_directory)
+    assert count_phrase(cluster, "change of control") == 1
+
+
+@pytest.mark.parametrize("convert_case", [str, str.upper])
+def test_double_spaced_sentence_stays_whole(cluster, input_directory, convert_case):
+    lines = [
+        "12.3 The Customer may terminate this Agreement at once by giving",
+        "notice to the Supplier, and without any liability for the fees that",
+        "would otherwise have fallen due, at any time within ninety days",
+        "after the date on which the Supplier has undergone a Change of",
+        "Control without the prior written consent of the Customer's parent",
+        "(which shall not be withheld or delayed) as is required by Section",
+        "8.2 Consents and the form of request that is attached hereto under",
+        "Exhibit A.",
+    ]
+    all_lines = [*lines, "12.4 The Supplier shall return all data.", "Schedule B", "The fees are fixed."]
+    write_pdf(input_directory / "supply.pdf", [make_page(map(convert_case, all_lines), line_height=27.6)])
+    convert_and_load(cluster, input_directory)
+    assert count_phrase(cluster, " ".join(lines)) == 1
+    assert len(cluster.client.list_passages()) == 3
+
+
+@pytest.mark.parametrize(
+    ("before", "after"), [("a change of", "control"), ("a Change of", "Control"), ("Section", "8.2 Sales")]
+)
+def test_table_row_stays_whole_at_a_page_break(cluster, input_directory, before, after):
+    rows_by_page = [
+        [
+            (700, '"Affiliate"', "means any entity that controls a party or is controlled by it;"),
+            (670, '"Business Day"', "means a day on which banks are open in London;"),
+            (640, '"Exit Event"', "means a listing, a sale of all or most of the assets of the"),
+            (626, "", f"Company, or any other transaction that triggers {before}"),
+        ],
+        [
+            (700, "", f"{after} of the Company or of any of its holding companies;"),
+            (670, '"Group Company"', "means the Company and each of its subsidiaries."),
+        ],
+    ]
+    pages = [
+        [cell for y, term, text in rows for cell in ((72, y, term), (220, y, text))]
+        + [(280, 40, f"Page {number} of 2")]
+        for number, rows in enumerate(rows_by_page, 1)
+    ]
+    write_pdf(input_directory / "loan.pdf", pages)
+    convert_and_load(cluster, input_directory)
+    assert count_phrase(cluster, f"{before} {after}") == 1
+
+
+@pytest.mark.parametrize("reference", ["SECTION", "SECTIONS 7.1 AND"])
+def test_uppercase_clause_stays_whole_at_a_reference(cluster, input_directory, reference):
+    lines = [
+        "9.4 NEITHER PARTY SHALL BE LIABLE TO THE OTHER FOR ANY",
+        "INDIRECT OR CONSEQUENTIAL DAMAGES, EXCEPT FOR ITS",
+        f"OBLIGATIONS OF INDEMNITY UNDER {reference}",
+        "8.2 AND ITS BREACH OF CONFIDENTIALITY.",
+    ]
+    write_pdf(input_directory / "supply.pdf", [make_page([*lines, "9.5 NO WARRANTY IS GIVEN."])])
+    convert_and_load(cluster, input_directory)
+    assert count_phrase(cluster, " ".join(lines)) == 1
+    assert len(cluster.client.list_passages()) == 2
