@@ -19,3 +19,5 @@ usually catches up before the first comparison.
 then confirm it while that peer is down. The dispute resumes when the peer returns, and nothing is deleted.
 
 **Test.** `test_replica_that_catches_up_from_one_side_has_no_vote` in `tests/storage/test_differing_replicas.py`.
+
+**Simulator.** It does not run the changed code, which compares the records of replicas and stores the mark.

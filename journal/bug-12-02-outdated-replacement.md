@@ -9,3 +9,5 @@ unnoticed if the other nodes restarted too. They now count as rolled-back disks 
 [bug-1-17-two-processes-under-one-name.md](bug-1-17-two-processes-under-one-name.md) has the details.
 
 **Tests.** The cases `outdated` and `test_majority_replaced_by_outdated_copies_gives_no_outdated_answer` in `tests/cluster/test_node_names.py`.
+
+**Simulator.** Random runs start nodes on outdated copies, but 1,000 seeds pass without the fix. Two scripted cases fail.

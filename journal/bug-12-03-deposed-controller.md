@@ -8,3 +8,5 @@
 [bug-1-18-outdated-majority.md](bug-1-18-outdated-majority.md) has the details.
 
 **Test.** `tests/cluster/test_paused_majority.py`.
+
+**Simulator.** It does not run the changed code, which is in the controller's RPC handler and reads the age of its lease.

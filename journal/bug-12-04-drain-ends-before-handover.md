@@ -29,3 +29,5 @@ An independent tester (a model) measured 78 s for 100,000 passages before the st
 **Tests.** `test_drained_node_hosts_its_replica_until_the_handover_ends` and `test_dead_node_is_not_drained_while_it_has_the_last_intact_copy` in
 `tests/storage/test_last_text_copy.py`. `test_moved_replica_hands_over_the_last_intact_copy` waited for the wrong success of `drain --wait`, and now
 waits for the move instead.
+
+**Simulator.** It has no texts, handovers or drains, and so does not have this fault.

@@ -8,3 +8,5 @@
 [bug-10-03-moved-gateway-serves-old-cluster.md](bug-10-03-moved-gateway-serves-old-cluster.md) has the details.
 
 **Test.** `tests/operations/test_moved_gateway.py`.
+
+**Simulator.** It does not run the changed code, because it has no gateways.

@@ -12,3 +12,6 @@ withheld its activation, which stops writes. The repair of texts asked only the 
 **Cost.** None is known. A move still waits while the only replica cannot read a live text.
 
 **Test.** `test_move_takes_writes_and_ends_after_read_errors` in `tests/storage/test_last_text_copy.py`.
+
+**Simulator.** `simulate --suspend-repairs` has the controller's part of this fault. If the controller withholds the activation instead of the
+epoch, 172 of 1,000 seeds fail. It does not run the repair of texts.

@@ -8,3 +8,5 @@
 [bug-1-12-delayed-commands.md](bug-1-12-delayed-commands.md) has the details.
 
 **Test.** `tests/operations/test_delayed_commands.py`.
+
+**Simulator.** It does not run the changed code, because it has no gateways.

@@ -14,3 +14,5 @@ copy.
 **Cost.** A patch's texts stay in memory, and an erasure waits until the pack has been rewritten.
 
 **Test.** `test_partial_handover_is_stored_despite_read_errors` in `tests/storage/test_last_text_copy.py`.
+
+**Simulator.** It does not run the changed code, because it has no text packs.

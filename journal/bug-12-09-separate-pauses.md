@@ -8,3 +8,5 @@
 [bug-1-18-outdated-majority.md](bug-1-18-outdated-majority.md) has the details.
 
 **Test.** `tests/cluster/test_paused_majority.py`.
+
+**Simulator.** `LostDisk.separate_pauses_of_a_bare_majority_need_no_controller` has this fault, and fails without the fix.

@@ -22,3 +22,5 @@ passages after more than 256 deletes on their shard. A batch with such a delete 
 it is no option: an erasure is local to a node, and the list decides what a repetition may write. The manual names these hashes.
 
 **Test.** The `test_repeated_amendment_...` tests in `tests/api/test_repeated_changes.py`.
+
+**Simulator.** It does not run the changed code, because its log entries have no documents or write conditions.

@@ -18,3 +18,6 @@ no more than a rollback of the file system. Comparing change times was rejected,
 each start of a container.
 
 **Test.** `test_two_copied_directories_wait_for_the_third_although_no_process_knows_its_writes` in `tests/cluster/test_lost_disks.py`.
+
+**Simulator.** It does not run the changed code, which recognizes a copy by its files. It only starts nodes on disks that are already marked as
+copies.

@@ -21,4 +21,7 @@ node has joined again, so a gateway's view suffices, and not only that of a node
 **Cost.** If the controller changes before the voters have, and most of them are lost, the operator has to repeat `nodes remove --lost`.
 
 **Test.** `test_revocation_awaits_a_voter_whose_declaration_a_restore_has_revived` in `tests/cluster/test_ended_declaration.py`, and
-`LostNodesTest`. The seeded simulator has no keys.
+`LostNodesTest`.
+
+**Simulator.** `LostDisk.recovery_waits_for_a_late_replica_whose_declaration_a_restore_has_revived` fails without the change to the wait for a
+witness. The simulator has no gateways, keys or texts, so it does not check the other changes.

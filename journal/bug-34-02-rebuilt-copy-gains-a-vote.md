@@ -15,3 +15,5 @@ far as the log can be read.
 
 **Tests.** `test_copy_gains_no_vote_when_its_database_is_rebuilt` in `tests/storage/test_differing_replicas.py`, and
 `tests/unit/replica/node_storage_test.cpp`. The lost entries were shown only by the unit test, not on real processes.
+
+**Simulator.** It does not run the changed code, which copies a shard between two RocksDB databases.

@@ -15,5 +15,6 @@ would answer.
 
 **Cost.** A controller that is paused together with etcd for more than 3 s begins a new tenure. The second case relies on its monotonic clock.
 
-**Tests.** `tests/operations/test_paused_controller.py`, and `ElectionTest.tenure_is_fenced_although_its_revision_is_reused`. The simulator
-has no revisions or leases.
+**Tests.** `tests/operations/test_paused_controller.py`, and `ElectionTest.tenure_is_fenced_although_its_revision_is_reused`.
+
+**Simulator.** It does not run the changed code: it models the election and etcd itself, without revisions or lease IDs.

@@ -14,5 +14,6 @@ that waits for an earlier process of that name continues as before.
 
 **Cost.** If the node fails later, such a shard treats it like any other failed node, and may wait for another declaration.
 
-**Test.** `test_declaration_does_not_cover_the_replicas_of_a_running_node` in `tests/cluster/test_ended_declaration.py`. The simulator declares
-only stopped nodes lost, and does not have this fault.
+**Test.** `test_declaration_does_not_cover_the_replicas_of_a_running_node` in `tests/cluster/test_ended_declaration.py`.
+
+**Simulator.** `simulate --declare-lost --repeat-declarations` has this fault. Without the fix, 59 of 1,000 seeds fail.

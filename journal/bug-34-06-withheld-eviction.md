@@ -15,4 +15,7 @@ that takes the replica out of the members.
 **Cost.** The shard is missing from searches until another replica is verified, even if the source recovers sooner. The source keeps its
 copy until it has handed over its texts.
 
-**Test.** `tests/operations/test_stalled_move.py`. The simulator does not have this fault.
+**Test.** `tests/operations/test_stalled_move.py`.
+
+**Simulator.** `simulate --suspend-repairs` has this fault. Without the fix, 21 of 1,000 seeds fail, and so does
+`Availability.move_awaits_a_searchable_replica_only_until_its_source_stalls`.

@@ -101,11 +101,9 @@ class Replica::State {
                         "node {} is not the primary of shard {}: epoch={}, primary={}", node_,
                         to_underlying(shard_), configuration_.epoch(), configuration_.primary());
     }
-    if (const size_t pending_bytes =
-            log_.count_bytes(primary_->compute_applied_position(), log_.get_last_position());
-        pending_bytes > options_.max_pending_bytes) {
+    if (is_overloaded()) {
       return make_error(ErrorCode::kOverloaded, "shard {} has too many pending writes: bytes={}, limit={}",
-                        to_underlying(shard_), pending_bytes, options_.max_pending_bytes);
+                        to_underlying(shard_), count_pending_bytes(), options_.max_pending_bytes);
     }
     auto entry = std::make_shared<proto::LogEntry>();
     entry->set_epoch(configuration_.epoch());
@@ -274,9 +272,17 @@ class Replica::State {
            !has_forked_log();
   }
 
-  // The no-ops of many epochs can fill the proposal window, and then a write waits without being logged.
+  // These two require primary_.
+  size_t count_pending_bytes() const {
+    return log_.count_bytes(primary_->compute_applied_position(), log_.get_last_position());
+  }
+  bool is_overloaded() const { return count_pending_bytes() > options_.max_pending_bytes; }
+
+  // The entries of earlier epochs can fill the proposal window or exceed max_pending_bytes. No write is then
+  // logged before the activation.
   bool has_waiting_write() const {
-    return primary_ && !is_activated(configuration_) && (proposed_position_ || is_proposal_window_full());
+    return primary_ && !is_activated(configuration_) &&
+           (proposed_position_ || is_proposal_window_full() || is_overloaded());
   }
 
   // Whether this replica stays in sync from its activated epoch until the next one, whose majorities

@@ -184,6 +184,37 @@ TEST_F(Availability, refuses_writes_beyond_pending_limit) {
   expect_recovery_with({"0"});
 }
 
+TEST_F(Availability, primary_that_inherits_too_many_pending_bytes_evicts_its_predecessor) {
+  start_cluster({.replica = {.max_pending_bytes = 1000}});
+  get_node("a").set_sync_blocked(true);
+  const std::string large_request(2000, 'x');
+  start_write("a", large_request);
+  wait_for_serving_nodes({"b", "c"});
+  wait_until([&] { return get_image("c").applied.requests.contains(large_request); });
+  cluster->run_for(milliseconds(100));
+  EXPECT_TRUE(write_to_primary("y"));
+}
+
+TEST_F(Availability, move_awaits_a_searchable_replica_only_until_its_source_stalls) {
+  start_cluster(
+      {.node_count = 4, .has_coordinator = true, .optional_faults = {.has_suspended_repairs = true}});
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(write_to("a", std::to_string(index)));
+  }
+  cluster->set_desired_nodes({"a", "b", "d"});
+  wait_until([&] { return get_node("d").get_replica() != nullptr; });
+  get_node("d").set_min_sync_delay(milliseconds(300));  // Heartbeats report the drift before "d" joins.
+  for (const auto& node : {"a", "b", "d"}) {
+    get_node(node).set_repair_suspended(true);
+    get_node(node).inject_drift(true);
+  }
+  cluster->run_for(seconds(5));
+  ASSERT_EQ(list_serving_nodes(get_configuration()), (NodeList{"a", "b", "c", "d"}));
+  EXPECT_TRUE(write_to("a", "x"));
+  get_node("c").set_sync_blocked(true);
+  EXPECT_TRUE(write_to("a", "y", seconds(3)));
+}
+
 TEST_F(Availability, proposal_window_fills_behind_paused_secondary_and_reopens_after_failover) {
   start_cluster({.replica = {.proposal_window_entry_count = 3}});
   cluster->run_for(milliseconds(10));

@@ -32,7 +32,7 @@ check_removal() {
   sed -n 's/^seed [0-9]*: \([^:]*\).*/\1/p' seeds.log | sort | uniq -c
   sed -n 's/^\[  FAILED  \] \([0-9]*\) tests\{0,1\}, .*/        and \1 scripted tests/p' tests.log
   missed_count=$((missed_count + 1 - status))
-  for file in src/{replication,replica/vectors}/*.cpp; do
+  for file in src/{replication,replica/vectors,controller/{coordinator,planning}}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -106,5 +106,39 @@ check_removal "preferring a log beyond the activated epoch after a restore of et
 
 replace_text replica/vectors/repair_tracker.cpp 'std::max(required_position_, position)' 'std::min(LogPosition{}, position)'
 check_removal "catching up with the log before a repaired index serves"
+
+replace_text replication/log_survey.cpp 'committed.epoch == epoch && !is_rolled_back' 'false && is_rolled_back'
+check_removal "distrust of a process that started on an outdated copy"
+
+replace_text replication/read_quorum.cpp ' || confirmed_fence_ == sent_fence_)) {' ') && started_fence_ > confirmed_fence_) {'
+check_removal "fence of a resumed replica before its first read"
+
+replace_text replication/replica.cpp ' || is_overloaded()' ''
+check_removal "eviction by a primary that has too many pending bytes" --suspend-repairs
+
+replace_text replication/log_survey.cpp 'best_node && is_confirmed_by_closed_log' 'false && is_confirmed_by_closed_log'
+check_removal "counting a closed log in a recovery" --damage-databases
+
+replace_text replication/log_survey.cpp 'return end >= get_committed_point() &&' 'return'
+check_removal "distrust of an outdated closed log"
+
+replace_text replication/log_survey.cpp 'get_log_end(report) >= published' 'true'
+check_removal "published entry of a closed log"
+
+replace_text replication/closed_log.cpp 'state.predecessor.is_copy()' 'false'
+check_removal "distrust of a copied closed log"
+
+replace_text controller/coordinator/coordinator_decisions.cpp 'model_.cluster.replica_count() == 1' 'true'
+check_removal "eviction of a stalled replica that is the last searchable one" --suspend-repairs
+
+replace_text controller/coordinator/coordinator_decisions.cpp 'has_searchable_member(current) &&' \
+  'is_activated(next) && std::ranges::any_of(route.replicas(), is_searchable) &&'
+check_removal "withholding a move's epoch instead of its activation" --suspend-repairs
+
+replace_text controller/planning/lost_nodes.cpp 'replica == nullptr ? 0' 'true ? 0'
+check_removal "exemption of a running replica from a declaration" --declare-lost --repeat-declarations
+
+replace_text controller/planning/shard_planning.cpp 'model.is_node_gone(model.members.at(node))' 'model.members.at(node).is_lost()'
+check_removal "waiting for a replica whose declaration may have ended"
 
 exit $((missed_count > 0))

@@ -101,7 +101,8 @@ bool Cluster::can_lose_disk(const std::string& node) const {
     return replaced_nodes_.contains(node) || replaced_nodes_.size() < (options_.replica_count - 1) / 2;
   }
   // Unlike an empty replica, a closed one cannot join the majority of the next epoch.
-  const size_t max_lost_count = (options_.replica_count - (options_.has_damaged_databases ? 1 : 0)) / 2;
+  const size_t max_lost_count =
+      (options_.replica_count - (options_.optional_faults.has_damaged_databases ? 1 : 0)) / 2;
   return count_replicas() == options_.replica_count &&
          (lost_disks_.contains(node) || lost_disks_.size() < max_lost_count);
 }

@@ -17,6 +17,17 @@
 
 namespace driftless::simulator {
 
+// Further faults of random runs. Each requires ClusterOptions::has_coordinator.
+struct OptionalFaults {
+  bool has_damaged_databases = false;
+  // Repairs are suspended, and the nodes report whether their indexes are verified.
+  bool has_suspended_repairs = false;
+  // The operator declares a lost node again while it catches up. Requires has_declared_losses.
+  bool has_repeated_declarations = false;
+
+  bool operator==(const OptionalFaults&) const = default;
+};
+
 struct ClusterOptions {
   uint64_t seed = 1;
   // The nodes are named "a", "b" and so on. The first replica_count of them host the shard at the start.
@@ -32,8 +43,7 @@ struct ClusterOptions {
   bool has_etcd_restores = false;
   // In random runs, the operator then declares some of the lost disks.
   bool has_declared_losses = false;
-  // Random runs then damage the stores of replicas. Requires has_coordinator.
-  bool has_damaged_databases = false;
+  OptionalFaults optional_faults;
   ReplicaOptions replica;
   SimulatedTime failure_timeout = std::chrono::seconds(1);
   SimulatedTime max_snapshot_duration = std::chrono::milliseconds(100);

@@ -38,6 +38,9 @@ class ControlPlane {
 
   // Called when the node has joined Cluster::list_declared_nodes().
   virtual void declare_lost(const std::string& /*node*/) {}
+  // Gives the command again. Returns false unless the node is still declared, its running replica is a
+  // member, and a controller that has its report can take the command.
+  virtual bool repeat_declaration(const std::string& /*node*/) { return false; }
 
   virtual const std::vector<std::string>& get_desired_nodes() const = 0;
   virtual void set_desired_nodes(std::vector<std::string> nodes) = 0;

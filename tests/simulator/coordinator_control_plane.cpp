@@ -123,6 +123,28 @@ class CoordinatorControlPlane : public ControlPlane {
     }
   }
 
+  bool repeat_declaration(const std::string& node) override {
+    const auto tenure = std::ranges::find_if(
+        tenures_, [&](const auto& candidate) { return candidate && candidate->number == leader_tenure_; });
+    const proto::ShardMember* member = find_member(cluster_.get_configuration().members(), node);
+    const Replica* replica = cluster_.get_node(node).get_replica();
+    if (tenure == tenures_.end() || (*tenure)->is_committing ||
+        !(*tenure)->coordinator.is_accepting_commands() || !cluster_.is_disk_lost(node) ||
+        member == nullptr || replica == nullptr ||
+        replica->get_report().incarnation() != member->incarnation()) {
+      return false;
+    }
+    const ClusterModel& model = (*tenure)->coordinator.get_model();
+    const proto::ReplicaStatus* status = model.find_replica(node, ShardId{0});
+    Result<Decision> decision = plan_node_loss(model, node);
+    if (status == nullptr || status->log().incarnation() != member->incarnation() || !decision) {
+      return false;
+    }
+    cluster_.get_scheduler().write_trace("the operator declares {} lost again", node);
+    commit_decision(tenure - tenures_.begin(), std::move(*decision));
+    return true;
+  }
+
   const std::vector<std::string>& get_desired_nodes() const override { return desired_nodes_; }
 
   // Edits the record in etcd, which ends the tenure.
@@ -164,10 +186,15 @@ class CoordinatorControlPlane : public ControlPlane {
   proto::HeartbeatRequest build_heartbeat(const std::string& node, Agent& agent,
                                           const std::optional<proto::ReplicaReport>& report) {
     proto::MemberReport member_report;
+    Node& sender = cluster_.get_node(node);
     if (report) {
-      *member_report.add_replicas()->mutable_log() = *report;
+      proto::ReplicaStatus& status = *member_report.add_replicas();
+      *status.mutable_log() = *report;
+      if (cluster_.get_options().optional_faults.has_suspended_repairs && sender.is_verified()) {
+        status.mutable_vectors()->add_spaces()->set_state(proto::REPLICA_VERIFIED);
+      }
     }
-    if (Node& sender = cluster_.get_node(node); sender.has_damaged_store()) {
+    if (sender.has_damaged_store()) {
       member_report.set_has_corrupt_database(true);
       if (const auto log = summarize_closed_log(sender.get_disk().get_current_image().describe_state())) {
         (*member_report.mutable_closed_logs())[0] = encode_closed_log(*log);

@@ -173,6 +173,16 @@ TEST_F(LostDisk, recovery_waits_for_a_late_replica_with_unrecorded_writes) {
   expect_recovery_with({"x"});
 }
 
+TEST_F(LostDisk, recovery_waits_for_a_late_replica_whose_declaration_a_restore_has_revived) {
+  lose_for_good("c");
+  const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+  expect_recovery_with({"initial"});
+  roll_back_majority({});
+  restore_etcd();
+  cluster->run_for(seconds(4));
+  expect_recovery_with({"x"});
+}
+
 TEST_F(LostDisk, restarts_do_not_extend_the_wait_for_a_missing_replica) {
   get_node("c").kill_process();
   for (int index = 0; index < 3; ++index) {

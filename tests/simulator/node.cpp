@@ -142,6 +142,17 @@ void Node::schedule_flush() {
                         [this] { process_->is_flush_scheduled = false; });
 }
 
+void Node::schedule_sync(SimulatedTime delay, void (Replica::*on_synced)()) {
+  schedule_replica_task(delay, [this, on_synced] {
+    if (is_sync_blocked_) {
+      schedule_sync(kReplicaTimerInterval, on_synced);
+      return;
+    }
+    disk_.sync_changes();
+    std::invoke(on_synced, process_->replica);
+  });
+}
+
 SimulatedTime Node::draw_disk_delay() {
   return cluster_.get_random().draw_duration(max_disk_delay_);
 }
@@ -170,7 +181,7 @@ void Node::inject_drift(bool are_vectors_rewritten) {
 // The claim, the read of the store and the completion interleave freely with applies.
 void Node::run_repair_step() {
   const std::shared_ptr<Vectors> vectors = process_->vectors;
-  if (!vectors) {
+  if (!vectors || is_repair_suspended_) {
     return;
   }
   const auto claimed_task = vectors->claim_task(get_time_point());
@@ -370,19 +381,13 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
     };
     schedule_replica_task(draw_disk_delay() / 4, [this, change] {
       disk_.write_change(change);
-      schedule_replica_task(min_sync_delay_ + draw_disk_delay(), [this] {
-        disk_.sync_changes();
-        process_->replica->on_log_written();
-      });
+      schedule_sync(min_sync_delay_ + draw_disk_delay(), &Replica::on_log_written);
     });
   }
   if (actions.published_position) {
     disk_.write_change(
         [position = *actions.published_position](DiskImage& image) { image.published_position = position; });
-    schedule_replica_task(min_sync_delay_ + draw_disk_delay(), [this] {
-      disk_.sync_changes();
-      process_->replica->on_published_position_synced();
-    });
+    schedule_sync(min_sync_delay_ + draw_disk_delay(), &Replica::on_published_position_synced);
   }
   if (actions.log_read) {
     schedule_replica_task(draw_disk_delay() / 4, [this, range = *actions.log_read] {

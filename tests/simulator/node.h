@@ -48,6 +48,8 @@ class Node {
   void set_min_sync_delay(SimulatedTime delay) { min_sync_delay_ = delay; }
   void set_min_apply_delay(SimulatedTime delay) { min_apply_delay_ = delay; }
   void set_min_snapshot_duration(SimulatedTime duration) { min_snapshot_duration_ = duration; }
+  void set_sync_blocked(bool is_blocked) { is_sync_blocked_ = is_blocked; }
+  void set_repair_suspended(bool is_suspended) { is_repair_suspended_ = is_suspended; }
   void inject_drift(bool are_vectors_rewritten);
   bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
@@ -82,6 +84,7 @@ class Node {
   void schedule_replica_task(SimulatedTime delay, std::function<void()> task);
   void schedule_timer(uint64_t start_count, uint64_t timer_interval_count);
   void schedule_flush();
+  void schedule_sync(SimulatedTime delay, void (Replica::*on_synced)());
   SimulatedTime draw_disk_delay();
 
   void create_replica();
@@ -106,6 +109,8 @@ class Node {
   SimulatedTime min_sync_delay_{};
   SimulatedTime min_apply_delay_{};
   SimulatedTime min_snapshot_duration_{};
+  bool is_sync_blocked_ = false;
+  bool is_repair_suspended_ = false;
   std::unique_ptr<Process> process_;
   uint64_t start_count_ = 0;
 };

@@ -23,9 +23,9 @@ ClusterOptions draw_options(uint64_t seed, int trace_level, FaultSet fault_set,
   options.controller_count = 1 + random.draw_below(2);
   options.has_etcd_restores = fault_set == FaultSet::kRestoreEtcd;
   options.has_declared_losses = fault_set == FaultSet::kDeclareLostDisks;
-  options.has_damaged_databases = optional_faults.has_damaged_databases;
+  options.optional_faults = optional_faults;
   options.has_coordinator =
-      random.draw_percent(40) || options.has_etcd_restores || options.has_damaged_databases;
+      random.draw_percent(40) || options.has_etcd_restores || optional_faults != OptionalFaults{};
   options.failure_timeout = milliseconds(random.draw_element<int>({300, 500, 1500}));
   options.max_snapshot_duration = milliseconds(random.draw_element<int>({10, 300, 3000}));
   if (seed % 2 == 0) {
@@ -54,6 +54,9 @@ class RandomRun {
     schedule_request();
     inject_faults();
     heal_faults();
+    if (cluster_.get_options().optional_faults.has_suspended_repairs) {
+      check_writes_without_repairs();
+    }
     check_liveness();
     check_idleness();
   }
@@ -140,8 +143,15 @@ class RandomRun {
     if (cluster_.get_options().has_declared_losses) {
       faults.insert(faults.end(), 3, &RandomRun::declare_lost_disk);
     }
-    if (cluster_.get_options().has_damaged_databases) {
+    const OptionalFaults& optional_faults = cluster_.get_options().optional_faults;
+    if (optional_faults.has_damaged_databases) {
       faults.insert(faults.end(), 3, &RandomRun::damage_store);
+    }
+    if (optional_faults.has_suspended_repairs) {
+      faults.insert(faults.end(), 3, &RandomRun::move_to_drifted_nodes);
+    }
+    if (optional_faults.has_repeated_declarations) {
+      faults.insert(faults.end(), 3, &RandomRun::repeat_declaration);
     }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
     while (cluster_.get_scheduler().get_time() < kFaultDuration) {
@@ -252,6 +262,35 @@ class RandomRun {
     if (cluster_.can_lose_disk(name)) {
       cluster_.replace_disk(name, {});
       cluster_.declare_lost(name);
+    }
+  }
+
+  // The node is cut off as soon as it has rejoined, so its flag in etcd outlasts the next declaration.
+  void repeat_declaration() {
+    declare_lost_disk();
+    if (cluster_.list_declared_nodes().empty()) {
+      return;
+    }
+    const std::string name = random_.draw_element(cluster_.list_declared_nodes());
+    cluster_.get_node(name).start_process();
+    if (cluster_.run_until([&] { return cluster_.get_control_plane().repeat_declaration(name); },
+                           seconds(3)) &&
+        cluster_.run_until([&] { return !cluster_.is_disk_lost(name); }, seconds(3))) {
+      cluster_.isolate_nodes({name});
+      cluster_.run_for(random_.draw_duration(milliseconds(100)));
+      declare_lost_disk();
+    }
+  }
+
+  // Only the sources of the move stay searchable.
+  void move_to_drifted_nodes() {
+    move_replicas();
+    for (const auto& name : cluster_.get_node_names()) {
+      const bool is_desired = std::ranges::count(cluster_.get_desired_nodes(), name) != 0;
+      cluster_.get_node(name).set_repair_suspended(is_desired);
+      if (is_desired) {
+        cluster_.get_node(name).inject_drift(true);
+      }
     }
   }
 
@@ -422,6 +461,31 @@ class RandomRun {
     require(cluster_.run_until([&] { return cluster_.is_settled(); }, kRecoveryTimeout),
             "no progress: the shard did not converge after healing: {}",
             cluster_.get_configuration().ShortDebugString());
+  }
+
+  void require_new_write(std::string_view condition) {
+    const uint64_t last_request = request_count_;
+    require(
+        cluster_.run_until(
+            [&] { return acknowledged_requests_.upper_bound(last_request) != acknowledged_requests_.end(); },
+            kRecoveryTimeout),
+        "no progress: writes fail {}: {}", condition, cluster_.get_configuration().ShortDebugString());
+  }
+
+  // A move may wait for a searchable replica, but neither writes nor the eviction of a stalled member do.
+  void check_writes_without_repairs() {
+    cluster_.run_for(seconds(10));
+    require_new_write("while repairs are suspended");
+    if (cluster_.get_options().replica_count >= 3) {
+      Node& node = draw_node();
+      cluster_.get_scheduler().write_trace("the disk of {} hangs", node.get_name());
+      node.set_sync_blocked(true);
+      require_new_write("while one disk hangs");
+      node.set_sync_blocked(false);
+    }
+    for (const auto& name : cluster_.get_node_names()) {
+      cluster_.get_node(name).set_repair_suspended(false);
+    }
   }
 
   // The shard converges under load. Then the primary takes a write, and each replica serves all writes.

@@ -19,11 +19,6 @@ struct RunResult {
 // disks.
 enum class FaultSet : uint8_t { kLoseDisks, kDeclareLostDisks, kRestoreEtcd };
 
-// Each combines with any FaultSet. See ClusterOptions.
-struct OptionalFaults {
-  bool has_damaged_databases = false;
-};
-
 // trace_level 1 prints faults and configurations to standard error, and 2 prints every message too.
 RunResult run_seed(uint64_t seed, int trace_level = 0, FaultSet fault_set = FaultSet::kLoseDisks,
                    OptionalFaults optional_faults = {});

@@ -43,6 +43,21 @@ TEST(RandomRun, keeps_all_properties_when_databases_are_damaged) {
   }
 }
 
+TEST(RandomRun, keeps_all_properties_when_repairs_are_suspended) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_EQ(run_seed(seed, 0, FaultSet::kLoseDisks, {.has_suspended_repairs = true}).violation, "")
+        << "replay with: simulate -v --suspend-repairs --seed " << seed;
+  }
+}
+
+TEST(RandomRun, keeps_all_properties_when_declarations_are_repeated) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    ASSERT_EQ(run_seed(seed, 0, FaultSet::kDeclareLostDisks, {.has_repeated_declarations = true}).violation,
+              "")
+        << "replay with: simulate -v --declare-lost --repeat-declarations --seed " << seed;
+  }
+}
+
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);
