@@ -15,9 +15,16 @@ bool LogSurvey::has_forked_log(const proto::ReplicaReport& report) const {
   return is_forked(current_, decode_log_point(report.applied()));
 }
 
+bool LogSurvey::is_report_ambiguous(const std::string& node, const proto::ReplicaReport& report) const {
+  const auto* member = find_member(activated_.members(), node);
+  return member != nullptr && member->is_in_sync() && member->incarnation() != report.incarnation() &&
+         std::max(report.epoch(), report.last_epoch()) < activated_.epoch();
+}
+
 const proto::ReplicaReport* LogSurvey::find_report(const std::string& node) const {
   const auto report = reports_.find(node);
-  return report == reports_.end() || (is_declared_lost(node) && has_forked_log(report->second))
+  return report == reports_.end() || is_report_ambiguous(node, report->second) ||
+                 (is_declared_lost(node) && has_forked_log(report->second))
              ? nullptr
              : &report->second;
 }
@@ -47,8 +54,7 @@ bool LogSurvey::is_replaced(const std::string& node) const {
     return false;
   }
   const auto* report = find_report(node);
-  // An older report may be a delayed one of an earlier incarnation.
-  if (report == nullptr || std::max(report->epoch(), report->last_epoch()) < activated_.epoch()) {
+  if (report == nullptr) {
     return member->is_replaced();
   }
   return member->is_replaced() || get_log_end(*report) < compute_min_restarted_log_end(node) ||

@@ -12,7 +12,7 @@ class LogSurvey {
             const ShardEvidence& evidence)
       : current_(current), activated_(current.activated()), reports_(reports), evidence_(evidence) {}
 
-  // A forked log that the operator has given up counts as absent.
+  // A forked log that the operator has given up counts as absent, as does an ambiguous report.
   const proto::ReplicaReport* find_report(const std::string& node) const;
   // A node that reports is judged by its log, whatever the operator has declared.
   bool is_lost(const std::string& node) const;
@@ -53,6 +53,9 @@ class LogSurvey {
  private:
   bool has_forked_log(const proto::ReplicaReport& report) const;
   bool is_declared_lost(const std::string& node) const;
+  // Whether the report is from another incarnation of an in-sync member, and predates the activated epoch. It
+  // may be delayed, or come from a replacement, which must not catch up before is_replaced is recorded.
+  bool is_report_ambiguous(const std::string& node, const proto::ReplicaReport& report) const;
   // Whether the log of node, which must have reported, holds every write that was acknowledged with
   // closed_node in sync, according to the latter's entry in ShardEvidence::closed_logs.
   bool is_confirmed_by_closed_log(const std::string& node, const std::string& closed_node) const;

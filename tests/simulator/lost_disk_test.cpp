@@ -304,6 +304,23 @@ TEST_F(LostDisk, outdated_replacement_completes_no_majority_until_its_predecesso
   expect_recovery_with({"initial", "x", "y"});
 }
 
+TEST_F(LostDisk, replacement_from_an_earlier_epoch_completes_no_majority_by_catching_up) {
+  const DiskImage old_image = get_image("b");
+  restart_node("c");
+  wait_until_settled();
+  cluster->run_for(seconds(1));
+  get_node("c").pause_process();
+  cluster->replace_disk("b", old_image);
+  // The reply to the first heartbeat is lost, so only the primary can tell "b" of the current epoch.
+  cluster->get_network().cut_link(cluster->get_controller_names().front(), "b");
+  get_node("b").start_process();
+  cluster->run_for(milliseconds(500));
+  cluster->get_network().restore_links();
+  cluster->run_for(seconds(5));
+  EXPECT_FALSE(write_to("a", "refused"));
+  expect_recovery_with({"initial"});
+}
+
 TEST_F(LostDisk, separate_pauses_of_a_bare_majority_need_no_controller) {
   for (const auto& node : cluster->get_node_names()) {
     cluster->cut_controller_links(node);
