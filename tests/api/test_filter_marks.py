@@ -103,3 +103,34 @@ def test_backup_marks_a_partly_changed_document(start_cluster, tmp_path, path, f
     target.client.send_request(*change.request).expect_json()
     check_document(target, change.partial, make_clauses(3000) if fields else [], client="acme")
     assert list_marks(target) == []
+
+
+def test_update_of_very_many_fields_has_small_marks(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    fields = UPDATE_FIELDS | {"remove": [f"field{index}" for index in range(5000)]}
+    change = interrupt_change(cluster, "/v1/update", **fields)
+    statuses = [
+        get_read_status(cluster, each) for each in (change.finished, change.partial, change.unreached)
+    ]
+    assert statuses == [200, 503, 200]
+    cluster.run_command("backup", tmp_path)
+    (row,) = json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]
+    assert len(json.dumps(row)) < 1000
+    cluster.client.send_request(*change.request).expect_json()
+    assert list_marks(cluster) == []
+
+
+def test_update_by_ids_locks_one_page_of_passages_at_a_time(start_cluster):
+    cluster = start_cluster(shards=2)
+
+    def try_interruption():
+        run = uuid.uuid4().hex
+        write_documents(cluster, *(make_document(name, make_clauses(3000)) for name in "abc"))
+        body = json.dumps({"filter": {"document": list("abc")}, "set": {"run": run}})
+        with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+            connection.request("POST", "/v1/update", body)
+            wait_until(lambda: cluster.client.count_passages({"run": run}), "it has begun", interval_s=0)
+        return list_marks(cluster)
+
+    # The documents under one lock are marked together.
+    assert len(wait_until(try_interruption, "an update is interrupted")) == 1

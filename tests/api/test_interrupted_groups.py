@@ -168,6 +168,37 @@ def test_own_deletes_are_no_later_writes_after_their_eviction(cluster):
     check_document(cluster, f"{prefix}lease", NEW_CLAUSES)
 
 
+def test_repetition_stores_no_second_document_beside_a_later_load_of_its_file(cluster):
+    def make_file_line(prefix, name, id_names, **metadata):
+        line = make_document(
+            [prefix + each for each in id_names],
+            make_clauses(3, prefix + name),
+            document_source=prefix + id_names[-1],
+            **metadata,
+        )
+        return line | {"possible_duplicates": [f"{prefix}{name}-duplicate"]}
+
+    later_names = {"a": "a-alternative", "b": "b-duplicate", "c": "c-copy"}
+
+    def make_lines(prefix):
+        return [
+            make_file_line(prefix, name, [f"{name}-alternative", name])
+            for name in [*later_names, "unchanged"]
+        ]
+
+    prefix, request = interrupt_request(cluster, make_lines, ["unused"])
+    later_lines = [
+        make_file_line(prefix, name, [other], client="acme") for name, other in later_names.items()
+    ]
+    assert write_documents(cluster, *later_lines)["errors"] == []
+    for _ in range(2):
+        errors = cluster.client.send_request(*request).expect_json()["errors"]
+        assert [name for name in [*later_names, "unchanged"] if list_document(cluster, prefix + name)] == [
+            "unchanged"
+        ]
+        assert [(error["line"], error["status"]) for error in errors] == [(2, 409), (3, 409), (4, 409)]
+
+
 def start_walled_cluster(start_cluster, role):
     """Return the cluster with an admin's client, its headers, and a client that denies office=paris."""
     processes = start_cluster(shards=2)

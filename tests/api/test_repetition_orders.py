@@ -114,7 +114,7 @@ class SharedRequest:
     def interrupt_attempt(self):
         is_delete = self.operation.path == "/v1/delete"
         if is_delete:
-            write_documents(self.cluster, make_document(self.long_id, make_clauses(4000)))
+            write_documents(self.cluster, make_document(self.long_id, make_clauses(3500)))
         with contextlib.closing(
             http.client.HTTPConnection(urlsplit(self.cluster.urls[0]).netloc)
         ) as connection:

@@ -143,7 +143,7 @@ class GroupWrite {
   // Call it once.
   Task<Status> apply_lines(std::span<DocumentChange> changes, std::vector<LineResult>& results) {
     results.clear();
-    Status status;
+    Status status = co_await read_text_digests(context_, lines_, ids_, changes, state_.rules);
     while (status && results.size() < lines_.size()) {
       status = co_await run_work(&context_.workers, [&] {
         apply_document_lines(lines_, ids_, changes, copy_table_, state_.rules, Clock::now() + kTaskTimeSlice,
@@ -169,10 +169,6 @@ class GroupWrite {
     const auto incomplete = co_await select_incomplete_documents(context_, stored.unfinished_documents);
     if (!incomplete) {
       co_return tl::unexpected(incomplete.error());
-    }
-    if (const Status status = co_await read_text_digests(context_, lines_, ids_, changes_, state_.rules);
-        !status) {
-      co_return status;
     }
     if (const Status status = co_await apply_lines(changes_, results_); !status) {
       co_return status;

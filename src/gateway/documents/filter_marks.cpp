@@ -12,6 +12,9 @@
 namespace driftless {
 namespace {
 
+// Each of the up to 500 marks of one log entry has its own list.
+constexpr int kMaxMarkFieldCount = 128;
+
 int find_shard_index(const proto::FilterMark& mark, ShardId shard) {
   return static_cast<int>(std::find(mark.shards().begin(), mark.shards().end(), to_underlying(shard)) -
                           mark.shards().begin());
@@ -28,7 +31,8 @@ FieldValues select_updated_values(const proto::FilterMark& mark, std::string_vie
   FieldValues values;
   for (const auto& [field, value] : parse_metadata(metadata)) {
     const uint64_t hash = hash_field_name(field);
-    if (!value.is_null() && std::ranges::count(mark.field_hashes(), hash) != 0) {
+    if (!value.is_null() &&
+        (mark.covers_all_fields() || std::ranges::count(mark.field_hashes(), hash) != 0)) {
       values.emplace(hash, format_json(value));
     }
   }
@@ -122,6 +126,18 @@ void add_mark_target(proto::FilterMark& mark, uint64_t passage_index, ShardId sh
   } else {
     mark.add_shards(to_underlying(shard));
     mark.add_last_versions(version);
+  }
+}
+
+void add_mark_fields(proto::FilterMark& mark, const proto::ReplacedFields& fields) {
+  for (int index = 0; !mark.covers_all_fields() && index < fields.hashes_size(); ++index) {
+    if (std::ranges::count(mark.field_hashes(), fields.hashes(index)) == 0) {
+      mark.add_field_hashes(fields.hashes(index));
+    }
+    if (mark.field_hashes_size() > kMaxMarkFieldCount) {
+      mark.clear_field_hashes();
+      mark.set_covers_all_fields(true);
+    }
   }
 }
 

@@ -36,4 +36,7 @@ class StoredDocuments {
 // Adds a passage that a change is about to update or delete.
 void add_mark_target(proto::FilterMark& mark, uint64_t passage_index, ShardId shard, Version version);
 
+// The size of mark stays bounded, whatever that of fields is.
+void add_mark_fields(proto::FilterMark& mark, const proto::ReplacedFields& fields);
+
 }  // namespace driftless

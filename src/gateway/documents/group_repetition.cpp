@@ -113,7 +113,10 @@ std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange
     if (documents_[index].lines.empty() || is_complete(index, changes[index])) {
       continue;
     }
-    if (const Status status = continue_document(index, changes[index], rules.mandatory_filter); !status) {
+    const Status status = check_target(index, trial_results).and_then([&] {
+      return continue_document(index, changes[index], rules.mandatory_filter);
+    });
+    if (!status) {
       for (const DocumentLine* line : documents_[index].lines) {
         results[line - lines_.data()] = tl::unexpected(status.error());
       }
@@ -145,13 +148,20 @@ bool GroupRepetition::is_applied(size_t document_index, uint64_t passage_index) 
       hash_identifier(format_passage_id({ids_[document_index], passage_index})));
 }
 
+size_t GroupRepetition::count_applied_puts(size_t index) const {
+  size_t put_count = 0;
+  for (uint64_t passage_index = 0; passage_index < documents_[index].lines.back()->texts.size();
+       ++passage_index) {
+    put_count += is_applied(index, passage_index) ? 1 : 0;
+  }
+  return put_count;
+}
+
 bool GroupRepetition::is_complete(size_t index, const DocumentChange& change) const {
   const Document& document = documents_[index];
   const size_t passage_count = document.lines.back()->texts.size();
-  for (uint64_t passage_index = 0; passage_index < passage_count; ++passage_index) {
-    if (!is_applied(index, passage_index)) {
-      return false;
-    }
+  if (count_applied_puts(index) != passage_count) {
+    return false;
   }
   return (passage_count == 0 && change.stored_versions.empty()) ||
          std::ranges::all_of(document.deleted_indexes,
@@ -177,6 +187,22 @@ bool GroupRepetition::has_put_outside_wall(const Document& document) {
   });
 }
 
+// Other requests have not seen a line of which no passage is written, so it takes effect after them. If other
+// documents decide its target or its acceptance, the first attempt's decision must still be valid.
+Status GroupRepetition::check_target(size_t index, std::span<const LineResult> trial_results) const {
+  const std::vector<const DocumentLine*>& lines = documents_[index].lines;
+  if (count_applied_puts(index) != 0) {
+    return {};
+  }
+  for (const DocumentLine* line : lines) {
+    const LineResult& result = trial_results[line - lines_.data()];
+    if ((line->ids.size() > 1 || !line->possible_duplicates.empty()) && result != index) {
+      return result ? make_overtaken_error(ids_[*result]) : tl::unexpected(result.error());
+    }
+  }
+  return {};
+}
+
 Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
                                           const Filter& mandatory_filter) {
   Document& document = documents_[index];
@@ -186,7 +212,7 @@ Status GroupRepetition::continue_document(size_t index, DocumentChange& change,
   const proto::UnfinishedDocument& unfinished = *document.unfinished;
   const DocumentLine& last_line = *document.lines.back();
   // After an update, versions do not distinguish the old text from that of a later put.
-  if (!unfinished.updated_field_hashes().empty() || has_put_outside_wall(document) ||
+  if (unfinished.has_updated_passages() || has_put_outside_wall(document) ||
       (unfinished.has_deleted_passages() && !last_line.texts.empty())) {
     return make_overtaken_error(ids_[index]);
   }

@@ -44,9 +44,11 @@ class GroupRepetition {
   };
 
   bool is_applied(size_t document_index, uint64_t passage_index) const;
+  size_t count_applied_puts(size_t index) const;
   bool is_complete(size_t index, const DocumentChange& change) const;
   bool may_have_later_delete(size_t document_index, uint64_t passage_index) const;
   bool has_put_outside_wall(const Document& document);
+  Status check_target(size_t index, std::span<const LineResult> trial_results) const;
   Status continue_document(size_t index, DocumentChange& change, const Filter& mandatory_filter);
 
   const std::span<const DocumentLine> lines_;

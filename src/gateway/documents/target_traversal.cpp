@@ -60,8 +60,7 @@ class TargetTraversal {
   Task<Status> visit_all_targets() {
     Status status;
     if (!targets_.get_document_ids().empty()) {
-      const GroupVisitor visit_group = std::bind_front(&TargetTraversal::visit_named_group, this);
-      status = co_await visit_documents(targets_.get_document_ids(), visit_group);
+      status = co_await visit_named_documents(targets_.get_document_ids());
     } else if (request_ != nullptr && outer_lock_ == nullptr) {  // Taking a lock commits the barriers too.
       const ShardVisitor commit = [&](ShardId shard) {
         return commit_barrier(context_, shard, *request_, {});
@@ -147,6 +146,33 @@ class TargetTraversal {
       return visit_listed_group(document_ids, limit, lock);
     };
     co_return co_await visit_documents(page.document_ids, visit_group);
+  }
+
+  // As with listed documents, one lock covers about a page of passages, or else one document.
+  Task<Status> visit_named_documents(std::span<const std::string> document_ids) {
+    std::vector<size_t> passage_counts(document_ids.size());
+    const DocumentPageVisitor count_page = [&](const proto::DocumentResponse& page) {
+      for (const proto::DocumentPassage& passage : page.passages()) {
+        ++passage_counts[passage.document_index()];
+      }
+      return make_ready_task(Status());
+    };
+    const ShardVisitor read_shard = [&](ShardId shard) {
+      return visit_document_passages(context_, shard, document_ids, count_page);
+    };
+    Status status;
+    if (request_ != nullptr && document_ids.size() > 1) {
+      status = co_await visit_shards(context_, kMaxConcurrentReadCount, read_shard);
+    }
+    const GroupVisitor visit_group = std::bind_front(&TargetTraversal::visit_named_group, this);
+    for (size_t begin = 0, end = 0; status && begin < document_ids.size(); begin = end) {
+      size_t passage_count = passage_counts[end++];
+      while (end < document_ids.size() && passage_count + passage_counts[end] <= page_size_) {
+        passage_count += passage_counts[end++];
+      }
+      status = co_await visit_documents(document_ids.subspan(begin, end - begin), visit_group);
+    }
+    co_return status;
   }
 
   Task<Status> visit_documents(std::span<const std::string> document_ids, const GroupVisitor& visit_group) {

@@ -22,15 +22,6 @@ std::map<std::string, DocumentTargets> group_by_document(
   return targets_by_id;
 }
 
-void add_field_hashes(const proto::ReplacedFields& fields,
-                      google::protobuf::RepeatedField<uint64_t>& hashes) {
-  for (const uint64_t hash : fields.hashes()) {
-    if (std::ranges::count(hashes, hash) == 0) {
-      hashes.Add(hash);
-    }
-  }
-}
-
 bool has_unfinished_change(const proto::UnfinishedDocument& document) {
   return !document.change_id().empty() || document.has_delete_mark() || document.has_update_mark();
 }
@@ -67,7 +58,7 @@ Task<Status> UnfinishedTargets::record_targets(
       add_mark_target(mark, index, target.first, target.second);
     }
     if (const std::optional<proto::ReplacedFields>& fields = change_.get_replaced_fields()) {
-      add_field_hashes(*fields, *mark.mutable_field_hashes());
+      add_mark_fields(mark, *fields);
     }
   }
   if (update.changed_id_digests().empty()) {
@@ -126,7 +117,7 @@ void UnfinishedTargets::record_change(proto::UnfinishedDocument& document) const
     document.set_has_deleted_passages(true);
     return;
   }
-  add_field_hashes(*change_.get_replaced_fields(), *document.mutable_updated_field_hashes());
+  document.set_has_updated_passages(true);
   if (document.has_delete_mark()) {
     document.mutable_delete_mark()->set_ignores_versions(true);
   }

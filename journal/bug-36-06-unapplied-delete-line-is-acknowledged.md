@@ -1,4 +1,4 @@
-# Bug 36.11: a repetition acknowledged a delete line that it never applied
+# Bug 36.6: a repetition acknowledged a delete line that it never applied
 
 **Found by** the developer of the fix of [36.1](bug-36-01-unwritten-line-is-acknowledged.md) (a model), in the code and with that fix's test.
 

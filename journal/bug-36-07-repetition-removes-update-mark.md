@@ -1,4 +1,4 @@
-# Bug 36.12: a repeated write made a partly updated document readable
+# Bug 36.7: a repeated write made a partly updated document readable
 
 **Found by** the developer of the fix of [36.1](bug-36-01-unwritten-line-is-acknowledged.md) (a model) in the code, and reproduced on a cluster.
 
