@@ -45,3 +45,5 @@ none would remove it. That was not attempted.
 shorter than that completes none, and the bound was three commits before.
 
 **Test.** `completes_writes_although_most_clients_give_up` in `tests/unit/replication/document_locks_test.cpp`.
+`test_document_write_ends_within_the_time_of_four_puts` in `tests/api/test_slow_commits.py` shows the open part, and is expected to fail. With its slow
+syncs, a put took 0.41 to 0.42 s and a document write 2.44 to 2.45 s, three times each.
