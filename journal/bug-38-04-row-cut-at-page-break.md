@@ -13,3 +13,4 @@ In the tester's layout, the cuts inside sentences fell from 80 to 0. [Bug 38.1](
 still be cut at a page break after a full stop or a semicolon.
 
 **Test.** `test_table_row_stays_whole_at_a_page_break` in `tests/cli/test_converted_files.py`.
+`test_row_stays_whole_if_its_page_ends_with_a_sentence` in `tests/api/test_splitter_cuts.py` is expected to fail.

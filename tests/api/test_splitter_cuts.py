@@ -109,3 +109,12 @@ def test_reference_that_continues_the_numbering_starts_no_passage(split_text):
         "5.1 The buyer pays each invoice as is described in Sections 4.1 (Credit) and\n5.2 (Transfer) below."
     )
     assert split_text(text) == [text]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest of the row resembles a paragraph")
+def test_row_stays_whole_if_its_page_ends_with_a_sentence(split_text):
+    rows = [
+        f"{term} Event      means a sale of all or most of the assets."
+        for term in ["Exit", "Call", "Sale", "Drag"]
+    ]
+    assert len(split_text("\n\n".join(rows) + "\n\f" + "It also includes a merger of the Company. " * 3)) == 1
