@@ -204,6 +204,9 @@ class ControlClient::State {
     if (!response.is_view_withheld() && options_.on_current_view) {
       options_.on_current_view(last_heartbeat_time_);
     }
+    if (response.has_rebuild_grant() && options_.on_rebuild_grant) {
+      options_.on_rebuild_grant();
+    }
     return {};
   }
 

@@ -34,6 +34,8 @@ struct ControlClientOptions {
   Callback<void(bool is_connected) const> on_connection_change;
   // Runs after any on_view, when a controller has confirmed the view in its reply to the heartbeat.
   Callback<void(TimePoint heartbeat_time) const> on_current_view;
+  // Runs for each reply with HeartbeatResponse.has_rebuild_grant.
+  Callback<void() const> on_rebuild_grant;
 };
 
 // Thread-safe. While no controller answers, the last view stays in force. A gateway that has none

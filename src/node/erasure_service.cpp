@@ -165,6 +165,9 @@ Status ErasureService::fence_replicas(Pass& pass) {
     if (!host_.get_damaged_shards().empty()) {
       pass.blockers.push_back(make_wait("damaged, and not rebuilt yet", host_.get_damaged_shards()));
     }
+    if (const std::set<ShardId> shards = host_.list_quarantined_shards(); !shards.empty()) {
+      pass.blockers.push_back(make_wait("database.corrupt may have the last copy of a text", shards));
+    }
     for (ReplicaDriver* driver : host_.list_replicas()) {
       std::promise<bool> is_fenced;
       fences[driver->get_shard()] = is_fenced.get_future();

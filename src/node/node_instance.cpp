@@ -117,6 +117,7 @@ ControlClientOptions NodeInstance::make_control_options() {
           [this](TimePoint heartbeat_time) {
             loop_.post([this, heartbeat_time] { pause_monitor_.record_current_view(heartbeat_time); });
           },
+      .on_rebuild_grant = [this] { loop_.post([this] { host_.handle_rebuild_grant(); }); },
   };
 }
 

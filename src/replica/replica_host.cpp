@@ -16,7 +16,6 @@ namespace {
 // A superseded text stays readable for one to two intervals, for the searches that scanned it.
 constexpr auto kPurgeInterval = std::chrono::seconds(10);
 constexpr auto kQuarantineTimeout = std::chrono::seconds(5);
-constexpr auto kDiscardRetryDelay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -95,141 +94,78 @@ void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> cha
   }
 }
 
-// If the other replicas are damaged too, this copy may be the best one, and is never given up.
-void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
-  if (!is_node_redundant(*environment_.view, environment_.options.name)) {
-    postpone_quarantine(deadline, "some of its shards have no majority without this node");
-    return;
-  }
-  // Only the copy shows which shards are unreadable, and a crash during it would skip their handover.
-  const auto shards = std::views::keys(environment_.view->assignments);
-  hand_over_packs(std::vector(shards.begin(), shards.end()), [this, deadline](const Status& status) {
-    if (status) {
-      open_storage(true);
-    } else {
-      postpone_quarantine(deadline, "it may have the last copy of a text: " + status.error().message);
+void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_over) {
+  environment_.maintenance_pool.submit([this, should_quarantine, are_packs_handed_over,
+                                        shard_count = get_shard_count(),
+                                        cluster_id = environment_.view->settings.cluster_id()] {
+    // While it is set, corruption concerns one shard, and does not take the node out of service.
+    const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
+    const auto on_failure = [is_checking_shards, report = environment_.on_failure](const Error& error) {
+      if (!*is_checking_shards || error.code != ErrorCode::kCorruption) {
+        report(error);
+      }
+    };
+    auto database =
+        open_node_database(environment_.options, cluster_id, should_quarantine,
+                           {.on_failure = on_failure, .may_skip_damaged_tables = is_database_corrupt_});
+    const std::filesystem::path& data_directory = environment_.options.data_directory;
+    if (database && are_packs_handed_over) {
+      record_quarantine_handover(data_directory);
     }
-  });
-}
-
-void ReplicaHost::postpone_quarantine(TimePoint deadline, std::string_view reason) {
-  if (Clock::now() < deadline) {
-    environment_.loop.post_after(kReplicaTimerInterval,
-                                 [this, deadline] { quarantine_when_redundant(deadline); });
-  } else {
-    spdlog::error("keeping the corrupt database, because {}", reason);
-    open_storage(false);
-  }
-}
-
-void ReplicaHost::hand_over_packs(std::span<const ShardId> shards,
-                                  Callback<void(const Status&)> on_finished) {
-  pack_handover_->send_packs(plan_pack_handover(environment_.options, *environment_.view, shards),
-                             [this, on_finished = std::move(on_finished)](Status status) mutable {
-                               environment_.loop.post([this, status = std::move(status),
-                                                       on_finished = std::move(on_finished)]() mutable {
-                                 if (!is_stopped_) {
-                                   on_finished(status);
-                                 }
-                               });
-                             });
-}
-
-void ReplicaHost::open_storage(bool should_quarantine) {
-  environment_.maintenance_pool.submit(
-      [this, should_quarantine, cluster_id = environment_.view->settings.cluster_id()] {
-        // While it is set, corruption concerns one shard, and does not take the node out of service.
-        const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
-        const auto on_failure = [is_checking_shards, report = environment_.on_failure](const Error& error) {
-          if (!*is_checking_shards || error.code != ErrorCode::kCorruption) {
-            report(error);
-          }
-        };
-        auto database =
-            open_node_database(environment_.options, cluster_id, should_quarantine,
-                               {.on_failure = on_failure, .may_skip_damaged_tables = is_database_corrupt_});
-        if (database && should_quarantine) {
-          copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
-        }
-        auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
-        if (const Status status = stored_shards.and_then([&](const std::vector<ShardId>& shards) {
-              return prepare_shutdown_record(environment_.options.data_directory, **database, shards);
-            });
-            !status) {
-          environment_.on_failure(status.error());
-          return;
-        }
-        *is_checking_shards = is_database_corrupt_;
-        auto damaged_shards =
-            is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
-        auto closed_logs = read_closed_logs(environment_.options.data_directory, **database, damaged_shards);
-        *is_checking_shards = false;
-        {
-          const MutexLock lock(published_mutex_);
-          closed_logs_ = std::move(closed_logs);
-        }
-        environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
-                                damaged_shards = std::move(damaged_shards)]() mutable {
-          damaged_shards_ = std::move(damaged_shards);
-          environment_.storage =
-              std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),
-                                            environment_.loop, environment_.options.credentials);
-          // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
-          // deleted.
-          for (const ShardId shard : shards) {
-            open_replica(shard);
-          }
-          for (const auto& [shard, assignment] : environment_.view->assignments) {
-            apply_assignment(shard);
-          }
-          environment_.loop.post_periodically(kReplicaTimerInterval, [this] { run_replica_timers(); });
-          environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+    // Deleting a damaged replica leaves the damaged table, which would fail a later compaction.
+    const bool is_damage_kept = is_database_corrupt_ && !should_quarantine;
+    if (database && is_damage_kept) {
+      set_suspect_marker(data_directory, true);
+    }
+    if (database && should_quarantine) {
+      copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
+    }
+    auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
+    if (const Status status = stored_shards.and_then([&](const std::vector<ShardId>& shards) {
+          return prepare_shutdown_record(data_directory, **database, shards);
         });
-      });
+        !status) {
+      environment_.on_failure(status.error());
+      return;
+    }
+    *is_checking_shards = is_database_corrupt_;
+    auto damaged_shards =
+        is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
+    auto closed_logs = read_closed_logs(data_directory, **database, damaged_shards);
+    *is_checking_shards = false;
+    std::set<ShardId> quarantined_shards = list_pending_handovers(data_directory, shard_count);
+    const bool has_suspect_tables = is_damage_kept || has_suspect_marker(data_directory);
+    {
+      const MutexLock lock(published_mutex_);
+      closed_logs_ = std::move(closed_logs);
+      quarantined_shards_ = std::move(quarantined_shards);
+      has_suspect_tables_ = has_suspect_tables;
+    }
+    environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
+                            damaged_shards = std::move(damaged_shards)]() mutable {
+      damaged_shards_ = std::move(damaged_shards);
+      environment_.storage =
+          std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),
+                                        environment_.loop, environment_.options.credentials);
+      // A shard that has moved meanwhile is reported too, and learns from the reply that it may be
+      // deleted.
+      for (const ShardId shard : shards) {
+        open_replica(shard);
+      }
+      for (const auto& [shard, assignment] : environment_.view->assignments) {
+        apply_assignment(shard);
+      }
+      hand_over_quarantined_packs(ShardId{0});
+      environment_.loop.post_periodically(kReplicaTimerInterval, [this] { run_replica_timers(); });
+      environment_.loop.post_periodically(kPurgeInterval, [this] { purge_replicas(); });
+    });
+  });
 }
 
 void ReplicaHost::open_replica(ShardId shard) {
   if (!is_stopped_ && !damaged_shards_.contains(shard)) {
     drivers_.emplace(shard, std::make_shared<ReplicaDriver>(environment_, shard)).first->second->open();
   }
-}
-
-void ReplicaHost::discard_damaged_replica(ShardId shard) {
-  const auto assignment = environment_.view->assignments.find(shard);
-  if (assignment == environment_.view->assignments.end() ||
-      !is_replica_redundant(assignment->second, environment_.options.name) ||
-      !discarding_shards_.insert(shard).second) {
-    return;
-  }
-  hand_over_packs({&shard, 1}, [this, shard](const Status& status) {
-    if (status) {
-      delete_damaged_replica(shard);
-      return;
-    }
-    spdlog::warn("shard {}: keeping the damaged replica until another node holds all its texts: {}",
-                 to_underlying(shard), status.error().message);
-    environment_.loop.post_after(kDiscardRetryDelay, [this, shard] {
-      discarding_shards_.erase(shard);
-      discard_damaged_replica(shard);
-    });
-  });
-}
-
-void ReplicaHost::delete_damaged_replica(ShardId shard) {
-  spdlog::error("shard {}: deleting the damaged replica, which is rebuilt from other nodes",
-                to_underlying(shard));
-  environment_.maintenance_pool.submit([this, shard] {
-    if (environment_.storage->database->remove_shard(shard)) {
-      environment_.loop.post([this, shard] {
-        damaged_shards_.erase(shard);
-        {
-          const MutexLock lock(published_mutex_);
-          closed_logs_.erase(shard);
-        }
-        apply_assignment(shard);
-      });
-    }
-  });
 }
 
 void ReplicaHost::apply_assignment(ShardId shard) {
@@ -312,7 +248,11 @@ void ReplicaHost::run_replica_timers() {
   recovering_gauge.Set(static_cast<double>(drivers_.size()) - primary_count - secondary_count);
   lag_gauge.Set(unapplied_count);
   const MutexLock lock(published_mutex_);
-  stored_replica_count_ = drivers_.size();
+  // A drain also waits for the packs that have no running replica to hand them over.
+  stored_replica_count_ = drivers_.size() + damaged_shards_.size() +
+                          std::ranges::count_if(quarantined_shards_, [this](ShardId shard) {
+                            return !drivers_.contains(shard) && !damaged_shards_.contains(shard);
+                          });
 }
 
 void ReplicaHost::purge_replicas() {
@@ -364,6 +304,11 @@ void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
   for (const auto& [shard, log] : closed_logs_) {
     (*report.mutable_closed_logs())[to_underlying(shard)] = encode_closed_log(log);
   }
+  for (const ShardId shard : quarantined_shards_) {
+    report.add_quarantined_shards(to_underlying(shard));
+  }
+  // Until their handover, the database could not be replaced.
+  report.set_has_suspect_tables(has_suspect_tables_ && quarantined_shards_.empty());
   lock.unlock();
   for (const auto& [shard, replica] : replicas) {
     proto::ReplicaStatus& status = *report.add_replicas();

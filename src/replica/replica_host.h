@@ -35,6 +35,8 @@ class ReplicaHost {
   void register_methods(RpcServer& server);
   void set_view(ClusterViewPointer view, std::span<const ShardId> changed_shards);
   void set_controller_connected(bool is_connected) { environment_.is_controller_connected = is_connected; }
+  // The first grant starts a check of the tables. If one is damaged, a later grant runs on_failure.
+  void handle_rebuild_grant();
 
   // Of the cluster. Zero before the first view.
   uint32_t get_shard_count() const {
@@ -53,7 +55,9 @@ class ReplicaHost {
   // Requires an open database.
   const ClusterView& get_view() const { return *environment_.view; }
 
-  // These two are thread-safe, and never block.
+  // These three are thread-safe, and never block.
+  // See MemberReport.quarantined_shards. database.corrupt must not be deleted while there are any.
+  std::set<ShardId> list_quarantined_shards() const;
   ReplicaDataPointer find_data(ShardId shard) const;
   void collect_statuses(proto::MemberReport& report) const;
 
@@ -67,14 +71,20 @@ class ReplicaHost {
     bool is_disputed = false;
   };
 
+  // These are in replica_host_damage.cpp.
   void quarantine_when_redundant(TimePoint deadline);
+  void quarantine_database();
   void postpone_quarantine(TimePoint deadline, std::string_view reason);
   // Runs on_finished on the loop, unless the host has stopped.
-  void hand_over_packs(std::span<const ShardId> shards, Callback<void(const Status&)> on_finished);
-  void open_storage(bool should_quarantine);
-  void open_replica(ShardId shard);
+  void hand_over_packs(const std::filesystem::path& database_directory, const std::set<ShardId>& shards,
+                       Callback<void(const Status&)> on_finished);
+  // Tries one quarantined shard after another, beginning at first_shard, until none is left.
+  void hand_over_quarantined_packs(ShardId first_shard);
   void discard_damaged_replica(ShardId shard);
   void delete_damaged_replica(ShardId shard);
+
+  void open_storage(bool should_quarantine, bool are_packs_handed_over = false);
+  void open_replica(ShardId shard);
   void apply_assignment(ShardId shard);
   void schedule_actions(std::shared_ptr<ReplicaDriver> driver);
   void run_replica_timers();
@@ -93,12 +103,16 @@ class ReplicaHost {
   std::set<ShardId> discarding_shards_;
   // Null unless the database is corrupt. Unlike that of NodeStorage, it needs no open database.
   std::unique_ptr<TextHandover> pack_handover_;
+  bool has_table_check_started_ = false;
+  std::optional<Error> table_damage_;
   std::vector<std::shared_ptr<ReplicaDriver>> drivers_with_actions_;
 
   mutable Mutex published_mutex_;
   std::map<ShardId, PublishedReplica> published_ GUARDED_BY(published_mutex_);
   std::set<ShardId> outvoted_shards_ GUARDED_BY(published_mutex_);
   std::map<ShardId, ClosedLog> closed_logs_ GUARDED_BY(published_mutex_);  // Of damaged_shards_.
+  std::set<ShardId> quarantined_shards_ GUARDED_BY(published_mutex_);
+  bool has_suspect_tables_ GUARDED_BY(published_mutex_) = false;
   // Unset until the database is open.
   std::optional<size_t> stored_replica_count_ GUARDED_BY(published_mutex_);
 };

@@ -15,6 +15,8 @@
 namespace driftless {
 namespace {
 
+constexpr std::string_view kBirthFileName = "birth";
+
 Key make_dispute_key(ShardId shard) {
   return std::move(Key().append(kDisputePrefix).append(to_underlying(shard)));
 }
@@ -94,7 +96,7 @@ Database::~Database() {
 Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& directory,
                                                  DatabaseHooks hooks) {
   // A restore into the directory may skip this unchanged file, and RocksDB deletes the logs that reveal it.
-  const std::filesystem::path birth_path = directory / "birth";
+  const std::filesystem::path birth_path = directory / kBirthFileName;
   std::error_code error;
   if (has_copied_logs(directory)) {
     if (remove(birth_path, error); error) {
@@ -112,6 +114,18 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& di
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());
   DRIFTLESS_RETURN_IF_ERROR(database->remove_incomplete_shards());
   return database;
+}
+
+bool Database::has_birth_time(const std::filesystem::path& directory, int64_t birth_time_ns) {
+  return birth_time_ns != 0 && read_birth_time_ns(directory / kBirthFileName) == birth_time_ns &&
+         !has_copied_logs(directory);
+}
+
+Status Database::verify_tables() const {
+  if (const rocksdb::Status status = tables_->get_database().VerifyChecksum(); !status.ok()) {
+    return make_error(ErrorCode::kCorruption, "a table is damaged: {}", status.ToString());
+  }
+  return {};
 }
 
 Status Database::remove_incomplete_shards() {

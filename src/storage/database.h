@@ -53,6 +53,11 @@ class Database {
   // Changes when the database's files are copied, or replaced by copies. Zero if the file system stores no
   // birth times.
   int64_t get_birth_time_ns() const { return birth_time_ns_; }
+  // Whether opening directory would give this nonzero get_birth_time_ns(). It changes no file.
+  static bool has_birth_time(const std::filesystem::path& directory, int64_t birth_time_ns);
+
+  // Reads every block of every table. Any failure is kCorruption, and does not run DatabaseHooks::on_failure.
+  [[nodiscard]] Status verify_tables() const;
 
   // Makes the earlier calls of ShardLog::write_entries durable.
   [[nodiscard]] Status sync_logs();

@@ -146,6 +146,84 @@ def test_nodes_that_are_moved_off_full_disks_need_no_operator(start_cluster, mon
     assert_passage_ids(cluster, expected_ids)
 
 
+def copy_stopped_disks(cluster, directory, names):
+    """Overwrite any earlier copy and keep its surplus files, as `rsync` without `--delete` does."""
+    for name in names:
+        shutil.copytree(cluster.get_data_directory(name), directory / name, dirs_exist_ok=True)
+
+
+def wait_for_node_logs(cluster, names, text):
+    wait_until(lambda: all(text in cluster.read_current_log(name) for name in names), f"{names} log {text!r}")
+
+
+def test_copy_in_two_passes_needs_no_operator_after_a_shutdown(start_cluster, monkeypatch, tmp_path):
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    copy_disks(cluster, tmp_path, NODES)
+    expected_ids |= write_passages(cluster, "new")
+    cluster.kill_processes("controller-0", *NODES, signal_number=signal.SIGTERM)
+    copy_stopped_disks(cluster, tmp_path, NODES)
+    restore_disks(cluster, tmp_path, NODES)
+    cluster.start_processes("controller-0", *NODES)
+    assert_passage_ids(cluster, expected_ids)
+
+
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_move_needs_no_operator_after_a_crash_a_restart_and_a_shutdown(
+    start_cluster, monkeypatch, tmp_path, is_disk_full
+):
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    with contextlib.ExitStack() as stack:
+        node_faults = [stack.enter_context(DiskFaults(cluster, name)) for name in NODES if is_disk_full]
+        expected_ids = write_passages(cluster, "old")
+        cluster.wait_until_verified()
+        cluster.kill_processes("controller-0", *NODES)
+        if is_disk_full:
+            cluster.start_processes("controller-0")
+            for faults in node_faults:
+                faults.set_rule("write", ".sst", errno.ENOSPC)
+                faults.start_process()
+        else:
+            cluster.start_processes(*NODES)
+        wait_for_node_logs(cluster, NODES, "out of service" if is_disk_full else "listens on")
+        cluster.kill_processes(*NODES, signal_number=signal.SIGTERM)
+    copy_stopped_disks(cluster, tmp_path, NODES)
+    restore_disks(cluster, tmp_path, NODES)
+    cluster.start_processes(*NODES, *([] if is_disk_full else ["controller-0"]))
+    assert_passage_ids(cluster, expected_ids)
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_old_copy_over_a_directory_cancels_its_shutdown_record(
+    start_cluster, monkeypatch, tmp_path, has_crashed
+):
+    def start_and_stop_nodes():
+        cluster.start_processes(*NODES[:2])
+        wait_for_node_logs(cluster, NODES[:2], "listens on")
+        cluster.kill_processes(*NODES[:2], signal_number=signal.SIGTERM)
+
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    gateways = cluster.list_names("gateway")
+    expected_ids = write_passages(cluster, "old")
+    cluster.wait_until_verified()
+    cluster.kill_processes("controller-0")
+    copy_disks(cluster, tmp_path, NODES[:2])
+    expected_ids |= write_passages(cluster, "new")
+    cluster.kill_processes(*NODES, *gateways, signal_number=signal.SIGKILL if has_crashed else signal.SIGTERM)
+    start_and_stop_nodes()
+    for name in NODES[:2]:
+        source, destination = tmp_path / name, cluster.get_data_directory(name)
+        for path in [path for path in source.rglob("*") if path.is_file()]:
+            path.replace(destination / path.relative_to(source))
+    start_and_stop_nodes()  # A shutdown on a copy proves nothing about the original.
+    erase_disks(cluster, gateways)
+    cluster.start_processes("controller-0", *gateways, *NODES[:2])
+    assert_shards_wait(cluster, expected_ids, "copied directories")
+
+
 def test_late_gateway_stops_two_old_disks_that_lack_its_writes(cluster, tmp_path):
     write_passages(cluster, "old")
     cluster.kill_processes("controller-0")

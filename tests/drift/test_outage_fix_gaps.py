@@ -125,3 +125,13 @@ def test_model_copy_replaces_the_target_of_a_link(start_cluster, model_path, oth
     cluster.run_command("erase", "--wait")
     assert (tmp_path / "link.model").is_symlink()
     assert (tmp_path / "target.model").read_bytes() == other_model_path.read_bytes()
+
+
+def test_controller_starts_after_the_target_of_the_model_copy_is_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, controllers=1)
+    (tmp_path / "link.model").symlink_to("deleted.model")
+    cluster.kill_processes("controller-0")
+    set_argument(cluster, "controller-0", "--active-model-copy", tmp_path / "link.model")
+    cluster.start_all()
+    cluster.wait_until_verified()
+    assert (tmp_path / "link.model").is_symlink()

@@ -209,6 +209,24 @@ def test_log_of_a_damaged_replica_confirms_the_only_other_one_in_sync(start_clus
     check_answers(cluster, embedder, passages[:3000])
 
 
+def test_kept_database_with_a_damaged_table_is_replaced_later(start_cluster, embedder, passages):
+    cluster = start_cluster(shards=1)
+    cluster.client.load_passages(passages[:3000], batch_size=50)
+    # A restart writes the tables, which were in memory until then.
+    cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+    cluster.start_processes("node-2")
+    cluster.wait_until_verified()
+    cluster.kill_processes(*cluster.list_names("node"), signal_number=signal.SIGTERM)
+    path = max(list_live_tables(get_database(cluster, "node-2"), "texts"), key=os.path.getsize)
+    flip_bit(path, path.stat().st_size // 2)
+    cluster.start_processes("node-2")
+    wait_for_log(cluster, "node-2", "shard 0: the replica stays closed")
+    cluster.start_processes("node-0", "node-1")
+    wait_for_log(cluster, "node-2", "moving the corrupt database")
+    cluster.wait_until_verified()
+    check_answers_of_node(cluster, "node-2", embedder, passages[:3000])
+
+
 def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):
     other = start_cluster(shards=1, replicas=1, nodes=1, gateways=1, etcd_members=1)
     for index in range(50):

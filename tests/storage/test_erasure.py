@@ -2,9 +2,11 @@
 
 import errno
 import secrets
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.corpus import generate_passages
 from support.database_files import get_database
 from support.disk_faults import DiskFaults
@@ -170,3 +172,49 @@ def test_erasure_waits_for_disk_space(start_cluster):
     cluster.run_command("erase", "--wait")
     assert find_files(cluster, *deleted) == []
     assert "taking all replicas out" not in cluster.read_log("node-0")
+
+
+def quarantine_linked_database(cluster, target):
+    """Moves the database of node-1 to target, links it back and damages it. Returns the quarantined link."""
+    cluster.kill_processes("node-1")
+    database = get_database(cluster, "node-1")
+    shutil.move(database, target)
+    database.symlink_to(target)
+    (target / "CURRENT").unlink()
+    cluster.start_processes("node-1")
+    wait_until(database.with_suffix(".corrupt").exists, "the database is quarantined")
+    cluster.wait_until_verified()
+    return database.with_suffix(".corrupt")
+
+
+def test_erases_a_damaged_database_behind_a_symbolic_link(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1)
+    deleted = put_secret_passage(cluster)
+    link = quarantine_linked_database(cluster, tmp_path / "target")
+    cluster.client.delete_passage(deleted[0])
+    cluster.run_command("erase", "--wait")
+    assert list((tmp_path / "target").iterdir()) == []
+    assert not link.is_symlink()
+    assert find_files(cluster, *deleted) == []
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_erasure_deletes_no_other_directory_behind_the_link_of_a_damaged_database(
+    start_cluster, tmp_path, is_reused
+):
+    cluster = start_cluster(shards=1)
+    put_secret_passage(cluster)
+    target = tmp_path / "target"
+    link = quarantine_linked_database(cluster, target)
+    if is_reused:
+        shutil.rmtree(target)
+    unrelated_directory = target / ("texts" if is_reused else "backups")
+    unrelated_directory.mkdir(parents=True)
+    path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
+    wait_until(
+        lambda: "is a link to" in str(cluster.client.send_request("GET", path).expect_json()["waiting_for"]),
+        "the erasure names the link",
+    )
+    link.unlink()
+    cluster.run_command("erase", "--wait")
+    assert unrelated_directory.exists()

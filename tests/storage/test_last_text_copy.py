@@ -302,3 +302,46 @@ def test_damaged_replica_in_a_kept_database_hands_over_the_last_intact_copy(star
     assert "deleting the damaged replica" in cluster.read_current_log(damaged)
     assert cluster.client.get_passage(passages[0]["id"])["text"] == passages[0]["text"]
     check_texts(cluster, passages)
+
+
+def test_damaged_database_hands_over_a_shard_that_moved_under_an_earlier_controller(start_cluster, passages):
+    cluster = start_cluster(shards=1, nodes=4, controllers=1)
+    *intact_names, damaged = load_shard(cluster, passages)
+    write_and_trim_log(cluster, damaged, *intact_names)
+    cluster.kill_processes(damaged)
+    for name in intact_names:
+        flip_bit(get_pack_path(cluster, name), 8)
+    cluster.run_command("nodes", "drain", damaged)
+    wait_for_move(cluster, damaged)
+    cluster.kill_processes("controller-0")
+    flip_bit(get_current_manifest(get_database(cluster, damaged)), 10)
+    cluster.start_processes("controller-0", damaged)
+    wait_for_log_line(cluster, damaged, "moving the corrupt database")
+    cluster.run_command("erase", "--wait")
+    assert not list(cluster.get_data_directory(damaged).rglob("*.pack"))
+    check_texts(cluster, passages)
+
+
+def test_damaged_node_rejoins_a_restarted_survivor_and_hands_over_afterwards(start_cluster, passages):
+    cluster = start_cluster(shards=1)
+    lost, survivor, damaged = load_shard(cluster, passages)
+    write_and_trim_log(cluster, lost, survivor, damaged)
+    cluster.kill_processes(damaged)
+    write_and_trim_log(cluster, lost, survivor)
+    cluster.kill_processes(lost, survivor)
+    flip_bit(get_pack_path(cluster, survivor), 8)
+    flip_bit(get_current_manifest(get_database(cluster, damaged)), 10)
+    cluster.start_processes(survivor, damaged)
+    wait_for_log_line(cluster, damaged, "moving the corrupt database", "keeping the corrupt database")
+    assert "keeping the corrupt database" not in cluster.read_log(damaged)
+
+    cluster.kill_processes(damaged)  # The next process has to resume the handover.
+    cluster.start_processes(damaged)
+    wait_until(lambda: "database.corrupt" in cluster.run_command("erase").stdout, "the erasure waits")
+    cluster.run_command("nodes", "remove", lost, "--lost")
+    cluster.wait_for_full_answers()
+    shutil.rmtree(cluster.get_data_directory(lost))
+    cluster.start_processes(lost)
+    cluster.run_command("erase", "--wait")
+    assert not get_database(cluster, damaged).with_suffix(".corrupt").exists()
+    check_texts(cluster, passages)

@@ -33,13 +33,13 @@ Status read_password(const std::filesystem::path& path, std::string& password) {
 
 // An erasure waits until the copy has been replaced. Replacing a symbolic link would keep its target's model.
 Status resolve_model_copy_path(std::filesystem::path& path) {
-  if (std::error_code error; is_symlink(path, error)) {
-    const std::filesystem::path target = canonical(path, error);
-    if (error) {
+  for (std::error_code error; is_symlink(path, error);) {
+    // A missing target is no error, but a cycle is.
+    if (!exists(path, error) && error) {
       return make_error(ErrorCode::kInvalidArgument, "--active-model-copy {} is a broken link: {}",
                         path.string(), error.message());
     }
-    path = target;
+    path = path.parent_path() / read_symlink(path);
   }
   if (!path.empty() && access((path.parent_path() / ".").c_str(), W_OK) != 0) {
     const std::error_code error(errno, std::generic_category());

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "controller/coordinator/coordinator.h"
+#include "controller/planning/replica_health.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -86,6 +87,8 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   if (sender.member.role() == proto::ROLE_GATEWAY) {
     *response.mutable_totals() = model_.compute_totals();
   }
+  sender.has_rebuild_grant = request.report().has_suspect_tables() && may_grant_rebuild(model_, sender);
+  response.set_has_rebuild_grant(sender.has_rebuild_grant);
   response.set_key_revision(model_.compute_key_revision());
   return response;
 }
@@ -202,6 +205,12 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     changed_shards.insert(shard);
     if (!sender.assignment_versions.contains(shard)) {
       publish_assignment(shard, request.member().name());
+    }
+  }
+  for (const uint32_t number : request.report().quarantined_shards()) {
+    if (number < model_.shards.size() && sender.is_node() &&
+        !sender.assignment_versions.contains(ShardId{number})) {
+      publish_assignment(ShardId{number}, request.member().name());
     }
   }
   // A heartbeat that does not name this tenure may be a delayed one, from before decisions that etcd has

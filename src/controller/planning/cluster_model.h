@@ -47,6 +47,7 @@ struct MemberState {
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
   bool has_corrupt_database = false;
+  bool has_rebuild_grant = false;            // See HeartbeatResponse.
   std::map<ShardId, ClosedLog> closed_logs;  // See MemberReport.
   // The replicas on the node's disk, running or not. Unset until the node has listed them in this tenure.
   std::optional<size_t> stored_replica_count;

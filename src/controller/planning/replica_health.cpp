@@ -90,4 +90,19 @@ bool has_recent_replica_failure(const ClusterModel& model, const MemberState& no
          (model.observed_time - *node.last_replica_failure_time) / kFailureRetentionFactor < rebuild_timeout;
 }
 
+bool may_grant_rebuild(const ClusterModel& model, const MemberState& node) {
+  const auto is_other_holder = [&](const auto& entry) {
+    return entry.first != node.member.name() && entry.second.member.is_alive() &&
+           entry.second.has_rebuild_grant;
+  };
+  const auto has_other_majority = [&](const auto& entry) {
+    const proto::ShardRoute& route = model.get_shard(entry.first).route;
+    return std::ranges::count_if(route.replicas(), [&](const proto::ReplicaRoute& replica) {
+             return replica.node() != node.member.name() && is_searchable(replica);
+           }) >= int64_t{route.majority()};
+  };
+  return std::ranges::none_of(model.members, is_other_holder) &&
+         std::ranges::all_of(node.assignment_versions, has_other_majority);
+}
+
 }  // namespace driftless

@@ -15,4 +15,7 @@ bool has_replica_failed(const ShardState& shard, const std::string& node, Durati
 // Whether a replica has failed on the node within the last ten rebuild timeouts, and has not recovered.
 bool has_recent_replica_failure(const ClusterModel& model, const MemberState& node, Duration rebuild_timeout);
 
+// Whether each shard of the node has a searchable majority without it, and no other live node has the grant.
+bool may_grant_rebuild(const ClusterModel& model, const MemberState& node);
+
 }  // namespace driftless

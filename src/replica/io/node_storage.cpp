@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "common/files/file.h"
 #include "common/random_id.h"
@@ -16,12 +17,14 @@ constexpr size_t kCopyChunkBytes = size_t{1} << 20;
 // A copy for the operator must not take the space that the running replicas need.
 constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 
-std::filesystem::path get_database_path(const std::filesystem::path& data_directory) {
-  return data_directory / "database";
-}
+// Empty files in a database's directory.
+constexpr std::string_view kSuspectMarker = "suspect";
+constexpr std::string_view kHandoverMarker = "handed-over";
+constexpr std::string_view kLinkTargetMarker = "quarantined";
 
-std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
-  return data_directory / "database.corrupt";
+bool has_marker(const std::filesystem::path& path) {
+  std::error_code ignored;
+  return exists(path, ignored);
 }
 
 std::filesystem::path get_differing_root(const std::filesystem::path& data_directory) {
@@ -34,6 +37,57 @@ Status remove_directory(const std::filesystem::path& directory) {
     return make_error(ErrorCode::kIoError, "cannot delete {}: {}", directory.string(), error.message());
   }
   return sync_directory(directory.parent_path());
+}
+
+// For a marker whose loss only repeats or delays work.
+void update_marker(const std::filesystem::path& path, bool is_set) {
+  if (const Status status = is_set ? write_file_atomically(path, "") : remove_directory(path); !status) {
+    spdlog::warn("cannot update a marker: {}", status.error().message);
+  }
+}
+
+bool is_database_entry(const std::filesystem::path& path) {
+  static const std::regex pattern(
+      R"(\d+\.(sst|log|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|LOG(\.old\.\d+)?|CURRENT|IDENTITY|LOCK|)"
+      "texts|vectors|synced|processes|birth|suspect|handed-over");
+  return std::regex_match(path.filename().string(), pattern);
+}
+
+// The target may be a mount point, so it stays. Its marker shows that the operator has not reused it.
+Status empty_link_target(const std::filesystem::path& data_directory) {
+  namespace fs = std::filesystem;
+  const fs::path link = get_quarantine_path(data_directory);
+  try {
+    if (!is_symlink(link) || !exists(link)) {
+      return {};
+    }
+    const fs::path target = canonical(link);
+    const fs::path database = weakly_canonical(absolute(get_database_path(data_directory)));
+    std::vector<fs::path> paths(fs::directory_iterator(target), fs::directory_iterator{});
+    std::erase(paths, target / "lost+found");
+    if (paths.empty() || target == database) {
+      return {};
+    }
+    const bool contains_database = std::ranges::mismatch(target, database).in1 == target.end();
+    if (std::erase(paths, target / kLinkTargetMarker) == 0 || contains_database ||
+        !std::ranges::all_of(paths, is_database_entry)) {
+      return make_error(ErrorCode::kConflict,
+                        "{} is a link to {}, which may hold other files: delete the damaged database there, "
+                        "and then the link",
+                        link.string(), target.string());
+    }
+    for (const fs::path& path : paths) {
+      remove_all(path);
+    }
+    return sync_directory(target).and_then([&] { return remove_directory(target / kLinkTargetMarker); });
+  } catch (const fs::filesystem_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot delete the target of {}: {}", link.string(), error.what());
+  }
+}
+
+Status remove_corrupt_database(const std::filesystem::path& data_directory) {
+  DRIFTLESS_RETURN_IF_ERROR(empty_link_target(data_directory));
+  return remove_directory(get_quarantine_path(data_directory));
 }
 
 // check_progress runs before each chunk, and its error ends the copy.
@@ -70,8 +124,17 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
                             const std::filesystem::path& directory) {
   spdlog::error("moving the corrupt database to {}, and rebuilding its replicas",
                 get_quarantine_path(data_directory).string());
-  DRIFTLESS_RETURN_IF_ERROR(remove_directory(get_quarantine_path(data_directory)));
+  DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(data_directory));
+  // The operator may have moved a quarantined database back.
+  if (has_marker(directory / kHandoverMarker)) {
+    DRIFTLESS_RETURN_IF_ERROR(remove_directory(directory / kHandoverMarker));
+  }
   std::error_code error;
+  if (is_symlink(directory, error)) {
+    spdlog::warn("{} is a symbolic link, but the new database is a directory at that path",
+                 directory.string());
+    update_marker(directory / kLinkTargetMarker, true);
+  }
   std::filesystem::rename(directory, get_quarantine_path(data_directory), error);
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot move {}: {}", directory.string(), error.message());
@@ -80,6 +143,14 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
 }
 
 }  // namespace
+
+std::filesystem::path get_database_path(const std::filesystem::path& data_directory) {
+  return data_directory / "database";
+}
+
+std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
+  return data_directory / "database.corrupt";
+}
 
 bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
   return std::ranges::all_of(
@@ -127,12 +198,44 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
   return logs;
 }
 
-std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,
-                                                                    const ClusterView& view,
-                                                                    std::span<const ShardId> shards) {
+std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
+                                         uint32_t shard_count) {
+  std::set<ShardId> shards;
+  for (uint32_t number = 0; number < shard_count; ++number) {
+    if (!PackFiles(database_directory, ShardId{number}).is_empty()) {
+      shards.insert(ShardId{number});
+    }
+  }
+  return shards;
+}
+
+std::set<ShardId> list_pending_handovers(const std::filesystem::path& data_directory, uint32_t shard_count) {
+  const std::filesystem::path directory = get_quarantine_path(data_directory);
+  return has_marker(directory / kHandoverMarker) ? std::set<ShardId>()
+                                                 : list_shards_with_packs(directory, shard_count);
+}
+
+void record_quarantine_handover(const std::filesystem::path& data_directory) {
+  update_marker(get_quarantine_path(data_directory) / kHandoverMarker, true);
+}
+
+bool has_suspect_marker(const std::filesystem::path& data_directory) {
+  return has_marker(get_database_path(data_directory) / kSuspectMarker);
+}
+
+void set_suspect_marker(const std::filesystem::path& data_directory, bool is_set) {
+  update_marker(get_database_path(data_directory) / kSuspectMarker, is_set);
+}
+
+std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(
+    const std::filesystem::path& database_directory, const ClusterView& view,
+    const std::set<ShardId>& shards) {
   std::vector<std::pair<PackFiles, HandoverPeers>> replicas;
   for (const ShardId shard : shards) {
-    const proto::ShardConfiguration& configuration = view.assignments.at(shard).configuration();
+    const auto assignment = view.assignments.find(shard);
+    const proto::ShardConfiguration& configuration = assignment == view.assignments.end()
+                                                         ? proto::ShardConfiguration::default_instance()
+                                                         : assignment->second.configuration();
     std::vector<std::string> nodes = list_serving_nodes(configuration);
     // The primary is the source of the snapshot that follows.
     std::ranges::stable_partition(nodes, [&](const auto& node) { return node == configuration.primary(); });
@@ -142,7 +245,7 @@ std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const Replic
         peers.addresses.push_back(get_peer_address(*peer));
       }
     }
-    replicas.emplace_back(PackFiles(get_database_path(options.data_directory), shard), std::move(peers));
+    replicas.emplace_back(PackFiles(database_directory, shard), std::move(peers));
   }
   return replicas;
 }
@@ -227,7 +330,7 @@ void quarantine_shard(const std::filesystem::path& data_directory, const ShardSt
 }
 
 Status remove_quarantined_database(const std::filesystem::path& data_directory) {
-  DRIFTLESS_RETURN_IF_ERROR(remove_directory(get_quarantine_path(data_directory)));
+  DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(data_directory));
   return remove_directory(get_differing_root(data_directory));
 }
 

@@ -29,11 +29,26 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
                                               const Database& database, const std::set<ShardId>& shards);
 
-// Returns the packs of each shard in <data directory>/database, with the peers of which one must hold their
-// texts before the damaged replica is given up. Each shard must have an assignment in the view.
-std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(const ReplicaHostOptions& options,
-                                                                    const ClusterView& view,
-                                                                    std::span<const ShardId> shards);
+std::filesystem::path get_database_path(const std::filesystem::path& data_directory);
+std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory);
+
+// Includes the shards whose pack directories are unreadable.
+std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
+                                         uint32_t shard_count);
+
+// Returns the shards with packs in database.corrupt, or none after record_quarantine_handover.
+std::set<ShardId> list_pending_handovers(const std::filesystem::path& data_directory, uint32_t shard_count);
+void record_quarantine_handover(const std::filesystem::path& data_directory);
+
+// See MemberReport.has_suspect_tables. The marker outlasts the process.
+bool has_suspect_marker(const std::filesystem::path& data_directory);
+void set_suspect_marker(const std::filesystem::path& data_directory, bool is_set);
+
+// Returns the packs of each shard, with the peers of which one must hold their texts before they are deleted.
+// A shard without an assignment in the view has no peers.
+std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(
+    const std::filesystem::path& database_directory, const ClusterView& view,
+    const std::set<ShardId>& shards);
 
 // Opens <data directory>/database for the cluster. If should_quarantine, it first renames that directory to
 // database.corrupt, and so starts empty.
@@ -51,7 +66,7 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
 void quarantine_shard(const std::filesystem::path& data_directory, const ShardStore& store,
                       const std::atomic<bool>& is_stopped);
 
-// Deletes database.corrupt and database.differing.
+// Deletes database.corrupt and database.differing. If the former is a symbolic link, it empties the target.
 [[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
 
 struct NodeStorage {

@@ -14,6 +14,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The content of a process's "state" file. Truncating the first to the second needs no free disk space.
+constexpr std::string_view kRunningContent = "end pending";
+constexpr std::string_view kEndedContent = kRunningContent.substr(0, 3);
+
 uint64_t get_process_id() {
   static const uint64_t process_id = generate_random_id();
   return process_id;
@@ -23,11 +27,28 @@ fs::path get_process_path(const fs::path& data_directory, uint64_t process_id, s
   return data_directory / "database" / "processes" / fmt::format("{:016x}.{}", process_id, state);
 }
 
-// Both files exist if a copy of the running process was restored over its directory.
-bool has_shut_down(const fs::path& data_directory, uint64_t process_id) {
+// outcome is "stopped" for the process's own shutdown, and "superseded" for that of a successor in its
+// directory.
+void record_end(const fs::path& data_directory, uint64_t process_id, std::string_view outcome) {
   std::error_code error;
-  return exists(get_process_path(data_directory, process_id, "stopped"), error) &&
-         !exists(get_process_path(data_directory, process_id, "running"), error) && !error;
+  // If this fails, only a copy with a surplus "running" file misses the record.
+  resize_file(get_process_path(data_directory, process_id, "state"), kEndedContent.size(), error);
+  rename(get_process_path(data_directory, process_id, "running"),
+         get_process_path(data_directory, process_id, outcome), error);
+  // A process that has never opened the database owns no replica.
+  if (error && error != std::errc::no_such_file_or_directory) {
+    spdlog::warn("cannot record the shutdown, so a copy of {} counts as that of a crashed node: {}",
+                 data_directory.string(), error.message());
+  }
+}
+
+// Both names exist if versions of the directory from before and after the end were copied over each other.
+// The "state" file is then that of the version that was copied last, like the logs.
+bool has_end_record(const fs::path& data_directory, uint64_t process_id, std::string_view outcome) {
+  std::error_code error;
+  return exists(get_process_path(data_directory, process_id, outcome), error) &&
+         ((!exists(get_process_path(data_directory, process_id, "running"), error) && !error) ||
+          read_file(get_process_path(data_directory, process_id, "state")).value_or("") == kEndedContent);
 }
 
 proto::Predecessor inspect_owner(const fs::path& data_directory, const proto::ReplicaOwner& owner,
@@ -35,9 +56,10 @@ proto::Predecessor inspect_owner(const fs::path& data_directory, const proto::Re
   proto::Predecessor predecessor;
   predecessor.set_incarnation(owner.incarnation());
   predecessor.set_is_copy(owner.birth_time_ns() != 0 && birth_time_ns != 0 &&
-                          owner.birth_time_ns() != birth_time_ns);
+                          owner.birth_time_ns() != birth_time_ns &&
+                          !has_end_record(data_directory, owner.process_id(), "superseded"));
   const ProcessIdentity process{owner.pid(), owner.start_token()};
-  if (has_shut_down(data_directory, owner.process_id())) {
+  if (has_end_record(data_directory, owner.process_id(), "stopped")) {
     predecessor.set_state(proto::Predecessor::STATE_SHUT_DOWN);
   } else if (owner.pid_namespace().empty() || owner.pid_namespace() != identify_pid_namespace()) {
     predecessor.set_state(proto::Predecessor::STATE_UNKNOWN);
@@ -49,16 +71,37 @@ proto::Predecessor inspect_owner(const fs::path& data_directory, const proto::Re
   return predecessor;
 }
 
-}  // namespace
-
-Status record_owner(Database& database, ShardId shard, Incarnation incarnation) {
+proto::ReplicaOwner describe_process(const Database& database) {
   proto::ReplicaOwner owner;
-  owner.set_incarnation(incarnation);
   owner.set_pid_namespace(identify_pid_namespace());
   owner.set_process_id(get_process_id());
   owner.set_pid(getpid());
   owner.set_start_token(identify_process(getpid()).start_token);
   owner.set_birth_time_ns(database.get_birth_time_ns());
+  return owner;
+}
+
+// A crashed process owns its replicas until a successor has logged a new epoch. If it ran in this very
+// directory, a copy from now on has all that a restart here would find.
+void supersede_crashed_process(const fs::path& data_directory, const fs::path& running_path) {
+  proto::ReplicaOwner process;
+  if (!process.ParseFromString(read_file(running_path).value_or("")) ||
+      !Database::has_birth_time(running_path.parent_path().parent_path(), process.birth_time_ns())) {
+    return;
+  }
+  // record_end would validate a surplus "stopped" file too.
+  if (std::error_code error;
+      !exists(get_process_path(data_directory, process.process_id(), "stopped"), error) && !error &&
+      !inspect_owner(data_directory, process, process.birth_time_ns()).is_copy()) {
+    record_end(data_directory, process.process_id(), "superseded");
+  }
+}
+
+}  // namespace
+
+Status record_owner(Database& database, ShardId shard, Incarnation incarnation) {
+  proto::ReplicaOwner owner = describe_process(database);
+  owner.set_incarnation(incarnation);
   return database.write_owner(shard, owner);
 }
 
@@ -81,18 +124,21 @@ Status prepare_shutdown_record(const fs::path& data_directory, const Database& d
       remove(entry->path(), ignored);
     }
   }
-  return write_file_atomically(path, "");
+  DRIFTLESS_RETURN_IF_ERROR(
+      write_file_atomically(get_process_path(data_directory, get_process_id(), "state"), kRunningContent));
+  return write_file_atomically(path, describe_process(database).SerializeAsString());
 }
 
 void record_shutdown(const fs::path& data_directory) {
-  std::error_code error;
-  rename(get_process_path(data_directory, get_process_id(), "running"),
-         get_process_path(data_directory, get_process_id(), "stopped"), error);
-  // A process that has never opened the database owns no replica.
-  if (error && error != std::errc::no_such_file_or_directory) {
-    spdlog::warn("cannot record the shutdown, so a copy of {} counts as that of a crashed node: {}",
-                 data_directory.string(), error.message());
+  const fs::path own_path = get_process_path(data_directory, get_process_id(), "running");
+  std::error_code ignored;
+  for (fs::directory_iterator entry(own_path.parent_path(), ignored); entry != end(entry);
+       entry.increment(ignored)) {
+    if (entry->path().extension() == own_path.extension() && entry->path() != own_path) {
+      supersede_crashed_process(data_directory, entry->path());
+    }
   }
+  record_end(data_directory, get_process_id(), "stopped");
 }
 
 Result<proto::Predecessor> inspect_predecessor(const fs::path& data_directory, const Database& database,

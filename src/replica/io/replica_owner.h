@@ -10,7 +10,7 @@ namespace driftless {
 // Call it after the incarnation has logged an entry of its current epoch, before the log is synced.
 [[nodiscard]] Status record_owner(Database& database, ShardId shard, Incarnation incarnation);
 
-// Creates the file that record_shutdown renames, and deletes those of processes that own no replica.
+// Creates the files that record_shutdown changes, and deletes those of processes that own no replica.
 [[nodiscard]] Status prepare_shutdown_record(const std::filesystem::path& data_directory,
                                              const Database& database, std::span<const ShardId> shards);
 

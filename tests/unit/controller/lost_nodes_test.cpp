@@ -54,6 +54,38 @@ TEST(LostNodesTest, keeps_node_that_has_run_since_its_declaration) {
   EXPECT_FALSE(cluster.records.contains("/driftless/state/nodes/node-0"));
 }
 
+TEST(LostNodesTest, rebuild_grant_needs_a_majority_without_the_node_and_has_one_holder) {
+  using namespace std::chrono_literals;
+  CoordinatorHarness cluster(2, 3, 3);
+  const auto has_grant = [&](const std::string& name) {
+    return cluster.members.at(name).last_response.has_rebuild_grant();
+  };
+  cluster.run_for(2s);
+  cluster.members["node-2"].is_running = false;
+  cluster.run_for(2s);
+  for (const char* name : {"node-0", "node-1"}) {
+    cluster.members[name].edit_report = [](proto::MemberReport& report) {
+      report.set_has_suspect_tables(true);
+    };
+  }
+  cluster.run_for(1s);
+  EXPECT_FALSE(has_grant("node-0") || has_grant("node-1"));
+
+  cluster.members["node-2"].is_running = true;
+  cluster.run_for(3s);
+  EXPECT_TRUE(has_grant("node-0"));
+  EXPECT_FALSE(has_grant("node-1") || has_grant("node-2"));
+
+  cluster.start_member("node-0");
+  cluster.members["node-0"].edit_report = [](proto::MemberReport& report) { report.clear_replicas(); };
+  cluster.run_for(1s);
+  EXPECT_FALSE(has_grant("node-0") || has_grant("node-1"));
+
+  cluster.members["node-0"].edit_report = nullptr;
+  cluster.run_for(3s);
+  EXPECT_TRUE(has_grant("node-1"));
+}
+
 TEST(LostNodesTest, inherited_declaration_gives_up_no_last_copy_of_a_text) {
   using namespace std::chrono_literals;
   CoordinatorHarness cluster(2, 3, 3);
