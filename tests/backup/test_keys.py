@@ -1,6 +1,7 @@
 """A backup holds the API keys, and a restore installs them before any passage."""
 
 import hashlib
+import itertools
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -242,6 +243,19 @@ def test_restore_survives_a_lost_reply_to_its_first_import(source, start_cluster
     with run_http_proxy(lambda _: target.urls[0], should_lose_reply) as url:
         result = run_driftless("restore", source.directory, "--url", url)
     assert "203 API keys restored" in result.stdout and connect(target, "ann").get_passage("visible")
+    source_keys = list_keys(source.cluster)
+    assert [key["revoked"] for key in list_keys(target) if key not in source_keys] == [True]
+
+
+@pytest.mark.parametrize("path_prefix", ["/v1/cluster", "/v1/keys/"])
+def test_restore_survives_lost_replies_around_its_temporary_key(source, start_cluster, path_prefix):
+    target = start_cluster(shards=1)
+    losses = itertools.cycle([True, False])
+    with run_http_proxy(
+        lambda _: target.urls[0], lambda path: path.startswith(path_prefix) and next(losses)
+    ) as url:
+        run_driftless("restore", source.directory, "--url", url)
+    assert connect(target, "ann").get_passage("visible")
     source_keys = list_keys(source.cluster)
     assert [key["revoked"] for key in list_keys(target) if key not in source_keys] == [True]
 

@@ -96,7 +96,14 @@ Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
   installer.options_ = options;
   // A new cluster refuses every key, also one that the backup is about to install.
   DRIFTLESS_RETURN_IF_ERROR(installer.use_secret(""));
-  const bool has_access_without_key = installer.client_->send({.target = "/v1/cluster"}).has_value();
+  // A wrong URL fails here at once.
+  DRIFTLESS_RETURN_IF_ERROR(installer.client_->send({.target = "/healthz"}));
+  const Result<HttpResponse> probe = installer.client_->send_with_retries({.target = "/v1/cluster"});
+  if (!probe && probe.error().code != ErrorCode::kUnauthenticated &&
+      probe.error().code != ErrorCode::kForbidden) {
+    return tl::unexpected(probe.error());
+  }
+  const bool has_access_without_key = probe.has_value();
   const bool presents_certificate = !options.tls_directory.empty() && options.url.starts_with("https:");
   installer.is_cluster_open_ = has_access_without_key && !presents_certificate;
   if (!has_access_without_key) {
@@ -194,7 +201,9 @@ Status KeyInstaller::revoke_temporary_keys() {
       DRIFTLESS_RETURN_IF_ERROR(revoke_key(*client_, key.name()));
     }
   }
-  return temporary_key_name_.empty() ? Status() : revoke_key(*client_, temporary_key_name_);
+  const Status status = temporary_key_name_.empty() ? Status() : revoke_key(*client_, temporary_key_name_);
+  // The key revokes itself, so the repetition of an attempt that has succeeded is refused.
+  return !status && status.error().code == ErrorCode::kUnauthenticated ? Status() : status;
 }
 
 }  // namespace driftless

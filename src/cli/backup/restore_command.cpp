@@ -29,7 +29,8 @@ struct RestoreOptions {
 };
 
 Status restore_model(GatewayClient& client, const RestoreOptions& options, const BackupManifest& manifest) {
-  const Result<boost::json::object> state = client.request_json({.target = "/v1/cluster"});
+  const Result<boost::json::object> state =
+      retry_transient_errors([&] { return client.request_json({.target = "/v1/cluster"}); });
   DRIFTLESS_RETURN_IF_ERROR(state);
   if (state->at("space").as_string() == manifest.space) {
     return {};
@@ -98,8 +99,6 @@ Status restore_passages(GatewayClient& client, const RestoreOptions& options, co
 Result<bool> begin_attempt(KeyInstaller& installer, const RestoreOptions& options,
                            const BackupManifest& manifest, const proto::KeyList& keys, uint64_t attempt_id) {
   GatewayClient& client = installer.get_client();
-  // A wrong URL fails here at once.
-  DRIFTLESS_RETURN_IF_ERROR(client.send({.target = "/healthz"}));
   // The cluster serves nothing from the beginning of a restore until its end.
   return installer.check_keys_installable(keys)
       .and_then([&] {
