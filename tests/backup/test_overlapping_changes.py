@@ -92,8 +92,10 @@ def write_document_on_last_shard(source):
     return document_id
 
 
-@pytest.mark.parametrize("move_count", [1, 3])
-def test_document_that_moves_between_the_listings_of_two_shards_is_saved(start_cluster, tmp_path, move_count):
+@pytest.mark.parametrize(("move_count", "is_by_filter"), [(1, False), (3, False), (3, True)])
+def test_document_that_moves_between_the_listings_of_two_shards_is_saved(
+    start_cluster, tmp_path, move_count, is_by_filter
+):
     source, target = start_cluster(shards=2), start_cluster(shards=2)
     document_id = write_document_on_last_shard(source)
     moves = []
@@ -103,7 +105,13 @@ def test_document_that_moves_between_the_listings_of_two_shards_is_saved(start_c
         is_listing = path.startswith("/v1/export/ids") and str(2**63 - 1) in path and len(moves) < move_count
         if is_listing and "shard=0" in path:
             write_documents(source, make_document(document_id, make_clauses(2)))
-            source.client.delete_passage(f"{document_id}#0")
+            if is_by_filter:
+                source.client.put_passage(
+                    f"{document_id}#0", "Draft.", {"document": document_id, "state": "draft"}
+                )
+                source.client.send_request("POST", "/v1/delete", {"filter": {"state": "draft"}}).expect_json()
+            else:
+                source.client.delete_passage(f"{document_id}#0")
         elif is_listing or path.startswith("/v1/export/passages?shard=1&"):
             write_documents(source, make_document(document_id, make_clauses(1, "Vendor")))
             if is_listing:
@@ -136,6 +144,44 @@ def test_deletes_of_passages_that_no_amendment_has_written_need_no_further_listi
     with run_http_proxy(select_url) as url:
         run_driftless("backup", tmp_path, "--url", url)
     assert len(listings) == 2
+
+
+def count_listings_beside_deletes(cluster, directory, delete_filter):
+    """Before each of the first nine listings, a document is amended, and delete_filter's matches are deleted."""
+    listings = []
+
+    def select_url(path):
+        if path.startswith("/v1/export/ids") and str(2**63 - 1) in path:
+            listings.append(path)
+        if len(listings) < 10:
+            for party in ("Seller", "Vendor"):
+                write_documents(
+                    cluster, make_document("lease", make_clauses(2, party), client="acme", part="body")
+                )
+            cluster.client.put_passage(
+                "lease#1", "Annex.", {"document": "lease", "client": "acme", "part": "annex"}
+            )
+            cluster.client.send_request(
+                "POST", "/v1/delete", {"filter": delete_filter, "confirm": True}
+            ).expect_json()
+        return cluster.urls[0]
+
+    with run_http_proxy(select_url) as url:
+        run_driftless("backup", directory, "--url", url)
+    return len(listings)
+
+
+@pytest.mark.parametrize("delete_filter", [{"document": "lease"}, {"client": "acme"}])
+def test_deletes_of_whole_documents_need_no_further_listing(start_cluster, tmp_path, delete_filter):
+    assert count_listings_beside_deletes(start_cluster(shards=1), tmp_path, delete_filter) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a shard keeps no ID of a deleted passage"
+)
+def test_backup_ends_beside_partial_deletes_of_amended_documents(start_cluster, tmp_path):
+    if count_listings_beside_deletes(start_cluster(shards=1), tmp_path, {"part": "body"}) >= 10:
+        pytest.fail("the backup listed the shard again until the deletes ended")
 
 
 @pytest.mark.parametrize("is_amended_again", [False, True])

@@ -17,6 +17,8 @@ Task<Status> delete_passages(FilterChange& change, const TargetBatch& targets, C
     }
     ids.emplace_back(passage.id());
     proto::Mutation& mutation = add_mutation(batch, {.passage = {passage.id()}, .is_delete = true});
+    mutation.set_deletes_document(targets.whole_document_passage_ids != nullptr &&
+                                  targets.whole_document_passage_ids->contains(passage.id()));
     if (change.is_continued()) {
       mutation.mutable_condition()->mutable_if_match()->add_versions(passage.version());
     } else {

@@ -305,7 +305,9 @@ class TargetTraversal {
     }
     const size_t full_batch_count = std::max<size_t>(2, shard_count_ / kShardsPerConcurrentBatch);
     const ShardVisitor visit_shard = [&](ShardId shard) {
-      return visit_batches({shard, passages[to_underlying(shard)], filter.text, lock});
+      return visit_batches(
+          {shard, passages[to_underlying(shard)], filter.text, lock,
+           unfinished_ == nullptr ? nullptr : &unfinished_->get_whole_document_passage_ids()});
     };
     co_return co_await visit_shards(context_, full_batch_count * kTargetsPerBatch / batch_size, visit_shard);
   }

@@ -4,6 +4,8 @@
 // read again, so a document is changed before or after an amendment, and other documents stay writable.
 #pragma once
 
+#include <set>
+
 #include "gateway/documents/filter_change.h"
 #include "gateway/selection/write_targets.h"
 #include "proto/selection.pb.h"
@@ -18,6 +20,8 @@ struct TargetBatch {
   const std::string& condition_filter;
   // Writes must carry its fencing token, and reads must be recorded in it. Null if no lock is held.
   DocumentLock* lock = nullptr;
+  // See UnfinishedTargets. Null unless the passages belong to locked documents.
+  const std::set<std::string>* whole_document_passage_ids = nullptr;
 };
 
 using TargetVisitor = std::function<Task<Status>(const TargetBatch&)>;

@@ -57,14 +57,16 @@ Status apply_fencing_tokens(proto::DocumentLockTable& table, const proto::WriteB
 
 // deleted_version is zero if the passage was absent. The entries of earlier releases change nothing here,
 // because they have neither records_deletes nor the owner of a token.
-void record_delete(proto::DocumentLockTable& table, const proto::WriteBatch& write, std::string_view id,
-                   Version deleted_version, Version version) {
+void record_delete(proto::DocumentLockTable& table, const proto::WriteBatch& write,
+                   const proto::Mutation& mutation, Version deleted_version, Version version) {
+  const std::string& id = mutation.id();
   const std::optional<PassageLocation> location = parse_passage_id(id);
   if (location && write.records_deletes()) {
     add_recent_delete(*table.mutable_recent_deletes(), id, version);
   }
   const bool is_by_filter = write.fencing_token().owner() != 0 && !write.records_id_hashes();
-  if (location && location->index == 0 && (write.records_deletes() || is_by_filter)) {
+  if (location && location->index == 0 && (write.records_deletes() || is_by_filter) &&
+      !mutation.deletes_document()) {
     const Version amended_version =
         std::min(deleted_version, find_max_possible_version(table.recent_amendments(), id));
     table.set_max_deleted_first_version(std::max(table.max_deleted_first_version(), amended_version));
@@ -232,7 +234,7 @@ Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& 
     state_.set_last_version(state_.last_version() + 1);
     applied_.versions->push_back(state_.last_version());
     if (mutation.is_delete()) {
-      record_delete(lock_table, write, mutation.id(), current ? current->version : 0, state_.last_version());
+      record_delete(lock_table, write, mutation, current ? current->version : 0, state_.last_version());
     } else if (mutation.amends_document()) {
       add_recent_delete(*lock_table.mutable_recent_amendments(), mutation.id(), state_.last_version());
     }
