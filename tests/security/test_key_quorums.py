@@ -193,16 +193,24 @@ def test_revocation_succeeds_once_most_nodes_are_declared_lost(start_cluster):
     wait_for_access_status(former, 401)
 
 
-def test_restarted_gateway_knows_that_a_former_voter_is_removed(start_cluster):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_restarted_gateway_knows_that_a_former_voter_is_removed(start_cluster, is_lost):
     cluster = start_cluster(shards=1, replicas=4, nodes=6, controllers=1)
     admin, former = create_clients(cluster)
     metrics_client = Client(f"http://127.0.0.1:{cluster.get_process('controller-0')['ports'][1]}")
     replace_voters_without_gateways(cluster, ["node-1", "node-2"], metrics_client)
+    if not is_lost:  # A plain removal is refused while the node may have the last copy of a text.
+        cluster.start_processes("node-1")
+        wait_until(lambda: "deleting the replica" in cluster.read_log("node-1"), "the handover has ended")
     # The gateway that sees the removal lacks a majority of the new voters.
     cluster.kill_processes("node-4", "node-5")
     cluster.start_processes("gateway-0")
     wait_for_access_status(admin, 200)
-    wait_until(lambda: admin.send_request("DELETE", "/v1/nodes/node-1?lost=true").status == 200, "it is lost")
+    path = "/v1/nodes/node-1?lost=true" if is_lost else "/v1/nodes/node-1"
+    if not is_lost:
+        wait_until(lambda: b"still running" in admin.send_request("DELETE", path).body, "it hosts no replica")
+        cluster.kill_processes("node-1")
+    wait_until(lambda: admin.send_request("DELETE", path).status == 200, "the removal is accepted")
     wait_until(lambda: "node-1 is removed" in cluster.read_log("controller-0"), "node-1 is removed")
 
     cluster.kill_processes("gateway-0")
