@@ -83,3 +83,17 @@ def test_backup_ends_although_a_large_document_is_rewritten_before_every_reply(s
         "/v1/export/documents": [lambda: None, update_document, update_document],
     }
     assert run_backup_with_changes(source, tmp_path, changes).count("/v1/export/documents") == 2
+
+
+def test_size_limit_of_a_reply_counts_its_json_escapes(start_cluster):
+    client = start_cluster(shards=1, replicas=1).client
+    # The lines have 30 MB, and twice that as a JSON string.
+    client.load_passages(
+        [{"id": f"email#{index}", "text": "rent " + '"' * 60_000} for index in range(250)], 50
+    )
+    response = client.send_request(
+        "POST", "/v1/export/documents", {"ids": ["email"], "exported_versions": [0]}
+    )
+    size_bytes = len(response.body)
+    assert 32 << 20 <= size_bytes < 52 << 20
+    assert response.expect_json()["exported_versions"]

@@ -109,6 +109,7 @@ Task<Result<bool>> append_lines(const GatewayContext& context, const VersionsByS
                                 std::vector<Version>& exported_versions, size_t max_bytes,
                                 std::string& lines) {
   bool is_complete = true;
+  size_t escape_count = 0;  // The reply holds lines as a JSON string.
   const ShardVisitor fetch_shard = [&](ShardId shard) -> Task<Status> {
     const auto found = document.find(shard);
     if (found == document.end()) {
@@ -120,13 +121,15 @@ Task<Result<bool>> append_lines(const GatewayContext& context, const VersionsByS
       missing_versions.push_back(entry->first);
     }
     std::span<const Version> versions = missing_versions;
-    while (!versions.empty() && lines.size() < max_bytes) {
+    while (!versions.empty() && lines.size() + escape_count < max_bytes) {
       const auto passages = co_await fetch_leading_passages(context, shard, versions);
       if (!passages) {
         co_return tl::unexpected(passages.error());
       }
       for (const proto::StoredPassage& passage : *passages) {
-        lines += format_passage_line({passage.id(), passage.text(), passage.metadata()}) + '\n';
+        const std::string line = format_passage_line({passage.id(), passage.text(), passage.metadata()});
+        escape_count += std::ranges::count(line, '"') + std::ranges::count(line, '\\') + 1;
+        lines.append(line).push_back('\n');
       }
       exported_version = versions[passages->size() - 1];
       versions = versions.subspan(passages->size());
