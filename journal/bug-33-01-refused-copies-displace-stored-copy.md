@@ -15,3 +15,6 @@ then still displace an amendment in the same load.
 **Cost.** Each line is ranked twice, the second time under the lock. This was not timed.
 
 **Test.** `tests/cli/test_copies_in_one_load.py`.
+
+**Kept on purpose.** A file is also compared with a text that an earlier file of the same load has replaced. Two loads would accept it. That text was behind
+its wall when the load began, so the refusal stays.
