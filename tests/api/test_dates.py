@@ -216,7 +216,10 @@ def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
      ("03.2025", {"lt": "06.2024"}), ("11.2019", {"lt": "06.2024"}), ("03.2025", {"lt": 11.2024}),
      ("13032025", {"lt": 15062024}), (13032025, {"lt": 15062024}), ("20190301", {"gte": "01062024"}),
      ("2025", {"lt": 202406}), ("20190301", {"gte": 2020, "lt": 202406}), ("03.2025", {"lt": 2024.06}),
-     ("20250301", {"lt": 20240601120000}), (202503, {"lt": 20240601})],
+     ("20250301", {"lt": 20240601120000}), (202503, {"lt": 20240601}),
+     ("2020.03", {"gt": 2020, "lt": 2024.06}), ("2024.03", {"gte": 2020.06, "lte": 2024}), ("3.2025", {"lt": 6.2024}),
+     ("2025", {"lt": "062024"}), ("032025", {"lt": "062024"}), ("03.2025", {"lt": "06.2000"}),
+     ("Mar-19", {"lt": "06.2024"})],
     ids=str,
 )  # fmt: skip
 def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
@@ -231,7 +234,8 @@ def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds)
     ("earlier", "bound", "later"),
     [("202405", 202406, "202501"), (201911, 202406, 202503), ("2023", "2024.06", "2024.11"),
      ("20240601115959", 20240601120000, "20250101000000"), (2025, 202406.0, 13032025),
-     ("12.2024", 1999.99, "20032024"), (2000, 200000, 200001), ("1.1950", "1.2000", "1.2050")],
+     ("12.2024", 1999.99, "20032024"), (2000, 200000, 200001), ("1.1950", "1.2000", "1.2050"),
+     (2000, 200001, 20000000), ("12.50", 2000.01, "150125"), ("12.50", "2024.060", "150125")],
 )  # fmt: skip
 def test_a_numeric_bound_compares_amounts_and_dates_of_its_own_format(cluster, earlier, bound, later):
     cluster.client.load_passages(make_passages("ordered", [earlier, later]))
@@ -314,6 +318,16 @@ def test_a_year_beside_a_distant_bound_skips_no_date_of_six_digits(cluster, boun
 def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
     cluster.client.load_passages(make_passages("round", ["991231"]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"round": {"gte": 2000}}})
+    assert response.status == 400 or response.expect_json()["count"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound is also an ordinary amount")
+@pytest.mark.parametrize(
+    ("bound", "later"), [(2024.6, "2024.11"), (10.2020, "03.2025"), (150624, "130325"), (200006, "2025")]
+)
+def test_a_bound_like_an_amount_matches_no_later_date(cluster, bound, later):
+    cluster.client.load_passages(make_passages("month", [later]))
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"month": {"lt": bound}}})
     assert response.status == 400 or response.expect_json()["count"] == 0
 
 

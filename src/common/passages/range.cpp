@@ -14,7 +14,6 @@ namespace {
 
 constexpr int kFirstFourDigitYear = 1000;
 constexpr int kLastFourDigitYear = 9999;
-constexpr int kRoundAmountStep = 50;
 
 AttributeInterval change_type(AttributeInterval interval, AttributeType type) {
   interval.begin.front() = interval.end.front() = to_underlying(type);
@@ -102,8 +101,9 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
   has_other_bound_ |= !bound.year;
   const bool is_recent_year = bound.year >= kFirstRecentYear && bound.year <= kLastRecentYear;
   recent_year_bound_count_ += is_recent_year ? 1 : 0;
-  has_evident_year_bound_ |= is_recent_year && bound.year.value_or(0) % kRoundAmountStep != 0;
-  const std::optional<int64_t> year_factor = is_recent_year ? 1 : bound.year_factor;
+  has_evident_year_bound_ |= is_recent_year && !is_round_year(bound.year.value_or(0));
+  // As a number, 2020.03 is above its own year.
+  const std::optional<int64_t> year_factor = is_recent_year ? 0 : bound.year_factor;
   comparable_dates_ =
       comparable_dates_ && year_factor
           ? std::optional(intersect_intervals(*comparable_dates_, find_recent_numbers(*year_factor)))
@@ -180,6 +180,8 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
       undecided = subtract_interval(list_numbers_outside_years(), find_compact_date_numbers());
       undecided.push_back(find_all_attributes(AttributeType::kNumberLikeDate));
     }
+  }
+  if (intervals_.contains(AttributeType::kTime) || comparable_dates_) {
     undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
   }
   undecided.push_back(find_all_attributes(AttributeType::kTextLikeDate));
@@ -290,7 +292,7 @@ std::string explain_undecided_attribute(std::string_view attribute) {
              "decimal point, as in 1999.0, for amounts";
     case AttributeType::kNumberLikeDate:
       return "a number whose digits may be a date: store dates as YYYY-MM-DD, or for amounts write the "
-             "bounds with a decimal point, as in 1999.0";
+             "bounds with a decimal point or another zero, as in 1999.0 or \"1999.050\"";
     case AttributeType::kNumber:
       return "a number that may count days or seconds, and a bound is a date: write the bounds as numbers, "
              "with a decimal point if their digits spell a date, or store dates as YYYY-MM-DD";

@@ -1,6 +1,7 @@
 #include "common/passages/timestamp.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 #include <utf8proc.h>
 
 #include <algorithm>
@@ -434,17 +435,27 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
 
 std::optional<int64_t> find_year_factor(std::string_view text) {
   const std::string_view integer = consume_digits(text);
-  if (consume_any_of(text, ".")) {
-    const std::string_view fraction = consume_digits(text);
-    if (is_recent_year(integer) && is_month(fraction)) {
-      return 1;
+  const bool has_point = consume_any_of(text, ".").has_value();
+  const std::string_view fraction = consume_digits(text);
+  if (!has_point && integer.size() != 6) {
+    if (find_date_resemblance(integer, /*is_json_number=*/false) != DateResemblance::kStrong) {
+      return std::nullopt;
     }
-    return is_month(integer) && is_recent_year(fraction) ? std::optional(0) : std::nullopt;
+    return starts_with_year_and_month(integer) ? std::llround(std::pow(10, integer.size() - 4)) : 0;
   }
-  if (find_date_resemblance(integer, /*is_json_number=*/false) != DateResemblance::kStrong) {
-    return std::nullopt;
+  // 200001, 2000.01 and 1.2050 are amounts, but no amount starts with a zero and another digit.
+  const auto spells_month = [&](std::string_view year, std::string_view month) {
+    return is_recent_year(year) && is_month(month) &&
+           (integer.starts_with('0') || !is_round_year(std::stoi(std::string(year))));
+  };
+  if (has_point ? spells_month(integer, fraction) : spells_month(integer.substr(0, 4), integer.substr(4))) {
+    return has_point ? 1 : 100;
   }
-  return starts_with_year_and_month(integer) ? std::llround(std::pow(10, integer.size() - 4)) : 0;
+  if (has_point ? spells_month(fraction, fmt::format("{:0>2}", integer))
+                : spells_month(integer.substr(2), integer.substr(0, 2))) {
+    return 0;
+  }
+  return std::nullopt;
 }
 
 }  // namespace driftless

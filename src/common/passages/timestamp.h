@@ -50,6 +50,11 @@ enum class DateResemblance : char {
 // text is a decimal number that is no timestamp. Returns nothing if no date has its digits.
 std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool is_json_number);
 
+// True for a year such as 2000, which is more often an amount.
+constexpr bool is_round_year(int year) {
+  return year % 50 == 0;
+}
+
 // If the decimal number text spells a month, day or time, returns the factor of the year in its value: 100
 // for 202406, and 0 if the year does not come first, as in 06.2024.
 std::optional<int64_t> find_year_factor(std::string_view text);

@@ -1,0 +1,16 @@
+# Bug 42.3: the bound `6.2024` deleted `"3.2025"` (partly open)
+
+**Found by** an independent tester of the fixes for recovery and ranges (a model).
+
+**How it showed.** Deletes and walls with the bounds `6.2024`, `062024`, `2024.6` and `150624` matched later dates.
+
+**Cause.** The fix of [38.2](bug-38-02-numeric-date-bound.md) knew only months of two digits, and six digits only with the year first.
+
+**Fix.** The first two now spell months.
+
+**Still open.** `2024.6` and `150624` are ordinary amounts, and so are the stored values `"2024.3"` and `"130325"`. The same request and value need opposite answers as
+amounts and as dates, as in [2.12](bug-2-12-ranges-skip-dates.md).
+
+**Cost.** `rate<1.2024` gets a 400 if `"1.1950"` is stored, until the bound is `"1.20240"`.
+
+**Test.** `test_a_numeric_bound_deletes_no_date_of_another_year` in `tests/api/test_dates.py`. `test_a_bound_like_an_amount_matches_no_later_date` is expected to fail.
