@@ -346,8 +346,10 @@ class Planner {
     proto::ShardConfiguration next = current_;
     next.set_primary(primary);
     next.set_forked_node(forked_node_.value_or(""));
+    // A mark outlasts a report of the marked incarnation, because the replacement may have caught up, and
+    // would then look like a restart on the same disk.
     for (proto::ShardMember& member : *next.mutable_activated()->mutable_members()) {
-      member.set_is_replaced(survey_.is_replaced(member.node()));
+      member.set_is_replaced(member.is_replaced() || survey_.is_replaced(member.node()));
     }
     next.clear_members();
     // Members keep their order, which users see.

@@ -321,6 +321,22 @@ TEST_F(LostDisk, replacement_from_an_earlier_epoch_completes_no_majority_by_catc
   expect_recovery_with({"initial"});
 }
 
+TEST_F(LostDisk, report_of_a_replaced_incarnation_does_not_clear_its_mark) {
+  start_cluster();  // The planner alone accepts any report.
+  cluster->run_for(seconds(1));
+  const proto::ReplicaReport old_report = get_node("b").get_replica()->get_report();
+  get_node("c").pause_process();
+  cluster->replace_disk("b", {});
+  get_node("b").start_process();
+  cluster->run_for(seconds(3));
+  ASSERT_GT(get_image("b").get_last_position(), LogPosition{old_report.last_position()});
+  cluster->get_control_plane().send_heartbeat("b", old_report);
+  wait_until([&] { return is_in_sync(get_configuration().members(), "b", old_report.incarnation()); });
+  cluster->run_for(seconds(5));
+  EXPECT_FALSE(write_to("a", "refused"));
+  expect_recovery_with({"initial"});
+}
+
 TEST_F(LostDisk, separate_pauses_of_a_bare_majority_need_no_controller) {
   for (const auto& node : cluster->get_node_names()) {
     cluster->cut_controller_links(node);
