@@ -1,9 +1,13 @@
-"""A change by filter that has lost its document lock reports no success for a mixed result."""
+"""A request that has lost its document lock reports no success for a mixed result, and stores no outcome."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.client import encode_json_lines
 from support.documents import make_clauses, make_document, write_documents
+from support.proxy import TcpProxy
+from support.recovery import set_argument
 from support.waiting import wait_until
 
 # A change by filter lists this many passages in two steps.
@@ -43,3 +47,43 @@ def test_change_that_an_amendment_overtakes_is_not_acknowledged(start_cluster, p
         finally:
             cluster.resume_processes("gateway-1")
     assert change.result().status == 503 or not has_client_field(cluster)
+
+
+def test_delayed_outcome_does_not_replace_that_of_the_repetition(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, etcd_members=1, insecure=True)
+    clauses = make_clauses(3)
+    body = b"\n" * 12344 + encode_json_lines([make_document("lease", clauses)])
+    is_delayed, is_released = threading.Event(), threading.Event()
+
+    def write_document(gateway_index):
+        client = cluster.get_client(gateway_index)
+        return client.send_request("POST", "/v1/documents", body, headers={"Idempotency-Key": "first"})
+
+    def delay_outcome(data):
+        # A serialized LineOutcome with line_number=12345 and an error_code.
+        if b"\x08\xb9\x60\x10" in data:
+            is_delayed.set()
+            is_released.wait()
+
+    with (
+        TcpProxy(cluster.client.get_cluster_state()["nodes"][0]["address"]) as proxy,
+        ThreadPoolExecutor() as executor,
+    ):
+        cluster.kill_processes("node-0")
+        set_argument(cluster, "node-0", "--advertise", proxy.address)
+        cluster.start_processes("node-0")
+        cluster.wait_until_verified()
+        # The first attempt is refused because of this passage.
+        cluster.client.send_request("PUT", "/v1/passages/lease%230", {"text": "notice"}).expect_json()
+        proxy.on_request = delay_outcome
+        first_attempt = executor.submit(write_document, 1)
+        try:
+            wait_until(is_delayed.is_set, "the first attempt sends its outcome")
+            cluster.client.send_request("DELETE", "/v1/passages/lease%230").expect_json()
+            acknowledged = write_document(0).expect_json()
+        finally:
+            is_released.set()
+        first_attempt.result()
+        assert acknowledged["errors"] == []
+        assert write_document(0).expect_json() == acknowledged
+        assert first_attempt.result().status == 503

@@ -47,6 +47,15 @@ struct DocumentLock::State {
     });
   }
 
+  Task<Status> commit_state(proto::ChangeStateUpdate update, ClientConnection connection) {
+    proto::WriteBatch renewal = make_batch(proto::DocumentLockChange::RENEW);
+    *renewal.mutable_lock_change()->mutable_state_update() = std::move(update);
+    const Result<bool> is_held = co_await commit_change(std::move(renewal), std::move(connection));
+    co_return is_held.and_then([](bool value) -> Status {
+      return value ? Status() : make_error(ErrorCode::kPreconditionFailed, "the document lock has expired");
+    });
+  }
+
   // A failed renewal needs no handling: the shards reject the token once it is revoked.
   static Task<> renew_until_released(std::shared_ptr<State> state) {
     const ClientConnection no_connection;
@@ -82,16 +91,15 @@ Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::func
     proto::ChangeStateUpdate no_update;
     status = co_await commit_state(request, std::move(no_update));
   }
+  // The release cannot carry final_state_: the lock shard would apply it even after revoking the lock.
+  if (status && final_state_) {
+    const ClientConnection no_connection;  // The work is done, even if its client has left.
+    status = co_await state_->commit_state(std::move(*final_state_), no_connection);
+  }
   state_->is_released = true;
   proto::WriteBatch release = state_->make_batch(proto::DocumentLockChange::RELEASE);
   const std::shared_ptr<const Stream> client = request.http.connection.lock();
   release.mutable_lock_change()->set_is_abandoned(!client || client->has_peer_closed());
-  if (status && final_state_) {
-    *release.mutable_lock_change()->mutable_state_update() = std::move(*final_state_);
-    const ClientConnection no_connection;  // The work is done, even if its client has left.
-    const Result<bool> reply = co_await state_->commit_change(std::move(release), no_connection);
-    co_return reply ? Status() : tl::unexpected(reply.error());
-  }
   // The release need not precede the reply: the client's next request waits for it in the queue.
   write_to_shard(state_->context, kLockShard, std::move(release), ClientConnection(), OverloadPolicy::kWait,
                  [](const Result<proto::WriteResponse>&) {});
@@ -131,13 +139,7 @@ void DocumentLock::set_replaced_fields(proto::ReplacedFields fields) {
 }
 
 Task<Status> DocumentLock::commit_state(const ApiRequest& request, proto::ChangeStateUpdate update) {
-  proto::WriteBatch renewal = state_->make_batch(proto::DocumentLockChange::RENEW);
-  *renewal.mutable_lock_change()->mutable_state_update() = std::move(update);
-  const ClientConnection connection = make_client_connection(request);
-  const Result<bool> is_held = co_await state_->commit_change(std::move(renewal), connection);
-  co_return is_held.and_then([](bool value) -> Status {
-    return value ? Status() : make_error(ErrorCode::kPreconditionFailed, "the document lock has expired");
-  });
+  return state_->commit_state(std::move(update), make_client_connection(request));
 }
 
 Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {

@@ -35,7 +35,7 @@ class DocumentLock {
   void set_replaced_fields(proto::ReplacedFields fields);
   // Applies update on the lock shard. Fails with kPreconditionFailed if the lock has expired.
   Task<Status> commit_state(const ApiRequest& request, proto::ChangeStateUpdate update);
-  // If work succeeds, run_locked applies update with the release, and waits for that.
+  // If work succeeds, run_locked applies update like commit_state, even if the client has left.
   void set_final_state(proto::ChangeStateUpdate update) { final_state_ = std::move(update); }
 
   // As in proto::FencingToken.
