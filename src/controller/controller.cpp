@@ -132,7 +132,11 @@ class Controller::State {
     const auto is_node = [](const auto& entry) { return entry.second.role() == proto::ROLE_NODE; };
     const size_t node_count =
         view ? std::ranges::count_if(view->members, is_node) : options_.coordinator.initial_node_count;
-    return takeover_monitor_.should_take_over(node_count, Clock::now());
+    const auto is_live_node = [&](const auto& entry) { return is_node(entry) && entry.second.is_alive(); };
+    const size_t live_count = view ? std::ranges::count_if(view->members, is_live_node) : node_count;
+    // Exactly half of the nodes suffice if fewer report to the leader, because those cannot take it back.
+    const size_t voter_count = 2 * live_count < node_count ? node_count - 1 : node_count;
+    return takeover_monitor_.should_take_over(voter_count, Clock::now());
   }
 
   // As a member, a controller receives the spaces and so keeps a copy of every model in use.

@@ -55,6 +55,7 @@ Gateway::Gateway(GatewayOptions options)
               .on_change = [this] { control_client_.request_heartbeat(); }}),
       topology_source_(options_.name, options_.search.aggregation,
                        [this] { control_client_.request_heartbeat(); }),
+      node_prober_(rpc_loop_, options_.credentials, topology_source_),
       context_{*loops_.front(), cluster_loop_, workers_, search_workers_,  search_client_,
                replica_client_, write_client_, drift_,   topology_source_, control_client_.get_view_store()},
       search_service_(context_, options_.search, options_.loop_count),
@@ -113,6 +114,7 @@ ControlClientOptions Gateway::make_control_options() {
           [this] {
             proto::MemberReport report;
             drift_.add_to_report(report);
+            node_prober_.add_to_report(report);
             return report;
           },
       .on_view = [this](const ClusterViewPointer& view, std::span<const ShardId>) { apply_view(view); },
@@ -142,6 +144,7 @@ Result<std::string> Gateway::start() {
   DRIFTLESS_RETURN_IF_ERROR(http_address);
   DRIFTLESS_RETURN_IF_ERROR(control_client_.start(
       options_.advertised_address.empty() ? *rpc_address : options_.advertised_address));
+  node_prober_.start();
   return http_address;
 }
 

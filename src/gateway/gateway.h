@@ -9,6 +9,7 @@
 #include "gateway/access/access_control.h"
 #include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"
+#include "gateway/routing/node_prober.h"
 #include "gateway/search/search_service.h"
 #include "membership/control_client.h"
 
@@ -61,6 +62,7 @@ class Gateway {
   ControlClient control_client_;
   DriftService drift_;
   TopologySource topology_source_;
+  NodeProber node_prober_;
   GatewayContext context_;
   SearchService search_service_;
   ScanAggregator scan_aggregator_;

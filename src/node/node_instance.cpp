@@ -87,6 +87,10 @@ Result<std::string> NodeInstance::start() {
   selection_service_.register_methods(server_);
   erasure_service_.register_methods(server_);
   export_service_.register_methods(server_);
+  server_.register_method<proto::NodeProbeRequest, proto::NodeProbeResponse>(
+      [](const proto::NodeProbeRequest&, Responder<proto::NodeProbeResponse> respond) {
+        respond(proto::NodeProbeResponse());
+      });
   register_scan_methods(server_, loop_, host_, scan_engine_, text_workers_, passage_service_, drift_);
   Result<std::string> address = server_.listen(options_.listen_address);
   DRIFTLESS_RETURN_IF_ERROR(address);
@@ -125,6 +129,7 @@ proto::MemberReport NodeInstance::collect_report() {
   proto::MemberReport report;
   host_.collect_statuses(report);
   const bool is_overloaded = loop_monitor_.detect_overload(Clock::now());
+  report.mutable_probes()->set_is_responsive(!is_overloaded);
   for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
     status.set_is_node_overloaded(is_overloaded);
     const ReplicaDataPointer data = host_.find_data(ShardId{status.log().shard()});

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.binary import get_model_space, run_driftless
+from support.disk_faults import DiskFaults
 from support.proxy import TcpProxy
 from support.recovery import (
     assert_passage_ids,
@@ -143,3 +144,18 @@ def test_restarted_node_serves_without_a_controller(start_cluster):
     cluster.kill_processes("controller-0", *node_names)
     cluster.start_processes(*node_names)
     wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=10)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="An upgrade waits for every live process")
+@pytest.mark.parametrize("role", ["node", "controller"])
+def test_upgrade_switches_despite_one_hung_disk(start_cluster, other_model_path, role):
+    cluster = start_cluster(shards=1, controllers=2, gateways=1, etcd_members=1)
+    name = max(set(cluster.list_names(role)) - {cluster.wait_until_verified()["active_controller"]})
+    expected_space = get_model_space(other_model_path)
+    with DiskFaults(cluster, name) as faults:
+        faults.set_rule("sync", ".model")
+        cluster.client.send_request("POST", "/v1/space/upgrade", other_model_path.read_bytes()).expect_json()
+        faults.wait_for_match()
+        wait_until(
+            lambda: cluster.client.get_cluster_state()["space"] == expected_space, "it switches", timeout_s=10
+        )

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from support.cluster import list_replicas
+from support.recovery import set_argument
 from support.waiting import wait_until
 from support.workload import Workload
 
@@ -139,3 +140,33 @@ def test_state_shows_no_replica_of_a_stopped_node_as_verified(start_cluster, sig
     state = cluster.wait_for_state(lambda _: True, "the controller responds")
     states = {replica["node"]: replica["state"] for replica in list_replicas(state)}
     assert states["node-0"] in ("unverified", "unreachable")
+
+
+@pytest.mark.parametrize(
+    ("failed_node", "timeout_s"),
+    [
+        ("node-2", None),
+        pytest.param(
+            "node-0",
+            9,
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="Only one node calls the standby"
+            ),
+        ),
+    ],
+)
+def test_standby_takes_over_for_half_of_the_nodes_once_a_node_fails(start_cluster, failed_node, timeout_s):
+    cluster = start_cluster(shards=1, nodes=4, controllers=2, gateways=1, etcd_members=1)
+    active_name = cluster.wait_until_verified()["active_controller"]
+    (standby_name,) = set(cluster.list_names("controller")) - {active_name}
+    argv = cluster.get_process(standby_name)["argv"]
+    cluster.kill_processes("node-0", "node-1")
+    for name in ("node-0", "node-1"):
+        set_argument(cluster, name, "--controllers", argv[argv.index("--listen") + 1])
+    cluster.start_processes("node-0", "node-1")
+    cluster.kill_processes(failed_node)
+    wait_until(
+        lambda: cluster.client.send_request("PUT", "/v1/passages/a", {"text": "notice"}).status == 200,
+        "a write commits",
+        timeout_s,
+    )

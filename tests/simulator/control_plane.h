@@ -36,6 +36,9 @@ class ControlPlane {
   // Returns a function that restores etcd to its present content, or null if that is not modelled.
   virtual std::function<void()> save_etcd_snapshot() { return nullptr; }
 
+  // Starts or updates a gateway that reports these nodes as unreachable, and reaches the others.
+  virtual void set_unreachable_nodes(const std::vector<std::string>& /*nodes*/) {}
+
   // Called when the node has joined Cluster::list_declared_nodes().
   virtual void declare_lost(const std::string& /*node*/) {}
   // Gives the command again. Returns false unless the node is still declared, its running replica is a

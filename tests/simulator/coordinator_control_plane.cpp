@@ -19,6 +19,7 @@ constexpr std::chrono::seconds kRequestTimeout{1};
 constexpr std::chrono::milliseconds kViewWriteDelay{20};
 constexpr std::chrono::seconds kRebuildTimeout{3};
 constexpr std::chrono::seconds kRecoveryDelay{2};
+constexpr const char* kGatewayName = "gateway";
 
 // One tenure of one controller. It may outlive its lease, but then etcd refuses its decisions.
 struct Tenure {
@@ -93,6 +94,18 @@ class CoordinatorControlPlane : public ControlPlane {
     if (is_synced) {
       durable_views_[node].apply_configuration(configuration);
     }
+  }
+
+  void set_unreachable_nodes(const std::vector<std::string>& nodes) override {
+    proto::Member& member = *gateway_heartbeat_.mutable_member();
+    member.set_name(kGatewayName);
+    member.set_address(kGatewayName);
+    member.set_role(proto::ROLE_GATEWAY);
+    member.set_is_alive(true);
+    gateway_heartbeat_.set_incarnation(1);
+    proto::ProbeReport& probes = *gateway_heartbeat_.mutable_report()->mutable_probes();
+    probes.set_has_reached_node(nodes.size() < cluster_.get_node_names().size());
+    probes.mutable_unreachable_nodes()->Assign(nodes.begin(), nodes.end());
   }
 
   void erase_stored_view(const std::string& node) override { durable_views_.erase(node); }
@@ -186,6 +199,7 @@ class CoordinatorControlPlane : public ControlPlane {
   proto::HeartbeatRequest build_heartbeat(const std::string& node, Agent& agent,
                                           const std::optional<proto::ReplicaReport>& report) {
     proto::MemberReport member_report;
+    member_report.mutable_probes()->set_is_responsive(true);
     Node& sender = cluster_.get_node(node);
     if (report) {
       proto::ReplicaStatus& status = *member_report.add_replicas();
@@ -242,10 +256,23 @@ class CoordinatorControlPlane : public ControlPlane {
     }
   }
 
+  void send_gateway_heartbeat(size_t index) {
+    if (!gateway_heartbeat_.has_member()) {
+      return;
+    }
+    gateway_heartbeat_.set_sequence(gateway_heartbeat_.sequence() + 1);
+    network_.send_packet(kGatewayName, names_[index], [this, index, request = gateway_heartbeat_] {
+      if (tenures_[index]) {
+        std::ignore = tenures_[index]->coordinator.handle_heartbeat(request);
+      }
+    });
+  }
+
   void schedule_timer() {
     cluster_.get_scheduler().schedule_task(kControllerTimerInterval, [this] {
       for (size_t index = 0; index < tenures_.size(); ++index) {
         update_leadership(index);
+        send_gateway_heartbeat(index);
         if (tenures_[index]) {
           tenures_[index]->coordinator.advance_time(
               kControllerTimerInterval,
@@ -307,6 +334,9 @@ class CoordinatorControlPlane : public ControlPlane {
     }
     for (const std::string& address : tenure->coordinator.take_prompt_addresses()) {
       const std::string name = address.substr(0, address.find('@'));
+      if (name == kGatewayName) {
+        continue;
+      }
       network_.send_packet(names_[index], name, [&node = cluster_.get_node(name)] {
         node.run_task([&node] { node.send_report(); });
       });
@@ -379,6 +409,7 @@ class CoordinatorControlPlane : public ControlPlane {
   std::vector<std::shared_ptr<Tenure>> tenures_;
   std::map<std::string, Agent> agents_;
   std::map<std::string, ClusterView> durable_views_;
+  proto::HeartbeatRequest gateway_heartbeat_;  // Empty without a gateway.
   SimulatedTime clock_offset_{};
   // The operator gives these declarations again in each tenure while they last, but not after a restore.
   std::set<std::string> declared_nodes_;

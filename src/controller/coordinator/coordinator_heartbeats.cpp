@@ -151,6 +151,7 @@ void Coordinator::raise_committed_point(ShardId shard, LogPoint point) {
 
 void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatRequest& request) {
   sender.embedder = request.report().embedder();
+  sender.probes = request.report().probes();
   if (!request.report().is_opening_database()) {
     sender.stored_replica_count = request.report().stored_replica_count();
   }

@@ -43,9 +43,15 @@ struct MemberState {
   Duration handover_duration{};
   bool is_handover_overdue = false;
 
+  // Whether no gateway can reach the node, and for how long the reports have contradicted that value. See
+  // node_reachability.h.
+  bool is_unreachable = false;
+  Duration reachability_change_duration{};
+
   // A dead node's last reports are kept, but not used.
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
+  proto::ProbeReport probes;
   bool has_corrupt_database = false;
   bool has_rebuild_grant = false;            // See HeartbeatResponse.
   std::map<ShardId, ClosedLog> closed_logs;  // See MemberReport.

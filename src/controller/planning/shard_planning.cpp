@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/planning/lost_nodes.h"
+#include "controller/planning/node_reachability.h"
 #include "controller/planning/restore_recovery.h"
 #include "replication/configuration.h"
 #include "replication/log_survey.h"
@@ -53,9 +54,8 @@ ShardPlan plan_with_evidence(const ClusterModel& model, const ShardState& shard,
   if (!reason.empty()) {
     return {.reason = std::move(reason)};
   }
-  const auto& desired_nodes = shard.record->desired_nodes();
-  return plan_configuration(shard.record->configuration(), reports,
-                            {desired_nodes.begin(), desired_nodes.end()}, evidence);
+  return plan_configuration(shard.record->configuration(), reports, list_preferred_nodes(model, shard),
+                            evidence);
 }
 
 }  // namespace
