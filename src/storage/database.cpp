@@ -125,7 +125,7 @@ Status Database::verify_tables() const {
   if (const rocksdb::Status status = tables_->get_database().VerifyChecksum(); !status.ok()) {
     return make_error(ErrorCode::kCorruption, "a table is damaged: {}", status.ToString());
   }
-  return {};
+  return tables_->resume_intact_compactions();
 }
 
 Status Database::remove_incomplete_shards() {

@@ -56,7 +56,9 @@ class Database {
   // Whether opening directory would give this nonzero get_birth_time_ns(). It changes no file.
   static bool has_birth_time(const std::filesystem::path& directory, int64_t birth_time_ns);
 
-  // Reads every block of every table. Any failure is kCorruption, and does not run DatabaseHooks::on_failure.
+  // Reads every block of every table. A failed read is kCorruption, and does not run
+  // DatabaseHooks::on_failure. If all are intact, it resumes the compactions that a transient read error had
+  // suspended.
   [[nodiscard]] Status verify_tables() const;
 
   // Makes the earlier calls of ShardLog::write_entries durable.
@@ -77,7 +79,7 @@ class Database {
 
   // These three need one caller at a time. Setting is_cancelled ends a call with kUnavailable.
   // Blocks until no file holds a row that was deleted before the call. It waits for the views of that time.
-  // It fails with kOverloaded instead of filling the disk.
+  // It fails with kOverloaded instead of filling the disk, and while a damaged table suspends compactions.
   [[nodiscard]] Status erase_deleted_rows(std::atomic<bool>& is_cancelled);
   [[nodiscard]] Result<proto::ErasureSchedule> read_erasure_schedule() const;
   [[nodiscard]] Status write_erasure_schedule(const proto::ErasureSchedule& schedule);

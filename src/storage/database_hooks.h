@@ -15,7 +15,9 @@ bool is_table_read_error(const Error& error);
 
 struct DatabaseHooks {
   FailureHandler on_failure = [](const Error& /*error*/) {};
-  // Lets the database open although a table file does not. Reads that need that file fail.
+  // Lets the database open although a table file does not. Reads that need that file fail. The opening
+  // also verifies every table file, and suspends the compactions of each column family with a damaged one,
+  // because RocksDB refuses all writes after a failed compaction.
   bool may_skip_damaged_tables = false;
 };
 

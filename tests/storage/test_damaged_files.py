@@ -209,6 +209,29 @@ def test_log_of_a_damaged_replica_confirms_the_only_other_one_in_sync(start_clus
     check_answers(cluster, embedder, passages[:3000])
 
 
+def test_due_compaction_leaves_a_kept_database_in_service(start_cluster, embedder, passages):
+    # The tables of one shard would not overlap, so a compaction would move them without reading them.
+    cluster = start_cluster(shards=2, nodes=3)
+    cluster.kill_processes("node-0")
+    cluster.client.load_passages(passages[:3000], batch_size=50)
+    # Each start writes one table of level 0, and the fourth table starts a compaction.
+    for start_index in (3000, 3010, 3020):
+        cluster.kill_processes("node-1", signal_number=signal.SIGTERM)
+        cluster.start_processes("node-1")
+        cluster.wait_for_full_answers()
+        cluster.client.load_passages(passages[start_index : start_index + 10])
+    cluster.kill_processes("node-1", "node-2", signal_number=signal.SIGTERM)
+    path = max(list_live_tables(get_database(cluster, "node-1"), "texts"), key=os.path.getsize)
+    flip_bit(path, path.stat().st_size // 2)
+    cluster.start_processes("node-1")
+    wait_for_log(cluster, "node-1", "keeping the corrupt database")
+    cluster.start_processes("node-0", "node-2")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages[:3030])
+    kept_log = cluster.read_log("node-1").partition("keeping the corrupt database")[2]
+    assert "Compaction error" not in kept_log
+
+
 def test_kept_database_with_a_damaged_table_is_replaced_later(start_cluster, embedder, passages):
     cluster = start_cluster(shards=1)
     cluster.client.load_passages(passages[:3000], batch_size=50)

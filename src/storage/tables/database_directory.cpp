@@ -53,7 +53,7 @@ rocksdb::Status open_families(OpenedDatabase& opened, OpenFunction open) {
 }  // namespace
 
 rocksdb::Status open_database_directory(const fs::path& directory, rocksdb::DBOptions options,
-                                        OpenedDatabase& opened) {
+                                        bool are_compactions_suspended, OpenedDatabase& opened) {
   std::error_code error;
   if (fs::create_directories(directory, error); error) {
     return rocksdb::Status::IOError("cannot create " + directory.string(), error.message());
@@ -67,8 +67,12 @@ rocksdb::Status open_database_directory(const fs::path& directory, rocksdb::DBOp
   if (!status.ok()) {
     return status;
   }
-  return open_families(
-      opened, [&](auto... arguments) { return rocksdb::DB::Open(options, directory, arguments...); });
+  return open_families(opened, [&](auto descriptors, auto... outputs) {
+    for (rocksdb::ColumnFamilyDescriptor& descriptor : descriptors) {
+      descriptor.options.disable_auto_compactions = are_compactions_suspended;
+    }
+    return rocksdb::DB::Open(options, directory, descriptors, outputs...);
+  });
 }
 
 std::set<fs::path> list_live_tables(rocksdb::DB& database) {

@@ -20,7 +20,7 @@ struct OpenedDatabase {
 // Creates a database only in a directory without tables, logs or packs. If a file that describes the others
 // is missing or damaged, it fails with Corruption and changes nothing.
 rocksdb::Status open_database_directory(const std::filesystem::path& directory, rocksdb::DBOptions options,
-                                        OpenedDatabase& opened);
+                                        bool are_compactions_suspended, OpenedDatabase& opened);
 
 // Returns the file names of the tables that the manifest names.
 std::set<std::filesystem::path> list_live_tables(rocksdb::DB& database);

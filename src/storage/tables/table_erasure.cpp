@@ -47,6 +47,11 @@ Status flush_tables(const Tables& tables) {
 
 // A tombstone outlives the rows that it covers, so a table without any holds no deleted row.
 Status compact_tombstones(const Tables& tables, Table table, std::atomic<bool>& is_cancelled) {
+  if (tables.are_compactions_suspended(table)) {
+    return make_error(ErrorCode::kOverloaded,
+                      "a damaged table cannot be compacted until the database is rebuilt: column_family={}",
+                      tables.get_family(table)->GetName());
+  }
   rocksdb::TablePropertiesCollection files;
   DRIFTLESS_RETURN_IF_ERROR(
       tables.check_status(tables.get_database().GetPropertiesOfAllTables(tables.get_family(table), &files)));

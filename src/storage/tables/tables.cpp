@@ -17,6 +17,17 @@ Error convert_error(const rocksdb::Status& status) {
   return {is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "storage failed: " + status.ToString()};
 }
 
+// The compactions of family must be suspended, because they delete files.
+bool has_damaged_file(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  const rocksdb::Options options = database.GetOptions(family);
+  return std::ranges::any_of(files, [&](const rocksdb::LiveFileMetaData& file) {
+    return file.column_family_name == family->GetName() &&
+           !rocksdb::VerifySstFileChecksum(options, {}, file.db_path + file.name).ok();
+  });
+}
+
 }  // namespace
 
 // RocksDB passes on the system call and its error only as text.
@@ -70,14 +81,17 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
        .report_error = [self = tables.get()](
                            const rocksdb::Status& status) { std::ignore = self->check_status(status); }});
   options.env = tables->environment_.get();
-  rocksdb::Status open_status = open_database_directory(directory, options, tables->opened_);
+  const auto open_directory = [&] {
+    return open_database_directory(directory, options, hooks.may_skip_damaged_tables, tables->opened_);
+  };
+  rocksdb::Status open_status = open_directory();
   const bool is_table_corrupt =
       open_status.IsCorruption() && open_status.ToString().find(".sst") != std::string::npos;
   if (hooks.may_skip_damaged_tables &&
       (is_table_corrupt || is_table_read_error(convert_error(open_status)))) {
     // The sync markers, the row summaries and FailStopFileSystem still catch what RocksDB then ignores.
     options.paranoid_checks = false;
-    open_status = open_database_directory(directory, options, tables->opened_);
+    open_status = open_directory();
   }
   const Status status = tables->check_status(open_status);
   if (!status) {
@@ -87,7 +101,22 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
     }
     return tl::unexpected(status.error());
   }
+  DRIFTLESS_RETURN_IF_ERROR(tables->resume_intact_compactions());
   return tables;
+}
+
+bool Tables::are_compactions_suspended(Table table) const {
+  return get_database().GetOptions(get_family(table)).disable_auto_compactions;
+}
+
+Status Tables::resume_intact_compactions() const {
+  for (uint32_t index = 0; index < kTableCount; ++index) {
+    rocksdb::ColumnFamilyHandle* family = get_family(Table{index});
+    if (are_compactions_suspended(Table{index}) && !has_damaged_file(get_database(), family)) {
+      DRIFTLESS_RETURN_IF_ERROR(check_status(get_database().EnableAutoCompaction({family})));
+    }
+  }
+  return {};
 }
 
 void Tables::stop_background_work() {

@@ -102,6 +102,10 @@ class Tables : public std::enable_shared_from_this<Tables> {
                                                             DatabaseHooks hooks);
   // Waits for the flushes and compactions in progress, and starts no more.
   void stop_background_work();
+  // See DatabaseHooks::may_skip_damaged_tables.
+  bool are_compactions_suspended(Table table) const;
+  // Verifies the files of each Table whose compactions are suspended, and resumes those if all are intact.
+  [[nodiscard]] Status resume_intact_compactions() const;
 
   rocksdb::DB& get_database() const { return *opened_.database; }
   rocksdb::ColumnFamilyHandle* get_family(Table table) const {

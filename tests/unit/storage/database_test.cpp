@@ -108,6 +108,33 @@ TEST(DatabaseTest, reports_a_damaged_file_instead_of_a_wrong_text) {
   EXPECT_GT(storage.failure_count, 0);
 }
 
+TEST(DatabaseTest, compacts_no_damaged_table_of_a_kept_database) {
+  TestStorage storage;
+  storage.commit(make_open_space(kFirstSpace));
+  storage.commit(make_write("", {{"a", generate_random_bytes(50'000)}}));
+  ASSERT_TRUE(storage.log->trim_entries({Epoch{1}, LogPosition{2}}));
+  storage.reopen();
+  storage.close();
+  const auto flip_bit = [path = find_largest_file(storage.get_path(), ".sst")] {
+    std::fstream file(path);
+    const int byte = file.seekg(20'000).get();
+    file.seekp(20'000).put(static_cast<char>(byte ^ 1));
+  };
+  flip_bit();
+  const auto database =
+      Database::open(storage.get_path(),
+                     {.on_failure = [](const Error& error) { ADD_FAILURE() << error.message; },
+                      .may_skip_damaged_tables = true})
+          .value();
+  ASSERT_TRUE(database->remove_shard(kShard));
+  EXPECT_FALSE(database->verify_tables());
+  std::atomic<bool> is_cancelled = false;
+  EXPECT_THAT(database->erase_deleted_rows(is_cancelled).error().message, HasSubstr("cannot be compacted"));
+  flip_bit();
+  ASSERT_TRUE(database->verify_tables());
+  EXPECT_TRUE(database->erase_deleted_rows(is_cancelled));
+}
+
 // Makes every write beyond limit_bytes of a file fail, as on a full disk.
 class FileSizeLimit {
  public:
