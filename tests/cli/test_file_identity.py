@@ -192,8 +192,10 @@ def test_argument_changes_only_the_document_of_the_file_that_it_names(workspace,
         ("signed/lease-2.txt", AMENDED_CONTRACT),
         ("excerpt.txt", make_clauses(6, "Acme")[2]),
         ("inbox/lease.txt.gz", "Rewritten entirely."),
+        ("inbox/lease.docx.txt", "Wrapped differently."),
+        ("inbox/lease.PDF.txt", "Wrapped differently."),
     ],
-    ids=["moved", "crlf", "amended", "excerpt", "compressed"],
+    ids=["moved", "crlf", "amended", "excerpt", "compressed", "from_docx", "from_pdf"],
 )
 def test_copy_needs_the_fields_of_the_stored_document(workspace, has_source, name, text):
     workspace.write_file("inbox/lease.txt", CONTRACT)
@@ -243,6 +245,19 @@ def test_copy_is_recognized_in_the_passages_of_release_5c69bda(workspace):
         workspace.admin.put_passage(f"lease.txt#{index}", text, {"document": "lease.txt", "client": "acme"})
     workspace.write_file("copy.txt", "\n\n".join(clauses))
     assert '"lease.txt"' in workspace.expect_refusal("copy.txt")
+
+
+def test_unchanged_file_is_accepted_while_its_template_is_stored_in_two_splits(workspace):
+    clauses = [f"{index}. The Supplier shall deliver lot {index} by the end of May." for index in range(1, 9)]
+    names = [f"lease-{index:02}.txt" for index in range(20)]
+    for name in names:
+        workspace.write_file(name, "\n\n".join(clauses))
+        for index in range(4):
+            text = "\n\n".join(clauses[2 * index : 2 * index + 2])
+            workspace.admin.put_passage(f"{name}#{index}", text, {"document": name, "client": "acme"})
+    workspace.load_files(names[0], "--amend", review="clear")
+    workspace.load_files(*names[1:])
+    assert len(workspace.list_texts("acme")) == len(names) * len(clauses)
 
 
 def test_copy_is_recognized_in_the_passages_of_release_183e2a3(workspace):

@@ -1,5 +1,6 @@
 #include "cli/passages/document_ids.h"
 
+#include <absl/strings/match.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -59,6 +60,18 @@ fs::path normalize_path(const fs::path& path) {
   return result;
 }
 
+// The file may have been compressed or decompressed since its last load, or converted again under a name
+// that keeps the original's extension.
+std::vector<std::string> list_former_names(const std::string& name) {
+  std::vector names{name.ends_with(".gz") ? name.substr(0, name.rfind('.')) : name + ".gz"};
+  for (const absl::string_view suffix : {".pdf.txt", ".docx.txt"}) {
+    if (absl::EndsWithIgnoreCase(name, suffix)) {
+      names.push_back(name.substr(0, name.size() - suffix.size()) + ".txt");
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 DocumentIds list_document_ids(const std::string& path) {
@@ -90,11 +103,8 @@ DocumentIds list_document_ids(const std::string& path) {
   }
   std::erase_if(ids.same_file_ids, [&](const std::string& id) { return id != path && !validate_id(id); });
   for (const std::string& id : ids.same_file_ids) {
-    // The file may have been compressed or decompressed since its last load.
-    if (std::string other_id = id.ends_with(".gz") ? id.substr(0, id.rfind('.')) : id + ".gz";
-        validate_id(other_id)) {
-      ids.possible_duplicates.push_back(std::move(other_id));
-    }
+    std::ranges::copy_if(list_former_names(id), std::back_inserter(ids.possible_duplicates),
+                         [](const std::string& name) { return validate_id(name).has_value(); });
   }
   ids.same_file_ids.push_back(std::move(new_id));
   return ids;

@@ -67,6 +67,17 @@ std::vector<StoredCopy> CopyTable::list_copies(
   return copies;
 }
 
+bool CopyTable::has_all_rare_texts(const DocumentLine& line, const std::string& document_id) const {
+  const auto is_stored_or_standard = [&](ValueDigest text_digest) {
+    const std::span<const size_t> indexes = find_id_list(ids_by_text_digest_, text_digest);
+    return indexes.size() == kStandardTextDocumentCount ||
+           std::ranges::any_of(indexes, [&](size_t index) { return ids_[index] == document_id; });
+  };
+  return std::ranges::any_of(line.splits, [&](const SplitDigests& split) {
+    return !split.digests.empty() && std::ranges::all_of(split.digests, is_stored_or_standard);
+  });
+}
+
 std::vector<StoredCopy> CopyTable::match_texts(const SplitDigests& split, const std::string& source) const {
   if (split.digests.empty()) {
     return {};

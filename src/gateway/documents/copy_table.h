@@ -29,6 +29,8 @@ class CopyTable {
   // Returns the best matches of a line with this source, and all that line.copy_ids names.
   std::vector<StoredCopy> list_copies(const DocumentLine& line, const std::string& source,
                                       absl::FunctionRef<bool(const std::string& id)> is_candidate) const;
+  // True if, in one of the line's splits, the document lacks only standard texts.
+  bool has_all_rare_texts(const DocumentLine& line, const std::string& document_id) const;
 
  private:
   using IdList = std::vector<size_t>;  // Distinct indexes in ids_.

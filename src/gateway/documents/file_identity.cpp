@@ -251,6 +251,10 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
   }
   DRIFTLESS_RETURN_IF_ERROR(same_file_status);
 
+  // No other document can resemble it more, although the counts of two splits may say so.
+  if (is_amendment && copy_table.has_all_rare_texts(line, id)) {
+    return {};
+  }
   const auto stored_version = std::ranges::find(copies, id, &StoredCopy::id);
   const size_t kept_text_count = stored_version == copies.end() ? 0 : stored_version->rare_text_count;
   for (const StoredCopy& copy : copies) {
