@@ -152,7 +152,20 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
     expected["5.000,-EUR;\u2014and more"] = [[], []]
     for dash in "\u2013\u2014":
         expected[f"Supplier {dash}including its affiliates{dash} shall -lease"] = [[], ["lease"]]
-        expected[f"rent {dash}lease {dash}license non{dash}compete"] = [[], ["lease", "license"]]
+        expected[f"rent non{dash}compete {dash}lease {dash}license"] = [[], ["lease", "license"]]
+        for query in [
+            "may it -if asked-?",
+            "pay -including tax.",
+            "Supplier -including 2020-2021 affiliates- shall",
+            "Supplier -however-shall",
+            "rent -lease -license non-compete",
+        ]:
+            expected[query.replace("-", dash)] = [[], []]
+        expected[f'pay {dash}including "VAT"'] = [["VAT"], []]
+        expected[f'the parties {dash}"Buyer" and "Seller"{dash} agree'] = [["Seller"], []]
+    for query in ["rent 5%,-10%", "100-200,-EUR rent", "a change (-10%)", 'pipes of 5",-10"']:
+        expected[query] = [[], []]
+    expected["-lease rent -license non-compete"] = [[], ["lease", "license"]]
     expected['-lease,"as is"'] = [["as is"], ["lease,"]]
     expected["包含“不可抗力”的条款"] = [["不可抗力"], []]
     expected['notice," and "as is"'] = [["as is"], []]

@@ -1,15 +1,13 @@
 // Reads the search box: "a phrase" has to occur, and -word or -"a phrase" must not.
 
 // A dash or an opening quotation mark counts only at the start of a word, so non-compete and 5" stay plain text.
-const AFTER_SPACE = /(?<=(?:^|\s)[(\[{（]*)/u;
-// An excluded word may also follow a separator, except in an amount such as 100,-EUR and in punctuation such as ";—and".
-const AFTER_SEPARATOR = /(?<=[,;，、；])(?!—)(?=[\p{Pd}−][\p{L}\p{N}])(?<!(?:^|\s)[^\s\p{Pd}−]*\p{N},)/u;
+const QUOTATION_START = /(?<=(?:^|\s)[(\[{（]*)\p{Quotation_Mark}/u;
 // A word ends before a quotation, and before the separator and the dash of the next exclusion.
-const MARK_OR_WORD = /(?<dash>[\p{Pd}−])?(?:(?<mark>\p{Quotation_Mark})|(?<word>[\p{L}\p{N}](?:(?![,;，、；][\p{Pd}−]["“„«「『\p{L}\p{N}])[^\s"“„«「『])*))/u;
-const SPACED_START = new RegExp(`(?:${AFTER_SPACE.source}|${AFTER_SEPARATOR.source})${MARK_OR_WORD.source}`, "u");
-// A word also starts after a separator or another quotation, and anywhere in a script without spaces.
-const UNSPACED_START = /(?<=[,;:/，、；：。"“”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedDash>(?<=[,;，、；])[\p{Pd}−])?(?<unspacedMark>«|["“„「『](?=\S))/u;
-const CONDITION_START_PATTERN = new RegExp(`${SPACED_START.source}|${UNSPACED_START.source}`, "gu");
+const EXCLUSION_START = /(?<=^|\s|(?<separator>[,;，、；]))(?<dash>[\p{Pd}−])(?:\p{Quotation_Mark}|(?<word>[\p{L}\p{N}](?:(?![,;，、；][\p{Pd}−]["“„«「『\p{L}\p{N}])[^\s"“„«「『])*))/u;
+// A quotation also starts after a separator or another quotation, and anywhere in a script without spaces.
+const UNSPACED_START = /(?<=[,;:/，、；：。"“”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedDash>(?<=[,;，、；])[\p{Pd}−])?(?:«|["“„「『](?=\S))/u;
+const CONDITION_START_PATTERN = new RegExp(`${QUOTATION_START.source}|${UNSPACED_START.source}|${EXCLUSION_START.source}`, "gu");
+const ONLY_EXCLUSIONS_PATTERN = /^(?:[\p{Pd}−][\p{L}\p{M}\p{N}-]+(?:[\s,;，、；]+|$))*(?:[\p{Pd}−]\p{Quotation_Mark}.*\p{Quotation_Mark}\s*)?$/u;
 const SINGLE_MARKS = "'‘’‚‛‹›＇";
 const ONLY_OPENING_MARKS = "“„«「『";
 const CLOSING_MARKS = { "«": "»", "“": "”", "「": "」", "『": "』" };
@@ -38,10 +36,10 @@ function findClosingMark(text, openIndex) {
   return closeIndex;
 }
 
-// Whether the typographic dash at dashIndex has a counterpart at the end of a word, as in "—including affiliates— shall".
-function opensParenthesis(text, dashIndex) {
-  const closeIndex = text.indexOf(text[dashIndex], dashIndex + 1);
-  return text[dashIndex] !== "-" && closeIndex >= 0 && /\S/u.test(text[closeIndex - 1]) && /^(?:$|[\s.,;:)])/u.test(text.slice(closeIndex + 1));
+// Whether the dash at dashIndex starts an exclusion. A typographic dash is also the punctuation of pasted text, and a
+// wrong exclusion hides passages, so it counts only in the exclusions that end the text.
+function isMinusSign(text, dashIndex) {
+  return text[dashIndex] === "-" || ONLY_EXCLUSIONS_PATTERN.test(text.slice(dashIndex));
 }
 
 // Returns the fields query, contains and excludes of POST /v1/search. A required phrase stays in the query.
@@ -49,10 +47,15 @@ export function parseQuery(text) {
   const [contains, excludes] = [[], []];
   let [query, parsedLength] = ["", 0];
   for (const { 0: source, index, groups } of text.matchAll(CONDITION_START_PATTERN)) {
-    const dash = (groups.dash ?? groups.unspacedDash) && !opensParenthesis(text, index);
+    const dash = groups.dash ?? groups.unspacedDash;
+    // A separator replaces the space only after another condition, so 5%,-10% stays plain text.
+    const followsCondition = parsedLength > 0 && index === parsedLength + 1;
+    if ((dash && !isMinusSign(text, index)) || (groups.separator && !followsCondition)) {
+      continue;
+    }
     const startEnd = index + source.length;
-    const closeIndex = groups.mark || groups.unspacedMark ? findClosingMark(text, startEnd - 1) : -1;
-    const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : dash && groups.word;
+    const closeIndex = groups.word ? -1 : findClosingMark(text, startEnd - 1);
+    const phrase = closeIndex >= 0 ? text.slice(startEnd, closeIndex) : groups.word;
     if (index >= parsedLength && WORD_PATTERN.test(phrase || "")) {
       (dash ? excludes : contains).push(phrase);
       const separator = index === parsedLength && index > 0 ? " " : "";
