@@ -117,6 +117,25 @@ def test_table_row_stays_whole_at_a_page_break(cluster, input_directory, before,
     assert count_phrase(cluster, f"{before} {after}") == 1
 
 
+@pytest.mark.parametrize(
+    "last_line",
+    ["EXHIBIT C TO THIS AGREEMENT.", "SECTION 4.2 HEREOF.", "SCHEDULE 1.", "ARTICLE 5. The fees are fixed."],
+)
+def test_double_spaced_uppercase_clause_stays_whole_before_a_reference(cluster, input_directory, last_line):
+    lines = [
+        "9.1 THE SUPPLIER DISCLAIMS ALL WARRANTIES, WHETHER EXPRESS",
+        "OR IMPLIED, INCLUDING THOSE OF MERCHANTABILITY AND OF FITNESS",
+        "FOR A PARTICULAR PURPOSE, AND ITS TOTAL LIABILITY FOR ALL CLAIMS",
+        "OF THE CUSTOMER SHALL NOT EXCEED THE AMOUNTS SET FORTH ON",
+        last_line,
+    ]
+    page = make_page([*lines, "9.2 NO WARRANTY IS GIVEN."], line_height=27.6)
+    write_pdf(input_directory / "supply.pdf", [page])
+    convert_and_load(cluster, input_directory)
+    assert count_phrase(cluster, " ".join(lines)) == 1
+    assert len(cluster.client.list_passages()) == 2
+
+
 @pytest.mark.parametrize("reference", ["SECTION", "SECTIONS 7.1 AND"])
 def test_uppercase_clause_stays_whole_at_a_reference(cluster, input_directory, reference):
     lines = [

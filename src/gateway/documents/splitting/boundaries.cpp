@@ -131,7 +131,7 @@ class BoundaryFinder {
   bool may_continue_uppercase_text(const BodyLine& line) const {
     return rules_ == SplitRules::kCurrent && previous_.is_heading && previous_.ending == Ending::kOpen &&
            (!line.layout->starts_paragraph || line.follows_page_break) &&
-           is_uppercase(previous_.layout->text) && is_uppercase(line.layout->text);
+           is_uppercase(previous_.layout->text) && is_first_sentence_uppercase(line.layout->text);
   }
 
   void identify_line(BodyLine& line, bool ends_paragraph) {

@@ -55,8 +55,11 @@ bool is_evident_continuation(std::string_view before, std::string_view after) {
 bool may_continue_sentence(std::string_view before, std::string_view after) {
   if (const auto marker = parse_clause_marker(after);
       marker && !marker->is_doubtful && !marker->is_reference) {
-    return before.ends_with(',') || (classify_ending(before) == Ending::kOpen &&
-                                     (ends_with_lowercase_word(before) || ends_with_reference_word(before)));
+    // In uppercase text, letter case does not distinguish a heading from an unfinished sentence.
+    const bool is_uppercase_sentence = is_uppercase(before) && is_first_sentence_uppercase(after);
+    return before.ends_with(',') ||
+           (classify_ending(before) == Ending::kOpen &&
+            (is_uppercase_sentence || ends_with_lowercase_word(before) || ends_with_reference_word(before)));
   }
   return classify_ending(before) != Ending::kSentence || starts_with_lowercase(after);
 }

@@ -91,6 +91,10 @@ bool is_uppercase(std::string_view text) {
   return has_uppercase;
 }
 
+bool is_first_sentence_uppercase(std::string_view text) {
+  return is_uppercase(text.substr(0, text.find(". ")));
+}
+
 size_t measure_punctuation(std::string_view text, size_t offset) {
   if (absl::ascii_isascii(text[offset]) || is_continuation_byte(text[offset])) {
     return text[offset] == '.' || text[offset] == ',' || text[offset] == ';' || text[offset] == '!' ||

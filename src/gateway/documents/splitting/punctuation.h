@@ -16,6 +16,9 @@ bool ends_with_lowercase_word(std::string_view text);
 // True if text has an uppercase letter, and no lowercase one.
 bool is_uppercase(std::string_view text);
 
+// True for "ARTICLE 5. The fees are fixed."
+bool is_first_sentence_uppercase(std::string_view text);
+
 // Returns the length of the mark at offset that can end a sentence or a part of one, or else 0.
 size_t measure_punctuation(std::string_view text, size_t offset);
 
