@@ -219,7 +219,8 @@ def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
      ("20250301", {"lt": 20240601120000}), (202503, {"lt": 20240601}),
      ("2020.03", {"gt": 2020, "lt": 2024.06}), ("2024.03", {"gte": 2020.06, "lte": 2024}), ("3.2025", {"lt": 6.2024}),
      ("2025", {"lt": "062024"}), ("032025", {"lt": "062024"}), ("03.2025", {"lt": "06.2000"}),
-     ("Mar-19", {"lt": "06.2024"})],
+     ("Mar-19", {"lt": "06.2024"}), ("03.2019", {"gte": "01.2024", "lte": "12.2050"}), ("03.2025", {"lt": "12.2000"}),
+     ("03.2019", {"gte": "01.2024", "lte": 12.9999}), (102025, {"lt": 112024}), (102025, {"lt": 202406})],
     ids=str,
 )  # fmt: skip
 def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
@@ -323,7 +324,8 @@ def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound is also an ordinary amount")
 @pytest.mark.parametrize(
-    ("bound", "later"), [(2024.6, "2024.11"), (10.2020, "03.2025"), (150624, "130325"), (200006, "2025")]
+    ("bound", "later"),
+    [(2024.6, "2024.11"), (10.2020, "03.2025"), (150624, "130325"), (200006, "2025"), (201806, "190315")],
 )
 def test_a_bound_like_an_amount_matches_no_later_date(cluster, bound, later):
     cluster.client.load_passages(make_passages("month", [later]))

@@ -103,11 +103,10 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
   recent_year_bound_count_ += is_recent_year ? 1 : 0;
   has_evident_year_bound_ |= is_recent_year && !is_round_year(bound.year.value_or(0));
   // As a number, 2020.03 is above its own year.
-  const std::optional<int64_t> year_factor = is_recent_year ? 0 : bound.year_factor;
-  comparable_dates_ =
-      comparable_dates_ && year_factor
-          ? std::optional(intersect_intervals(*comparable_dates_, find_recent_numbers(*year_factor)))
-          : std::nullopt;
+  if (const std::optional<int64_t> year_factor = is_recent_year ? 0 : bound.year_factor) {
+    comparable_dates_ = intersect_intervals(comparable_dates_, find_recent_numbers(*year_factor));
+  }
+  has_numeric_date_bound_ |= bound.year_factor.has_value();
   return {};
 }
 
@@ -181,7 +180,7 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
       undecided.push_back(find_all_attributes(AttributeType::kNumberLikeDate));
     }
   }
-  if (intervals_.contains(AttributeType::kTime) || comparable_dates_) {
+  if (intervals_.contains(AttributeType::kTime) || has_numeric_date_bound_) {
     undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
   }
   undecided.push_back(find_all_attributes(AttributeType::kTextLikeDate));
@@ -210,14 +209,14 @@ void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes
 }
 
 std::vector<AttributeInterval> Range::list_incomparable_dates(const AttributeInterval& numbers) const {
-  if (!comparable_dates_) {
+  if (!has_numeric_date_bound_) {
     return {};
   }
   std::vector<AttributeInterval> attributes =
       subtract_interval({intersect_intervals(numbers, find_recent_numbers(1)),
                          intersect_intervals(numbers, find_compact_date_numbers())},
-                        *comparable_dates_);
-  append_numbers_like_dates(attributes, subtract_interval({numbers}, *comparable_dates_));
+                        comparable_dates_);
+  append_numbers_like_dates(attributes, subtract_interval({numbers}, comparable_dates_));
   return attributes;
 }
 

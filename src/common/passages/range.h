@@ -46,8 +46,9 @@ class Range {
   std::map<AttributeType, AttributeInterval> intervals_{
       {AttributeType::kNumber, find_all_attributes(AttributeType::kNumber)},
       {AttributeType::kTime, find_all_attributes(AttributeType::kTime)}};
-  // If every bound spells a date: the numbers that compare with all of them as their dates do.
-  std::optional<AttributeInterval> comparable_dates_ = find_all_attributes(AttributeType::kNumber);
+  // The numbers that compare as their dates do with each bound that spells a date.
+  AttributeInterval comparable_dates_ = find_all_attributes(AttributeType::kNumber);
+  bool has_numeric_date_bound_ = false;  // A bound is a number that spells a month, day or time.
   bool has_year_bound_ = false;
   bool has_upper_year_bound_ = false;
   bool has_other_bound_ =

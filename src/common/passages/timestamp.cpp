@@ -337,6 +337,10 @@ bool is_recent_year(std::string_view digits) {
   return year >= kFirstRecentYear && year <= kLastRecentYear;
 }
 
+bool is_evident_year(std::string_view digits) {
+  return is_recent_year(digits) && !is_round_year(std::stoi(std::string(digits)));
+}
+
 bool is_day_or_month(std::string_view two_digits) {
   return two_digits >= "01" && two_digits <= "31";
 }
@@ -423,7 +427,9 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   const bool is_short_date =
       fraction.empty() ? integer.size() == 6 && (has_century || is_day_or_month(integer.substr(2, 2)))
                        : integer.size() == 2 && fraction.size() == 2 && integer <= "12";
-  if ((integer.size() == 8 && has_century) || (is_short_date && !is_json_number)) {
+  const bool is_month_and_year = integer.size() == 6 && fraction.empty() && is_month(integer.substr(0, 2)) &&
+                                 is_evident_year(integer.substr(2));
+  if ((integer.size() == 8 && has_century) || is_month_and_year || (is_short_date && !is_json_number)) {
     return DateResemblance::kWeak;
   }
   const size_t leading_zero_count = std::min(integer.find_first_not_of('0'), integer.size());
@@ -443,10 +449,10 @@ std::optional<int64_t> find_year_factor(std::string_view text) {
     }
     return starts_with_year_and_month(integer) ? std::llround(std::pow(10, integer.size() - 4)) : 0;
   }
-  // 200001, 2000.01 and 1.2050 are amounts, but no amount starts with a zero and another digit.
+  // 200001, 2000.01 and 1.2050 are amounts, unlike 062000 and 12.2050.
+  const bool allows_round_year = integer.starts_with('0') || integer.size() == 2;
   const auto spells_month = [&](std::string_view year, std::string_view month) {
-    return is_recent_year(year) && is_month(month) &&
-           (integer.starts_with('0') || !is_round_year(std::stoi(std::string(year))));
+    return is_month(month) && (allows_round_year ? is_recent_year(year) : is_evident_year(year));
   };
   if (has_point ? spells_month(integer, fraction) : spells_month(integer.substr(0, 4), integer.substr(4))) {
     return has_point ? 1 : 100;
