@@ -2,13 +2,14 @@
 
 import contextlib
 import errno
+import os
 import shutil
 import signal
 import threading
 import time
 
 import pytest
-from support.database_files import get_current_manifest, get_database
+from support.database_files import get_current_manifest, get_database, list_synced_logs
 from support.disk_faults import DiskFaults
 from support.proxy import TcpProxy
 from support.recovery import (
@@ -163,6 +164,27 @@ def test_copy_in_two_passes_needs_no_operator_after_a_shutdown(start_cluster, mo
     copy_disks(cluster, tmp_path, NODES)
     expected_ids |= write_passages(cluster, "new")
     cluster.kill_processes("controller-0", *NODES, signal_number=signal.SIGTERM)
+    copy_stopped_disks(cluster, tmp_path, NODES)
+    restore_disks(cluster, tmp_path, NODES)
+    cluster.start_processes("controller-0", *NODES)
+    assert_passage_ids(cluster, expected_ids)
+
+
+@pytest.mark.parametrize("kind", ["log", "manifest"])
+def test_copy_in_two_passes_may_hold_an_incomplete_obsolete_file(start_cluster, tmp_path, kind):
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    cluster.wait_until_verified()
+    copy_disks(cluster, tmp_path, NODES)
+    cluster.kill_processes(*NODES, signal_number=signal.SIGTERM)
+    cluster.start_processes(*NODES)  # Replaces the logs and the manifest.
+    expected_ids |= write_passages(cluster, "new")
+    cluster.wait_until_verified()
+    cluster.kill_processes("controller-0", *NODES, signal_number=signal.SIGTERM)
+    for name in NODES:
+        database = tmp_path / name / "database"
+        for path in list_synced_logs(database) if kind == "log" else [get_current_manifest(database)]:
+            os.truncate(path, path.stat().st_size // 2)
     copy_stopped_disks(cluster, tmp_path, NODES)
     restore_disks(cluster, tmp_path, NODES)
     cluster.start_processes("controller-0", *NODES)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/files/file.h"
 #include "storage/tables/rocksdb_options.h"
 #include "storage/tables/synced_prefix.h"
 #include "storage/tables/table_id.h"
@@ -50,6 +51,32 @@ rocksdb::Status open_families(OpenedDatabase& opened, OpenFunction open) {
   return status;
 }
 
+rocksdb::Status open_read_only(const fs::path& directory, OpenedDatabase& opened) {
+  const rocksdb::DBOptions options = make_read_only_options();
+  return open_families(opened, [&](auto descriptors, auto... outputs) {
+    size_t family_count = 0;
+    const rocksdb::Status status = count_families(directory, options, family_count);
+    descriptors.resize(std::min(family_count, kTableCount));
+    return status.ok() ? rocksdb::DB::OpenForReadOnly(options, directory, descriptors, outputs...) : status;
+  });
+}
+
+// Verifies the manifests and write-ahead logs that RocksDB may read. A copy in two passes can also hold
+// incomplete obsolete ones. Changes nothing.
+rocksdb::Status verify_live_files(const fs::path& directory) {
+  MinFileNumbers min_numbers{.manifest = parse_file_number(read_file(directory / "CURRENT").value_or(""))};
+  rocksdb::Status status = verify_synced_prefixes(directory, min_numbers);
+  // Only an intact manifest can tell which logs have been flushed to tables.
+  if (OpenedDatabase opened;
+      !status.ok() &&
+      verify_synced_prefixes(directory, {.manifest = min_numbers.manifest, .log = UINT64_MAX}).ok() &&
+      open_read_only(directory, opened).ok() &&
+      opened.database->GetIntProperty(rocksdb::DB::Properties::kMinLogNumberToKeep, &min_numbers.log)) {
+    status = verify_synced_prefixes(directory, min_numbers);
+  }
+  return status;
+}
+
 }  // namespace
 
 rocksdb::Status open_database_directory(const fs::path& directory, rocksdb::DBOptions options,
@@ -60,7 +87,7 @@ rocksdb::Status open_database_directory(const fs::path& directory, rocksdb::DBOp
   }
   options.create_if_missing = !has_data_files(directory);
   options.create_missing_column_families = true;
-  rocksdb::Status status = verify_synced_prefixes(directory);
+  rocksdb::Status status = verify_live_files(directory);
   if (size_t family_count = 0; status.ok() && !options.create_if_missing) {
     status = count_families(directory, options, family_count);
   }
@@ -87,14 +114,7 @@ std::set<fs::path> list_live_tables(rocksdb::DB& database) {
 
 void remove_orphan_tables(const fs::path& directory) {
   OpenedDatabase opened;
-  const rocksdb::DBOptions options = make_read_only_options();
-  const auto open_read_only = [&](auto descriptors, auto... outputs) {
-    size_t family_count = 0;
-    const rocksdb::Status status = count_families(directory, options, family_count);
-    descriptors.resize(std::min(family_count, kTableCount));
-    return status.ok() ? rocksdb::DB::OpenForReadOnly(options, directory, descriptors, outputs...) : status;
-  };
-  if (!verify_synced_prefixes(directory).ok() || !open_families(opened, open_read_only).ok()) {
+  if (!verify_live_files(directory).ok() || !open_read_only(directory, opened).ok()) {
     return;
   }
   const std::set<fs::path> live_names = list_live_tables(*opened.database);

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <boost/endian/buffers.hpp>
+#include <charconv>
 #include <cstring>
 #include <fstream>
 #include <optional>
@@ -22,6 +23,7 @@ using rocksdb::IOStatus;
 
 constexpr std::string_view kMarkerDirectory = "synced";
 constexpr std::string_view kMarkerExtension = ".prefix";
+constexpr std::string_view kManifestPrefix = "MANIFEST-";
 
 struct Marker {
   boost::endian::big_uint64_buf_t size_bytes;
@@ -48,7 +50,7 @@ int64_t read_marked_birth_time_ns(const fs::path& marker_path) {
 }
 
 bool needs_marker(const fs::path& path) {
-  return path.extension() == ".log" || path.filename().string().starts_with("MANIFEST-");
+  return path.extension() == ".log" || path.filename().string().starts_with(kManifestPrefix);
 }
 
 fs::path get_marker_path(const fs::path& path) {
@@ -196,15 +198,23 @@ bool has_copied_logs(const fs::path& directory) {
   return false;
 }
 
-rocksdb::Status verify_synced_prefixes(const fs::path& directory) {
+uint64_t parse_file_number(std::string_view name) {
+  name.remove_prefix(name.starts_with(kManifestPrefix) ? kManifestPrefix.size() : 0);
+  uint64_t number = 0;
+  return std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc() ? number : 0;
+}
+
+rocksdb::Status verify_synced_prefixes(const fs::path& directory, MinFileNumbers min_numbers) {
   std::error_code ignored;
   for (fs::directory_iterator entry(directory / kMarkerDirectory, ignored); entry != end(entry);
        entry.increment(ignored)) {
     const std::optional<Marker> expected = read_marker(entry->path());
-    if (!expected) {
+    const std::string name = entry->path().stem();
+    const uint64_t min_number = name.starts_with(kManifestPrefix) ? min_numbers.manifest : min_numbers.log;
+    if (!expected || parse_file_number(name) < min_number) {
       continue;
     }
-    const fs::path path = directory / entry->path().stem();
+    const fs::path path = directory / name;
     const Marker actual = compute_marker(path, expected->size_bytes.value());
     if (actual.checksum.value() != expected->checksum.value()) {
       return rocksdb::Status::Corruption(

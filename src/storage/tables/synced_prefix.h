@@ -16,8 +16,17 @@ namespace driftless {
 // Returns the default file system, with markers for the write-ahead logs and manifests that it creates.
 std::shared_ptr<rocksdb::FileSystem> create_marking_file_system();
 
+// Returns the number in the name of a write-ahead log or manifest, or zero if it has none.
+uint64_t parse_file_number(std::string_view name);
+
+// Files with lower numbers are not verified.
+struct MinFileNumbers {
+  uint64_t manifest = 0;
+  uint64_t log = 0;
+};
+
 // Fails with Corruption if a file in directory lacks the prefix that its marker describes. Changes nothing.
-rocksdb::Status verify_synced_prefixes(const std::filesystem::path& directory);
+rocksdb::Status verify_synced_prefixes(const std::filesystem::path& directory, MinFileNumbers min_numbers);
 
 // Whether a write-ahead log or a manifest has another birth time than when its marker was created.
 bool has_copied_logs(const std::filesystem::path& directory);
