@@ -21,8 +21,12 @@ void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_load
           .and_then([&] { return log->load_state(); })
           .and_then([&](StoredReplicaState state) {
             return inspect_predecessor(environment_.options.data_directory, database, shard_)
-                .map([&](proto::Predecessor predecessor) {
+                .and_then([&](proto::Predecessor predecessor) {
                   state.predecessor = std::move(predecessor);
+                  return database.read_owner(shard_);
+                })
+                .map([&](const std::optional<proto::ReplicaOwner>& owner) {
+                  state.inherited_predecessor = owner ? owner->predecessor() : proto::Predecessor();
                   return std::move(state);
                 });
           });
@@ -122,7 +126,7 @@ void ReplicaDriver::write_log(LogSlice slice) {
   // From this write on, the log no longer depends on what the directory held at the start.
   const bool is_new_owner =
       epoch == Epoch{replica_->get_configuration().epoch()} && !std::exchange(is_owner_recorded_, true);
-  const Incarnation new_owner = is_new_owner ? replica_->get_report().incarnation() : 0;
+  const auto new_owner = is_new_owner ? std::optional(replica_->get_report()) : std::nullopt;
   environment_.storage->log_writer.submit(
       [&environment = environment_, shard = shard_, is_new_epoch, new_owner, log = log_,
        slice = std::move(slice)] {
@@ -131,7 +135,7 @@ void ReplicaDriver::write_log(LogSlice slice) {
           environment.on_failure(status.error());
         }
         return status.and_then([&] { return log->write_entries(slice); }).and_then([&] {
-          return new_owner == 0 ? Status() : record_owner(*environment.storage->database, shard, new_owner);
+          return new_owner ? record_owner(*environment.storage->database, shard, *new_owner) : Status();
         });
       },
       [this, self = shared_from_this()] { finish_storage_action([this] { replica_->on_log_written(); }); });

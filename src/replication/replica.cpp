@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "replication/configuration.h"
+#include "replication/predecessor.h"
 #include "replication/primary.h"
 #include "replication/read_quorum.h"
 #include "replication/replica_log.h"
@@ -24,6 +25,7 @@ class Replica::State {
         incarnation_(incarnation),
         options_(options),
         predecessor_(stored_state.predecessor),
+        inherited_predecessor_(stored_state.inherited_predecessor),
         log_(stored_state, options),
         quorum_(stored_state.applied_position, options),
         applied_position_(stored_state.applied_position),
@@ -223,7 +225,8 @@ class Replica::State {
     if (!quorum_.is_member()) {
       report.set_last_epoch(to_underlying(log_.get_last_point().epoch));
       report.set_last_position(to_underlying(log_.get_last_position()));
-      *report.mutable_predecessor() = predecessor_;
+      *report.mutable_predecessor() =
+          select_predecessor(predecessor_, inherited_predecessor_, configuration_.activated(), node_);
     }
     if (primary_) {
       primary_->fill_report(report);
@@ -422,6 +425,7 @@ class Replica::State {
   const Incarnation incarnation_;
   const ReplicaOptions options_;
   const proto::Predecessor predecessor_;
+  const proto::Predecessor inherited_predecessor_;
 
   proto::ShardConfiguration configuration_;
   bool is_unassigned_ = false;  // Whether configuration_ exists and does not name this node.

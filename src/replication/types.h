@@ -62,6 +62,7 @@ struct StoredReplicaState {
   // acknowledged entry from one that never committed.
   LogPosition published_position{};
   proto::Predecessor predecessor;
+  proto::Predecessor inherited_predecessor;  // The one that predecessor has reported.
 };
 
 // The peers that a fence asks first. Any majority confirms it.

@@ -172,9 +172,16 @@ def test_copy_in_two_passes_needs_no_operator_after_a_shutdown(start_cluster, mo
 
 @pytest.mark.parametrize("kind", ["log", "manifest"])
 def test_copy_in_two_passes_may_hold_an_incomplete_obsolete_file(start_cluster, tmp_path, kind):
+    def pause_if_logs_are_synced():
+        cluster.resume_processes(*NODES)
+        cluster.client.put_passage("old0", "old clause 0")
+        cluster.pause_processes(*NODES)
+        return all(list_synced_logs(get_database(cluster, name)) for name in NODES)
+
     cluster = start_cluster(shards=1, controllers=1)
     expected_ids = write_passages(cluster, "old")
     cluster.wait_until_verified()
+    wait_until(pause_if_logs_are_synced, "every node has a synced log")
     copy_disks(cluster, tmp_path, NODES)
     cluster.kill_processes(*NODES, signal_number=signal.SIGTERM)
     cluster.start_processes(*NODES)  # Replaces the logs and the manifest.
@@ -183,8 +190,9 @@ def test_copy_in_two_passes_may_hold_an_incomplete_obsolete_file(start_cluster, 
     cluster.kill_processes("controller-0", *NODES, signal_number=signal.SIGTERM)
     for name in NODES:
         database = tmp_path / name / "database"
-        for path in list_synced_logs(database) if kind == "log" else [get_current_manifest(database)]:
-            os.truncate(path, path.stat().st_size // 2)
+        path = max(list_synced_logs(database)) if kind == "log" else get_current_manifest(database)
+        assert not (get_database(cluster, name) / path.name).exists()
+        os.truncate(path, path.stat().st_size // 2)
     copy_stopped_disks(cluster, tmp_path, NODES)
     restore_disks(cluster, tmp_path, NODES)
     cluster.start_processes("controller-0", *NODES)
@@ -214,6 +222,36 @@ def test_move_needs_no_operator_after_a_crash_a_restart_and_a_shutdown(
     copy_stopped_disks(cluster, tmp_path, NODES)
     restore_disks(cluster, tmp_path, NODES)
     cluster.start_processes(*NODES, *([] if is_disk_full else ["controller-0"]))
+    assert_passage_ids(cluster, expected_ids)
+
+
+@pytest.mark.parametrize("first_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_move_needs_no_operator_after_a_shutdown_during_an_activation(
+    start_cluster, monkeypatch, tmp_path, first_signal
+):
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    with contextlib.ExitStack() as stack:
+        node_faults = [stack.enter_context(DiskFaults(cluster, name)) for name in NODES[:2]]
+        expected_ids = write_passages(cluster, "old")
+        cluster.wait_until_verified()
+        cluster.kill_processes("controller-0")
+        cluster.kill_processes(*NODES, signal_number=first_signal)
+        cluster.start_processes("controller-0")
+        # No epoch is issued before both rules are set, because only one node runs at a time.
+        for name, faults in zip(NODES[:2], node_faults, strict=True):
+            faults.start_process()
+            wait_for_node_logs(cluster, [name], "opened with")
+            cluster.pause_processes(name)
+            faults.set_rule("write", ".log")
+        cluster.resume_processes(*NODES[:2])
+        for faults in node_faults:
+            faults.wait_for_match()  # The first entry of the new epoch.
+        cluster.kill_processes("controller-0")
+    cluster.kill_processes(*NODES[:2], signal_number=signal.SIGTERM)
+    copy_stopped_disks(cluster, tmp_path, NODES)
+    restore_disks(cluster, tmp_path, NODES)
+    cluster.start_processes("controller-0", *NODES)
     assert_passage_ids(cluster, expected_ids)
 
 

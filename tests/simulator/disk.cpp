@@ -46,7 +46,8 @@ StoredReplicaState DiskImage::describe_state() const {
   StoredReplicaState state{.trimmed = trimmed,
                            .applied_position = applied.point.position,
                            .published_position = published_position,
-                           .predecessor = owner};
+                           .predecessor = owner,
+                           .inherited_predecessor = inherited_predecessor};
   for (const auto& entry : entries) {
     state.entries.push_back({Epoch{entry->epoch()}, entry->payload().size()});
   }

@@ -41,6 +41,7 @@ struct DiskImage {
   LogPosition published_position{};
   // What the next incarnation finds out about the last one that logged its current epoch.
   proto::Predecessor owner;
+  proto::Predecessor inherited_predecessor;
   bool has_damaged_store = false;
 
   LogPosition get_last_position() const { return trimmed.position + entries.size(); }

@@ -88,6 +88,20 @@ class LostDisk : public Scenario {
     get_node(node).start_process();
   }
 
+  // Starts "a" and "b" on copies after a shutdown. Once both have logged a new epoch, which is not activated,
+  // starts them on copies with second_state. "c" stays down.
+  void move_during_activation(proto::Predecessor::State second_state) {
+    get_node("c").cut_power();
+    const Epoch epoch{get_configuration().activated().epoch()};
+    start_on_file_copy("a", proto::Predecessor::STATE_SHUT_DOWN);
+    start_on_file_copy("b", proto::Predecessor::STATE_SHUT_DOWN);
+    const auto has_new_owner = [&](const std::string& node) { return !get_image(node).owner.is_copy(); };
+    ASSERT_TRUE(cluster->run_until([&] { return has_new_owner("a") && has_new_owner("b"); }, seconds(30)));
+    ASSERT_EQ(Epoch{get_configuration().activated().epoch()}, epoch);
+    start_on_file_copy("a", second_state);
+    start_on_file_copy("b", second_state);
+  }
+
   size_t unrecorded_write_count = 1;
   // Of the disks in roll_back_majority.
   bool are_files_copied = false;
@@ -135,6 +149,17 @@ TEST_F(LostDisk, copies_of_a_majority_that_has_shut_down_need_no_operator) {
   start_on_file_copy("b", proto::Predecessor::STATE_SHUT_DOWN);
   wait_for_serving_nodes({"a", "b"});
   expect_recovery_with({"initial"});
+}
+
+TEST_F(LostDisk, shutdown_during_an_activation_needs_no_operator) {
+  move_during_activation(proto::Predecessor::STATE_SHUT_DOWN);
+  wait_for_serving_nodes({"a", "b"});
+  expect_recovery_with({"initial"});
+}
+
+TEST_F(LostDisk, owner_without_a_shutdown_passes_on_no_observation) {
+  move_during_activation(proto::Predecessor::STATE_UNKNOWN);
+  expect_no_service();
 }
 
 TEST_F(LostDisk, declaration_does_not_restart_a_log_that_lacks_recorded_commits) {

@@ -372,11 +372,14 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
     const bool is_owner =
         actions.log_write->entries.back()->epoch() == process_->replica->get_configuration().epoch();
     const Disk::Change change = [slice = *actions.log_write, is_truncated = actions.is_log_truncated,
-                                 is_owner, incarnation = process_->incarnation](DiskImage& image) {
+                                 is_owner, incarnation = process_->incarnation,
+                                 predecessor =
+                                     process_->replica->get_report().predecessor()](DiskImage& image) {
       image.write_log(slice, is_truncated);
       if (is_owner) {
         image.owner.Clear();
         image.owner.set_incarnation(incarnation);
+        image.inherited_predecessor = predecessor;
       }
     };
     schedule_replica_task(draw_disk_delay() / 4, [this, change] {

@@ -99,9 +99,10 @@ void supersede_crashed_process(const fs::path& data_directory, const fs::path& r
 
 }  // namespace
 
-Status record_owner(Database& database, ShardId shard, Incarnation incarnation) {
+Status record_owner(Database& database, ShardId shard, const proto::ReplicaReport& report) {
   proto::ReplicaOwner owner = describe_process(database);
-  owner.set_incarnation(incarnation);
+  owner.set_incarnation(report.incarnation());
+  *owner.mutable_predecessor() = report.predecessor();
   return database.write_owner(shard, owner);
 }
 

@@ -7,8 +7,8 @@
 
 namespace driftless {
 
-// Call it after the incarnation has logged an entry of its current epoch, before the log is synced.
-[[nodiscard]] Status record_owner(Database& database, ShardId shard, Incarnation incarnation);
+// Call it after the report's incarnation has logged an entry of its current epoch, before the log is synced.
+[[nodiscard]] Status record_owner(Database& database, ShardId shard, const proto::ReplicaReport& report);
 
 // Creates the files that record_shutdown changes, and deletes those of processes that own no replica.
 [[nodiscard]] Status prepare_shutdown_record(const std::filesystem::path& data_directory,

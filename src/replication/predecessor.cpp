@@ -1,0 +1,18 @@
+#include "replication/predecessor.h"
+
+#include "replication/configuration.h"
+
+namespace driftless {
+
+proto::Predecessor select_predecessor(const proto::Predecessor& owner, proto::Predecessor inherited,
+                                      const proto::ActivatedEpoch& activated, std::string_view node) {
+  if (owner.state() != proto::Predecessor::STATE_SHUT_DOWN || inherited.incarnation() == 0 ||
+      !is_in_sync(activated.members(), node, inherited.incarnation())) {
+    return owner;
+  }
+  // A restart in the owner's directory is no copy. The owner's epoch has stored ShardMember.is_replaced.
+  inherited.set_is_copy(inherited.is_copy() && owner.is_copy());
+  return inherited;
+}
+
+}  // namespace driftless
