@@ -9,7 +9,8 @@ If the filter deletes the whole document, omitting that is right, as it is after
 
 **Fix.** Under the documents' lock, a delete by filter lists the stored passages of each document whose passage 0 it is about to delete. If all are
 targets, that mutation has `deletes_document`, and the shard does not count it. The continuation of an interrupted delete never sets the field,
-because it may leave some targets. Entries without the field keep their outcome.
+because it may leave some targets. Entries without the field keep their outcome. This caused
+[45.3](bug-45-03-backup-omits-a-partly-deleted-document.md), whose fix sets the field later.
 
 **Cost.** One new field in a log entry, and one more read of every shard for each group of documents that a filter deletes.
 

@@ -125,6 +125,19 @@ def test_document_that_moves_between_the_listings_of_two_shards_is_saved(
     assert len(moves) == move_count
 
 
+@pytest.mark.parametrize("delete_filter", [{"document": "lease"}, {"client": "acme"}])
+def test_delete_of_a_whole_document_removes_its_first_passage_last(start_cluster, delete_filter):
+    """A backup may omit the document from then on, even if the delete is interrupted."""
+    cluster = start_cluster(shards=2)
+    write_documents(cluster, make_document("lease", make_clauses(8000), client="acme"))
+    with ThreadPoolExecutor() as executor:
+        body = {"filter": delete_filter, "confirm": True}
+        delete = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/delete", body)
+        wait_until(lambda: not cluster.client.get_passage("lease#0"), "passage 0 is deleted", interval_s=0)
+        assert cluster.client.count_passages() == 0
+        delete.result().expect_json()
+
+
 def test_deletes_of_passages_that_no_amendment_has_written_need_no_further_listing(start_cluster, tmp_path):
     source = start_cluster(shards=1)
     write_documents(source, make_document("lease", make_clauses(2)))

@@ -30,7 +30,9 @@ def test_change_that_an_amendment_overtakes_is_not_acknowledged(start_cluster, p
     body = {"filter": {"client": "vandelay"}, "confirm": True, **fields}
     with ThreadPoolExecutor() as executor:
         change = executor.submit(cluster.get_client(1).send_request, "POST", path, body)
-        wait_until(lambda: change.done() or not has_client_field(cluster), "it has begun", interval_s=0)
+        wait_until(
+            lambda: change.done() or not has_client_field(cluster, "lease#1"), "it has begun", interval_s=0
+        )
         # A drifted shard takes the first step's writes, but delays the second listing until it is repaired.
         cluster.client.inject_fault(kind="weights", magnitude=0.02, shard=0, stored_fraction=0.01)
         wait_until(

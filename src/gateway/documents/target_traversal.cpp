@@ -1,5 +1,6 @@
 #include "gateway/documents/target_traversal.h"
 
+#include <map>
 #include <set>
 
 #include "common/passages/document_id.h"
@@ -43,6 +44,43 @@ void add_target(const Topology& topology, const proto::StoredPassage& passage, P
   proto::SelectedPassage& target = targets[to_underlying(topology.find_shard(passage.id()))].emplace_back();
   target.set_id(passage.id());
   target.set_version(passage.version());
+}
+
+struct DeleteRound {
+  PassagesByShard other_passages;  // At most one batch for each shard, without any passage ID#0.
+  PassagesByShard first_passages;  // The passages ID#0 of the documents that have no target in a later round.
+  std::vector<std::string> document_ids;  // Of first_passages, sorted.
+};
+
+// Every target is a passage of a document.
+std::vector<DeleteRound> plan_delete_rounds(const PassagesByShard& targets) {
+  const DeleteRound empty_round{PassagesByShard(targets.size()), PassagesByShard(targets.size())};
+  std::vector<DeleteRound> rounds{empty_round};
+  std::map<std::string_view, size_t> last_round_indexes;
+  std::map<std::string_view, std::pair<size_t, const proto::SelectedPassage*>> first_passages;
+  for (size_t shard_index = 0; shard_index < targets.size(); ++shard_index) {
+    size_t passage_count = 0;
+    for (const proto::SelectedPassage& passage : targets[shard_index]) {
+      const PassageLocation location = parse_passage_id(passage.id()).value();
+      if (location.index == 0) {
+        first_passages[location.document_id] = {shard_index, &passage};
+        continue;
+      }
+      const size_t round_index = passage_count++ / kTargetsPerBatch;
+      if (round_index == rounds.size()) {
+        rounds.push_back(empty_round);
+      }
+      rounds[round_index].other_passages[shard_index].push_back(passage);
+      size_t& last_round_index = last_round_indexes[location.document_id];
+      last_round_index = std::max(last_round_index, round_index);
+    }
+  }
+  for (const auto& [document_id, target] : first_passages) {
+    DeleteRound& round = rounds[last_round_indexes[document_id]];
+    round.first_passages[target.first].push_back(*target.second);
+    round.document_ids.emplace_back(document_id);
+  }
+  return rounds;
 }
 
 class TargetTraversal {
@@ -291,7 +329,6 @@ class TargetTraversal {
     return passages;
   }
 
-  // Small batches are sent together, so that a small change takes one round of writes.
   Task<Status> visit_passages(const PassagesByShard& passages, const TargetFilter& filter, DocumentLock* lock,
                               std::span<const std::string> absent_ids = {}) {
     if (unfinished_ != nullptr) {
@@ -299,6 +336,56 @@ class TargetTraversal {
         co_return status;
       }
     }
+    Task<Status> visit = unfinished_ != nullptr && !change_->get_replaced_fields()
+                             ? visit_delete_rounds(passages, filter, lock)
+                             : visit_shard_batches(passages, filter, lock);
+    co_return co_await std::move(visit);
+  }
+
+  // A backup may omit a document whose passage 0 is deleted with deletes_document, so the deletes of its
+  // other passages must be committed before.
+  Task<Status> visit_delete_rounds(const PassagesByShard& passages, const TargetFilter& filter,
+                                   DocumentLock* lock) {
+    for (const DeleteRound& round : plan_delete_rounds(passages)) {
+      Status status = co_await visit_shard_batches(round.other_passages, filter, lock);
+      if (status && !round.document_ids.empty()) {
+        status = co_await visit_first_passages(round, filter, lock);
+      }
+      if (!status) {
+        co_return status;
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> visit_first_passages(const DeleteRound& round, const TargetFilter& filter,
+                                    DocumentLock* lock) {
+    const std::vector<std::string>& document_ids = round.document_ids;
+    std::set<std::string> whole_document_passage_ids;
+    for (const std::string& id : document_ids) {
+      whole_document_passage_ids.insert(format_passage_id({id, 0}));
+    }
+    const DocumentPageVisitor remove_partial_documents = [&](const proto::DocumentResponse& page) {
+      for (const proto::DocumentPassage& passage : page.passages()) {
+        if (passage.passage_index() != 0) {
+          whole_document_passage_ids.erase(format_passage_id({document_ids[passage.document_index()], 0}));
+        }
+      }
+      return make_ready_task(Status());
+    };
+    const ShardVisitor read_shard = [&](ShardId shard) {
+      return visit_document_passages(context_, shard, document_ids, remove_partial_documents);
+    };
+    if (const Status status = co_await visit_shards(context_, kMaxConcurrentReadCount, read_shard); !status) {
+      co_return status;
+    }
+    co_return co_await visit_shard_batches(round.first_passages, filter, lock, &whole_document_passage_ids);
+  }
+
+  // Small batches are sent together, so that a small change takes one round of writes.
+  Task<Status> visit_shard_batches(const PassagesByShard& passages, const TargetFilter& filter,
+                                   DocumentLock* lock,
+                                   const std::set<std::string>* whole_document_passage_ids = nullptr) {
     size_t batch_size = 1;
     for (const std::vector<proto::SelectedPassage>& shard_passages : passages) {
       batch_size = std::clamp(shard_passages.size(), batch_size, kTargetsPerBatch);
@@ -306,8 +393,7 @@ class TargetTraversal {
     const size_t full_batch_count = std::max<size_t>(2, shard_count_ / kShardsPerConcurrentBatch);
     const ShardVisitor visit_shard = [&](ShardId shard) {
       return visit_batches(
-          {shard, passages[to_underlying(shard)], filter.text, lock,
-           unfinished_ == nullptr ? nullptr : &unfinished_->get_whole_document_passage_ids()});
+          {shard, passages[to_underlying(shard)], filter.text, lock, whole_document_passage_ids});
     };
     co_return co_await visit_shards(context_, full_batch_count * kTargetsPerBatch / batch_size, visit_shard);
   }

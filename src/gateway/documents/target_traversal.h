@@ -20,7 +20,7 @@ struct TargetBatch {
   const std::string& condition_filter;
   // Writes must carry its fencing token, and reads must be recorded in it. Null if no lock is held.
   DocumentLock* lock = nullptr;
-  // See UnfinishedTargets. Null unless the passages belong to locked documents.
+  // In a delete, the passages ID#0 whose documents have no other passage left. May be null.
   const std::set<std::string>* whole_document_passage_ids = nullptr;
 };
 

@@ -1,8 +1,6 @@
 #include "gateway/documents/unfinished_targets.h"
 
 #include "common/passages/document_id.h"
-#include "gateway/selection/document_selection.h"
-#include "gateway/selection/shard_selection.h"
 
 namespace driftless {
 namespace {
@@ -22,35 +20,6 @@ std::map<std::string, DocumentTargets> group_by_document(
     }
   }
   return targets_by_id;
-}
-
-// Adds ID#0 to passage_ids for each document whose targets include that passage and every other stored one.
-Task<Status> add_whole_documents(const GatewayContext& context,
-                                 const std::map<std::string, DocumentTargets>& targets_by_id,
-                                 std::set<std::string>& passage_ids) {
-  std::vector<std::string> ids;
-  for (const auto& [id, targets] : targets_by_id) {
-    if (targets.contains(0)) {
-      ids.push_back(id);
-      passage_ids.insert(format_passage_id({id, 0}));
-    }
-  }
-  if (ids.empty()) {
-    co_return Status();
-  }
-  const DocumentPageVisitor remove_partial_documents = [&](const proto::DocumentResponse& page) {
-    for (const proto::DocumentPassage& passage : page.passages()) {
-      const std::string& id = ids[passage.document_index()];
-      if (!targets_by_id.at(id).contains(passage.passage_index())) {
-        passage_ids.erase(format_passage_id({id, 0}));
-      }
-    }
-    return make_ready_task(Status());
-  };
-  const ShardVisitor read_shard = [&](ShardId shard) {
-    return visit_document_passages(context, shard, ids, remove_partial_documents);
-  };
-  co_return co_await visit_shards(context, kMaxConcurrentReadCount, read_shard);
 }
 
 bool has_unfinished_change(const proto::UnfinishedDocument& document) {
@@ -73,14 +42,6 @@ Task<Status> UnfinishedTargets::record_targets(
     std::span<const std::vector<proto::SelectedPassage>> targets_by_shard,
     std::span<const std::string> absent_ids) {
   std::map<std::string, DocumentTargets> targets_by_id = group_by_document(targets_by_shard);
-  // A continued delete may leave some of its targets.
-  if (is_delete() && !change_.is_continued()) {
-    if (const Status status =
-            co_await add_whole_documents(context_, targets_by_id, whole_document_passage_ids_);
-        !status) {
-      co_return status;
-    }
-  }
   for (size_t index = 0; is_delete() && index < absent_ids.size(); ++index) {
     targets_by_id.try_emplace(absent_ids[index]);
   }

@@ -23,8 +23,6 @@ class UnfinishedTargets {
   // absent_ids too, although those documents have no passage.
   Task<Status> record_targets(std::span<const std::vector<proto::SelectedPassage>> targets_by_shard,
                               std::span<const std::string> absent_ids);
-  // The passage ID#0 of each document whose stored passages are all recorded targets of a delete.
-  const std::set<std::string>& get_whole_document_passage_ids() const { return whole_document_passage_ids_; }
   // Call it last. Removes the marks of this change, and all marks of a document without passages.
   Task<Status> finish_documents();
 
@@ -39,7 +37,6 @@ class UnfinishedTargets {
   DocumentLock& lock_;
   LockShardState state_;  // Its rows lack the marks of this change.
   std::vector<std::string> changed_ids_;
-  std::set<std::string> whole_document_passage_ids_;
   std::set<std::string> emptied_ids_;  // Of the rows whose documents have no passage.
 };
 
