@@ -575,6 +575,37 @@ def test_restore_into_an_emptied_cluster_supersedes_a_failed_amendment(start_clu
     check_document(target, document_id, make_clauses(2))
 
 
+@pytest.mark.parametrize("restored_id", ["lease", "other"])
+def test_write_that_spans_a_restore_stores_no_passage_after_it(start_cluster, tmp_path, restored_id):
+    source, target = start_cluster(shards=1), start_cluster(shards=2)
+    write_documents(source, make_document(restored_id, make_clauses(2), client="acme"))
+    source.run_command("backup", tmp_path)
+    request = Request(target, "/v1/documents", make_document("lease", NEW_CLAUSES, note=NOTE))
+
+    def has_unfinished_document():
+        return target.client.send_request("GET", "/v1/export/state").expect_json()["unfinished_id_digests"]
+
+    def try_restore():
+        # The gateway may have sent some puts before its pause.
+        target.client.load_passages(
+            [{"id": f"lease#{index}", "delete": True} for index in range(len(NEW_CLAUSES))]
+        )
+        return target.run_command("restore", tmp_path, "--merge", check=False).returncode == 0
+
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(request.send)
+        wait_until(lambda: has_unfinished_document() or write.done(), "the write has begun", interval_s=0)
+        target.pause_processes("gateway-1")
+        try:
+            wait_until(try_restore, "the restore succeeds")
+        finally:
+            target.resume_processes("gateway-1")
+        write.result()
+    assert target.client.count_passages() == 2
+    check_document(target, restored_id, make_clauses(2), client="acme")
+    read_document(target, restored_id).expect_json()
+
+
 def test_restored_mixture_is_not_read_as_the_document(start_cluster, tmp_path):
     source, target = start_cluster(shards=2), start_cluster(shards=3)
     document_id, _ = interrupt_amendment(source, {})

@@ -9,6 +9,8 @@ import pytest
 from support.binary import BINARY
 from support.client import Client, encode_json_lines
 from support.http_proxy import run_http_proxy
+from support.proxy import TcpProxy
+from support.recovery import set_argument
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("unfinished_restore")
@@ -120,6 +122,42 @@ def test_interrupted_attempt_can_neither_write_nor_finish(start_cluster):
     client.send_request("POST", "/v1/restore/finish?attempt=2").expect_json()
     assert client.get_passage("clause")["text"] == "attempt 2"
     assert not write_passage(2)
+
+
+def test_attempt_that_only_the_lock_shard_has_replaced_finishes_no_shard(start_cluster):
+    cluster = start_cluster(shards=2, replicas=1, nodes=2, etcd_members=1, insecure=True)
+    client, attempt_id = cluster.client, 0x0123456789ABCDEF
+    state = client.get_cluster_state()
+    lock_node, other_node = (shard["replicas"][0]["node"] for shard in state["shards"])
+    assert lock_node != other_node
+
+    def drop_begin(data):
+        # A serialized RestoreState with this attempt_id.
+        if b"\x21" + attempt_id.to_bytes(8, "little") in data:
+            raise ConnectionAbortedError
+
+    def has_begun_on_lock_shard():
+        lines = encode_json_lines([{"id": f"clause-{index}", "text": "rent"} for index in range(20)])
+        headers = {"Driftless-Restore-Attempt": str(attempt_id)}
+        return client.send_request("POST", "/v1/bulk", lines, headers).expect_json()["acknowledged"]
+
+    address = next(node["address"] for node in state["nodes"] if node["name"] == other_node)
+    with TcpProxy(address) as proxy, ThreadPoolExecutor() as executor:
+        proxy.on_request = drop_begin
+        cluster.kill_processes(other_node)
+        set_argument(cluster, other_node, "--advertise", proxy.address)
+        cluster.start_processes(other_node)
+        cluster.wait_until_verified()
+        cluster.wait_for_full_answers()
+        client.send_request("POST", "/v1/restore/begin?backup=7&attempt=1").expect_json()
+        executor.submit(
+            cluster.get_client(1).send_request, "POST", f"/v1/restore/begin?backup=7&attempt={attempt_id}"
+        )
+        wait_until(has_begun_on_lock_shard, "the second attempt has begun on the lock shard")
+        cluster.kill_processes("gateway-1")
+        client.send_request("POST", "/v1/restore/finish?attempt=1").expect_error(412)
+        response = client.send_request("POST", "/v1/restore/begin?backup=7&attempt=3&resume=1")
+        assert response.expect_json() == {"finished": False}
 
 
 def test_temporary_key_of_a_killed_restore_is_no_last_admin_key_and_is_revoked(backups, start_cluster):

@@ -48,16 +48,6 @@ Result<proto::WriteBatch> parse_unfinished_documents(std::string_view body) {
   return batch;
 }
 
-Task<Status> store_unfinished_documents(const GatewayContext& context, const ApiRequest& request,
-                                        uint64_t attempt_id) {
-  Result<proto::WriteBatch> batch = parse_unfinished_documents(request.http.body);
-  if (!batch) {
-    co_return tl::unexpected(batch.error());
-  }
-  batch->mutable_lock_change()->mutable_state_update()->set_restore_attempt_id(attempt_id);
-  co_return co_await commit_barrier(context, kLockShard, request, std::move(*batch));
-}
-
 Task<Result<std::string>> serve_restore_begin(const GatewayContext& context, const ApiRequest& request) {
   const Result<RestoreAttempt> attempt = parse_restore_attempt(request.query_string);
   if (!attempt) {
@@ -75,10 +65,11 @@ Task<Result<std::string>> serve_restore_finish(const GatewayContext& context, co
   if (!attempt_id) {
     co_return tl::unexpected(attempt_id.error());
   }
-  Status status = co_await store_unfinished_documents(context, request, *attempt_id);
-  if (status) {
-    status = co_await finish_restore(context, request, *attempt_id);
+  Result<proto::WriteBatch> batch = parse_unfinished_documents(request.http.body);
+  if (!batch) {
+    co_return tl::unexpected(batch.error());
   }
+  const Status status = co_await finish_restore(context, request, *attempt_id, std::move(*batch));
   co_return status.map([] { return std::string(R"({"finished":true})"); });
 }
 

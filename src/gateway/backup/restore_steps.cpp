@@ -1,7 +1,9 @@
 #include "gateway/backup/restore_steps.h"
 
 #include "gateway/backup/shard_states.h"
+#include "gateway/documents/document_lock.h"
 #include "gateway/selection/shard_selection.h"
+#include "replication/document_locks.h"
 #include "replication/restore_state.h"
 
 namespace driftless {
@@ -53,6 +55,18 @@ uint64_t select_restore_id(const ShardStates& shards, const RestoreAttempt& atte
   return restore_id;
 }
 
+// Locks all documents. A change that has read the cluster before the restore therefore ends, or has its
+// fencing token revoked, while the shards still reject its mutations.
+Task<Status> replace_unfinished_documents(const GatewayContext& context, const ApiRequest& request,
+                                          uint64_t attempt_id, proto::WriteBatch row_batch) {
+  row_batch.mutable_lock_change()->mutable_state_update()->set_restore_attempt_id(attempt_id);
+  const std::function<Task<Status>()> store_rows = [&] {
+    return commit_barrier(context, kLockShard, request, std::move(row_batch));
+  };
+  DocumentLock lock(context, /*document_ids=*/{});
+  co_return co_await lock.run_locked(request, store_rows);
+}
+
 }  // namespace
 
 Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
@@ -91,10 +105,28 @@ Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest
   co_return status.map([] { return false; });
 }
 
-Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id) {
+Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id,
+                            proto::WriteBatch row_batch) {
+  const Result<ShardStates> shards = co_await read_shard_states(context);
+  if (!shards) {
+    co_return tl::unexpected(shards.error());
+  }
+  Status status;
+  // The lock shard checks this again. Checking first takes no lock in a cluster in use.
+  if (get_active_attempt_id((*shards)[to_underlying(kLockShard)].state()) == attempt_id) {
+    status = co_await replace_unfinished_documents(context, request, attempt_id, std::move(row_batch));
+  }
   proto::RestoreState restore;
   restore.set_attempt_id(attempt_id);
-  co_return co_await commit_stage(context, request, restore, proto::RestoreState::FINISHED);
+  // The lock shard finishes first, because it refuses that if it has ignored row_batch.
+  if (status) {
+    proto::WriteBatch batch = make_restore_batch(restore, proto::RestoreState::FINISHED);
+    status = co_await commit_barrier(context, kLockShard, request, std::move(batch));
+  }
+  if (status) {
+    status = co_await commit_stage(context, request, restore, proto::RestoreState::FINISHED);
+  }
+  co_return status;
 }
 
 }  // namespace driftless

@@ -17,7 +17,7 @@ inline constexpr size_t kMaxLockedDocumentCount = 500;
 // Used on one loop. The context must have a topology.
 class DocumentLock {
  public:
-  // document_ids is not empty. outer_lock is null, or is held for the lifetime of this lock.
+  // An empty document_ids locks all documents. outer_lock is null, or is held for the lifetime of this lock.
   DocumentLock(const GatewayContext& context, std::span<const std::string> document_ids,
                const DocumentLock* outer_lock = nullptr);
 
