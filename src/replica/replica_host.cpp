@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "common/metrics.h"
+#include "replica/io/link_targets.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
 
@@ -95,7 +96,14 @@ void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> cha
 }
 
 void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_over) {
-  environment_.maintenance_pool.submit([this, should_quarantine, are_packs_handed_over,
+  // Only its assignment shows whether the log of a shard that has moved away is forked.
+  std::set<ShardId> unassigned_shards;
+  for (const auto& [shard, point] : damaged_log_points_) {
+    if (!environment_.view->assignments.contains(shard)) {
+      unassigned_shards.insert(shard);
+    }
+  }
+  environment_.maintenance_pool.submit([this, should_quarantine, are_packs_handed_over, unassigned_shards,
                                         shard_count = get_shard_count(),
                                         cluster_id = environment_.view->settings.cluster_id()] {
     // While it is set, corruption concerns one shard, and does not take the node out of service.
@@ -119,6 +127,10 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
     }
     if (database && should_quarantine) {
       copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
+      // The copy opens the quarantined database, which would delete the markers among its packs.
+      if (const Status status = mark_link_targets(get_quarantine_path(data_directory)); !status) {
+        spdlog::warn("cannot mark the link targets of the damaged database: {}", status.error().message);
+      }
     }
     auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
     if (const Status status = stored_shards.and_then([&](const std::vector<ShardId>& shards) {
@@ -132,8 +144,11 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
     auto damaged_shards =
         is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
     auto closed_logs = read_closed_logs(data_directory, **database, damaged_shards);
+    auto log_points =
+        read_published_points(**database, std::vector(damaged_shards.begin(), damaged_shards.end()));
     *is_checking_shards = false;
     std::set<ShardId> quarantined_shards = list_pending_handovers(data_directory, shard_count);
+    quarantined_shards.insert(unassigned_shards.begin(), unassigned_shards.end());
     const bool has_suspect_tables = is_damage_kept || has_suspect_marker(data_directory);
     {
       const MutexLock lock(published_mutex_);
@@ -142,7 +157,9 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
       has_suspect_tables_ = has_suspect_tables;
     }
     environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
-                            damaged_shards = std::move(damaged_shards)]() mutable {
+                            damaged_shards = std::move(damaged_shards),
+                            log_points = std::move(log_points)]() mutable {
+      damaged_log_points_.merge(log_points);
       damaged_shards_ = std::move(damaged_shards);
       environment_.storage =
           std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/replica_host.h"
+#include "replication/configuration.h"
 
 namespace driftless {
 namespace {
@@ -24,24 +25,75 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
     const MutexLock lock(published_mutex_);
     quarantined_shards_ = shards;
   }
-  hand_over_packs(get_quarantine_path(environment_.options.data_directory), shards,
-                  [this, deadline](const Status& status) {
-                    if (status) {
-                      quarantine_database();
-                    } else {
-                      postpone_quarantine(deadline,
-                                          "an earlier database.corrupt may have the last copy of a text: " +
-                                              status.error().message);
-                    }
-                  });
+  hand_over_packs(
+      get_quarantine_path(environment_.options.data_directory), shards,
+      [this, deadline, shards](const Status& handover) {
+        const Status status = handover.and_then([&] {
+          return retain_dropped_writes(get_quarantine_path(environment_.options.data_directory), shards);
+        });
+        if (status) {
+          quarantine_database();
+        } else {
+          postpone_quarantine(deadline, "an earlier database.corrupt may have the last copy of a text: " +
+                                            status.error().message);
+        }
+      });
 }
 
 // A handover now keeps the snapshots from copying damage. Its failure must not delay the move, because a peer
 // may need this node's replica before it can serve the handover.
 void ReplicaHost::quarantine_database() {
   const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
-  hand_over_packs(directory, list_shards_with_packs(directory, get_shard_count()),
-                  [this](const Status& status) { open_storage(true, status.has_value()); });
+  hand_over_packs(
+      directory, list_shards_with_packs(directory, get_shard_count()), [this](const Status& status) {
+        environment_.maintenance_pool.submit([this, are_packs_handed_over = status.has_value(),
+                                              cluster_id = environment_.view->settings.cluster_id()] {
+          environment_.loop.post([this, are_packs_handed_over,
+                                  points = read_published_points(environment_.options, cluster_id)] {
+            damaged_log_points_ = points;
+            replace_database(are_packs_handed_over);
+          });
+        });
+      });
+}
+
+void ReplicaHost::replace_database(bool are_packs_handed_over) {
+  if (is_stopped_) {
+    return;
+  }
+  std::set<ShardId> shards;
+  for (const auto& [shard, assignment] : environment_.view->assignments) {
+    shards.insert(shard);
+  }
+  if (const Status status =
+          retain_dropped_writes(get_database_path(environment_.options.data_directory), shards);
+      !status) {
+    environment_.on_failure(status.error());
+    return;
+  }
+  open_storage(true, are_packs_handed_over);
+}
+
+bool ReplicaHost::may_hold_dropped_writes(ShardId shard) const {
+  const auto assignment = environment_.view->assignments.find(shard);
+  const auto point = damaged_log_points_.find(shard);
+  return assignment != environment_.view->assignments.end() &&
+         may_be_forked(assignment->second.configuration(), environment_.options.name,
+                       point == damaged_log_points_.end() ? std::nullopt : std::optional(point->second));
+}
+
+Status ReplicaHost::retain_dropped_writes(const std::filesystem::path& database_directory,
+                                          const std::set<ShardId>& shards) const {
+  const auto shard =
+      std::ranges::find_if(shards, std::bind_front(&ReplicaHost::may_hold_dropped_writes, this));
+  if (shard == shards.end()) {
+    return {};
+  }
+  spdlog::error(
+      "shard {}: the damaged database may hold acknowledged writes that no other node has, so it is never "
+      "deleted",
+      to_underlying(*shard));
+  return set_fork_marker(database_directory);
 }
 
 void ReplicaHost::postpone_quarantine(TimePoint deadline, std::string_view reason) {
@@ -94,10 +146,15 @@ void ReplicaHost::hand_over_quarantined_packs(ShardId first_shard) {
     }
     environment_.loop.post([this, shard] { hand_over_quarantined_packs(ShardId{to_underlying(shard) + 1}); });
   };
-  hand_over_packs(get_quarantine_path(environment_.options.data_directory), {*next},
-                  [this, finish_attempt](const Status& status) {
-                    environment_.maintenance_pool.submit(std::bind_front(finish_attempt, status.has_value()));
-                  });
+  hand_over_packs(
+      get_quarantine_path(environment_.options.data_directory), {*next},
+      [this, finish_attempt, shard = *next](const Status& status) {
+        const bool has_succeeded =
+            status &&
+            (!damaged_log_points_.contains(shard) || environment_.view->assignments.contains(shard)) &&
+            retain_dropped_writes(get_quarantine_path(environment_.options.data_directory), {shard});
+        environment_.maintenance_pool.submit(std::bind_front(finish_attempt, has_succeeded));
+      });
 }
 
 void ReplicaHost::handle_rebuild_grant() {
@@ -120,7 +177,7 @@ void ReplicaHost::discard_damaged_replica(ShardId shard) {
   const auto assignment = environment_.view->assignments.find(shard);
   if (assignment == environment_.view->assignments.end() ||
       !is_replica_redundant(assignment->second, environment_.options.name) ||
-      !discarding_shards_.insert(shard).second) {
+      may_hold_dropped_writes(shard) || !discarding_shards_.insert(shard).second) {
     return;
   }
   hand_over_packs(

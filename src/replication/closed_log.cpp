@@ -7,13 +7,16 @@
 
 namespace driftless {
 
+LogPoint compute_published_point(const StoredReplicaState& state) {
+  return ReplicaLog(state, {}).get_point(std::max(state.applied_position, state.published_position));
+}
+
 std::optional<ClosedLog> summarize_closed_log(const StoredReplicaState& state) {
   if (state.predecessor.is_copy()) {
     return std::nullopt;
   }
-  const ReplicaLog log(state, {});
-  return ClosedLog{.end = log.get_last_point(),
-                   .published = log.get_point(std::max(state.applied_position, state.published_position))};
+  return ClosedLog{.end = ReplicaLog(state, {}).get_last_point(),
+                   .published = compute_published_point(state)};
 }
 
 proto::ClosedLog encode_closed_log(const ClosedLog& log) {

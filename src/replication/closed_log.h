@@ -19,6 +19,8 @@ struct ClosedLog {
   bool operator==(const ClosedLog&) const = default;
 };
 
+LogPoint compute_published_point(const StoredReplicaState& state);
+
 // Returns nothing for a copied database, whose owner may have acknowledged later writes.
 std::optional<ClosedLog> summarize_closed_log(const StoredReplicaState& state);
 

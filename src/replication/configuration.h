@@ -1,6 +1,7 @@
 // Queries on a shard configuration.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,6 +38,10 @@ bool is_dropped_by(LogPoint point, const proto::EpochStart& start);
 
 // Whether a replica that has applied the log up to `applied` holds entries that a recovery dropped.
 bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied);
+
+// The same for a damaged replica on node. published is unset if its log is unreadable.
+bool may_be_forked(const proto::ShardConfiguration& configuration, std::string_view node,
+                   std::optional<LogPoint> published);
 
 // Whether the incarnation serves reads.
 bool is_serving_member(const proto::ShardConfiguration& configuration, std::string_view node,

@@ -183,6 +183,18 @@ TEST_F(LostDisk, forked_log_is_kept_and_halts_the_shard_until_it_is_declared_los
   expect_recovery_with({"y", "z"});
 }
 
+TEST_F(LostDisk, unreadable_log_may_be_forked_from_its_declaration_until_its_node_is_in_sync) {
+  fork_history();
+  cluster->declare_lost("c");
+  wait_for_serving_nodes({"a", "b"});
+  ASSERT_TRUE(write_to_primary("z"));
+  EXPECT_TRUE(may_be_forked(get_configuration(), "c", std::nullopt));
+  EXPECT_FALSE(may_be_forked(get_configuration(), "b", std::nullopt));
+  cluster->replace_disk("c", {});
+  expect_recovery_with({"y", "z"});
+  EXPECT_FALSE(may_be_forked(get_configuration(), "c", std::nullopt));
+}
+
 TEST_F(LostDisk, forked_log_becomes_the_history_when_the_others_are_declared_lost) {
   fork_history();
   lose_for_good("a");

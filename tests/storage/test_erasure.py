@@ -10,6 +10,7 @@ import pytest
 from support.corpus import generate_passages
 from support.database_files import get_database
 from support.disk_faults import DiskFaults
+from support.erasure import is_erasure_blocked
 from support.waiting import wait_until
 
 
@@ -174,13 +175,16 @@ def test_erasure_waits_for_disk_space(start_cluster):
     assert "taking all replicas out" not in cluster.read_log("node-0")
 
 
-def quarantine_linked_database(cluster, target):
-    """Moves the database of node-1 to target, links it back and damages it. Returns the quarantined link."""
+def quarantine_linked_database(cluster, target, subdirectory="."):
+    """Moves a directory of node-1's database to target, links it back and damages the database.
+
+    Returns the path of the quarantined database.
+    """
     cluster.kill_processes("node-1")
     database = get_database(cluster, "node-1")
-    shutil.move(database, target)
-    database.symlink_to(target)
-    (target / "CURRENT").unlink()
+    shutil.move(database / subdirectory, target)
+    (database / subdirectory).symlink_to(target)
+    (database / "CURRENT").unlink()
     cluster.start_processes("node-1")
     wait_until(database.with_suffix(".corrupt").exists, "the database is quarantined")
     cluster.wait_until_verified()
@@ -218,3 +222,60 @@ def test_erasure_deletes_no_other_directory_behind_the_link_of_a_damaged_databas
     link.unlink()
     cluster.run_command("erase", "--wait")
     assert unrelated_directory.exists()
+
+
+def start_cluster_with_packs(start_cluster):
+    cluster = start_cluster(shards=1)
+    cluster.client.load_passages(generate_passages(9000, seed=5))
+    wait_until(
+        lambda: all(any(get_database(cluster, name).rglob("*.pack")) for name in cluster.list_names("node")),
+        "every node has a pack",
+    )
+    return cluster
+
+
+def test_erases_the_linked_texts_of_a_damaged_database(start_cluster, tmp_path):
+    cluster = start_cluster_with_packs(start_cluster)
+    quarantine_linked_database(cluster, tmp_path / "target", "texts")
+    cluster.run_command("erase", "--wait")
+    assert list((tmp_path / "target").iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_reason"), [("node-1", "the running database uses"), ("node-2", "is a link to")]
+)
+def test_erasure_deletes_no_live_texts_in_a_marked_link_target(
+    start_cluster, tmp_path, name, expected_reason
+):
+    cluster = start_cluster_with_packs(start_cluster)
+    quarantine_linked_database(cluster, tmp_path / "target")
+    cluster.kill_processes(name)
+    texts, reused_directory = get_database(cluster, name) / "texts", tmp_path / "target/texts"
+    shutil.copytree(texts, tmp_path / "texts")
+    shutil.rmtree(texts)
+    for path in list(reused_directory.rglob("*.pack")):
+        path.unlink()
+    shutil.copytree(tmp_path / "texts", reused_directory, dirs_exist_ok=True)
+    texts.symlink_to(reused_directory)
+    cluster.start_processes(name)
+    cluster.wait_until_verified()
+    assert is_erasure_blocked(cluster, expected_reason)
+    assert any(reused_directory.rglob("*.pack"))
+
+
+def test_link_target_with_another_file_does_not_prevent_a_second_rebuild(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1)
+    put_secret_passage(cluster)
+    target = tmp_path / "target"
+    link = quarantine_linked_database(cluster, target)
+    (target / ".snapshot").mkdir()
+    cluster.kill_processes("node-1")
+    (get_database(cluster, "node-1") / "CURRENT").unlink()
+    cluster.start_processes("node-1")
+    wait_until(lambda: not link.is_symlink(), "the second database is quarantined")
+    cluster.wait_until_verified()
+    assert is_erasure_blocked(cluster, "is a link to")
+    (target / ".snapshot").rmdir()
+    cluster.run_command("erase", "--wait")
+    assert list(target.iterdir()) == []
+    assert list(link.parent.glob("database.corrupt*")) == []

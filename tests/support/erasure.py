@@ -13,3 +13,16 @@ def assert_erasure_awaits(cluster, name):
         return [wait["node"] for wait in erasure["waiting_for"]]
 
     wait_until(lambda: list_awaited_names() == [name], f"only {name} is awaited")
+
+
+def is_erasure_blocked(cluster, *expected_reasons):
+    """Start an erasure, and wait until it is done or waits for one of expected_reasons."""
+    path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
+    erasure = {}
+
+    def has_outcome():
+        erasure.update(cluster.client.send_request("GET", path).expect_json())
+        return erasure["done"] or any(reason in str(erasure["waiting_for"]) for reason in expected_reasons)
+
+    wait_until(has_outcome, f"the erasure is done or waits for one of {expected_reasons}")
+    return not erasure["done"]

@@ -7,6 +7,7 @@
 
 #include "common/files/file.h"
 #include "common/random_id.h"
+#include "replica/io/link_targets.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
 
@@ -20,7 +21,7 @@ constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 // Empty files in a database's directory.
 constexpr std::string_view kSuspectMarker = "suspect";
 constexpr std::string_view kHandoverMarker = "handed-over";
-constexpr std::string_view kLinkTargetMarker = "quarantined";
+constexpr std::string_view kForkMarker = "forked";
 
 bool has_marker(const std::filesystem::path& path) {
   std::error_code ignored;
@@ -46,48 +47,26 @@ void update_marker(const std::filesystem::path& path, bool is_set) {
   }
 }
 
-bool is_database_entry(const std::filesystem::path& path) {
-  static const std::regex pattern(
-      R"(\d+\.(sst|log|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|LOG(\.old\.\d+)?|CURRENT|IDENTITY|LOCK|)"
-      "texts|vectors|synced|processes|birth|suspect|handed-over");
-  return std::regex_match(path.filename().string(), pattern);
-}
-
-// The target may be a mount point, so it stays. Its marker shows that the operator has not reused it.
-Status empty_link_target(const std::filesystem::path& data_directory) {
-  namespace fs = std::filesystem;
-  const fs::path link = get_quarantine_path(data_directory);
-  try {
-    if (!is_symlink(link) || !exists(link)) {
-      return {};
-    }
-    const fs::path target = canonical(link);
-    const fs::path database = weakly_canonical(absolute(get_database_path(data_directory)));
-    std::vector<fs::path> paths(fs::directory_iterator(target), fs::directory_iterator{});
-    std::erase(paths, target / "lost+found");
-    if (paths.empty() || target == database) {
-      return {};
-    }
-    const bool contains_database = std::ranges::mismatch(target, database).in1 == target.end();
-    if (std::erase(paths, target / kLinkTargetMarker) == 0 || contains_database ||
-        !std::ranges::all_of(paths, is_database_entry)) {
-      return make_error(ErrorCode::kConflict,
-                        "{} is a link to {}, which may hold other files: delete the damaged database there, "
-                        "and then the link",
-                        link.string(), target.string());
-    }
-    for (const fs::path& path : paths) {
-      remove_all(path);
-    }
-    return sync_directory(target).and_then([&] { return remove_directory(target / kLinkTargetMarker); });
-  } catch (const fs::filesystem_error& error) {
-    return make_error(ErrorCode::kIoError, "cannot delete the target of {}: {}", link.string(), error.what());
+Status remove_corrupt_database(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (exists(directory / kForkMarker, error)) {
+    return make_error(ErrorCode::kConflict,
+                      "{} may hold acknowledged writes that no other node has: delete it to give them up",
+                      directory.string());
   }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot read {}: {}", directory.string(), error.message());
+  }
+  DRIFTLESS_RETURN_IF_ERROR(empty_link_targets(directory, get_database_path(directory.parent_path())));
+  return remove_directory(directory);
 }
 
-Status remove_corrupt_database(const std::filesystem::path& data_directory) {
-  DRIFTLESS_RETURN_IF_ERROR(empty_link_target(data_directory));
-  return remove_directory(get_quarantine_path(data_directory));
+Status move_directory(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  std::error_code error;
+  if (rename(source, destination, error); error) {
+    return make_error(ErrorCode::kIoError, "cannot move {}: {}", source.string(), error.message());
+  }
+  return {};
 }
 
 // check_progress runs before each chunk, and its error ends the copy.
@@ -122,9 +101,17 @@ Status copy_published_entries(ShardLog& source, ShardLog& destination) {
 
 Status quarantine_directory(const std::filesystem::path& data_directory,
                             const std::filesystem::path& directory) {
-  spdlog::error("moving the corrupt database to {}, and rebuilding its replicas",
-                get_quarantine_path(data_directory).string());
-  DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(data_directory));
+  const std::filesystem::path quarantine_path = get_quarantine_path(data_directory);
+  spdlog::error("moving the corrupt database to {}, and rebuilding its replicas", quarantine_path.string());
+  if (const Status status = remove_corrupt_database(quarantine_path);
+      !status && status.error().code == ErrorCode::kConflict) {
+    const std::string retained_path =
+        fmt::format("{}-{:016x}", quarantine_path.string(), generate_random_id());
+    spdlog::warn("keeping the earlier damaged database as {}: {}", retained_path, status.error().message);
+    DRIFTLESS_RETURN_IF_ERROR(move_directory(quarantine_path, retained_path));
+  } else {
+    DRIFTLESS_RETURN_IF_ERROR(status);
+  }
   // The operator may have moved a quarantined database back.
   if (has_marker(directory / kHandoverMarker)) {
     DRIFTLESS_RETURN_IF_ERROR(remove_directory(directory / kHandoverMarker));
@@ -133,13 +120,8 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
   if (is_symlink(directory, error)) {
     spdlog::warn("{} is a symbolic link, but the new database is a directory at that path",
                  directory.string());
-    update_marker(directory / kLinkTargetMarker, true);
   }
-  std::filesystem::rename(directory, get_quarantine_path(data_directory), error);
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot move {}: {}", directory.string(), error.message());
-  }
-  return {};
+  return move_directory(directory, quarantine_path);
 }
 
 }  // namespace
@@ -196,6 +178,30 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
     }
   }
   return logs;
+}
+
+std::map<ShardId, LogPoint> read_published_points(const Database& database, std::span<const ShardId> shards) {
+  std::map<ShardId, LogPoint> points;
+  for (const ShardId shard : shards) {
+    if (const Result<StoredReplicaState> state = database.open_log(shard)->load_state()) {
+      points[shard] = compute_published_point(*state);
+    }
+  }
+  return points;
+}
+
+std::map<ShardId, LogPoint> read_published_points(const ReplicaHostOptions& options,
+                                                  const std::string& cluster_id) {
+  const auto database =
+      Database::open(get_database_path(options.data_directory), {.may_skip_damaged_tables = true});
+  if (!database || !(*database)->claim_identity(cluster_id, options.name)) {
+    return {};
+  }
+  return read_published_points(**database, (*database)->list_shards().value_or(std::vector<ShardId>()));
+}
+
+Status set_fork_marker(const std::filesystem::path& database_directory) {
+  return write_file_atomically(database_directory / kForkMarker, "");
 }
 
 std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
@@ -256,6 +262,10 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
   const std::filesystem::path directory = get_database_path(options.data_directory);
   if (should_quarantine) {
     DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(options.data_directory, directory));
+  }
+  // An unreadable directory is damage, which the database has to find itself.
+  if (const Status status = remove_link_target_markers(directory); !status) {
+    spdlog::warn("cannot remove the markers of link targets: {}", status.error().message);
   }
   Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(database);
@@ -330,7 +340,18 @@ void quarantine_shard(const std::filesystem::path& data_directory, const ShardSt
 }
 
 Status remove_quarantined_database(const std::filesystem::path& data_directory) {
-  DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(data_directory));
+  static const std::regex pattern(R"(database\.corrupt-[0-9a-f]{16})");
+  DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(get_quarantine_path(data_directory)));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(data_directory, error); entry != end(entry);
+       entry.increment(error)) {
+    if (std::regex_match(entry->path().filename().string(), pattern)) {
+      DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(entry->path()));
+    }
+  }
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot list {}: {}", data_directory.string(), error.message());
+  }
   return remove_directory(get_differing_root(data_directory));
 }
 

@@ -29,6 +29,15 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
                                               const Database& database, const std::set<ShardId>& shards);
 
+// Omits a shard whose log is unreadable.
+std::map<ShardId, LogPoint> read_published_points(const Database& database, std::span<const ShardId> shards);
+// The same for all shards of the damaged <data directory>/database, which must be closed.
+std::map<ShardId, LogPoint> read_published_points(const ReplicaHostOptions& options,
+                                                  const std::string& cluster_id);
+
+// Marks a damaged database that may hold writes which a recovery dropped. Only the operator deletes it.
+[[nodiscard]] Status set_fork_marker(const std::filesystem::path& database_directory);
+
 std::filesystem::path get_database_path(const std::filesystem::path& data_directory);
 std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory);
 
@@ -66,7 +75,7 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
 void quarantine_shard(const std::filesystem::path& data_directory, const ShardStore& store,
                       const std::atomic<bool>& is_stopped);
 
-// Deletes database.corrupt and database.differing. If the former is a symbolic link, it empties the target.
+// Deletes database.differing, database.corrupt and its retained predecessors, also behind symbolic links.
 [[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
 
 struct NodeStorage {

@@ -1,0 +1,19 @@
+// Deletes the parts of a quarantined database that are behind symbolic links. The operator may reuse their
+// directories, so each gets a marker at the quarantine, which any node removes before it uses the directory.
+#pragma once
+
+#include <filesystem>
+
+#include "common/result.h"
+
+namespace driftless {
+
+[[nodiscard]] Status mark_link_targets(const std::filesystem::path& quarantine_directory);
+[[nodiscard]] Status remove_link_target_markers(const std::filesystem::path& database_directory);
+
+// The targets may be mount points, so they stay. Skips those that database_directory uses. Deletes nothing
+// and fails with kConflict if a target may hold other files.
+[[nodiscard]] Status empty_link_targets(const std::filesystem::path& quarantine_directory,
+                                        const std::filesystem::path& database_directory);
+
+}  // namespace driftless
