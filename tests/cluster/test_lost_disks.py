@@ -245,8 +245,9 @@ def test_move_needs_no_operator_after_a_shutdown_during_an_activation(
             cluster.pause_processes(name)
             faults.set_rule("write", ".log")
         cluster.resume_processes(*NODES[:2])
+        wait_for_node_logs(cluster, ["controller-0"], "primary=")
         for faults in node_faults:
-            faults.wait_for_match()  # The first entry of the new epoch.
+            faults.wait_for_match()
         cluster.kill_processes("controller-0")
     cluster.kill_processes(*NODES[:2], signal_number=signal.SIGTERM)
     copy_stopped_disks(cluster, tmp_path, NODES)
