@@ -16,3 +16,5 @@ the same, and `20240601` removed the JSON number `202503`.
 
 **Test.** Eleven cases of `test_a_numeric_bound_deletes_no_date_of_another_year`, and `test_a_numeric_bound_compares_amounts_and_dates_of_its_own_format`, in
 `tests/api/test_dates.py`.
+
+Bugs 42.1 to 42.5, 45.4 and [46.1](bug-46-01-amount-ranges-refused.md) changed this rule. The last reopened stored years under a bound such as `202406`.

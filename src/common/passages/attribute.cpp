@@ -234,6 +234,7 @@ Bound parse_bound(const json::value& scalar, ValueRules rules) {
   if (operand.number) {
     bound.attributes[AttributeType::kNumber] = make_prefix_interval(make_number_prefix(*operand.number));
     bound.year_factor = find_year_factor(operand.folded);
+    bound.has_leading_zero = operand.folded.starts_with('0');
   }
   bound.year = operand.read_year();
   if (bound.year) {

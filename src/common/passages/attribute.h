@@ -102,6 +102,7 @@ struct Bound {
   std::map<AttributeType, AttributeInterval> attributes;
   std::optional<int> year;             // Set for four digits, which are both.
   std::optional<int64_t> year_factor;  // See find_year_factor().
+  bool has_leading_zero = false;
 };
 
 // Returns the double that is next above or below the one nearest to scalar, which must spell a number.

@@ -107,6 +107,7 @@ Status Range::apply_bound(std::string_view field, std::string_view name, const b
     comparable_dates_ = intersect_intervals(comparable_dates_, find_recent_numbers(*year_factor));
   }
   has_numeric_date_bound_ |= bound.year_factor.has_value();
+  has_padded_date_bound_ |= bound.year_factor && bound.has_leading_zero;
   return {};
 }
 
@@ -180,7 +181,7 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
       undecided.push_back(find_all_attributes(AttributeType::kNumberLikeDate));
     }
   }
-  if (intervals_.contains(AttributeType::kTime) || has_numeric_date_bound_) {
+  if (intervals_.contains(AttributeType::kTime) || has_padded_date_bound_) {
     undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
   }
   undecided.push_back(find_all_attributes(AttributeType::kTextLikeDate));
@@ -192,7 +193,9 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
 void Range::append_numbers_like_dates(std::vector<AttributeInterval>& attributes,
                                       const std::vector<AttributeInterval>& numbers) const {
   const bool includes_weak_resemblance =
-      has_other_bound_ || recent_year_bound_count_ > 1 || has_evident_year_bound_;
+      intervals_.contains(AttributeType::kTime)
+          ? has_other_bound_ || recent_year_bound_count_ > 1 || has_evident_year_bound_
+          : has_padded_date_bound_;
   const DateResemblance min_resemblance = !intervals_.contains(AttributeType::kNumber)
                                               ? DateResemblance::kFraction
                                           : includes_weak_resemblance ? DateResemblance::kWeak
@@ -212,11 +215,17 @@ std::vector<AttributeInterval> Range::list_incomparable_dates(const AttributeInt
   if (!has_numeric_date_bound_) {
     return {};
   }
-  std::vector<AttributeInterval> attributes =
-      subtract_interval({intersect_intervals(numbers, find_recent_numbers(1)),
-                         intersect_intervals(numbers, find_compact_date_numbers())},
-                        comparable_dates_);
-  append_numbers_like_dates(attributes, subtract_interval({numbers}, comparable_dates_));
+  const std::vector<AttributeInterval> incomparable_numbers = subtract_interval({numbers}, comparable_dates_);
+  std::vector<AttributeInterval> attributes;
+  append_numbers_like_dates(attributes, incomparable_numbers);
+  for (const AttributeInterval& interval : incomparable_numbers) {
+    const AttributeInterval days = intersect_intervals(interval, find_compact_date_numbers());
+    if (has_padded_date_bound_) {
+      attributes.insert(attributes.end(), {days, intersect_intervals(interval, find_recent_numbers(1))});
+    } else if (days.begin < days.end) {
+      attributes.push_back(find_all_attributes(AttributeType::kTimeInNumericString));
+    }
+  }
   return attributes;
 }
 

@@ -49,6 +49,7 @@ class Range {
   // The numbers that compare as their dates do with each bound that spells a date.
   AttributeInterval comparable_dates_ = find_all_attributes(AttributeType::kNumber);
   bool has_numeric_date_bound_ = false;  // A bound is a number that spells a month, day or time.
+  bool has_padded_date_bound_ = false;   // Such a bound starts with a zero, so it is no amount.
   bool has_year_bound_ = false;
   bool has_upper_year_bound_ = false;
   bool has_other_bound_ =

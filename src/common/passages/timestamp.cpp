@@ -427,9 +427,7 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   const bool is_short_date =
       fraction.empty() ? integer.size() == 6 && (has_century || is_day_or_month(integer.substr(2, 2)))
                        : integer.size() == 2 && fraction.size() == 2 && integer <= "12";
-  const bool is_month_and_year = integer.size() == 6 && fraction.empty() && is_month(integer.substr(0, 2)) &&
-                                 is_evident_year(integer.substr(2));
-  if ((integer.size() == 8 && has_century) || is_month_and_year || (is_short_date && !is_json_number)) {
+  if ((integer.size() == 8 && has_century) || (is_short_date && !is_json_number)) {
     return DateResemblance::kWeak;
   }
   const size_t leading_zero_count = std::min(integer.find_first_not_of('0'), integer.size());
