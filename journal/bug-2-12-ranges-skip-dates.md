@@ -23,3 +23,6 @@ declared type for the field could decide, which is a new feature. `test_a_round_
 
 **Test.** `test_a_range_matches_the_readable_dates_in_it` and `test_a_range_skips_no_unreadable_date` in
 `tests/api/test_value_properties.py`, `test_a_year_beside_a_distant_bound_skips_no_date_of_six_digits`, and `DateTest.compares_ordinary_amounts_with_four_digit_bounds`.
+
+**Deletes and updates.** A change whose range has a round year as a bound needs confirmation if it matches a number with a weak resemblance. See
+[42.3](bug-42-03-months-without-a-zero.md).

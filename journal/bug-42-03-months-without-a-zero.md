@@ -14,3 +14,7 @@ amounts and as dates, as in [2.12](bug-2-12-ranges-skip-dates.md).
 **Cost.** `rate<1.2024` gets a 400 if `"1.1950"` is stored, until the bound is `"1.20240"`.
 
 **Test.** `test_a_numeric_bound_deletes_no_date_of_another_year` in `tests/api/test_dates.py`. `test_a_bound_like_an_amount_matches_no_later_date` is expected to fail.
+
+**Deletes and updates.** A search cannot ask what its bound means, but a change can. The check for likely mistakes now refuses a bound that is a number and spells a month or a day, until the
+request is confirmed. That costs such a change over amounts a second request. `test_a_change_by_a_bound_like_an_amount_needs_confirmation` failed without the check, and
+`test_a_delete_by_an_ordinary_range_needs_no_confirmation` shows which bounds pass. A bound such as `10.24` is not refused, because every price below 13 has that form.

@@ -322,19 +322,48 @@ def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
     assert response.status == 400 or response.expect_json()["count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound is also an ordinary amount")
+BOUNDS_ABOVE_LATER_DATES = [
+    (2024.6, "2024.11"),
+    (10.2020, "03.2025"),
+    (150624, "130325"),
+    (202406, "2025"),
+    (201806, "190315"),
+    (112024, 102025),
+    (15062024, 13032025),
+]
+
+
 @pytest.mark.parametrize(
-    ("bound", "later"),
-    [
-        (2024.6, "2024.11"),
-        (10.2020, "03.2025"),
-        (150624, "130325"),
-        (202406, "2025"),
-        (201806, "190315"),
-        (112024, 102025),
-        (15062024, 13032025),
-    ],
+    ("bounds", "value"),
+    [({"lt": bound}, later) for bound, later in BOUNDS_ABOVE_LATER_DATES]
+    + [({"gte": 2000}, "991231"), ({"lt": 2000, "skip_unreadable": True}, "03.24"), ({"lte": 200006}, 2024)],
 )
+def test_a_change_by_a_bound_like_an_amount_needs_confirmation(cluster, bounds, value):
+    client = cluster.client
+    client.put_passage("doubtful", "Payment terms.", {"doubtful": value})
+    body = {"filter": {"doubtful": bounds}}
+    for path, fields in (("/v1/update", {"set": {"status": "expired"}}), ("/v1/delete", {})):
+        message = client.send_request("POST", path, body | fields).expect_error(400)
+        assert "may be a date or an amount" in message and "--confirm" in message
+    assert client.get_passage("doubtful")["metadata"] == {"doubtful": value}
+    reply = client.send_request("POST", "/v1/delete", body | {"confirm": True}).expect_json()
+    assert reply["deleted_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("bound", "value"),
+    [(2000, 1999), (2000, "1995-03-01"), (2000, 12.5), (2020, "2019"), (200000, "150125"), (125000, 2024),
+     (10.99, "10.50"), (1999.99, 5), (1.2, 1), (202406.0, 2025), ("2024.600", 7), (20240601, "20240301"),
+     ("2024-06", "2023")],
+)  # fmt: skip
+def test_a_delete_by_an_ordinary_range_needs_no_confirmation(cluster, bound, value):
+    cluster.client.put_passage("ordinary", "Payment terms.", {"ordinary": value})
+    body = {"filter": {"ordinary": {"lt": bound}}}
+    assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["deleted_count"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound is also an ordinary amount")
+@pytest.mark.parametrize(("bound", "later"), BOUNDS_ABOVE_LATER_DATES)
 def test_a_bound_like_an_amount_matches_no_later_date(cluster, bound, later):
     cluster.client.load_passages(make_passages("month", [later]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"month": {"lt": bound}}})

@@ -73,10 +73,6 @@ bool has_exempting_element(const Condition& exclusion, const FieldAttributes& fi
   });
 }
 
-bool is_bound_operator(std::string_view name) {
-  return name == "gt" || name == "gte" || name == "lt" || name == "lte";
-}
-
 // Unset for a condition that is no part of a wall.
 using WallRules = std::optional<ValueRules>;
 
@@ -140,6 +136,10 @@ class FilterBuilder {
         DRIFTLESS_RETURN_IF_ERROR(add_value_set(field, name, value, wall_rules));
       } else if (name == "exists") {
         DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value, rules));
+      } else if (name == kWeakDateOperator && !is_from_client_) {
+        const auto [begin, end] = find_all_attributes(AttributeType::kNumber);
+        add_requirement(field, {{make_number_like_date_attribute(DateResemblance::kWeak, begin),
+                                 make_number_like_date_attribute(DateResemblance::kWeak, end)}});
       } else if (is_bound_operator(name)) {
         DRIFTLESS_RETURN_IF_ERROR((range ? *range : range.emplace(rules)).apply_bound(field, name, value));
       } else if (name == kSkipOperator && value.is_bool() && operand.get_object().size() > 1) {
@@ -297,6 +297,10 @@ void visit_conditions(json::value& filter,
 }
 
 }  // namespace
+
+bool is_bound_operator(std::string_view name) {
+  return name == "gt" || name == "gte" || name == "lt" || name == "lte";
+}
 
 bool Condition::matches_attribute(std::string_view attribute) const {
   return find_interval(intervals, attribute) != nullptr;

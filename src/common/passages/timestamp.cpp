@@ -462,4 +462,25 @@ std::optional<int64_t> find_year_factor(std::string_view text) {
   return std::nullopt;
 }
 
+bool can_spell_date(std::string_view text) {
+  if (find_year_factor(text)) {
+    return true;
+  }
+  const std::string_view integer = consume_digits(text);
+  if (consume_any_of(text, ".")) {
+    const auto spells_month = [](std::string_view year, std::string_view month) {
+      return is_recent_year(year) && is_month(fmt::format("{:0>2}", month));
+    };
+    return spells_month(integer, text) || spells_month(text, integer) ||
+           spells_month(fmt::format("{}0", text), integer);
+  }
+  if (integer.size() != 6) {
+    return false;
+  }
+  const auto spells_day = [&](size_t month_offset, size_t day_offset) {
+    return is_month(integer.substr(month_offset, 2)) && is_day_or_month(integer.substr(day_offset, 2));
+  };
+  return starts_with_year_and_month(integer) || spells_day(0, 2) || spells_day(2, 0) || spells_day(2, 4);
+}
+
 }  // namespace driftless

@@ -59,4 +59,8 @@ constexpr bool is_round_year(int year) {
 // for 202406, and 0 if the year does not come first, as in 06.2024.
 std::optional<int64_t> find_year_factor(std::string_view text);
 
+// True if the decimal number text has a year factor, or is a month or a day that is more often an amount:
+// 200006, 2024.6, 150624, or 10.202, as which JSON writes 10.2020.
+bool can_spell_date(std::string_view text);
+
 }  // namespace driftless

@@ -9,6 +9,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/filter_cost.h"
+#include "common/passages/scalar.h"
 #include "gateway/selection/passage_listing.h"
 
 namespace driftless {
@@ -31,10 +32,13 @@ struct Requirement {
   std::string_view negated_operator;  // Matches the passages that the requirement leaves out.
 };
 
-// The operands of one field's equalities.
+// The operands of one field's conditions.
 struct FieldOperands {
   std::vector<Requirement> required;  // By condition, since different elements of a list may satisfy them.
   json::array excluded;
+  // Bounds of ranges that may be dates or amounts, or null.
+  json::value numeric_date_bound;
+  json::value round_year_bound;
 };
 
 struct FilterOutline {
@@ -60,6 +64,20 @@ json::array add_date_rewritings(const json::value& operands) {
   return spellings;
 }
 
+void collect_ambiguous_bounds(const json::object& operators, FieldOperands& operands) {
+  for (const auto& [name, operand] : operators) {
+    if (!is_bound_operator(name)) {
+      continue;
+    }
+    if (const Scalar bound(operand); bound.number && !bound.time && can_spell_date(bound.folded)) {
+      operands.numeric_date_bound = operand;
+    } else if (const int year = bound.read_year().value_or(0);
+               year >= kFirstRecentYear && year <= kLastRecentYear && is_round_year(year)) {
+      operands.round_year_bound = operand;
+    }
+  }
+}
+
 FilterOutline outline_filter(const std::string& text) {
   FilterOutline outline;
   json::array any_spelling_filter;
@@ -68,6 +86,7 @@ FilterOutline outline_filter(const std::string& text) {
   outline.has_requirement = !std::ranges::all_of(unchecked, &Condition::negated);
   const auto add_conditions = [&](const std::string& field, json::object operators) {
     FieldOperands& operands = outline.fields[field];
+    collect_ambiguous_bounds(operators, operands);
     // A document's ID is no name: two spellings are two documents.
     if (field != kDocumentField) {
       for (const auto& [name, negated_name] : kEqualityOperators) {
@@ -155,6 +174,27 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
   });
 }
 
+// A range compares some numbers with such a bound as amounts, although both may be dates in another order.
+Task<Result<Mistake>> find_ambiguous_bound(const GatewayContext& context, std::string filter,
+                                           const std::string& field, const FieldOperands& operands) {
+  const bool is_year = operands.numeric_date_bound.is_null();
+  const json::value& bound = is_year ? operands.round_year_bound : operands.numeric_date_bound;
+  if (bound.is_null()) {
+    co_return Mistake();
+  }
+  if (is_year) {
+    filter = combine_filters(filter, format_json(make_condition(field, kWeakDateOperator, true)));
+  }
+  const Result<bool> has_match = co_await has_matching_passage(context, filter);
+  co_return has_match.map([&](bool exists) {
+    return exists ? fmt::format(
+                        "filter.{} has the bound {}, which may be a date or an amount, and compares numbers "
+                        "as amounts; write a date as YYYY-MM or YYYY-MM-DD",
+                        abbreviate_text(field, 80), abbreviate_json(bound))
+                  : Mistake();
+  });
+}
+
 Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const std::string& mandatory_filter,
                                          const std::string& field) {
   const std::string filter =
@@ -185,6 +225,9 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
     if (mistake && !*mistake) {
       mistake = co_await find_other_spellings(context, filter, field, operands.excluded, "none_of",
                                               /*is_exclusion=*/true);
+    }
+    if (mistake && !*mistake) {
+      mistake = co_await find_ambiguous_bound(context, filter, field, operands);
     }
     if (!mistake || *mistake) {
       co_return mistake;

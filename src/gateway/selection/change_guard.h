@@ -12,6 +12,7 @@ namespace driftless {
 //   - It has only negative conditions, so it matches nearly everything.
 //   - It names a field that no passage has.
 //   - Another spelling of one of its values would escape a requirement or an exclusion.
+//   - A bound of a range may be a date or an amount, and the matches may depend on which.
 // It reads only passages that match mandatory_filter, so the answer reveals nothing behind a wall. The
 // context must have a topology.
 Task<Result<std::optional<std::string>>> find_likely_mistake(const GatewayContext& context,

@@ -305,7 +305,8 @@ class Client:
 
         With dry_run, returns the number of matches and changes nothing. Without confirm, a filter that is
         a likely mistake raises RequestError: one that names an unknown field, has only negative conditions,
-        or misses another spelling of a value. A dry run issues a warning instead.
+        misses another spelling of a value, or has a bound that may be a date or an amount. A dry run issues a
+        warning instead.
         """
         body = {"filter": filter, "dry_run": dry_run, "confirm": confirm}
         return int(self._send_change("/v1/delete", body, idempotency_key)["deleted_count"])
