@@ -220,7 +220,8 @@ def test_an_order_without_a_field_refuses_a_possible_code(cluster, value):
      ("2020.03", {"gt": 2020, "lt": 2024.06}), ("2024.03", {"gte": 2020.06, "lte": 2024}), ("3.2025", {"lt": 6.2024}),
      ("2025", {"lt": "062024"}), ("032025", {"lt": "062024"}), ("03.2025", {"lt": "06.2000"}),
      ("Mar-19", {"lt": "06.2024"}), ("03.2019", {"gte": "01.2024", "lte": "12.2050"}), ("03.2025", {"lt": "12.2000"}),
-     ("03.2019", {"gte": "01.2024", "lte": 12.9999})],
+     ("03.2019", {"gte": "01.2024", "lte": 12.9999}), ("Mar-19", {"lt": 12.2024}), ("03/19", {"lt": 202406}),
+     ("032025", {"lt": 122024}), ("102025", {"lt": 122024})],
     ids=str,
 )  # fmt: skip
 def test_a_numeric_bound_deletes_no_date_of_another_year(cluster, value, bounds):
@@ -244,6 +245,15 @@ def test_a_numeric_bound_compares_amounts_and_dates_of_its_own_format(cluster, e
         body = {"filter": {"ordered": {operator: bound}}}
         passages = cluster.client.send_request("POST", "/v1/list", body).expect_json()["passages"]
         assert [passage["metadata"]["ordered"] for passage in passages] == [expected]
+
+
+@pytest.mark.parametrize("amount", ["1,500,000", "$1,500,000.00", "1.500.000,00", "1500000 EUR", "1 500 000"])
+def test_a_range_skips_no_formatted_amount(cluster, amount):
+    cluster.client.load_passages(make_passages("fee", [amount, 250000, "n/a"]))
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"fee": {"gte": 100000}}})
+    message = response.expect_error(400)
+    assert all(part in message for part in ("fee-0", amount, "plain number")), message
+    assert cluster.client.count_passages({"fee": {"gte": 100000, "skip_unreadable": True}}) == 1
 
 
 def test_a_wall_with_a_year_bound_shows_no_date_of_another_year(start_cluster):

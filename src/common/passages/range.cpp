@@ -181,9 +181,7 @@ std::vector<AttributeInterval> Range::list_undecided_attributes() const {
       undecided.push_back(find_all_attributes(AttributeType::kNumberLikeDate));
     }
   }
-  if (intervals_.contains(AttributeType::kTime) || has_padded_date_bound_) {
-    undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
-  }
+  undecided.push_back(find_all_attributes(AttributeType::kTextWithDigit));
   undecided.push_back(find_all_attributes(AttributeType::kTextLikeDate));
   return undecided;
 }
@@ -306,7 +304,8 @@ std::string explain_undecided_attribute(std::string_view attribute) {
              "with a decimal point if their digits spell a date, or store dates as YYYY-MM-DD";
     default:
       return fmt::format(
-          "\"{}\", which is no date with one meaning: store it as YYYY-MM-DD, as "
+          "\"{}\", which is no plain number and no date with one meaning: store an amount as in 1500.25 and "
+          "a date as YYYY-MM-DD, as "
           "`load --date-order FIELD=dmy` does for 01/03/2024, or leave it out with != or none_of",
           abbreviate_text(get_attribute_text(attribute), 80));
   }

@@ -418,7 +418,9 @@ std::optional<DateResemblance> find_date_resemblance(std::string_view text, bool
   const bool has_fraction = fraction.find_first_not_of('0') != std::string_view::npos;
   const bool has_date_length = integer.size() == 8 || integer.size() == 12 || integer.size() == 14;
   const bool is_compact_month =
-      integer.size() == 6 && fraction.empty() && starts_with_year_and_month(integer);
+      integer.size() == 6 && fraction.empty() &&
+      (starts_with_year_and_month(integer) ||
+       (!is_json_number && is_month(integer.substr(0, 2)) && is_evident_year(integer.substr(2))));
   if (has_fraction ? is_recent_year(integer) || (integer.size() <= 2 && is_recent_year(fraction))
                    : is_compact_month || (has_date_length && is_compact_date(integer.substr(0, 8)))) {
     return is_json_number ? DateResemblance::kWeak : DateResemblance::kStrong;

@@ -90,7 +90,7 @@ TEST(DateTest, fails_instead_of_skipping_what_may_be_a_date) {
   EXPECT_EQ(evaluate_range(R"("lt":2025)", R"("20240301")"), "error");
   EXPECT_EQ(evaluate_range(R"("gte":2025)", R"("20240301")"), "error");
   EXPECT_EQ(evaluate_range(R"("gte":2020)", R"("Mar-24")"), "error");
-  EXPECT_EQ(evaluate_range(R"("gte":5)", R"("7 days")"), "no match");
+  EXPECT_EQ(evaluate_range(R"("gte":5)", R"("7 days")"), "error");
   EXPECT_EQ(evaluate_range(R"("gte":2020,"skip_unreadable":true)", R"("01/03/2024")"), "no match");
 }
 
