@@ -2,12 +2,14 @@
 
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from support.binary import BINARY
 from support.client import Client, encode_json_lines
+from support.documents import make_clauses
 from support.http_proxy import run_http_proxy
 from support.proxy import TcpProxy
 from support.recovery import set_argument
@@ -179,3 +181,59 @@ def test_restore_whose_last_reply_was_lost_may_be_finished_again(start_cluster):
     client.put_passage("clause", "later text")
     client.send_request("POST", "/v1/restore/finish?attempt=1").expect_json()
     assert client.get_passage("clause")["text"] == "later text"
+
+
+def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, start_cluster):
+    target = start_cluster(shards=2)
+    kill_restore_before(target, backups.open, "/v1/bulk")
+    was_refused, is_restored = threading.Event(), threading.Event()
+    finish_paths = []
+
+    def repeat_write():
+        client = Client(target.urls[1])
+        while not is_restored.is_set():
+            client.send_request("POST", "/v1/documents", {"id": "lease", "text": "rent"})
+            was_refused.set()
+
+    def select_url(path):
+        if path.startswith("/v1/restore/finish"):
+            finish_paths.append(path)
+        return target.urls[0]
+
+    with ThreadPoolExecutor(12) as executor, run_http_proxy(select_url) as url:
+        writers = [executor.submit(repeat_write) for _ in range(12)]
+        try:
+            wait_until(was_refused.is_set, "a write is refused")
+            subprocess.run([BINARY, "restore", backups.open, "--merge", "--url", url], check=True)
+        finally:
+            is_restored.set()
+        for writer in writers:
+            writer.result()
+    assert len(finish_paths) == 1
+    assert target.client.count_passages({"document": {"exists": False}}) == PASSAGE_COUNT
+
+
+def test_load_that_spans_a_restore_stores_no_copy_without_its_fields(start_cluster, tmp_path):
+    source, target = start_cluster(shards=1), start_cluster(shards=2)
+    original, copy = tmp_path / "merger.txt", tmp_path / "renamed.txt"
+    for path in (original, copy):
+        path.write_text("\n\n".join(make_clauses(6)))
+    source.run_command("load", "--documents", original, "--metadata", "client=acme")
+    source.run_command("backup", tmp_path / "backup")
+
+    def try_restore():
+        # The load may have written before its gateway's pause.
+        target.client.load_passages([{"id": f"{copy}#{index}", "delete": True} for index in range(6)])
+        return target.run_command("restore", tmp_path / "backup", "--merge", check=False).returncode == 0
+
+    # The failover of the lock shard keeps the load between its search for copies and its lock.
+    replicas = target.client.get_cluster_state()["shards"][0]["replicas"]
+    target.kill_processes(next(replica["node"] for replica in replicas if replica["primary"]))
+    with subprocess.Popen([BINARY, "load", "--documents", copy, "--url", target.urls[1]]):
+        time.sleep(0.7)
+        target.pause_processes("gateway-1")
+        try:
+            wait_until(try_restore, "the restore succeeds")
+        finally:
+            target.resume_processes("gateway-1")
+    assert target.client.count_passages() == target.client.count_passages({"client": "acme"}) == 6

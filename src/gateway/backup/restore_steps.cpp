@@ -64,7 +64,8 @@ Task<Status> replace_unfinished_documents(const GatewayContext& context, const A
     return commit_barrier(context, kLockShard, request, std::move(row_batch));
   };
   DocumentLock lock(context, /*document_ids=*/{});
-  co_return co_await lock.run_locked(request, store_rows);
+  // It outlasts every earlier waiter and the refused reads of the last one, so it never loses its position.
+  co_return co_await lock.run_locked(request, store_rows, 3 * kWriteTimeout);
 }
 
 }  // namespace

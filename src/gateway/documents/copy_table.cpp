@@ -14,7 +14,16 @@ std::span<const size_t> find_id_list(const Map& lists, const typename Map::key_t
 
 }  // namespace
 
-void CopyTable::add_candidates(const proto::SelectResponse& response) {
+Status CopyTable::check_no_later_restore(ShardId shard, const proto::ChangeState& state) const {
+  const auto found = restore_ids_.find(shard);
+  return found == restore_ids_.end() || found->second == state.restore_id()
+             ? Status()
+             : make_error(ErrorCode::kUnavailable, "shard {} was restored after the search for copies",
+                          to_underlying(shard));
+}
+
+void CopyTable::add_candidates(ShardId shard, const proto::SelectResponse& response) {
+  restore_ids_[shard] = response.restore_id();
   for (const proto::CopyCandidate& candidate : response.copy_candidates()) {
     for (const std::string& text_digest : candidate.text_digests()) {
       add_id(ids_by_text_digest_[decode_value_digest(text_digest)], candidate.document_id());

@@ -22,7 +22,9 @@ struct StoredCopy {
 
 class CopyTable {
  public:
-  void add_candidates(const proto::SelectResponse& response);
+  void add_candidates(ShardId shard, const proto::SelectResponse& response);
+  // Fails if the shard has been restored since it named its candidates.
+  [[nodiscard]] Status check_no_later_restore(ShardId shard, const proto::ChangeState& state) const;
   // Call it only for an accepted line, since a refused one would displace the document that it copies.
   void add_line(const DocumentLine& line, const std::string& document_id);
 
@@ -42,6 +44,7 @@ class CopyTable {
   absl::flat_hash_map<std::string, size_t> indexes_by_id_;
   absl::flat_hash_map<ValueDigest, IdList> ids_by_text_digest_;
   absl::flat_hash_map<std::string, IdList> ids_by_source_;
+  absl::flat_hash_map<ShardId, uint64_t> restore_ids_;
 };
 
 }  // namespace driftless

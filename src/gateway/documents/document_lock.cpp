@@ -2,7 +2,6 @@
 
 #include "common/random_id.h"
 #include "gateway/selection/shard_selection.h"
-#include "gateway/write/shard_write.h"
 #include "replication/document_locks.h"
 #include "rpc/stream.h"
 
@@ -82,8 +81,9 @@ DocumentLock::DocumentLock(const GatewayContext& context, std::span<const std::s
   std::ranges::sort(state_->id_hashes);
 }
 
-Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::function<Task<Status>()>& work) {
-  Status status = co_await acquire(request);
+Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::function<Task<Status>()>& work,
+                                      std::chrono::seconds wait_timeout) {
+  Status status = co_await acquire(request, wait_timeout);
   if (status) {
     status = co_await work();
   }
@@ -106,8 +106,8 @@ Task<Status> DocumentLock::run_locked(const ApiRequest& request, const std::func
   co_return status;
 }
 
-Task<Status> DocumentLock::acquire(const ApiRequest& request) {
-  if (const Status status = co_await wait_for_grant(request); !status) {
+Task<Status> DocumentLock::acquire(const ApiRequest& request, std::chrono::seconds wait_timeout) {
+  if (const Status status = co_await wait_for_grant(request, wait_timeout); !status) {
     co_return status;
   }
   spawn_task(co_await boost::asio::this_coro::executor, State::renew_until_released(state_));
@@ -142,8 +142,8 @@ Task<Status> DocumentLock::commit_state(const ApiRequest& request, proto::Change
   return state_->commit_state(std::move(update), make_client_connection(request));
 }
 
-Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {
-  const TimePoint deadline = Clock::now() + kWriteTimeout;
+Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request, std::chrono::seconds wait_timeout) {
+  const TimePoint deadline = Clock::now() + wait_timeout;
   const ClientConnection connection = make_client_connection(request);
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
     const TimePoint next_poll_time = Clock::now() + interval;
@@ -154,7 +154,7 @@ Task<Status> DocumentLock::wait_for_grant(const ApiRequest& request) {
     }
     if (Clock::now() >= deadline) {
       co_return make_error(ErrorCode::kOverloaded, "other requests kept writing the documents for {} s",
-                           kWriteTimeout.count());
+                           wait_timeout.count());
     }
     co_await sleep_for(std::max(next_poll_time - Clock::now(), Duration::zero()));
   }

@@ -7,6 +7,7 @@
 
 #include "gateway/api/router.h"
 #include "gateway/gateway_context.h"
+#include "gateway/write/shard_write.h"
 #include "proto/write.pb.h"
 
 namespace driftless {
@@ -23,11 +24,12 @@ class DocumentLock {
 
   // Waits until the earlier holders are done, and commits a barrier on every shard, so that reads see all
   // that they wrote. Then runs work, and releases the lock. Fails with kOverloaded if the earlier holders
-  // take longer than kWriteTimeout. Call it once.
+  // take longer than wait_timeout. Call it once.
   //
   // work must fail if a shard rejects its token. If it sends no batch after its last read, a renewal confirms
   // that the lock was still held during that read.
-  Task<Status> run_locked(const ApiRequest& request, const std::function<Task<Status>()>& work);
+  Task<Status> run_locked(const ApiRequest& request, const std::function<Task<Status>()>& work,
+                          std::chrono::seconds wait_timeout = kWriteTimeout);
 
   // Makes the barriers create this proto::ChangeProgress. Call it before run_locked.
   void set_progress_id(std::string progress_id) { progress_id_ = std::move(progress_id); }
@@ -48,8 +50,8 @@ class DocumentLock {
  private:
   struct State;
 
-  Task<Status> acquire(const ApiRequest& request);
-  Task<Status> wait_for_grant(const ApiRequest& request);
+  Task<Status> acquire(const ApiRequest& request, std::chrono::seconds wait_timeout);
+  Task<Status> wait_for_grant(const ApiRequest& request, std::chrono::seconds wait_timeout);
 
   const DocumentLock* const outer_lock_;
   const std::shared_ptr<State> state_;  // Shared with the renewal.

@@ -290,7 +290,7 @@ class GroupWrite {
     const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
       const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
         last_versions_[to_underlying(shard)] = page.state().last_version();
-        Status status;
+        Status status = copy_table_.check_no_later_restore(shard, page.state());
         for (const proto::DocumentPassage& passage : page.passages()) {
           status = status ? visit_passage(passage, page.metadata(static_cast<int>(passage.metadata_index())))
                           : status;

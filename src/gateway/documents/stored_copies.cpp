@@ -63,7 +63,7 @@ Task<Result<CopyTable>> find_stored_copies(const GatewayContext& context, std::s
   const ShardVisitor search_shard = [&](ShardId shard) -> Task<Status> {
     const Result<std::string> reply = co_await send_selection(context, shard, request);
     co_return reply.and_then(parse_message<proto::SelectResponse>)
-        .map([&](const proto::SelectResponse& response) { table.add_candidates(response); });
+        .map([&](const proto::SelectResponse& response) { table.add_candidates(shard, response); });
   };
   if (const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, search_shard); !status) {
     co_return tl::unexpected(status.error());

@@ -133,6 +133,9 @@ class CandidateCollector {
 
 Result<proto::SelectResponse> search_copies(const ReplicaData& data, const proto::SelectRequest& request,
                                             TimePoint deadline) {
+  // Read before the check, so that it names no restore which begins later.
+  const uint64_t restore_id = data.store->get_state().restore().restore_id();
+  DRIFTLESS_RETURN_IF_ERROR(data.check_restore_finished());
   // A hidden passage must count toward no limit, or the outcome of a load would confirm a guess of its text.
   Result<Filter> mandatory_filter = parse_filter_text(request.filter());
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
@@ -146,7 +149,9 @@ Result<proto::SelectResponse> search_copies(const ReplicaData& data, const proto
                       "the replica of shard {} drifted or was discarded during a search for copies",
                       request.shard());
   }
-  return collector.take_response();
+  proto::SelectResponse response = collector.take_response();
+  response.set_restore_id(restore_id);
+  return response;
 }
 
 }  // namespace driftless

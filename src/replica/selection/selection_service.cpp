@@ -88,10 +88,10 @@ Status list_matches(TextWorkers& workers, const SelectedShard& shard, const prot
 // Returns a serialized proto::SelectResponse.
 Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
                                     const proto::SelectRequest& request, const TextBudget& budget) {
-  DRIFTLESS_RETURN_IF_ERROR(data->check_restore_finished());
   if (request.has_copy_search()) {
     return search_copies(*data, request, budget.deadline).map(&proto::SelectResponse::SerializeAsString);
   }
+  DRIFTLESS_RETURN_IF_ERROR(data->check_restore_finished());
   const auto make_unverified_error = [&] {
     return make_error(ErrorCode::kUnavailable, "the index of shard {} is not verified", request.shard());
   };

@@ -85,6 +85,7 @@ Result<proto::ChangeState> read_change_rows(const Tables& tables, ShardId shard,
   proto::ChangeState state;
   state.set_last_version(shard_state->last_version());
   state.set_applied_position(shard_state->applied_position());
+  state.set_restore_id(shard_state->restore().restore_id());
   std::vector<std::string> id_digests(request.id_digests().begin(), request.id_digests().end());
   if (request.includes_all_unfinished_documents()) {
     DRIFTLESS_RETURN_IF_ERROR(visit_unfinished_digests(
