@@ -186,14 +186,15 @@ def test_restore_whose_last_reply_was_lost_may_be_finished_again(start_cluster):
 def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, start_cluster):
     target = start_cluster(shards=2)
     kill_restore_before(target, backups.open, "/v1/bulk")
-    was_refused, is_restored = threading.Event(), threading.Event()
+    is_queue_long, is_restored = threading.Event(), threading.Event()
     finish_paths = []
 
-    def repeat_write():
+    def repeat_write(start_delay_s):
+        time.sleep(start_delay_s)  # Otherwise all waiters would leave the lock's queue together.
         client = Client(target.urls[1])
         while not is_restored.is_set():
-            client.send_request("POST", "/v1/documents", {"id": "lease", "text": "rent"})
-            was_refused.set()
+            if client.send_request("POST", "/v1/documents", {"id": "lease", "text": "rent"}).status == 429:
+                is_queue_long.set()
 
     def select_url(path):
         if path.startswith("/v1/restore/finish"):
@@ -201,9 +202,9 @@ def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, s
         return target.urls[0]
 
     with ThreadPoolExecutor(12) as executor, run_http_proxy(select_url) as url:
-        writers = [executor.submit(repeat_write) for _ in range(12)]
+        writers = [executor.submit(repeat_write, 0.8 * index) for index in range(12)]
         try:
-            wait_until(was_refused.is_set, "a write is refused")
+            wait_until(is_queue_long.is_set, "a write times out in the queue")
             subprocess.run([BINARY, "restore", backups.open, "--merge", "--url", url], check=True)
         finally:
             is_restored.set()
