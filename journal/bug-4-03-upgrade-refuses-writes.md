@@ -14,3 +14,5 @@ reports, and none of the reports has it.
 
 **Tests.** `test_upgrade_refuses_no_put` in `tests/drift/test_upgrade_faults.py`, and
 `UpgradePlanTest.keeps_previous_space_while_nodes_do_not_report`.
+
+The tester's script still failed now and then, for [another cause](bug-47-01-failover-that-only-gateways-know.md).

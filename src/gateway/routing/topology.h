@@ -20,6 +20,7 @@ struct Topology : RouteTable {
   size_t gateway_count = 0;                       // Likewise.
   // The controller is connected, and reports that these can answer and have a replica on an overloaded node.
   std::set<ShardId> overloaded_shards;
+  bool is_controller_connected = false;
 };
 
 using TopologyPointer = std::shared_ptr<const Topology>;

@@ -13,6 +13,7 @@ namespace driftless {
 namespace {
 
 using std::chrono::milliseconds;
+using AddressList = std::vector<std::string>;
 
 constexpr milliseconds kMinRetryBackoff{5};
 constexpr milliseconds kMaxRetryBackoff{100};
@@ -21,6 +22,8 @@ constexpr milliseconds kMinTicketHold{250};
 constexpr milliseconds kMaxTicketHold{4000};
 // How often a call that waits for one primary looks for a successor.
 constexpr milliseconds kPrimaryPollInterval{50};
+// For a ticket from a node that the route does not name as the primary.
+constexpr milliseconds kCandidateTimeout{1000};
 
 std::vector<uint64_t> list_digests(const proto::WriteBatch& batch) {
   std::vector<uint64_t> digests;
@@ -66,29 +69,44 @@ std::string format_intent_fields(const proto::WriteBatch& batch) {
   return fmt::format(R"(,"intended_puts":[{}],"intended_deletes":[{}])", put_ids, delete_ids);
 }
 
-// Returns an empty string while the shard has no primary.
-std::string find_primary_address(const GatewayContext& context, ShardId shard) {
+// Returns the addresses of the nodes that may act as the primary, starting with the one that the route names.
+// That node may never learn of its role if the controller has failed or cannot reach it. Its predecessor then
+// continues in the previous epoch. A node that was declared lost must get no write.
+AddressList list_primary_candidates(const GatewayContext& context, ShardId shard) {
   const TopologyPointer topology = context.topology_source.get_topology().value();
-  const std::optional<uint32_t>& primary_node = topology->shards[to_underlying(shard)].primary_node;
-  return primary_node ? topology->nodes[*primary_node].address : std::string();
+  const std::optional<uint32_t>& primary_node = topology->get_route(shard).primary_node;
+  if (!primary_node) {
+    return {};
+  }
+  const NodeRoute& primary = topology->nodes[*primary_node];
+  const auto& members = topology->view->members;
+  AddressList addresses{primary.address};
+  if (topology->is_controller_connected && members.at(primary.name).is_alive()) {
+    return addresses;
+  }
+  for (const proto::ReplicaRoute& replica : topology->view->routes[to_underlying(shard)].replicas()) {
+    if (replica.node() != primary.name && !replica.is_lost() && members.contains(replica.node())) {
+      addresses.push_back(get_peer_address(members.at(replica.node())));
+    }
+  }
+  return addresses;
 }
 
-// Fails the call once the shard has another primary, because a paused or isolated one neither replies nor
+// Fails the call once is_replaced() returns true, because a paused or isolated primary neither replies nor
 // closes its connection.
-template <typename Response>
-void watch_primary(const GatewayContext& context, ShardId shard, const std::string& address,
+template <typename Response, typename Predicate>
+void watch_primary(EventLoop& loop, const Predicate& is_replaced, const std::string& address,
                    const std::weak_ptr<Callback<void(Result<Response>)>>& weak_on_reply) {
-  context.cluster_loop.post_after(kPrimaryPollInterval, [&context, shard, address, weak_on_reply] {
+  loop.post_after(kPrimaryPollInterval, [&loop, is_replaced, address, weak_on_reply] {
     const auto on_reply = weak_on_reply.lock();
     if (!on_reply) {
       return;
     }
-    if (const std::string successor = find_primary_address(context, shard);
-        successor.empty() || successor == address) {
-      watch_primary<Response>(context, shard, address, weak_on_reply);
-    } else {
+    if (is_replaced()) {
       std::exchange(*on_reply,
                     nullptr)(make_error(ErrorCode::kUnavailable, "{} lost the primary role", address));
+    } else {
+      watch_primary<Response>(loop, is_replaced, address, weak_on_reply);
     }
   });
 }
@@ -154,33 +172,25 @@ class ShardWrite {
         co_return make_error(ErrorCode::kSpaceMismatch, "{}", status.error().message);
       }
     }
-    const std::string address = find_primary_address(context_, shard_);
-    if (address.empty()) {
-      co_return make_error(ErrorCode::kNotPrimary, "the shard has no primary");
-    }
-    proto::WriteTicketRequest ticket_request;
-    ticket_request.set_shard(to_underlying(shard_));
-    ticket_request.set_hold_ms(ticket_hold_.count());
-    const Result<proto::WriteTicket> ticket =
-        co_await call_primary<proto::WriteTicket>(address, ticket_request);
+    const Result<proto::WriteTicket> ticket = co_await request_ticket();
     if (!ticket) {
       co_return tl::unexpected(ticket.error());
     }
     // Checked after the ticket was issued. See replication/write_sequencer.h.
     const Duration remaining = deadline_ - Clock::now();
     if (remaining <= Duration::zero() || has_client_left(client_connection_)) {
-      context_.write_client.send(address, *ticket);
+      context_.write_client.send(primary_address_, *ticket);
       co_return make_error(ErrorCode::kUnavailable,
                            "the timeout has passed, or the client has closed its connection");
     }
     if (const Status access = check_access(); !access) {
-      context_.write_client.send(address, *ticket);
+      context_.write_client.send(primary_address_, *ticket);
       has_lost_access_ = access.error().code != ErrorCode::kUnavailable;
       co_return make_error(ErrorCode::kUnavailable, "{}", access.error().message);
     }
     *request_.mutable_ticket() = *ticket;
     request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
-    Result<proto::WriteResponse> reply = co_await call_primary<proto::WriteResponse>(address, request_);
+    Result<proto::WriteResponse> reply = co_await call_primary<proto::WriteResponse>(request_, deadline_);
     if (reply && !request_.batch().has_lock_change() &&
         reply->versions_size() != request_.batch().mutations_size()) {
       reply = make_error(ErrorCode::kInternal, "version count mismatch: expected={}, actual={}",
@@ -204,18 +214,49 @@ class ShardWrite {
     });
   }
 
+  // Sets primary_address_ to the node that has issued the ticket.
+  Task<Result<proto::WriteTicket>> request_ticket() {
+    candidates_ = list_primary_candidates(context_, shard_);
+    if (candidates_.empty()) {
+      co_return make_error(ErrorCode::kNotPrimary, "the shard has no primary");
+    }
+    proto::WriteTicketRequest request;
+    request.set_shard(to_underlying(shard_));
+    request.set_hold_ms(ticket_hold_.count());
+    primary_address_ = candidates_.front();
+    const Result<proto::WriteTicket> first_reply =
+        co_await call_primary<proto::WriteTicket>(request, deadline_);
+    if (first_reply || first_reply.error().code != ErrorCode::kNotPrimary) {
+      co_return first_reply;
+    }
+    for (size_t index = 1; index < candidates_.size(); ++index) {
+      primary_address_ = candidates_[index];
+      const TimePoint deadline = std::min(deadline_, Clock::now() + kCandidateTimeout);
+      const Result<proto::WriteTicket> ticket = co_await call_primary<proto::WriteTicket>(request, deadline);
+      if (ticket) {
+        co_return ticket;
+      }
+    }
+    co_return first_reply;
+  }
+
   template <typename Response, typename Request>
-  Task<Result<Response>> call_primary(const std::string& address, const Request& request) {
+  Task<Result<Response>> call_primary(const Request& request, TimePoint deadline) {
     return await_callback<Result<Response>>(
-        [this, &address, &request](Callback<void(Result<Response>)> on_done) {
+        [this, &request, deadline](Callback<void(Result<Response>)> on_done) {
           const auto on_reply = std::make_shared<Callback<void(Result<Response>)>>(std::move(on_done));
-          context_.write_client.call<Response>(address, request, deadline_ - Clock::now(),
+          const auto is_replaced = [&context = context_, shard = shard_, address = primary_address_,
+                                    initial_candidates = candidates_] {
+            const AddressList candidates = list_primary_candidates(context, shard);
+            return !candidates.empty() && candidates.front() != address && candidates != initial_candidates;
+          };
+          watch_primary<Response>(context_.cluster_loop, is_replaced, primary_address_, on_reply);
+          context_.write_client.call<Response>(primary_address_, request, deadline - Clock::now(),
                                                [on_reply](Result<Response> reply) {
                                                  if (*on_reply) {
                                                    std::exchange(*on_reply, nullptr)(std::move(reply));
                                                  }
                                                });
-          watch_primary<Response>(context_, shard_, address, on_reply);
         });
   }
 
@@ -262,6 +303,9 @@ class ShardWrite {
   const OverloadPolicy overload_policy_;
   const TimePoint deadline_ = Clock::now() + kWriteTimeout;
   proto::WriteRequest request_;
+  // Both belong to the current attempt.
+  AddressList candidates_;
+  std::string primary_address_;
   milliseconds ticket_hold_ = kMinTicketHold;
   bool is_outcome_unknown_ = false;
   bool has_lost_access_ = false;

@@ -289,7 +289,8 @@ Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filte
 }
 
 Result<proto::WriteTicket> FakeCluster::handle_ticket(size_t node, const proto::WriteTicketRequest& request) {
-  if (node != (request.shard() + state_.primary_offset) % node_addresses_.size()) {
+  if (node != (request.shard() + state_.primary_offset) % node_addresses_.size() &&
+      !state_.behaviors[node].keeps_primary_role) {
     return make_error(ErrorCode::kNotPrimary, "not the primary");
   }
   proto::WriteTicket ticket;
@@ -356,7 +357,7 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
     member.set_name(get_node_name(node));
     member.set_address(cut_off_gateways_.contains(request.member().name()) ? refusing_address_
                                                                            : node_addresses_[node]);
-    member.set_is_alive(true);
+    member.set_is_alive(!state_.dead_nodes.contains(node));
   }
   for (uint32_t shard = 0; shard < shard_count_; ++shard) {
     proto::ShardRoute& route = *update.add_routes();
@@ -368,6 +369,7 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
       replica.set_state(proto::REPLICA_VERIFIED);
       replica.set_is_reachable(true);
       replica.set_is_serving(true);
+      replica.set_is_lost(state_.lost_nodes.contains((shard + index) % node_addresses_.size()));
     }
   }
   return response;

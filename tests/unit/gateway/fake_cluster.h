@@ -23,6 +23,7 @@ struct NodeBehavior {
   bool loses_write_replies = false;  // Applies a write, and fails with kUnavailable.
   std::optional<ErrorCode> error;    // Fails every request.
   bool pauses_after_error = false;
+  bool keeps_primary_role = false;  // Issues tickets although the route names another primary.
   std::map<uint32_t, proto::ExclusionReason> excluded_shards;
   bool refuses_once = false;  // A refusal removes the shard from excluded_shards.
   bool reports_other_space = false;
@@ -33,7 +34,9 @@ struct NodeBehavior {
 
 struct ClusterState {
   std::vector<NodeBehavior> behaviors;
-  uint32_t primary_offset = 0;     // The primary of a shard is its replica at this index.
+  uint32_t primary_offset = 0;  // The primary of a shard is its replica at this index.
+  std::set<size_t> dead_nodes;  // As the controller reports them. They keep running, and so do the lost ones.
+  std::set<size_t> lost_nodes;
   bool are_shards_moving = false;  // Each shard has one replica more than the settings say.
 
   // All replicas share one copy of the data.

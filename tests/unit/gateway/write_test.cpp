@@ -89,6 +89,27 @@ TEST_F(WriteTest, leaves_a_paused_primary_for_its_successor) {
   EXPECT_EQ(cluster.send("GET", kTarget).status, 200);
 }
 
+TEST_F(WriteTest, finds_the_previous_primary_but_avoids_a_lost_one) {
+  cluster.update([](ClusterState& state) {
+    state.dead_nodes = {0};
+    state.behaviors[0].error = ErrorCode::kNotPrimary;
+    state.lost_nodes = {1};
+    state.behaviors[1] = {.loses_write_replies = true, .keeps_primary_role = true};
+    state.behaviors[2].keeps_primary_role = true;
+  });
+  EXPECT_EQ(cluster.send("PUT", kTarget, kBody).status, 200);
+}
+
+TEST_F(WriteTest, finds_the_previous_primary_beside_a_paused_replica) {
+  cluster.update([](ClusterState& state) {
+    state.dead_nodes = {0};
+    state.behaviors[0].error = ErrorCode::kNotPrimary;
+    state.behaviors[1].is_paused = true;
+    state.behaviors[2].keeps_primary_role = true;
+  });
+  EXPECT_EQ(cluster.send("PUT", kTarget, kBody).status, 200);
+}
+
 TEST_F(WriteTest, reports_4xx_only_if_no_attempt_may_have_been_applied) {
   cluster.update([](ClusterState& state) { state.behaviors[0].error = ErrorCode::kOverloaded; });
   EXPECT_EQ(cluster.send("PUT", kTarget, kBody).status, 429);
