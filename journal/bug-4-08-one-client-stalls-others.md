@@ -24,3 +24,34 @@ of its steps.
 
 **Tests:** `tests/api/test_expensive_requests.py` has one for each row. They compare processor time, and not latency. All failed before
 the fix, except the one for grouped counts: that stall was never reproduced, so its test only exercises the queue.
+
+## Filters just below 32 KiB, again
+
+The script of the third row failed once more on a busy machine, with a p90 of 376 ms. Its control had 17 ms, so the load alone did not explain that.
+
+In each run below, 16 clients repeated one filter for 4 s, and another sent 20 ordinary searches a second. The cluster shared four cores with 12 busy
+processes. The two builds alternated, three times each, and no ordinary search was refused or partial.
+
+| The flood's filter | p90 of the ordinary searches before, in ms | After |
+|---|---|---|
+| No flood | 15, 15, 13 | 14, 14, 17 |
+| 140 bytes | 47, 62, 58 | 57, 50, 61 |
+| 11,200 times U+FDFA, over 32 KiB (the control) | 15, 17, 16 | 19, 17, 19 |
+| 10,800 times U+FDFA (the trigger) | **39, 99, 65** | 17, 20, 19 |
+| 1,790 times U+FDFA | **230, 263, 216** | 37, 21, 22 |
+| 5,000 numbers | **616, 623, 764** | 20, 20, 22 |
+| 860 numbers | 135, 108, 91 | 178, 153, 172 |
+
+**Causes.** The trigger did go to the workers, but the event loops of the gateway and the nodes decomposed all of it several times to decide that.
+The estimate was also too low. A search with 32 KiB of ASCII letters in its filter took 3 ms, one with accented letters 37 ms, and one with 5,500 numbers 59 ms.
+
+**Fix.** The length of a character's decomposition is computed once. The estimate adds 32 bytes for each comma, which stands for a value, and 4 for each
+decomposed character outside ASCII.
+
+**Cost.** A filter now has the lower priority from about 750 to 880 short values on, instead of 2,500 to 5,500. On a node, that includes the values of a key's wall.
+
+**What remains.** The last row is about the largest filter that still has full priority, and it takes the same threads in both builds. Its p90 was higher after the
+change and its median was not (50, 47 and 63 ms before, 62, 42 and 31 ms after); that difference was not explained. Such a flood delays others about three times as much as one
+of ordinary searches. A lower limit would reduce that, but would also lower the priority of searches behind walls of a realistic size.
+
+**Test.** `test_costly_filter_below_32_kib_is_parsed_in_the_background`, whose three cases failed before the fix.

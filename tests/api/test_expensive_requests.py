@@ -107,6 +107,29 @@ def test_short_filter_that_expands_is_parsed_by_the_workers(cluster, is_escaped)
     assert ticks["gateway-worker"] > ticks["gateway-http"] + ticks["gateway-search"], ticks
 
 
+@pytest.mark.parametrize(
+    ("search_filter", "min_ratio"),
+    [
+        ({LIGATURE * 10_800: {"exists": True}}, 7),  # Even the estimate of its work can be slow.
+        ({"\u00e9" * 16_000: {"exists": True}}, 1),
+        ({"matter": {"none_of_folded": list(range(5000))}}, 1),
+    ],
+)
+def test_costly_filter_below_32_kib_is_parsed_in_the_background(cluster, search_filter, min_ratio):
+    search = {"query": "rent", "filter": search_filter, "timeout_ms": 60_000}
+    body = json.dumps(search, ensure_ascii=False).encode()
+
+    def count_ticks():
+        return count_thread_ticks(cluster, "gateway-0") + count_thread_ticks(cluster, "node-0")
+
+    initial_ticks = count_ticks()
+    for _ in range(100):
+        cluster.client.send_request("POST", "/v1/search", body).expect_json()
+    ticks = count_ticks() - initial_ticks
+    shared_ticks = ticks["gateway-http"] + ticks["node-loop"] + ticks["scan"]
+    assert ticks["gateway-worker"] + ticks["filter-parser"] > min_ratio * shared_ticks, ticks
+
+
 @pytest.mark.parametrize("search_filter", [{"client": LIGATURE * 690_000}, {LIGATURE * 690_000: 1}])
 def test_filter_that_expands_beyond_the_body_limit_is_refused(cluster, search_filter):
     for path, fields in [("/v1/count", {}), ("/v1/delete", {}), ("/v1/search", {"query": "rent"})]:

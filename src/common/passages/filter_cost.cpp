@@ -1,9 +1,11 @@
 #include "common/passages/filter_cost.h"
 
+#include <absl/strings/ascii.h>
 #include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
 
 #include "common/json.h"
@@ -13,16 +15,29 @@
 namespace driftless {
 namespace {
 
+constexpr size_t kCodePointCount = 0x110000;
 constexpr size_t kMaxDecompositionLength = 18;
-constexpr size_t kMaxCharactersPerByte = 6;
+// The work for a list's value, and for a decomposed non-ASCII character, in bytes of ASCII text.
+constexpr size_t kValueCostBytes = 32;
+constexpr size_t kNonAsciiCostBytes = 4;
 constexpr size_t kMaxDecomposedFilterLength = kMaxJsonBodyBytes;
 constexpr size_t kMaxMetadataExpansion = 256;
 
-size_t get_decomposition_length(int32_t code_point) {
+size_t compute_decomposition_length(int32_t code_point) {
   std::array<int32_t, kMaxDecompositionLength> parts;
   const auto options = static_cast<utf8proc_option_t>(UTF8PROC_DECOMPOSE | UTF8PROC_COMPAT);
   return std::max<utf8proc_ssize_t>(
       1, utf8proc_decompose_char(code_point, parts.data(), parts.size(), options, nullptr));
+}
+
+// Event loops call this for each character of a filter, and decomposing U+FDFA takes 19 table lookups.
+size_t get_decomposition_length(int32_t code_point) {
+  static std::array<std::atomic<uint8_t>, kCodePointCount> cached_lengths;  // Zero until computed.
+  std::atomic<uint8_t>& length = cached_lengths[code_point];
+  if (length == 0) {
+    length = compute_decomposition_length(code_point);
+  }
+  return length;
 }
 
 // A byte that is not valid UTF-8 counts as one character.
@@ -57,20 +72,21 @@ size_t count_value_characters(const boost::json::value& value) {
 }  // namespace
 
 size_t estimate_filter_bytes(std::string_view json_text) {
-  if (json_text.size() * kMaxCharactersPerByte <= kMaxInlineFilterBytes ||
+  if (json_text.size() * (1 + kValueCostBytes) <= kMaxInlineFilterBytes ||
       json_text.size() > kMaxInlineFilterBytes) {
     return json_text.size();
   }
-  constexpr size_t kEscapeBytes = 6;
-  size_t character_count = count_decomposed_characters(json_text);
+  size_t non_ascii_count =
+      count_decomposed_characters(json_text) - std::ranges::count_if(json_text, absl::ascii_isascii);
   for (size_t offset = json_text.find("\\u"); offset != std::string_view::npos;
        offset = json_text.find("\\u", offset + 1)) {
-    const std::string_view digits = json_text.substr(offset + 2, kEscapeBytes - 2);
+    const std::string_view digits = json_text.substr(offset + 2, 4);
     uint16_t code_point = 0;
     std::from_chars(digits.data(), digits.data() + digits.size(), code_point, 16);
-    character_count += std::max(get_decomposition_length(code_point), kEscapeBytes) - kEscapeBytes;
+    non_ascii_count += get_decomposition_length(code_point);
   }
-  return std::max(json_text.size(), character_count);
+  return json_text.size() + kValueCostBytes * std::ranges::count(json_text, ',') +
+         kNonAsciiCostBytes * non_ascii_count;
 }
 
 Status check_decomposed_length(std::string_view field_name, const boost::json::value& value) {
