@@ -134,6 +134,25 @@ def test_node_without_any_processor_time_is_not_left_out(start_cluster):
         pytest.fail("a shard of node-0 was left out")
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="only a controller tells a gateway that a silent node is overloaded",
+)
+def test_starved_node_is_not_left_out_without_a_controller(start_cluster, starve_nodes):
+    cluster = start_cluster(replicas=1)
+    starvation_path = starve_nodes(cluster, ["node-0"])
+    cluster.kill_processes(*cluster.list_names("controller"))
+    with run_searches(cluster, {"query": "rent", "timeout_ms": 10_000}, 1) as outcomes:
+        # After 20 s, the request thread would count as hung.
+        deadline = time.monotonic() + 15
+        wait_until(lambda: "partial" in outcomes or time.monotonic() > deadline, "the searches have ended")
+    starvation_path.unlink()
+    if "partial" in outcomes:
+        pytest.fail("a shard of node-0 was left out")
+    assert 429 in outcomes, Counter(outcomes)
+
+
 def test_no_thread_of_a_node_is_in_the_idle_class(start_cluster):
     """Such a thread can be preempted for over a second while it holds a lock that searches need."""
     cluster = start_cluster(shards=1)
