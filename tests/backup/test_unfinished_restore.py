@@ -238,3 +238,14 @@ def test_load_that_spans_a_restore_stores_no_copy_without_its_fields(start_clust
         finally:
             target.resume_processes("gateway-1")
     assert target.client.count_passages() == target.client.count_passages({"client": "acme"}) == 6
+
+
+def test_resuming_a_finished_restore_fails_if_the_cluster_was_emptied(backups, start_cluster):
+    target = start_cluster(shards=2)
+    target.run_command("restore", backups.open)
+    target.client.load_passages([{"id": f"clause-{index}", "delete": True} for index in range(PASSAGE_COUNT)])
+    result = target.run_command("restore", backups.open, "--merge", check=False)
+    assert result.returncode != 0 and "without --merge" in result.stderr
+    assert target.client.count_passages() == 0
+    target.run_command("restore", backups.open)
+    assert target.client.count_passages() == PASSAGE_COUNT

@@ -132,6 +132,23 @@ Status run_attempt(KeyInstaller& installer, const RestoreOptions& options, const
   return {};
 }
 
+// The finished restore may be an earlier one, if the interrupted command has never reached the cluster.
+Status report_finished_restore(GatewayClient& client, const BackupManifest& manifest) {
+  const Result<boost::json::value> reply =
+      client.send_with_retries({"POST", "/v1/count", "{}"}).and_then([](const HttpResponse& response) {
+        return parse_json(response.body);
+      });
+  DRIFTLESS_RETURN_IF_ERROR(reply);
+  if (manifest.line_count != 0 && reply->at("count") == 0) {
+    return make_error(
+        ErrorCode::kConflict,
+        "a restore of this backup has finished, but the cluster has been emptied since: to restore "
+        "it again, run the command without --merge");
+  }
+  fmt::print("the restore of this backup has already finished, so nothing is written\n");
+  return {};
+}
+
 Status restore_backup(const RestoreOptions& options) {
   const Result<BackupManifest> manifest = verify_backup(options.directory);
   DRIFTLESS_RETURN_IF_ERROR(manifest);
@@ -148,8 +165,8 @@ Status restore_backup(const RestoreOptions& options) {
   const Result<bool> is_finished = begin_attempt(*installer, options, *manifest, *keys, attempt_id);
   DRIFTLESS_RETURN_IF_ERROR(is_finished);
   if (*is_finished) {
-    fmt::print("the restore of this backup has already finished, so nothing is written\n");
-    return installer->revoke_temporary_keys();
+    const Status status = report_finished_restore(installer->get_client(), *manifest);
+    return installer->revoke_temporary_keys().and_then([&] { return status; });
   }
   const Status restored = run_attempt(*installer, options, *manifest, *keys, attempt_id);
   Status revoked = installer->revoke_temporary_keys();
