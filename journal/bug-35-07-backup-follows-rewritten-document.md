@@ -11,3 +11,12 @@ larger document.
 
 **Test.** `test_backup_ends_although_a_large_document_is_rewritten_before_every_reply` in `tests/backup/test_large_documents.py`, which failed
 before the fix.
+
+**Still open above 512 MiB.** With a document of 560 MB that was updated before each of six replies, the backup ended only after the updates.
+Each reply is appended to the backup meanwhile. Two designs were considered, and neither was built:
+
+- Later replies could fetch the versions of the first listing. Nodes purge a replaced version after 10 to 20 s, so this only moves the limit.
+- The command could hold the document's lock across replies and gateways. That needs a new protocol, and refuses the document's writers for that long.
+
+`test_backup_ends_although_a_rewritten_document_exceeds_the_largest_reply` is expected to fail. Its proxy limits replies to 32 MiB, because the
+full size takes 83 s.

@@ -3,6 +3,7 @@
 import itertools
 import json
 
+import pytest
 from support.binary import run_driftless
 from support.http_proxy import run_http_proxy
 
@@ -13,7 +14,7 @@ def make_passages(indexes):
     return [{"id": f"email#{index}", "text": f"{index} {TEXT}"} for index in indexes]
 
 
-def run_backup_with_changes(cluster, directory, changes_by_path):
+def run_backup_with_changes(cluster, directory, changes_by_path, **proxy_options):
     """Each request runs the next change of its path. Returns the paths of all requests."""
     paths = []
 
@@ -23,7 +24,7 @@ def run_backup_with_changes(cluster, directory, changes_by_path):
             changes.pop(0)()
         return cluster.urls[0]
 
-    with run_http_proxy(select_url) as url:
+    with run_http_proxy(select_url, **proxy_options) as url:
         run_driftless("backup", directory, "--concurrency", 1, "--url", url)
     return paths
 
@@ -83,6 +84,31 @@ def test_backup_ends_although_a_large_document_is_rewritten_before_every_reply(s
         "/v1/export/documents": [lambda: None, update_document, update_document],
     }
     assert run_backup_with_changes(source, tmp_path, changes).count("/v1/export/documents") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing retains a version between two replies")
+def test_backup_ends_although_a_rewritten_document_exceeds_the_largest_reply(start_cluster, tmp_path):
+    source = start_cluster(shards=1, replicas=1)
+    # In a reply, each control character takes 7 bytes, and the document 36 MB.
+    text = "rent " + "\x01" * 64_000
+    revisions = itertools.count()
+
+    def add_document():
+        source.client.load_passages([{"id": f"email#{index}", "text": text} for index in range(80)], 25)
+
+    def update_document():
+        source.run_command("update", "--filter", "document=email", "--set", f"revision={next(revisions)}")
+
+    def remove_max_bytes(body):
+        """Scale the largest reply down from 512 to 32 MiB."""
+        return body.replace(b'"max_bytes"', b'"unused"   ')
+
+    changes = {
+        "/v1/export/state": [lambda: None, lambda: None, add_document],
+        "/v1/export/documents": [update_document] * 3,
+    }
+    run_backup_with_changes(source, tmp_path, changes, rewrite_body=remove_max_bytes)
+    assert changes["/v1/export/documents"], "the backup ended only after the last update"
 
 
 def test_size_limit_of_a_reply_counts_its_json_escapes(start_cluster):

@@ -7,10 +7,11 @@ from contextlib import closing, contextmanager, suppress
 
 
 @contextmanager
-def run_http_proxy(select_url, should_lose_reply=lambda _: False):
+def run_http_proxy(select_url, should_lose_reply=lambda _: False, rewrite_body=lambda body: body):
     """Yield the proxy's URL. select_url(path) returns a gateway's URL, or None for a 400. It may block.
 
     If should_lose_reply(path) is true, the proxy closes the connection once the gateway has answered.
+    rewrite_body(body) returns the request body to forward, which must have the same length.
     """
 
     class RequestHandler(http.server.BaseHTTPRequestHandler):
@@ -27,7 +28,7 @@ def run_http_proxy(select_url, should_lose_reply=lambda _: False):
                 self.send_error(400)
                 return
             with closing(http.client.HTTPConnection(url.removeprefix("http://"))) as connection:
-                connection.request(self.command, self.path, body, dict(self.headers))
+                connection.request(self.command, self.path, rewrite_body(body), dict(self.headers))
                 response = connection.getresponse()
                 content = response.read()
             if should_lose_reply(self.path):
