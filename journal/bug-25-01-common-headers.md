@@ -12,8 +12,15 @@ headings. A second occurrence is allowed if it is a running line at the other ed
 
 **Cost.** Lines that differ only in case count as repeated.
 
-**Still open.** A soft hyphen at the end of a page joins the footer's first word to the word before it. The models read it that way too, so the
+**Left open at first.** A soft hyphen at the end of a page joins the footer's first word to the word before it. The models read it that way too, so the
 postings lack the word's first part, and a change of the matcher alone would not find the passage.
 
 **Test.** `test_margin_of_any_documented_form_keeps_its_sentence_whole` and the two tests after it in `tests/search/test_phrase_rules.py`.
-`test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer` is expected to fail.
+
+**Later fix.** The splitter adds `-` after a soft hyphen that precedes a margin or a page label, as the printed page shows it. The models and the
+matcher then read an ordinary hyphenated word. `test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer` failed before. The stored text has
+that one more character, and a stored document needs another load.
+
+**Still open.** A put has to store its text exactly, and a model's terms for that text must not change. Requiring no term for a word's first part
+was rejected without a trial: it leaves no term for a word that ends like a common one, such as `termination`, so large counts would be refused.
+`test_count_finds_a_word_that_a_soft_hyphen_divides_in_a_put_passage` is expected to fail.

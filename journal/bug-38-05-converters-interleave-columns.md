@@ -12,10 +12,43 @@ sentences, also in a table.
 **Failed attempt.** `--wrap=none` alone pads each line of a table with several paragraphs in a cell to the longest one. 300 clauses became 1.8 MB and
 1,201 passages, many of them only borders. With the walk-through's `sed`, they become 222.
 
-**Open for PDF files.** Without `-layout`, the tester still missed 781 sentences, and the rows of tables are lost. The splitter cannot reorder the columns:
+**Left open for PDF files at first.** Without `-layout`, the tester still missed 781 sentences, and the rows of tables are lost. The splitter cannot reorder the columns:
 its passages hold the text in order, and the text does not show whether columns are read downwards or across.
 
 **Cost.** Word files with tables have to be converted and loaded again.
 
-**Test.** `test_sentences_of_a_word_table_stay_whole` in `tests/cli/test_converted_files.py`. `test_phrase_is_found_in_a_pdf_with_two_columns` is
-expected to fail.
+**Test.** `test_sentences_of_a_word_table_stay_whole` in `tests/cli/test_converted_files.py`.
+
+## The fix for PDF files
+
+Several pages do show how their columns are read: the cells of a row start together, and the paragraphs of a page's columns do so only by chance.
+
+1. The splitter writes columns of running text one after another, unless their paragraphs end together, on that page or on the pages around it.
+2. A table stays as it is. The matcher also reads each of its wrapped columns downwards, which needs no reload.
+3. A file counts as unchanged if a release has stored its text in either order.
+
+Chromium printed passages of CUAD, the BGB and Mozilla's Russian terms in 10 layouts with two or three columns, and in 9 tables. The numbers are
+the whole sentences that `contains` misses.
+
+| | Sentences | Before | After | `pdftotext -raw`, without the fix |
+|---|---|---|---|---|
+| Columns | 4,199 | 3,941 | 75 | 18 |
+| Tables | 5,229 | 3,947 | 1,360 | 307 |
+
+No sentence that was found before is missed. The passages of the 9 tables, and of 778 other texts without page columns, are the same byte for byte.
+
+**Failed attempts.**
+
+- `-raw` finds more, but drops blank lines and the alignment of rows, and depends on the order in which a PDF was drawn. The manual recommends it only for long cells.
+- Judging each page alone reordered pages of 3 of the 9 tables, and missed 326 sentences in columns. Judging the whole document reordered 24 of 301
+  table pages that followed many pages in columns.
+- The matcher took wide spaces in justified lines for gutters, in 286 places. A column now has to be left-aligned, which leaves none of them.
+
+**Cost.** A PDF with columns gets other passages at its next load. A phrase can match from a full line of one cell into the cell below it. A
+small table between paragraphs in columns is reordered with them if it shares their gutter. Splitting 16 MB of tiny pages takes up to 2.5 times as long.
+
+**Still open.** Where columns stay side by side, a passage can end between two lines of a sentence. Reordering those too would cut the rows of tables.
+`test_phrase_is_found_in_a_table_row_that_exceeds_a_passage` is expected to fail.
+
+**Tests.** `test_phrase_is_found_in_a_pdf_with_two_columns` and the two tests after it, and
+`test_file_with_columns_is_identified_in_the_order_that_a_release_stored` in `tests/cli/test_file_identity.py`. All failed before the fix.

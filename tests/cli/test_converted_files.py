@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import textwrap
 from pathlib import Path
 
 import pytest
@@ -63,13 +64,73 @@ def test_sentences_of_a_word_table_stay_whole(cluster, input_directory, second_p
     assert not any("-" * 100 in passage["text"] for passage in cluster.client.list_passages())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pdftotext -layout interleaves the columns")
 def test_phrase_is_found_in_a_pdf_with_two_columns(cluster, input_directory):
     left = ["The Customer may terminate on a change of", "control of the Supplier."]
     right = ["The fees are payable within thirty", "days after the invoice."]
     write_pdf(input_directory / "terms.pdf", [make_page(left) + make_page(right, x=340)])
     convert_and_load(cluster, input_directory)
     assert count_phrase(cluster, "change of control") == 1
+
+
+def make_sentence(name, event_count):
+    events = ", ".join(f"a change of control of company {index}" for index in range(event_count))
+    return f"The {name} may terminate this agreement after {events}."
+
+
+def wrap_clauses(clauses):
+    return [line for clause in clauses for line in [*textwrap.wrap(clause, 44), ""]]
+
+
+def test_columns_of_pdf_pages_are_split_into_their_clauses(cluster, input_directory):
+    clauses = [f"1.{index} {make_sentence('Buyer', 5 + index * 7 % 11)}" for index in range(1, 22)]
+    lines = wrap_clauses(clauses)
+    pages = [
+        [
+            *make_page(lines[start : start + 44]),
+            *make_page(lines[start + 44 : start + 88], x=340),
+            (72, 40, "Confidential"),
+        ]
+        for start in range(0, len(lines), 88)
+    ]
+    write_pdf(input_directory / "terms.pdf", pages)
+    convert_and_load(cluster, input_directory)
+    assert [clause for clause in clauses if count_phrase(cluster, clause) != 1] == []
+    texts = [
+        cluster.client.get_passage(f"room/terms.pdf.txt#{index}")["text"] for index in range(len(clauses))
+    ]
+    assert [" ".join(text.replace("Confidential", "").split()) for text in texts] == clauses
+
+
+def load_table(cluster, input_directory, rows, page_line_count):
+    left, right = [], []
+    for row in rows:
+        cells = [wrap_clauses([cell]) for cell in row]
+        for column, cell in zip((left, right), cells, strict=True):
+            column.extend(cell + [""] * (max(map(len, cells)) - len(cell)))
+    pages = [
+        make_page(left[start : start + page_line_count])
+        + make_page(right[start : start + page_line_count], x=340)
+        for start in range(0, len(left), page_line_count)
+    ]
+    write_pdf(input_directory / "table.pdf", pages)
+    convert_and_load(cluster, input_directory)
+
+
+def test_pdf_table_keeps_its_rows_and_matches_phrases_within_its_cells(cluster, input_directory):
+    rows = [
+        (make_sentence(f"Buyer{index}", 2 + index % 3), make_sentence(f"Seller{index}", 3))
+        for index in range(7)
+    ]
+    load_table(cluster, input_directory, rows, page_line_count=46)
+    for row in rows:
+        assert cluster.client.count_passages(contains=list(row)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the passage is cut between the lines of a row")
+def test_phrase_is_found_in_a_table_row_that_exceeds_a_passage(cluster, input_directory):
+    row = (make_sentence("Buyer", 30), make_sentence("Seller", 30))
+    load_table(cluster, input_directory, [row], page_line_count=46)
+    assert count_phrase(cluster, row[0]) == 1
 
 
 @pytest.mark.parametrize("convert_case", [str, str.upper])

@@ -288,6 +288,20 @@ def test_unchanged_file_replaces_passages_that_were_cut_between_other_characters
     assert workspace.admin.get_passage("lease.txt#0")["text"] == "".join(clauses)
 
 
+def test_file_with_columns_is_identified_in_the_order_that_a_release_stored(workspace):
+    def make_column(name, line_count):
+        return ([f"the {name} shall keep records of all goods"] * line_count + ["and fees.", ""]) * 4
+
+    rows = zip(make_column("buyer", 9), make_column("agent", 12), strict=False)
+    lines = [f"{left:120}{right}".rstrip() for left, right in rows]
+    workspace.admin.put_passage("terms.txt#0", "\n".join(lines), {"document": "terms.txt"})
+    workspace.write_file("terms.txt", "\n".join(reversed(lines)) + "\f")
+    assert "would change its text" in workspace.expect_refusal("terms.txt")
+    workspace.write_file("terms.txt", "\n".join(lines) + "\f")
+    workspace.load_files("terms.txt")
+    assert "agent" not in workspace.admin.get_passage("terms.txt#0")["text"]
+
+
 def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
     workspace.write_document("lease.txt", CONTRACT, client="acme")
     workspace.write_file("notes.txt", "Public notes.")

@@ -46,6 +46,18 @@ def count_contracts(client, phrase):
         ("The fees are listed on\nPage 3\fand are due in May.", "listed on and", 0),
         ("THE SUPPLIER SHALL\nNOT\N{MEDIUM MATHEMATICAL SPACE}\nBE LIABLE.", "shall be liable", 0),
         ("THE SUPPLIER SHALL\nNOT ^`|~\nBE LIABLE.", "shall be liable", 0),
+        (f"{SENTENCE_START} con\u00ad\n\nPage 3\n\ntrol.", "change of control", 1),
+        (
+            "The   supplier   herein   shall   not\nbe    liable   for   any   loss   now",
+            "shall be liable",
+            0,
+        ),
+        ("The supplier of the goods shall   not\nbe liable for any loss.", "shall be liable", 0),
+        (
+            "It ends on a change of con-   The fees are payable within\ntrol of the supplier.         ten days.",
+            "of control of",
+            1,
+        ),
         ("ส่ง", "สูง", 0),
         ("ราคาสูงมาก", "สูง", 1),
         ("パンを買う", "ハン", 0),
@@ -254,6 +266,14 @@ def test_phrase_of_one_symbol_is_refused(cluster):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hyphen joins the word to the footer")
+def test_count_finds_a_word_that_a_soft_hyphen_divides_in_a_put_passage(cluster):
+    write_contract(cluster.client, "The rent is due.")
+    cluster.client.put_passage(
+        "lease#0", f"{SENTENCE_START} con\u00ad\n\nPage 3\n\ntrol.", {"document": "lease"}
+    )
+    assert count_contracts(cluster.client, "change of control") == 1
+
+
 def test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer(cluster):
     write_contract(cluster.client, format_pages("", "Confidential", f"{SENTENCE_START} con\u00ad", "trol."))
     assert count_contracts(cluster.client, "change of control") == 1

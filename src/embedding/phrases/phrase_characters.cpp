@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/concurrency/replaceable_value.h"
+#include "common/text.h"
 
 namespace driftless {
 namespace {
@@ -32,6 +35,19 @@ Status verify_phrase_characters(const CharacterTable& characters) {
     get_table().replace_value(CharacterTable::build_for_phrases());
   }
   return make_error(ErrorCode::kUnavailable, "the character table of phrases was damaged in memory");
+}
+
+bool ends_with_soft_hyphen(std::string_view text) {
+  const auto last = std::find_if(text.rbegin(), text.rend(), [](char byte) { return (byte & 0xC0) != 0x80; });
+  if (last == text.rend()) {
+    return false;
+  }
+  text = {std::prev(last.base()), text.end()};
+  const int32_t code_point = consume_code_point(text);
+  const CharacterTable& characters = get_phrase_characters();
+  return code_point != kInvalidCodePoint && characters.get_class(code_point) == CharacterClass::kReplaced &&
+         std::ranges::count(characters.get_replacement(code_point), CharacterTable::kOptionalHyphen,
+                            CharacterTable::decode_code_point) != 0;
 }
 
 }  // namespace driftless

@@ -16,4 +16,7 @@ uint64_t get_model_characters_checksum();
 // damaged in memory, it is replaced, and the call fails with kUnavailable.
 [[nodiscard]] Status verify_phrase_characters(const CharacterTable& characters);
 
+// True for each character that the table replaces by CharacterTable::kOptionalHyphen.
+bool ends_with_soft_hyphen(std::string_view text);
+
 }  // namespace driftless

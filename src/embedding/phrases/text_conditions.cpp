@@ -1,10 +1,13 @@
 #include "embedding/phrases/text_conditions.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "common/json.h"
 #include "embedding/phrases/letter_symbols.h"
 #include "embedding/phrases/phrase_text.h"
+#include "embedding/phrases/text_columns.h"
 
 namespace driftless {
 
@@ -15,19 +18,27 @@ std::string_view normalize_words(std::string_view text) {
 }
 
 bool TextConditions::matches_text(std::string_view text) const {
-  thread_local PhraseText words;
-  words.assign(text);
-  // A phrase may ignore a symbol such as "№", or spell its letters.
-  thread_local PhraseText masked_words;
-  const std::optional<std::string> masked_text = mask_letter_symbols(text);
-  if (masked_text) {
-    masked_words.assign(*masked_text);
-  }
-  const auto has_phrase = [&](std::string_view phrase) {
-    return words.has_phrase(phrase) || (masked_text && masked_words.has_phrase(phrase));
+  // A phrase may be in any reading of the text.
+  absl::InlinedVector<std::string_view, kMaxPhraseCount> missing_phrases(required_phrases.begin(),
+                                                                         required_phrases.end());
+  bool is_excluded = false;
+  const auto match_words = [&](std::string_view reading) {
+    thread_local PhraseText words;
+    words.assign(reading);
+    const auto has_phrase = [](std::string_view phrase) { return words.has_phrase(phrase); };
+    missing_phrases.erase(std::ranges::remove_if(missing_phrases, has_phrase).begin(), missing_phrases.end());
+    is_excluded = is_excluded || std::ranges::any_of(excluded_phrases, has_phrase);
   };
-  return std::ranges::all_of(required_phrases, has_phrase) &&
-         std::ranges::none_of(excluded_phrases, has_phrase);
+  const auto match_reading = [&](std::string_view reading) {
+    match_words(reading);
+    // A phrase may ignore a symbol such as "№", or spell its letters.
+    if (const std::optional<std::string> masked_text = mask_letter_symbols(reading)) {
+      match_words(*masked_text);
+    }
+  };
+  match_reading(text);
+  std::ranges::for_each(list_column_paragraphs(remove_margins(text)), match_reading);
+  return missing_phrases.empty() && !is_excluded;
 }
 
 Status parse_text_condition(std::string_view field, const boost::json::value& value,

@@ -7,7 +7,11 @@
 
 #include "common/json.h"
 #include "common/text.h"
+#include "embedding/phrases/phrase_characters.h"
+#include "embedding/phrases/text_gaps.h"
 #include "gateway/documents/splitting/boundaries.h"
+#include "gateway/documents/splitting/page_columns.h"
+#include "gateway/documents/splitting/page_layout.h"
 #include "gateway/documents/splitting/punctuation.h"
 #include "gateway/documents/splitting/running_margins.h"
 
@@ -74,6 +78,30 @@ std::string normalize_line_ends(std::string_view document) {
   return normalized;
 }
 
+// Adds "-" after each soft hyphen that precedes a margin or a page label. Models and phrases would otherwise
+// join its word to the margin's first one. Returns nothing if there is none.
+std::optional<std::string> add_hyphens_before_margins(std::string_view document,
+                                                      std::span<const MarginRange> margins) {
+  std::string output;
+  const char* copied_end = document.data();
+  const std::vector<LayoutLine> lines = split_lines(document);
+  for (size_t index = 1; index < lines.size(); ++index) {
+    const std::string_view previous = lines[index - 1].text;
+    const auto offset = static_cast<uint32_t>(lines[index].text.begin() - document.begin());
+    if (ends_with_soft_hyphen(previous) &&
+        (std::ranges::binary_search(margins, offset, {}, &MarginRange::begin) ||
+         (is_whole_paragraph(lines, index) && is_page_label(lines[index].text)))) {
+      output.append(copied_end, previous.end()).push_back('-');
+      copied_end = previous.end();
+    }
+  }
+  if (output.empty()) {
+    return std::nullopt;
+  }
+  output.append(copied_end, document.end());
+  return output;
+}
+
 // Removes the margins that end before the offset end, and returns those that interrupt the passage, with
 // offsets relative to begin.
 std::vector<MarginRange> consume_margins(std::span<const MarginRange>& margins, uint32_t begin,
@@ -121,8 +149,15 @@ std::vector<std::string> split_document(std::string_view document, SplitRules ru
 }
 
 std::vector<std::string> split_document_for_storage(std::string_view document) {
-  const std::string normalized = normalize_line_ends(document);
-  return cut_passages(normalized, SplitRules::kCurrent, find_page_margins(normalized));
+  std::string normalized = normalize_line_ends(document);
+  std::vector<MarginRange> margins = find_page_margins(normalized);
+  for (const auto rewrite_text : {reorder_page_columns, add_hyphens_before_margins}) {
+    if (std::optional<std::string> rewritten = rewrite_text(normalized, margins)) {
+      normalized = std::move(*rewritten);
+      margins = find_page_margins(normalized);
+    }
+  }
+  return cut_passages(normalized, SplitRules::kCurrent, margins);
 }
 
 }  // namespace driftless

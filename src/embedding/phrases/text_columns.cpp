@@ -1,0 +1,215 @@
+#include "embedding/phrases/text_columns.h"
+
+#include <absl/strings/ascii.h>
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <optional>
+#include <utility>
+
+#include "common/text.h"
+#include "embedding/phrases/phrase_characters.h"
+
+namespace driftless {
+namespace {
+
+constexpr std::string_view kMinGutter = "   ";
+constexpr size_t kMaxLineWidth = 512;
+// A column up to this width holds labels, such as "12.3" or "(a)", and is a part of the next one.
+constexpr size_t kMaxLabelWidth = 8;
+// In a narrower column, every line would count as full.
+constexpr size_t kMinWrapWidth = 20;
+// In a proportional font, full lines differ in their number of characters.
+constexpr size_t kMinFullWidthPercent = 75;
+
+size_t count_code_points(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
+}
+
+std::string_view consume_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(line.size() + 1, text.size()));
+  return line;
+}
+
+// Calls visit(text, begin, end) with the positions of each part of line between gutters.
+template <typename Visitor>
+void visit_segments(std::string_view line, Visitor visit) {
+  size_t position = 0;
+  for (size_t offset = 0; (offset = line.find_first_not_of(' ')) != std::string_view::npos;) {
+    std::string_view segment = line.substr(offset, line.find(kMinGutter, offset) - offset);
+    segment = segment.substr(0, segment.find_last_not_of(' ') + 1);
+    const size_t begin = position + offset;
+    position = begin + count_code_points(segment);
+    visit(segment, begin, position);
+    line.remove_prefix(offset + segment.size());
+  }
+}
+
+// Returns the position that most lines, and at least two, have in a gutter.
+std::optional<size_t> find_gutter_position(std::string_view text) {
+  std::array<uint32_t, kMaxLineWidth> line_counts{};
+  while (!text.empty()) {
+    size_t previous_end = 0;
+    visit_segments(consume_line(text), [&](std::string_view, size_t begin, size_t end) {
+      for (; previous_end > kMaxLabelWidth && previous_end < std::min(begin, kMaxLineWidth); ++previous_end) {
+        ++line_counts[previous_end];
+      }
+      previous_end = end;
+    });
+  }
+  const auto maximum = std::max_element(line_counts.rbegin(), line_counts.rend());
+  return *maximum < 2 ? std::nullopt : std::optional<size_t>(line_counts.rend() - maximum - 1);
+}
+
+using Positions = std::bitset<kMaxLineWidth>;
+
+// Adds the positions of the text of line, or all if it is too wide.
+void add_used_positions(std::string_view line, Positions& used_positions) {
+  visit_segments(line, [&](std::string_view, size_t begin, size_t end) {
+    if (end >= kMaxLineWidth) {
+      used_positions.set();
+      return;
+    }
+    for (; begin < end; ++begin) {
+      used_positions.set(begin);
+    }
+  });
+}
+
+std::vector<TextColumn> locate_columns(const Positions& used_positions) {
+  std::vector<TextColumn> columns;
+  for (size_t position = 0; position < kMaxLineWidth; ++position) {
+    if (used_positions[position]) {
+      if (columns.empty() || (!used_positions[position - 1] && columns.back().width > kMaxLabelWidth)) {
+        columns.push_back({.begin = position});
+      }
+      columns.back().width = position + 1 - columns.back().begin;
+    }
+  }
+  return columns;
+}
+
+void mark_full_lines(TextColumn& column) {
+  for (size_t index = 0; column.width >= kMinWrapWidth && index + 1 < column.lines.size(); ++index) {
+    ColumnLine& line = column.lines[index];
+    std::string_view next = column.lines[index + 1].text;
+    const size_t required_width = line.indentation + count_code_points(line.text) + 1 +
+                                  count_code_points(next.substr(0, next.find(' ')));
+    line.is_full = required_width * 100 >= column.width * kMinFullWidthPercent;
+    if (line.is_full && std::string_view(".;:!?").find(line.text.back()) == std::string_view::npos &&
+        utf8proc_category(consume_code_point(next)) == UTF8PROC_CATEGORY_LL) {
+      ++column.wrapped_line_count;
+    }
+  }
+}
+
+// False for a justified line in which all spaces are wide.
+bool has_single_space(std::string_view line) {
+  for (size_t offset = 1; offset + 1 < line.size(); ++offset) {
+    if (line[offset - 1] != ' ' && line[offset] == ' ' && line[offset + 1] != ' ') {
+      return true;
+    }
+  }
+  return false;
+}
+
+// False for the words after wide spaces that justified lines have at the same position by chance.
+bool is_left_aligned(const TextColumn& column) {
+  size_t aligned_count = 0;
+  for (size_t index = 1; index < column.lines.size(); ++index) {
+    const ColumnLine& line = column.lines[index];
+    if (line.indentation == column.lines[index - 1].indentation && has_single_space(line.text)) {
+      ++aligned_count;
+    }
+  }
+  return 3 * aligned_count >= column.lines.size();
+}
+
+// A model joins the words around such a hyphen, even across a gutter, so the index has no terms for them.
+bool has_soft_hyphen_before_space(std::string_view text) {
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    if (absl::ascii_isspace(text[offset]) && ends_with_soft_hyphen(text.substr(0, offset))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Adds no block if text has only one column.
+void add_block(std::string_view text, const Positions& used_positions, std::vector<ColumnBlock>& blocks) {
+  if (text.find(kMinGutter) == std::string_view::npos) {
+    return;
+  }
+  ColumnBlock block{text, locate_columns(used_positions)};
+  if (block.columns.size() < 2) {
+    return;
+  }
+  for (uint32_t line_index = 0; !text.empty(); ++line_index) {
+    visit_segments(consume_line(text), [&](std::string_view segment, size_t begin, size_t) {
+      TextColumn& column = *std::prev(std::ranges::upper_bound(block.columns, begin, {}, &TextColumn::begin));
+      if (column.lines.empty() || column.lines.back().line_index != line_index) {
+        column.lines.push_back({segment, line_index, static_cast<uint16_t>(begin - column.begin)});
+      }
+      column.lines.back().text = {column.lines.back().text.begin(), segment.end()};
+    });
+  }
+  if (std::all_of(block.columns.begin() + 1, block.columns.end(), is_left_aligned)) {
+    std::ranges::for_each(block.columns, mark_full_lines);
+    blocks.push_back(std::move(block));
+  }
+}
+
+}  // namespace
+
+std::vector<ColumnBlock> find_column_blocks(std::string_view text) {
+  std::vector<ColumnBlock> blocks;
+  const std::optional<size_t> gutter_position =
+      text.find(kMinGutter) == std::string_view::npos ? std::nullopt : find_gutter_position(text);
+  if (!gutter_position) {
+    return blocks;
+  }
+  std::string_view block_text;
+  Positions block_positions;
+  while (!text.empty()) {
+    std::string_view paragraph = text.substr(0, 0);  // It stays empty between two blank lines.
+    Positions used_positions;
+    for (std::string_view line;
+         (line = consume_line(text)).find_first_not_of(' ') != std::string_view::npos;) {
+      add_used_positions(line, used_positions);
+      paragraph = {paragraph.begin(), line.end()};
+    }
+    if (paragraph.empty() || used_positions[*gutter_position]) {
+      add_block(std::exchange(block_text, {}), std::exchange(block_positions, {}), blocks);
+    } else {
+      block_text = {block_text.empty() ? paragraph.begin() : block_text.begin(), paragraph.end()};
+      block_positions |= used_positions;
+    }
+  }
+  add_block(block_text, block_positions, blocks);
+  return blocks;
+}
+
+std::vector<std::string> list_column_paragraphs(std::string_view text) {
+  std::vector<std::string> paragraphs;
+  for (const ColumnBlock& block : find_column_blocks(text)) {
+    for (const TextColumn& column : block.columns) {
+      for (size_t index = 0; column.wrapped_line_count != 0 && index < column.lines.size(); ++index) {
+        if (column.lines[index].is_full) {
+          if (index == 0 || !column.lines[index - 1].is_full) {
+            paragraphs.emplace_back(column.lines[index].text);
+          }
+          paragraphs.back().append("\n").append(column.lines[index + 1].text);
+        }
+      }
+    }
+  }
+  if (!paragraphs.empty() && has_soft_hyphen_before_space(text)) {
+    paragraphs.clear();
+  }
+  return paragraphs;
+}
+
+}  // namespace driftless
