@@ -1,4 +1,4 @@
-# Bug 40.3: one hung disk stalls a model upgrade (open)
+# Bug 40.3: one hung disk stalls a model upgrade
 
 **Found by** an independent tester of recorded histories (a model).
 
@@ -6,13 +6,21 @@
 the process. A second run showed the same.
 
 **Cause.** The process still sends heartbeats. An upgrade waits until every live controller and gateway has stored the model, and until every
-searchable replica is ready.
+searchable replica is ready. A primary without the model also never logs the opening of the new space, so no stalled write revealed its disk.
 
-**Why it is open.** No change was built, because none is both small and clearly safe. The controller cannot tell a hung disk from a slow
-build. A timeout would therefore switch without replicas that are merely slow, and lose their search capacity. It would also break the
-documented rule that the switch waits for every serving replica. Skipping the standby would let a controller take over without the active
-model.
+**Fix.** Each heartbeat names the member's oldest unfinished file operation. Until the switch, every member writes its `view` once a second, so
+a disk that hangs later in the build has such an operation too. If one operation is reported for 4 s, the upgrade treats the node or controller
+like a dead one, and other nodes are preferred as primaries. The switch still needs a ready majority of each shard. A standby that was skipped
+fetches the model as one does that was down. The retirement of the old space is a log entry, and evicts a replica that cannot store it.
 
-**Effect.** The old model keeps serving, and nothing is lost. The upgrade continues once the operator stops the process that `status` names.
+Only the controller's observed time counts, and only while heartbeats arrive. The verdict lasts 10 s longer than the operation. It begins only
+during an upgrade, or while the member lacks the active model, so a slow disk moves no primary otherwise.
 
-**Test.** `test_upgrade_switches_despite_one_hung_disk` in `tests/drift/test_upgrade_faults.py` is expected to fail.
+**Rejected.** A timeout of the build would switch without replicas that are merely slow. Skipping a gateway would make it fail the searches
+that it still answers, so an upgrade waits for a gateway with a hung disk until the operator stops it.
+
+**Cost.** One small synced write per member and second during an upgrade. If one write takes 4 s on a working disk, the node loses its primary
+roles for 10 s, and the switch may come before its replicas are ready. A write to their shards would already evict them after 3 s.
+
+**Tests.** `test_upgrade_switches_despite_one_hung_disk` and `test_upgrade_ends_with_full_answers_while_a_primary_cannot_store_the_model` in
+`tests/drift/test_upgrade_faults.py`, and `tests/simulator/hung_disk_test.cpp`.

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "common/concurrency/mutex.h"
+#include "common/files/file_operation.h"
 #include "common/json.h"
 #include "common/random_id.h"
 #include "membership/cluster_identity.h"
@@ -14,6 +15,7 @@
 #include "proto/access.pb.h"
 #include "proto/admin.pb.h"
 #include "rpc/client.h"
+#include "rpc/peer_address.h"
 
 namespace driftless {
 namespace {
@@ -25,6 +27,8 @@ constexpr Duration kMinHeartbeatInterval = 5ms;
 constexpr Duration kHeartbeatTimeout = 1s;
 // Short, because trying a node delays the search for a new active controller.
 constexpr Duration kFirstRelayTimeout = 300ms;
+// Until then a node calls only the controllers, so that a standby takes over if most nodes are cut off.
+constexpr Duration kNodeRelayDelay = 4s;
 // After every controller has been tried once.
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDisconnectionTimeout = 3s;
@@ -117,7 +121,7 @@ class ControlClient::State {
   Status load_state(const std::string& cluster_id) {
     DRIFTLESS_RETURN_IF_ERROR(view_store_.load(cluster_id));
     DRIFTLESS_RETURN_IF_ERROR(keys_.load(cluster_id));
-    if (options_.role == proto::ROLE_GATEWAY) {
+    if (options_.role != proto::ROLE_CONTROLLER) {
       DRIFTLESS_RETURN_IF_ERROR(known_addresses_.load(cluster_id));
     }
     cluster_id_ = cluster_id;
@@ -154,8 +158,9 @@ class ControlClient::State {
       return;
     }
     const uint64_t round = round_;
-    proto::HeartbeatRequest request =
-        encoder_.encode_report(options_.collect_report ? options_.collect_report() : proto::MemberReport());
+    proto::MemberReport report = options_.collect_report ? options_.collect_report() : proto::MemberReport();
+    report.set_oldest_file_operation_id(FileOperation::get_oldest_id());
+    proto::HeartbeatRequest request = encoder_.encode_report(std::move(report));
     *request.mutable_member() = member_;
     request.set_incarnation(incarnation_);
     request.set_cluster_id(cluster_id_);
@@ -255,18 +260,26 @@ class ControlClient::State {
     }
   }
 
+  bool can_use_relay() const {
+    // A node that was pointed at other controllers may run on a copy of a disk, and must not replace the
+    // original in the cluster of its stored view.
+    return is_node() ? Clock::now() - last_direct_success_time_ >= kNodeRelayDelay && check_cluster()
+                     : options_.role == proto::ROLE_GATEWAY && view_;
+  }
+
   // Returns the address of the next node in turn, or an empty string if this member uses no relay.
   std::string choose_relay_address() {
-    if (options_.role != proto::ROLE_GATEWAY || !view_) {
+    if (!can_use_relay()) {
       return {};
     }
-    const auto nodes = view_->list_member_addresses(proto::ROLE_NODE);
+    auto nodes = view_ ? view_->list_member_addresses(proto::ROLE_NODE) : view_store_.list_node_addresses();
+    nodes.erase(options_.name);
     if (nodes.empty()) {
       return {};
     }
     const auto next_node = nodes.upper_bound(last_relay_name_);
     last_relay_name_ = (next_node == nodes.end() ? nodes.begin() : next_node)->first;
-    return get_peer_address(*view_->find_member(last_relay_name_));
+    return format_peer_address(last_relay_name_, nodes.at(last_relay_name_));
   }
 
   // Leaves the relay once the active controller answers directly. A request for a ticket changes nothing.
@@ -298,6 +311,7 @@ class ControlClient::State {
     }
     if (!is_relayed) {
       known_addresses_.record_success();
+      last_direct_success_time_ = Clock::now();
     }
     last_success_time_ = Clock::now();
     consecutive_failure_count_ = 0;
@@ -365,15 +379,16 @@ class ControlClient::State {
   bool has_received_view_ = false;
   std::string active_address_;  // Empty while a node relays the heartbeats.
   std::string last_success_address_;
-  // The node that forwards the heartbeats of a gateway that reaches no controller, or empty.
+  // The node that forwards the heartbeats of a member that reaches no controller, or empty.
   std::string relay_address_;
-  std::string last_relay_name_;
-  size_t failure_count_ = 0;  // Selects the controller to call.
+  std::string last_relay_name_ = options_.name;  // So that nodes start with different relays.
+  size_t failure_count_ = 0;                     // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;
   uint64_t timer_count_ = 0;
   bool is_idle_ = false;  // True between a successful heartbeat and the next.
   TimePoint last_heartbeat_time_;
   TimePoint last_success_time_ = Clock::now();
+  TimePoint last_direct_success_time_ = Clock::now();
   std::map<std::string, TimePoint> next_log_times_;
 
   EventLoop loop_{"control"};

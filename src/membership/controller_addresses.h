@@ -1,7 +1,8 @@
-// What a gateway knows about its --controllers addresses, in the file "controllers" of its data directory.
+// What a member knows about its --controllers addresses, in the file "controllers" of its data directory.
 //
-// A gateway without a controller serves by its stored routes. That is wrong once the operator has pointed it
-// at another cluster, whether or not that cluster's controllers are running.
+// Without a controller, a gateway serves by its stored routes, and a node sends its heartbeats through the
+// nodes of its stored view. Both are wrong once the operator has pointed the member at another cluster,
+// whether or not that cluster's controllers are running.
 #pragma once
 
 #include <set>
@@ -24,7 +25,7 @@ class ControllerAddresses {
   // Fails if the file cannot be read.
   [[nodiscard]] Status load(std::string_view cluster_id);
 
-  // Call it when a controller of the gateway's own cluster has answered at one of the addresses.
+  // Call it when a controller of the member's own cluster has answered at one of the addresses.
   void record_success();
   // Blocks on the disk if error shows for the first time that address belongs to another cluster.
   void record_failure(const std::string& address, const Error& error);

@@ -38,6 +38,7 @@ proto::HeartbeatRequest ReportEncoder::encode_report(proto::MemberReport report)
   delta.mutable_closed_logs()->swap(*report.mutable_closed_logs());
   delta.mutable_quarantined_shards()->Swap(report.mutable_quarantined_shards());
   delta.set_has_suspect_tables(report.has_suspect_tables());
+  delta.set_oldest_file_operation_id(report.oldest_file_operation_id());
   delta.mutable_probes()->Swap(report.mutable_probes());
   delta.mutable_embedder()->Swap(report.mutable_embedder());
   for (int index = 0; index < std::min(report.incidents_size(), kMaxIncidentCount); ++index) {

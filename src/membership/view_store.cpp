@@ -45,7 +45,8 @@ void ViewStore::retry_write() {
   constexpr std::chrono::seconds kCommitWriteInterval{1};
   file_.retry_write();
   const MutexLock lock(mutex_);
-  if (Clock::now() >= next_commit_write_time_ && std::exchange(has_unwritten_commits_, false)) {
+  if (Clock::now() >= next_commit_write_time_ &&
+      (std::exchange(has_unwritten_commits_, false) || view_.settings.spaces().has_target())) {
     next_commit_write_time_ = Clock::now() + kCommitWriteInterval;
     file_.schedule_write();
   }
@@ -54,6 +55,11 @@ void ViewStore::retry_write() {
 void ViewStore::add_known_decisions(const ClusterView* current_view, proto::HeartbeatRequest& request) const {
   const MutexLock lock(mutex_);
   view_.add_known_decisions(current_view, request);
+}
+
+std::map<std::string, std::string> ViewStore::list_node_addresses() const {
+  const MutexLock lock(mutex_);
+  return view_.list_member_addresses(proto::ROLE_NODE);
 }
 
 proto::ViewUpdate ViewStore::to_update() const {

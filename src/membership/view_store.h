@@ -25,13 +25,16 @@ class ViewStore {
   void record_configuration(const proto::ShardConfiguration& configuration);
   // For a write that a primary has acknowledged. A later retry_write() stores it.
   void record_commit(ShardId shard, LogPoint point);
-  // Schedules a write if the last one has failed, and at most once a second for record_commit().
+  // Schedules a write if the last one has failed, and at most once a second for record_commit(). Before the
+  // switch of an upgrade it writes once a second, which shows the controller whether the disk hangs.
   void retry_write();
   // Makes everything that has been recorded durable.
   [[nodiscard]] Status sync() { return file_.sync(); }
 
   // See ClusterView::add_known_decisions.
   void add_known_decisions(const ClusterView* current_view, proto::HeartbeatRequest& request) const;
+  // Returns the HOST:PORT of each node, by name.
+  std::map<std::string, std::string> list_node_addresses() const;
   proto::ViewUpdate to_update() const;
 
  private:

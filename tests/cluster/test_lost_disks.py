@@ -331,7 +331,9 @@ def test_isolated_majority_that_was_declared_lost_gives_no_outdated_answer(clust
         paused_names = isolated_names if is_paused else ["gateway-1"]
         cluster.pause_processes(*paused_names)
         proxies["controller-0"].pause()
-        for name in NODES[1:]:
+        # Otherwise node-0 would forward the heartbeats of the isolated nodes.
+        proxies["node-0"].exempt_pid = cluster.get_process("gateway-0")["pid"]
+        for name in NODES:
             proxies[name].is_disconnected = True
         wait_for_blocked_shards(cluster, "unblock_command", "node-1 node-2 --lost")
         cluster.run_command("nodes", "remove", *NODES[1:], "--lost")

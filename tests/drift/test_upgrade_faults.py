@@ -146,7 +146,6 @@ def test_restarted_node_serves_without_a_controller(start_cluster):
     wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=10)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="An upgrade waits for every live process")
 @pytest.mark.parametrize("role", ["node", "controller"])
 def test_upgrade_switches_despite_one_hung_disk(start_cluster, other_model_path, role):
     cluster = start_cluster(shards=1, controllers=2, gateways=1, etcd_members=1)
@@ -159,3 +158,18 @@ def test_upgrade_switches_despite_one_hung_disk(start_cluster, other_model_path,
         wait_until(
             lambda: cluster.client.get_cluster_state()["space"] == expected_space, "it switches", timeout_s=10
         )
+
+
+def test_upgrade_ends_with_full_answers_while_a_primary_cannot_store_the_model(
+    start_cluster, other_model_path
+):
+    cluster = start_cluster(shards=3, controllers=1, gateways=1, etcd_members=1)  # One primary per node.
+    expected_ids = write_passages(cluster, "old")
+    with DiskFaults(cluster, "node-0") as faults:
+        faults.set_rule("sync", ".model")
+        cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+        faults.wait_for_match()
+        expected_ids |= write_passages(cluster, "new")
+        wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer")
+    assert cluster.wait_until_verified()["space"] == get_model_space(other_model_path)
+    assert_passage_ids(cluster, expected_ids)

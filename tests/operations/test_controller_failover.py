@@ -142,20 +142,9 @@ def test_state_shows_no_replica_of_a_stopped_node_as_verified(start_cluster, sig
     assert states["node-0"] in ("unverified", "unreachable")
 
 
-@pytest.mark.parametrize(
-    ("failed_node", "timeout_s"),
-    [
-        ("node-2", None),
-        pytest.param(
-            "node-0",
-            9,
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="Only one node calls the standby"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("failed_node", "timeout_s"), [("node-2", None), ("node-0", 9)])
 def test_standby_takes_over_for_half_of_the_nodes_once_a_node_fails(start_cluster, failed_node, timeout_s):
+    """Without node-0, too few nodes call the standby, and node-1 sends its heartbeats through a node."""
     cluster = start_cluster(shards=1, nodes=4, controllers=2, gateways=1, etcd_members=1)
     active_name = cluster.wait_until_verified()["active_controller"]
     (standby_name,) = set(cluster.list_names("controller")) - {active_name}

@@ -20,6 +20,8 @@ namespace driftless::simulator {
 // Further faults of random runs. Each requires ClusterOptions::has_coordinator.
 struct OptionalFaults {
   bool has_damaged_databases = false;
+  // A node that reaches no controller sends its heartbeats through another node.
+  bool has_relayed_heartbeats = false;
   // Repairs are suspended, and the nodes report whether their indexes are verified.
   bool has_suspended_repairs = false;
   // The operator declares a lost node again while it catches up. Requires has_declared_losses.

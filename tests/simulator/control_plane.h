@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "proto/control.pb.h"
 #include "replication/types.h"
 #include "simulator/scheduler.h"
 
@@ -15,6 +16,10 @@ namespace driftless::simulator {
 class Cluster;
 
 inline constexpr const char* kEtcdName = "etcd";
+
+// Gets a node's name and the spaces in its view, and changes the report of its next heartbeat.
+using ReportEditor =
+    std::function<void(const std::string&, const proto::SpaceSettings&, proto::MemberReport&)>;
 
 // Passes each change of the shard's record in etcd to Cluster::record_configuration.
 class ControlPlane {
@@ -38,6 +43,10 @@ class ControlPlane {
 
   // Starts or updates a gateway that reports these nodes as unreachable, and reaches the others.
   virtual void set_unreachable_nodes(const std::vector<std::string>& /*nodes*/) {}
+
+  // The nodes have no models, so an upgrade advances only with the reports of the editor.
+  virtual void start_upgrade(uint64_t /*space*/) {}
+  virtual void set_report_editor(const ReportEditor& /*editor*/) {}
 
   // Called when the node has joined Cluster::list_declared_nodes().
   virtual void declare_lost(const std::string& /*node*/) {}

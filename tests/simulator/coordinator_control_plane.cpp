@@ -75,10 +75,11 @@ class CoordinatorControlPlane : public ControlPlane {
     };
     cluster_.get_scheduler().schedule_task(kRequestTimeout,
                                            [finish] { finish(make_error(ErrorCode::kTimeout, "no reply")); });
-    network_.send_packet(node, names_[index], [=, this] {
+    const std::string relay = choose_relay(node, agent);
+    send_through_relay(node, relay, names_[index], [=, this] {
       const auto response = tenures_[index] ? tenures_[index]->coordinator.handle_heartbeat(request)
                                             : make_error(ErrorCode::kNotPrimary, "not active");
-      network_.send_packet(names_[index], node, [finish, response] { finish(response); });
+      send_through_relay(names_[index], relay, node, [finish, response] { finish(response); });
       run_coordinator(index);
     });
   }
@@ -107,6 +108,20 @@ class CoordinatorControlPlane : public ControlPlane {
     probes.set_has_reached_node(nodes.size() < cluster_.get_node_names().size());
     probes.mutable_unreachable_nodes()->Assign(nodes.begin(), nodes.end());
   }
+
+  // Edits the record in etcd, which ends the tenure.
+  void start_upgrade(uint64_t space) override {
+    for (auto& [key, record] : records_) {
+      if (record.has_cluster()) {
+        proto::SpaceSettings& spaces = *record.mutable_cluster()->mutable_spaces();
+        spaces.mutable_target()->set_space(space);
+        spaces.set_revision(spaces.revision() + 1);
+        end_tenure();
+      }
+    }
+  }
+
+  void set_report_editor(const ReportEditor& editor) override { edit_report_ = editor; }
 
   void erase_stored_view(const std::string& node) override { durable_views_.erase(node); }
 
@@ -172,6 +187,27 @@ class CoordinatorControlPlane : public ControlPlane {
   }
 
  private:
+  // Returns an empty string for the direct link. Rounds over the controllers alternate between that link and
+  // each node in turn. Unlike a real node, this one does not wait first, so that short faults use relays too.
+  std::string choose_relay(const std::string& node, const Agent& agent) const {
+    const size_t round = agent.failure_count / names_.size();
+    const std::string& relay = cluster_.get_node_names()[round / 2 % cluster_.get_node_names().size()];
+    return cluster_.get_options().optional_faults.has_relayed_heartbeats && round % 2 == 1 && relay != node
+               ? relay
+               : "";
+  }
+
+  void send_through_relay(const std::string& sender, const std::string& relay, const std::string& receiver,
+                          const std::function<void()>& deliver) {
+    if (relay.empty()) {
+      network_.send_packet(sender, receiver, deliver);
+      return;
+    }
+    network_.send_packet(sender, relay, [=, this] {
+      cluster_.get_node(relay).run_task([=, this] { network_.send_packet(relay, receiver, deliver); });
+    });
+  }
+
   void end_tenure() {
     ++leader_tenure_;
     lease_end_time_ = {};
@@ -213,6 +249,9 @@ class CoordinatorControlPlane : public ControlPlane {
       if (const auto log = summarize_closed_log(sender.get_disk().get_current_image().describe_state())) {
         (*member_report.mutable_closed_logs())[0] = encode_closed_log(*log);
       }
+    }
+    if (edit_report_) {
+      edit_report_(node, agent.view.settings.spaces(), member_report);
     }
     proto::HeartbeatRequest request = agent.encoder.encode_report(std::move(member_report));
     request.mutable_member()->set_name(node);
@@ -410,6 +449,7 @@ class CoordinatorControlPlane : public ControlPlane {
   std::map<std::string, Agent> agents_;
   std::map<std::string, ClusterView> durable_views_;
   proto::HeartbeatRequest gateway_heartbeat_;  // Empty without a gateway.
+  ReportEditor edit_report_;
   SimulatedTime clock_offset_{};
   // The operator gives these declarations again in each tenure while they last, but not after a restore.
   std::set<std::string> declared_nodes_;

@@ -44,6 +44,8 @@ int main(int argc, char** argv) {
       "Restore etcd from old snapshots and set clocks back, instead of restoring old disks");
   app.add_flag("--damage-databases", optional_faults.has_damaged_databases,
                "Also damage the databases of nodes");
+  app.add_flag("--relay-heartbeats", optional_faults.has_relayed_heartbeats,
+               "Let nodes that reach no controller send their heartbeats through other nodes");
   app.add_flag("--suspend-repairs", optional_faults.has_suspended_repairs,
                "Also move replicas to nodes whose repairs are suspended");
   app.add_flag("--repeat-declarations", optional_faults.has_repeated_declarations,

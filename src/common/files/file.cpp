@@ -9,6 +9,8 @@
 #include <cstring>
 #include <memory>
 
+#include "common/files/file_operation.h"
+
 namespace driftless {
 namespace {
 
@@ -22,6 +24,7 @@ tl::unexpected<Error> make_file_error(std::string_view operation, const std::fil
 }  // namespace
 
 Result<std::string> read_file(const std::filesystem::path& path) {
+  const FileOperation operation;
   const FilePointer file(std::fopen(path.c_str(), "rbe"), std::fclose);
   if (!file) {
     return make_file_error("open", path);
@@ -46,6 +49,7 @@ int64_t read_birth_time_ns(const std::filesystem::path& path) {
 }
 
 Status sync_directory(const std::filesystem::path& path) {
+  const FileOperation operation;
   const FilePointer directory(std::fopen(path.c_str(), "re"), std::fclose);
   if (!directory || fsync(fileno(directory.get())) != 0) {
     return make_file_error("sync", path);
@@ -54,6 +58,7 @@ Status sync_directory(const std::filesystem::path& path) {
 }
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content) {
+  const FileOperation operation;
   std::string temporary_path = path.string() + ".tmp-XXXXXX";
   const FilePointer file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "wb"), std::fclose);
   if (!file) {

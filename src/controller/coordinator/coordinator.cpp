@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "controller/coordinator/upgrade_progress.h"
+#include "controller/planning/disk_health.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/repair_grants.h"
 #include "controller/planning/replica_health.h"
@@ -70,7 +71,9 @@ void Coordinator::advance_time(Duration elapsed, uint64_t unix_time_ms) {
   if (!is_warming_up_) {
     incidents_.close_abandoned_incidents(model_);
     track_stalled_replicas(model_, elapsed, options_.rebuild_timeout);
-    for (const ShardId shard : track_unreachable_nodes(model_, elapsed)) {
+    std::set<ShardId> changed_shards = track_unreachable_nodes(model_, elapsed);
+    changed_shards.merge(track_hung_disks(model_, elapsed));
+    for (const ShardId shard : changed_shards) {
       handle_shard_change(shard);
     }
   }

@@ -47,6 +47,10 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
 
   MemberState& sender = model_.members[request.member().name()];
+  if (const uint64_t id = request.report().oldest_file_operation_id();
+      std::exchange(sender.file_operation_id, id) != id || sender.incarnation != request.incarnation()) {
+    sender.file_operation_duration = {};
+  }
   if (sender.incarnation != request.incarnation()) {
     sender.superseded_incarnation = std::exchange(sender.incarnation, request.incarnation());
   }

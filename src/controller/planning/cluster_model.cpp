@@ -76,6 +76,11 @@ bool ClusterModel::is_alive(std::string_view name) const {
   return member != members.end() && member->second.member.is_alive();
 }
 
+bool ClusterModel::has_recent_report(const MemberState& state) const {
+  constexpr Duration kMaxReportAge = std::chrono::seconds(1);
+  return state.is_reporting() && observed_time - state.last_heartbeat_time <= kMaxReportAge;
+}
+
 bool ClusterModel::is_node_gone(const MemberState& state) const {
   return is_loss_confirmed(*this, state) && !state.member.is_alive() &&
          (state.sequence == 0 ||

@@ -48,6 +48,13 @@ struct MemberState {
   bool is_unreachable = false;
   Duration reachability_change_duration{};
 
+  // The member's oldest file operation in progress, or zero, and for how long it has been reported.
+  uint64_t file_operation_id = 0;
+  Duration file_operation_duration{};
+  // Whether the disk counts as hung, and until which observed time. See disk_health.h.
+  bool has_hung_disk = false;
+  Duration hung_disk_end_time{};
+
   // A dead node's last reports are kept, but not used.
   std::map<ShardId, proto::ReplicaStatus> replicas;
   proto::EmbedderReport embedder;
@@ -140,6 +147,8 @@ struct ClusterModel {
   // Fails unless the node is registered.
   [[nodiscard]] Result<const MemberState*> find_node(std::string_view name) const;
   bool is_alive(std::string_view name) const;
+  // False for a member that may be paused, even if it still counts as alive.
+  bool has_recent_report(const MemberState& state) const;
   // Whether the node was declared lost in this tenure, and has not run since. Only then is it known to have
   // neither a process nor a disk.
   bool is_node_gone(const MemberState& state) const;

@@ -11,19 +11,13 @@ namespace {
 constexpr Duration kUnreachableDelay = std::chrono::seconds(3);
 // Keeps the primary role off a node whose links fail repeatedly.
 constexpr Duration kReachableDelay = std::chrono::seconds(10);
-// A member whose last heartbeat is older may be paused.
-constexpr Duration kMaxReportAge = std::chrono::seconds(1);
-
-bool has_recent_report(const ClusterModel& model, const MemberState& state) {
-  return state.is_reporting() && model.observed_time - state.last_heartbeat_time <= kMaxReportAge;
-}
 
 // Returns the nodes whose last probe has failed on every gateway that is neither stalled nor cut off itself.
 std::set<std::string_view> list_suspected_nodes(const ClusterModel& model) {
   size_t gateway_count = 0;
   std::map<std::string_view, size_t> failure_counts;
   for (const auto& [name, state] : model.members) {
-    if (state.probes.has_reached_node() && has_recent_report(model, state)) {
+    if (state.probes.has_reached_node() && model.has_recent_report(state)) {
       ++gateway_count;
       for (const std::string& node : state.probes.unreachable_nodes()) {
         ++failure_counts[node];
@@ -45,7 +39,7 @@ std::set<ShardId> track_unreachable_nodes(ClusterModel& model, Duration elapsed)
   const std::set<std::string_view> suspected_nodes = list_suspected_nodes(model);
   std::set<ShardId> changed_shards;
   for (auto& [name, state] : model.members) {
-    const bool is_responsive = state.probes.is_responsive() && has_recent_report(model, state);
+    const bool is_responsive = state.probes.is_responsive() && model.has_recent_report(state);
     const bool is_unreachable = suspected_nodes.contains(name) && (is_responsive || state.is_unreachable);
     state.reachability_change_duration =
         is_unreachable == state.is_unreachable ? Duration{} : state.reachability_change_duration + elapsed;
@@ -70,7 +64,7 @@ std::vector<std::string> list_preferred_nodes(const ClusterModel& model, const S
   std::vector<std::string> nodes(shard.record->desired_nodes().begin(), shard.record->desired_nodes().end());
   std::ranges::stable_partition(nodes, [&](const std::string& node) {
     const auto found = model.members.find(node);
-    return found == model.members.end() || !found->second.is_unreachable;
+    return found == model.members.end() || (!found->second.is_unreachable && !found->second.has_hung_disk);
   });
   return nodes;
 }

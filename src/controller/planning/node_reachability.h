@@ -10,7 +10,8 @@ namespace driftless {
 // whenever model.observed_time has advanced by `elapsed`.
 std::set<ShardId> track_unreachable_nodes(ClusterModel& model, Duration elapsed);
 
-// Returns the shard's desired nodes in order of preference for the primary role: the unreachable ones last.
+// Returns the shard's desired nodes in order of preference for the primary role. Those that are unreachable
+// or have a hung disk come last.
 std::vector<std::string> list_preferred_nodes(const ClusterModel& model, const ShardState& shard);
 
 }  // namespace driftless

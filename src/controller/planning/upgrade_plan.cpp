@@ -71,9 +71,13 @@ std::string find_member_without_settings(const ClusterModel& model) {
   return {};
 }
 
+// A gateway cannot serve without the model, so it is awaited even if its disk hangs. A controller only keeps
+// a copy, which it can fetch later, as it does after a restart.
 std::string find_member_without_model(const ClusterModel& model, uint64_t space) {
   for (const auto& [name, state] : model.members) {
-    if (state.member.is_alive() && !state.is_node() &&
+    const bool is_awaited = state.member.role() == proto::ROLE_GATEWAY ||
+                            (state.member.role() == proto::ROLE_CONTROLLER && !state.has_hung_disk);
+    if (state.member.is_alive() && is_awaited &&
         !is_verified(find_space_report(state.embedder.spaces(), space))) {
       return fmt::format("{} has not loaded the model", name);
     }
@@ -111,14 +115,15 @@ std::string find_unretired_shard(const ClusterModel& model, uint64_t space) {
   return find_replica_with_space(model, space);
 }
 
-// A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity.
+// A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity. One
+// whose disk hangs adds none, because the next write would evict it.
 std::string find_unready_shard(const ClusterModel& model, uint64_t space) {
   for (const ShardState& shard : model.shards) {
     size_t ready_count = 0;
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       if (is_verified(find_serving_report(model, shard, replica, space))) {
         ++ready_count;
-      } else if (is_searchable(replica)) {
+      } else if (is_searchable(replica) && !model.members.at(replica.node()).has_hung_disk) {
         return fmt::format("shard {} on {} is not ready", shard.route.shard(), replica.node());
       }
     }
