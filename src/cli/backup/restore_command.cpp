@@ -165,8 +165,9 @@ Status restore_backup(const RestoreOptions& options) {
   const Result<bool> is_finished = begin_attempt(*installer, options, *manifest, *keys, attempt_id);
   DRIFTLESS_RETURN_IF_ERROR(is_finished);
   if (*is_finished) {
-    const Status status = report_finished_restore(installer->get_client(), *manifest);
-    return installer->revoke_temporary_keys().and_then([&] { return status; });
+    Status status = report_finished_restore(installer->get_client(), *manifest);
+    DRIFTLESS_RETURN_IF_ERROR(installer->revoke_temporary_keys());
+    return status;
   }
   const Status restored = run_attempt(*installer, options, *manifest, *keys, attempt_id);
   Status revoked = installer->revoke_temporary_keys();
