@@ -23,4 +23,4 @@ that it still answers, so an upgrade waits for a gateway with a hung disk until 
 roles for 10 s, and the switch may come before its replicas are ready. A write to their shards would already evict them after 3 s.
 
 **Tests.** `test_upgrade_switches_despite_one_hung_disk` and `test_upgrade_ends_with_full_answers_while_a_primary_cannot_store_the_model` in
-`tests/drift/test_upgrade_faults.py`, and `tests/simulator/hung_disk_test.cpp`.
+`tests/drift/test_upgrade_faults.py`, and `tests/simulator/hung_disk_test.cpp`. The first one is expected to fail for a gateway.

@@ -146,9 +146,23 @@ def test_restarted_node_serves_without_a_controller(start_cluster):
     wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=10)
 
 
-@pytest.mark.parametrize("role", ["node", "controller"])
+@pytest.mark.parametrize(
+    "role",
+    [
+        "node",
+        "controller",
+        pytest.param(
+            "gateway",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="A gateway without the model would fail its searches",
+            ),
+        ),
+    ],
+)
 def test_upgrade_switches_despite_one_hung_disk(start_cluster, other_model_path, role):
-    cluster = start_cluster(shards=1, controllers=2, gateways=1, etcd_members=1)
+    cluster = start_cluster(shards=1, controllers=2, gateways=2 if role == "gateway" else 1, etcd_members=1)
     name = max(set(cluster.list_names(role)) - {cluster.wait_until_verified()["active_controller"]})
     expected_space = get_model_space(other_model_path)
     with DiskFaults(cluster, name) as faults:
