@@ -105,6 +105,24 @@ def test_backup_marks_a_partly_changed_document(start_cluster, tmp_path, path, f
     assert list_marks(target) == []
 
 
+@pytest.mark.parametrize("names_document", [False, True])
+@pytest.mark.parametrize(("path", "fields"), [("/v1/delete", {}), ("/v1/update", {"set": {"wall": "a"}})])
+def test_change_of_one_part_of_a_partly_updated_document_is_refused(
+    start_cluster, path, fields, names_document
+):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    document_filter = {"document": change.partial} if names_document else {}
+    for client in (change.prefix, "acme"):
+        body = {"filter": document_filter | {"client": client}, **fields}
+        cluster.client.send_request("POST", path, body).expect_error(409)
+    # Without its key, the repetition is another change of one part, but it makes the passages agree.
+    cluster.client.send_request(*change.request[:3]).expect_json()
+    check_document(cluster, change.partial, make_clauses(3000), client="acme")
+    cluster.client.send_request("POST", path, body).expect_json()
+    check_document(cluster, change.partial, make_clauses(3000) if fields else [], client="acme", wall="a")
+
+
 def test_update_of_very_many_fields_has_small_marks(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)
     fields = UPDATE_FIELDS | {"remove": [f"field{index}" for index in range(5000)]}

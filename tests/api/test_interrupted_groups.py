@@ -244,6 +244,21 @@ def read_texts(cluster, document_id):
     return None if response.status == 503 else [each["text"] for each in response.expect_json()["passages"]]
 
 
+def test_cancellation_acknowledges_the_lines_that_were_applied(cluster):
+    names = ["-early", "late"]
+    prefix, (*arguments, headers) = interrupt_request(
+        cluster, lambda prefix: [make_document(prefix + name, NEW_CLAUSES) for name in names], names
+    )
+    for extra_headers in ({"Cancel-Request": "true"}, {}):
+        reply = cluster.client.send_request(*arguments, headers | extra_headers).expect_json()
+        assert [(error["line"], error["status"]) for error in reply["errors"]] == [(1, 409), (3, 409)]
+    assert [read_texts(cluster, prefix + name) for name in [*names, "-long"]] == [
+        NEW_CLAUSES,
+        OLD_CLAUSES,
+        None,
+    ]
+
+
 def test_only_a_partly_written_document_is_unreadable(cluster):
     names = ["-early", "late", "edited", "updated"]
 

@@ -7,7 +7,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from driftless import BulkError, Client, Passage, UnknownOutcomeError
+from driftless import BulkError, Client, DriftlessError, Passage, UnknownOutcomeError
 from support.client import Client as DirectClient
 
 pytestmark = pytest.mark.xdist_group("client_retries")
@@ -87,6 +87,28 @@ def test_a_rejection_after_a_lost_reply_is_an_unknown_outcome(cluster):
             client.put_passage("unknown", "text")
         version = cluster.client.get_passage("unknown")["version"]
         assert client.put_passage("unknown", "text", idempotency_key=raised.value.idempotency_key) == version
+
+
+@pytest.mark.parametrize("status", [401, 429])
+def test_a_failed_repetition_leaves_the_outcome_unknown(cluster, status):
+    with (
+        start_proxy(cluster, [lose_reply, make_failure(status)]) as url,
+        Client(url, retry_timeout_s=0) as client,
+    ):
+        for _ in range(2):
+            with pytest.raises(UnknownOutcomeError):
+                client.put_passage("repeated", "text", idempotency_key=f"repeated-{status}")
+
+
+def test_a_conflict_of_a_repeated_change_by_filter_is_no_request_error(cluster):
+    cluster.client.put_passage("conflict", "text", {"matter": 7})
+    error_names = []
+    for key, action in [("conflict", lose_reply), ("conflict", make_failure(409)), (None, make_failure(409))]:
+        with start_proxy(cluster, [action]) as url, Client(url, retry_timeout_s=0) as client:
+            with pytest.raises(DriftlessError) as raised:
+                client.update_passages({"matter": 7}, set={"state": "signed"}, idempotency_key=key)
+            error_names.append(raised.typename)
+    assert error_names == ["UnknownOutcomeError", "IncompleteChangeError", "RequestError"]
 
 
 def test_a_bulk_line_counts_once_any_attempt_acknowledges_it(cluster):

@@ -114,7 +114,7 @@ class GroupWrite {
       state_.history.add_record(*record);
     }
     if (is_cancellation(state_.request) && !(record && record->is_finished())) {
-      co_return co_await cancel_change();
+      co_return co_await cancel_change(*stored);
     }
     Task<Status> start =
         record ? continue_change(*record, stored->unfinished_documents) : begin_change(*stored);
@@ -131,9 +131,14 @@ class GroupWrite {
     co_return status;
   }
 
-  Task<Status> cancel_change() {
-    results_.assign(lines_.size(),
-                    make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled"));
+  Task<Status> cancel_change(const LockShardState& stored) {
+    if (!stored.record) {
+      results_.assign(lines_.size(),
+                      make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled"));
+    } else if (const Status status = co_await continue_change(*stored.record, stored.unfinished_documents);
+               !status) {
+      co_return status;
+    }
     count_results();
     proto::ChangeStateUpdate update = make_final_update();
     co_return co_await lock_.commit_state(state_.request, std::move(update));
@@ -190,7 +195,7 @@ class GroupWrite {
 
   Task<Status> continue_change(const proto::ChangeRecord& record, const UnfinishedDocuments& unfinished) {
     // The walls decide whether a later put may stay beside the lines.
-    if (state_.rules.are_walls_unknown) {
+    if (state_.rules.are_walls_unknown && !is_cancellation(state_.request)) {
       co_return make_error(
           ErrorCode::kUnavailable,
           "the gateway cannot verify that its API keys are current, and needs their walls to "
@@ -217,7 +222,8 @@ class GroupWrite {
       co_return status;
     }
     proto::ChangeStateUpdate update = co_await run_work(&context_.workers, [&] {
-      results_ = repetition.continue_lines(changes_, trial_results, state_.rules);
+      results_ =
+          repetition.continue_lines(changes_, trial_results, state_.rules, is_cancellation(state_.request));
       return repetition.make_completion_update(changes_);
     });
     // Other requests may have begun since the first attempt has listed them.

@@ -16,6 +16,15 @@ proto::ReplacedFields make_change_field(std::string_view change_id) {
   return fields;
 }
 
+proto::ReplacedFields list_replaced_fields(const MetadataChange& change) {
+  proto::ReplacedFields fields;
+  for (const std::string& field : change.get_changed_fields()) {
+    fields.add_hashes(hash_field_name(get_field_name(field)));
+  }
+  std::sort(fields.mutable_hashes()->begin(), fields.mutable_hashes()->end());
+  return fields;
+}
+
 // A refused attempt leaves an empty record.
 bool has_begun(const proto::ChangeRecord& record) {
   return record.is_finished() || !record.last_versions().empty();
@@ -30,6 +39,16 @@ Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std:
   const Result<LockShardState> state = co_await read_lock_shard(context, {}, change_id);
   co_return state.map([](const LockShardState& found) { return found.record && has_begun(*found.record); });
 }
+
+FilterChange::FilterChange(const GatewayContext& context, const ApiRequest& request, std::string change_id,
+                           const MetadataChange* metadata_change, const ChangeAudit& changes)
+    : context_(context),
+      request_(request),
+      change_id_(std::move(change_id)),
+      metadata_change_(metadata_change),
+      replaced_fields_(metadata_change == nullptr ? std::nullopt
+                                                  : std::optional(list_replaced_fields(*metadata_change))),
+      changes_(changes) {}
 
 Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_ids,
                                                 const std::function<Task<Status>()>& work) {
@@ -69,6 +88,12 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   }
   co_return make_error(ErrorCode::kUnavailable, "the {} stopped after {} or more passages, so repeat it: {}",
                        name, passage_count, status.error().message);
+}
+
+bool FilterChange::changes_passage(const std::string& metadata) const {
+  proto::StoredPassage passage;
+  passage.set_metadata(metadata);
+  return metadata_change_ == nullptr || metadata_change_->apply_to(passage) != metadata;
 }
 
 void FilterChange::register_update(DocumentLock& lock) const {

@@ -8,6 +8,7 @@
 
 #include "gateway/documents/document_lock.h"
 #include "gateway/selection/change_audit.h"
+#include "gateway/selection/metadata_change.h"
 
 namespace driftless {
 
@@ -18,14 +19,9 @@ Task<Result<bool>> has_earlier_attempt(const GatewayContext& context, const std:
 // One attempt. Used on one loop. The context must have a topology.
 class FilterChange {
  public:
-  // replaced_fields is that of an update, and unset for a delete. changes counts this attempt's passages.
+  // metadata_change is that of an update, and null for a delete. changes counts this attempt's passages.
   FilterChange(const GatewayContext& context, const ApiRequest& request, std::string change_id,
-               std::optional<proto::ReplacedFields> replaced_fields, const ChangeAudit& changes)
-      : context_(context),
-        request_(request),
-        change_id_(std::move(change_id)),
-        replaced_fields_(std::move(replaced_fields)),
-        changes_(changes) {}
+               const MetadataChange* metadata_change, const ChangeAudit& changes);
 
   // Runs work, unless an earlier attempt has finished. Holds a lock on lock_ids meanwhile. Returns the number
   // of passages of all attempts. After kUnavailable, this attempt may have changed some. After any other
@@ -37,6 +33,8 @@ class FilterChange {
   const ApiRequest& get_request() const { return request_; }
   const std::string& get_change_id() const { return change_id_; }
   const std::optional<proto::ReplacedFields>& get_replaced_fields() const { return replaced_fields_; }
+  // Whether a target with this metadata is deleted, or gets other metadata.
+  bool changes_passage(const std::string& metadata) const;
   // Makes the lock table record that this change held lock, if it is an update. Call it before run_locked.
   void register_update(DocumentLock& lock) const;
   // Null if no lock is held for the whole attempt.
@@ -62,6 +60,7 @@ class FilterChange {
   const GatewayContext& context_;
   const ApiRequest& request_;
   const std::string change_id_;  // Empty without an idempotency key.
+  const MetadataChange* const metadata_change_;
   const std::optional<proto::ReplacedFields> replaced_fields_;
   const ChangeAudit& changes_;
   std::optional<DocumentLock> lock_;

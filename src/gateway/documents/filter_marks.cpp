@@ -1,7 +1,5 @@
 #include "gateway/documents/filter_marks.h"
 
-#include <set>
-
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/selection/document_selection.h"
@@ -109,6 +107,22 @@ bool StoredDocuments::is_partly_updated(const std::string& id, const proto::Filt
   }
   return distinct_values.size() > 1 &&
          (mark.ignores_versions() || (has_written_target && has_remaining_target));
+}
+
+std::set<std::string> StoredDocuments::list_unselected_metadata(
+    const std::string& id, const proto::FilterMark& mark,
+    absl::FunctionRef<bool(uint64_t passage_index)> is_selected) const {
+  const std::map<uint64_t, Passage>& passages = documents_.at(id);
+  const std::vector<uint64_t> indexes = list_numbers(mark.indexes());
+  std::set<std::string> metadata;
+  if (std::ranges::any_of(indexes, is_selected)) {
+    for (const uint64_t index : indexes) {
+      if (const auto found = passages.find(index); found != passages.end() && !is_selected(index)) {
+        metadata.insert(*found->second.metadata);
+      }
+    }
+  }
+  return metadata;
 }
 
 // Such a passage would be absent whether or not the delete by filter had reached it.

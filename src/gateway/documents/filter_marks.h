@@ -2,6 +2,10 @@
 // of its targets. The mark of such a change can outlast it, so later writes must not look like its remains.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
 #include "gateway/documents/change_state.h"
 
 namespace driftless {
@@ -19,6 +23,11 @@ class StoredDocuments {
   bool is_partly_deleted(const std::string& id, const proto::FilterMark& mark) const;
   // Whether some of the targets were written since, others were not, and they differ in the updated fields.
   bool is_partly_updated(const std::string& id, const proto::FilterMark& mark) const;
+  // Returns the distinct metadata of the marked passages that are not selected, or none if no marked passage
+  // is selected.
+  std::set<std::string> list_unselected_metadata(
+      const std::string& id, const proto::FilterMark& mark,
+      absl::FunctionRef<bool(uint64_t passage_index)> is_selected) const;
 
  private:
   struct Passage {

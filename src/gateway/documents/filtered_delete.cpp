@@ -47,7 +47,7 @@ Task<Status> delete_passages(FilterChange& change, const TargetBatch& targets, C
 Task<Result<uint64_t>> delete_targets(const GatewayContext& context, const ApiRequest& request,
                                       const std::string& change_id, const WriteTargets& targets,
                                       ChangeAudit& deletions) {
-  FilterChange change(context, request, change_id, std::nullopt, deletions);
+  FilterChange change(context, request, change_id, nullptr, deletions);
   const TargetVisitor delete_batch = [&](const TargetBatch& batch) {
     return delete_passages(change, batch, deletions);
   };

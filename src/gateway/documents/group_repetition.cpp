@@ -100,7 +100,7 @@ void GroupRepetition::add_stored_passage(const proto::DocumentPassage& passage, 
 
 std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange> changes,
                                                         std::span<const LineResult> trial_results,
-                                                        const DocumentRules& rules) {
+                                                        const DocumentRules& rules, bool is_cancellation) {
   std::vector<LineResult> results = recorded_results_;
   // A refusal whose cause remains gets its message again.
   for (size_t index = 0; index < results.size(); ++index) {
@@ -113,9 +113,15 @@ std::vector<LineResult> GroupRepetition::continue_lines(std::span<DocumentChange
     if (documents_[index].lines.empty() || is_complete(index, changes[index])) {
       continue;
     }
-    const Status status = check_target(index, trial_results).and_then([&] {
-      return continue_document(index, changes[index], rules.mandatory_filter);
-    });
+    Status status =
+        is_cancellation
+            ? make_error(
+                  ErrorCode::kConflict,
+                  "the write with this Idempotency-Key is cancelled, and may have applied a part of the line")
+            : check_target(index, trial_results);
+    if (status) {
+      status = continue_document(index, changes[index], rules.mandatory_filter);
+    }
     if (!status) {
       for (const DocumentLine* line : documents_[index].lines) {
         results[line - lines_.data()] = tl::unexpected(status.error());

@@ -26,10 +26,11 @@ class GroupRepetition {
   void add_stored_passage(const proto::DocumentPassage& passage, const std::string& metadata);
 
   // changes has the stored state. Sets the remaining work in it, and returns the outcome of each line.
-  // trial_results are those of apply_document_lines on a copy of changes.
+  // trial_results are those of apply_document_lines on a copy of changes. A cancellation refuses the lines
+  // that have remaining work.
   std::vector<LineResult> continue_lines(std::span<DocumentChange> changes,
                                          std::span<const LineResult> trial_results,
-                                         const DocumentRules& rules);
+                                         const DocumentRules& rules, bool is_cancellation);
   // Returns the update that removes this change from the rows of the documents with no remaining work.
   proto::ChangeStateUpdate make_completion_update(std::span<const DocumentChange> changes) const;
 

@@ -24,15 +24,6 @@ struct UpdateBatch {
   bool has_left_match = false;
 };
 
-proto::ReplacedFields list_replaced_fields(const MetadataChange& change) {
-  proto::ReplacedFields fields;
-  for (const std::string& field : change.get_changed_fields()) {
-    fields.add_hashes(hash_field_name(get_field_name(field)));
-  }
-  std::sort(fields.mutable_hashes()->begin(), fields.mutable_hashes()->end());
-  return fields;
-}
-
 class MetadataUpdate {
  public:
   MetadataUpdate(const GatewayContext& context, const ApiRequest& request, const std::string& change_id,
@@ -42,7 +33,7 @@ class MetadataUpdate {
         targets_(targets),
         change_(change),
         updates_(updates),
-        attempt_(context, request, change_id, list_replaced_fields(change), updates) {}
+        attempt_(context, request, change_id, &change, updates) {}
 
   Task<Result<uint64_t>> update_all_targets() {
     if (const Status status = co_await check_all_targets(); !status) {

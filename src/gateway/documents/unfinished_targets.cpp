@@ -5,9 +5,6 @@
 namespace driftless {
 namespace {
 
-// By passage index.
-using DocumentTargets = std::map<uint64_t, std::pair<ShardId, Version>>;
-
 std::map<std::string, DocumentTargets> group_by_document(
     std::span<const std::vector<proto::SelectedPassage>> targets_by_shard) {
   std::map<std::string, DocumentTargets> targets_by_id;
@@ -47,6 +44,9 @@ Task<Status> UnfinishedTargets::record_targets(
   }
   proto::ChangeStateUpdate update;
   for (const auto& [id, targets] : targets_by_id) {
+    if (const Status status = check_whole_document(id, targets); !status) {
+      co_return status;
+    }
     changed_ids_.push_back(id);
     update.add_changed_id_digests(compute_id_digest(id));
     proto::UnfinishedDocument& row = state_.unfinished_documents[id];
@@ -77,7 +77,7 @@ Task<Status> UnfinishedTargets::finish_documents() {
   proto::ChangeStateUpdate update;
   for (const std::string& id : changed_ids_) {
     const proto::UnfinishedDocument& document = state_.unfinished_documents.at(id);
-    const bool is_finished = emptied_ids_.contains(id) || !has_unfinished_change(document);
+    const bool is_finished = !has_unfinished_change(document) || !stored_.has_passages(id);
     *(is_finished ? update.add_finished_documents() : update.add_unfinished_documents()) = document;
   }
   co_return co_await lock_.commit_state(change_.get_request(), std::move(update));
@@ -89,9 +89,8 @@ Task<Status> UnfinishedTargets::prune_marks(std::span<const std::string> documen
     const auto found = state_.unfinished_documents.find(id);
     return found != state_.unfinished_documents.end() && has_unfinished_change(found->second);
   });
-  const Result<StoredDocuments> stored = co_await StoredDocuments::read(context_, ids);
-  co_return stored.map([&](const StoredDocuments& passages) {
-    emptied_ids_.clear();
+  Result<StoredDocuments> stored = co_await StoredDocuments::read(context_, ids);
+  co_return stored.map([&](StoredDocuments& passages) {
     for (const std::string& id : ids) {
       proto::UnfinishedDocument& document = state_.unfinished_documents.at(id);
       if (!passages.is_partly_deleted(id, document.delete_mark())) {
@@ -100,11 +99,29 @@ Task<Status> UnfinishedTargets::prune_marks(std::span<const std::string> documen
       if (!passages.is_partly_updated(id, document.update_mark())) {
         document.clear_update_mark();
       }
-      if (!passages.has_passages(id)) {
-        emptied_ids_.insert(id);
-      }
     }
+    stored_ = std::move(passages);
   });
+}
+
+// In a partly updated document, the matches of a filter can depend on where that update stopped. A change of
+// only those would be neither before nor after it.
+Status UnfinishedTargets::check_whole_document(const std::string& id, const DocumentTargets& targets) const {
+  const auto row = state_.unfinished_documents.find(id);
+  if (row == state_.unfinished_documents.end() || !row->second.has_update_mark() ||
+      (change_.is_continued() && row->second.filter_change_id() == change_.get_change_id())) {
+    return {};
+  }
+  const std::set<std::string> unselected = stored_.list_unselected_metadata(
+      id, row->second.update_mark(), [&](uint64_t index) { return targets.contains(index); });
+  if (std::ranges::none_of(unselected, std::bind_front(&FilterChange::changes_passage, &change_))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "the filter matches only a part of the document \"{}\", which an interrupted update has partly "
+      "changed: first repeat that update, or apply it with a filter on this document's ID",
+      id);
 }
 
 void UnfinishedTargets::record_change(proto::UnfinishedDocument& document) const {

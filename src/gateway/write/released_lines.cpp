@@ -139,6 +139,7 @@ std::optional<ReleasedLine> parse_released_line(std::string_view line, std::stri
       return std::nullopt;
     }
     result.text = *text;
+    result.is_reply = has_only_output_fields(object);
     read_metadata(object, date_order, result);
   }
   if (!is_strict_json || (object.contains(get_id_field(object)) && read_id(object) != result.id)) {

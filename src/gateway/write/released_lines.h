@@ -18,6 +18,7 @@ struct ReleasedLine {
   std::string text;  // Empty for a delete.
   // By ReleaseIndex. Unset if that release refused the line.
   std::array<std::optional<std::string>, kReleaseCount> metadata{"", "", ""};
+  bool is_reply = false;  // If set, metadata lacks the fields beside id and text.
 };
 
 // Parses a line of a bulk request, or the body of a PUT if path_id is not empty. Returns nothing if the line

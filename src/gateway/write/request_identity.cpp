@@ -16,6 +16,38 @@ uint64_t hash_line(const ReleasedLine& line, std::string_view metadata, std::str
   return condition.empty() ? hash : hash_bytes(condition, hash);
 }
 
+// Whether this release may store fields of the line that the earlier ones ignored.
+bool has_ignored_fields(std::string_view text, const ReleasedLine& line) {
+  return line.is_reply && !parse_passage_line(text, {.date_order = DateOrderRules{DateOrder::kKeep}})
+                               .map([](const PassageLine& parsed) { return parsed.is_reply; })
+                               .value_or(false);
+}
+
+// Returns the same string for lines with the same content.
+std::string describe_line(std::string_view text, const std::optional<ReleasedLine>& line,
+                          const DateOrderRules& date_order) {
+  if (!line) {
+    return "line " + canonicalize_json(text);
+  }
+  // 5c69bda kept every value as it was sent, so its form differs from the line only in JSON syntax.
+  const std::optional<std::string>& sent_metadata = line->metadata[kRelease5c69bda];
+  if (!sent_metadata || has_ignored_fields(text, *line)) {
+    const auto parse_values = [&](const DateOrderRules& rules) {
+      return parse_passage_body(line->id, text, {.date_order = rules}).map([](const Passage& passage) {
+        return passage.metadata;
+      });
+    };
+    return "line " + canonicalize_json(text) + describe_date_order_effect(date_order, parse_values);
+  }
+  const auto parse_values = [&](const DateOrderRules& rules) {
+    return parse_json(*sent_metadata).and_then([&](const boost::json::value& metadata) {
+      return serialize_metadata(metadata, rules);
+    });
+  };
+  return fmt::format("{} {} {}{}{}{}", line->id.size(), line->text.size(), line->id, line->text,
+                     canonicalize_json(*sent_metadata), describe_date_order_effect(date_order, parse_values));
+}
+
 bool is_placeholder(const proto::Mutation& mutation) {
   return mutation.is_delete() && mutation.condition().if_match().matches_any() &&
          mutation.condition().if_none_match().matches_any();
@@ -80,6 +112,7 @@ std::optional<IdentifiedLine> RequestIdentity::add_bulk_line(const InputLine& in
 void RequestIdentity::add_passage_request(const ApiRequest& request, const proto::WriteCondition& condition) {
   const std::string& id = request.path_parameter;
   extend_digest(request_digest_, id);
+  extend_digest(request_digest_, condition.SerializeAsString());
   add_line({.text = request.http.body},
            request.http.method == "DELETE" ? ReleasedLine{id}
                                            : parse_released_line(request.http.body, id, released_date_order_),
@@ -89,24 +122,7 @@ void RequestIdentity::add_passage_request(const ApiRequest& request, const proto
 void RequestIdentity::add_line(const InputLine& input, const std::optional<ReleasedLine>& line,
                                std::string_view condition) {
   const std::optional<std::string> refused;
-  // 5c69bda kept every value as it was sent, so its form differs from the line only in JSON syntax.
-  const std::optional<std::string>& sent_metadata = line ? line->metadata[kRelease5c69bda] : refused;
-  if (line && sent_metadata) {
-    extend_digest(request_digest_,
-                  fmt::format("{} {} {} {}{}{}{}", line->id.size(), line->text.size(), condition.size(),
-                              line->id, line->text, condition, canonicalize_json(*sent_metadata)));
-    const std::string effect =
-        describe_date_order_effect(origin_.date_order, [&](const DateOrderRules& rules) {
-          return parse_json(*sent_metadata).and_then([&](const boost::json::value& metadata) {
-            return serialize_metadata(metadata, rules);
-          });
-        });
-    if (!effect.empty()) {
-      extend_digest(request_digest_, effect);
-    }
-  } else {
-    extend_digest(request_digest_, fmt::format("invalid {}", input.text));
-  }
+  extend_digest(request_digest_, describe_line(input.text, line, origin_.date_order));
   LinePositions& positions = lines_.emplace_back(
       LinePositions{input.number, line ? compute_shard(line->id, shard_count_) : ShardId{}});
   for (size_t release = 0; release < kReleaseCount; ++release) {

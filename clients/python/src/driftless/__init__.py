@@ -4,6 +4,7 @@ from driftless.client import Client
 from driftless.errors import (
     BulkError,
     DriftlessError,
+    IncompleteChangeError,
     PartialAnswerError,
     RequestError,
     UnavailableError,
@@ -31,6 +32,7 @@ __all__ = [
     "ExcludedShard",
     "Group",
     "Hit",
+    "IncompleteChangeError",
     "LineError",
     "ListedPassage",
     "PartialAnswerError",

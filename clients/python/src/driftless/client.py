@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 from driftless.bulk import BulkSender
-from driftless.errors import PartialAnswerError, RequestError, UnavailableError
+from driftless.errors import IncompleteChangeError, PartialAnswerError, RequestError, UnavailableError
 from driftless.json_codec import encode_json
 from driftless.models import (
     Condition,
@@ -360,11 +360,17 @@ class Client:
 
     def _send_change(self, path: str, body: JsonObject, idempotency_key: str | None) -> JsonObject:
         """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""
+        may_be_repeated = bool(idempotency_key) and not body["dry_run"]
         idempotency_key = None if body["dry_run"] else idempotency_key or str(uuid.uuid4())
         timeout_s = SELECTION_TIMEOUT_S if body["dry_run"] else CHANGE_TIMEOUT_S
-        reply = self._transport.send_request(
-            Request("POST", path, encode_json(body), idempotency_key, timeout_s)
-        )
+        try:
+            reply = self._transport.send_request(
+                Request("POST", path, encode_json(body), idempotency_key, timeout_s)
+            )
+        except RequestError as error:
+            if may_be_repeated and error.status == 409:
+                raise IncompleteChangeError(str(error)) from None
+            raise
         if reply.get("refusal"):
             warnings.warn(f"this needs confirm=True: {reply['refusal']}", stacklevel=3)
         return reply

@@ -33,6 +33,10 @@ class UnknownOutcomeError(DriftlessError):
         self.idempotency_key = idempotency_key
 
 
+class IncompleteChangeError(DriftlessError):
+    """A repeated update or delete by filter cannot be completed. Earlier attempts may have changed some matches."""
+
+
 class PartialAnswerError(DriftlessError):
     """Some shards were not searched. partial_answer is exact over the others."""
 

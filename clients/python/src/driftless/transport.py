@@ -243,6 +243,8 @@ class Transport:
             is_outcome_unknown |= attempt.is_outcome_unknown
             if attempt.rejection is not None:
                 break
+        if attempt.rejection is None or attempt.rejection.status not in FINAL_STATUSES:
+            is_outcome_unknown |= request in self._abandoned_writes
         # A rejection says nothing about an earlier attempt of the same write.
         if is_outcome_unknown and request.idempotency_key is not None:
             self.abandon_write(request)
