@@ -62,8 +62,8 @@ def test_delayed_outcome_does_not_replace_that_of_the_repetition(start_cluster):
         return client.send_request("POST", "/v1/documents", body, headers={"Idempotency-Key": "first"})
 
     def delay_outcome(data):
-        # A serialized LineOutcome with line_number=12345 and an error_code.
-        if b"\x08\xb9\x60\x10" in data:
+        # A serialized ChangeRecord with is_finished, whose first LineOutcome has only an error_code.
+        if b"\x08\x01\x1a\x02\x10" in data:
             is_delayed.set()
             is_released.wait()
 

@@ -27,16 +27,18 @@ Result<PassageLine> parse_document_line(std::string_view text, const DateOrderRu
 
 Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules& date_order) {
   std::vector<DocumentGroup> groups;
-  size_t group_line_count = 0;
+  uint64_t line_index = 0;
+  size_t group_bytes = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
     // Invalid lines count too, so that a repeated request has the same groups in any release.
-    if (groups.empty() || group_line_count == kMaxLockedDocumentCount ||
-        groups.back().text.size() >= kFullGroupBytes) {
-      groups.push_back({input.text, input.number});
-      group_line_count = 0;
+    if (groups.empty() || line_index - groups.back().first_line_index == kMaxLockedDocumentCount ||
+        group_bytes >= kFullGroupBytes) {
+      groups.push_back({input.text, input.number, line_index});
+      group_bytes = 0;
     }
     groups.back().text = {groups.back().text.begin(), input.text.end()};
-    ++group_line_count;
+    ++line_index;
+    group_bytes += canonicalize_json(input.text).size();
     return parse_document_line(input.text, date_order).map([](const PassageLine&) {});
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
@@ -52,8 +54,7 @@ std::string compute_plan_digest(const DocumentPlan& plan, const DateOrderRules& 
           return line.passage.metadata;
         });
       });
-      extend_digest(digest, fmt::format("{} {} {}{}", group.first_line_number, input.number,
-                                        canonicalize_json(input.text), effect));
+      extend_digest(digest, canonicalize_json(input.text) + effect);
       return Status();
     });
   }
@@ -62,12 +63,14 @@ std::string compute_plan_digest(const DocumentPlan& plan, const DateOrderRules& 
 
 std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const DateOrderRules& date_order) {
   std::vector<DocumentLine> lines;
+  uint64_t next_line_index = group.first_line_index;
   std::ignore = visit_buffer_lines(group.text, [&](const InputLine& input) {
+    const uint64_t line_index = next_line_index++;
     if (Result<PassageLine> line = parse_document_line(input.text, date_order)) {
       if (line->listed_ids.empty()) {
         line->listed_ids.push_back(std::move(line->passage.id));
       }
-      lines.push_back({group.first_line_number + input.number - 1, std::move(line->listed_ids),
+      lines.push_back({group.first_line_number + input.number - 1, line_index, std::move(line->listed_ids),
                        std::move(line->possible_duplicates), std::move(line->passage.metadata),
                        split_document_for_storage(line->passage.text)});
       lines.back().text_bytes = line->passage.text.size();

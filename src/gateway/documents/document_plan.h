@@ -17,6 +17,7 @@ struct SplitDigests {
 
 struct DocumentLine {
   uint64_t line_number = 0;
+  uint64_t line_index = 0;  // Among the lines of the request that are not blank, so the same in a repetition.
   // The line changes the one that has its source, or else the first that exists, or else the last.
   std::vector<std::string> ids;
   std::vector<std::string> possible_duplicates;  // As in PassageLine.
@@ -36,6 +37,7 @@ struct DocumentLine {
 struct DocumentGroup {
   std::string_view text;
   uint64_t first_line_number = 0;
+  uint64_t first_line_index = 0;  // As in DocumentLine.
 };
 
 struct DocumentPlan {
@@ -47,8 +49,8 @@ struct DocumentPlan {
 // Fails if more than kMaxInvalidLineCount lines are invalid.
 [[nodiscard]] Result<DocumentPlan> plan_documents(std::string_view body, const DateOrderRules& date_order);
 
-// Returns the same digest for plans whose groups have equal JSON values under equal line numbers, and
-// whose date orders have the same effect on them.
+// Returns the same digest for plans whose lines have equal JSON values, and whose date orders have the same
+// effect on them. Such plans have the same groups.
 std::string compute_plan_digest(const DocumentPlan& plan, const DateOrderRules& date_order);
 
 // Returns the group's valid lines.

@@ -116,17 +116,26 @@ Task<Result<DocumentSelection>> select_finished_passages(const GatewayContext& c
   co_return is_unfinished.map([&](bool) { return std::move(*selection); });
 }
 
+// Empty for a document that is not found, and unset after any other error. The shards are read at different
+// times, so one selection can miss both the old and the new passages of an amendment.
+std::optional<std::string> get_version_digest(const Result<DocumentSelection>& selection) {
+  if (selection) {
+    return selection->version_digest;
+  }
+  return selection.error().code == ErrorCode::kNotFound ? std::optional<std::string>("") : std::nullopt;
+}
+
 // Also fails with kConflict if a second selection differs. Versions never recur, so equal selections are the
 // state at the time between them at which the document was finished.
 Task<Result<DocumentSelection>> select_stable_passages(const GatewayContext& context,
                                                        const DocumentRange& range,
                                                        const Filter& mandatory_filter) {
   Result<DocumentSelection> first = co_await select_finished_passages(context, range, mandatory_filter);
-  if (!first) {
+  if (!get_version_digest(first)) {
     co_return first;
   }
   Result<DocumentSelection> second = co_await select_passages(context, range, mandatory_filter);
-  if (second && first->version_digest != second->version_digest) {
+  if (const auto digest = get_version_digest(second); digest && digest != get_version_digest(first)) {
     co_return make_error(ErrorCode::kConflict, "the document \"{}\" changed during the read",
                          range.document_id);
   }

@@ -77,7 +77,7 @@ class GroupWrite {
       : state_(state),
         lines_(lines),
         copy_table_(std::move(copy_table)),
-        change_id_(derive_change_id(state.change_id, std::to_string(group.first_line_number))) {}
+        change_id_(derive_change_id(state.change_id, std::to_string(group.first_line_index))) {}
 
   Task<Status> write_group() {
     for (const std::string& id : locked_ids_) {

@@ -14,12 +14,12 @@ namespace {
 
 namespace json = boost::json;
 
-// Returns null if the record lacks the line.
+// Returns null if the record lacks the line. LineOutcome::line_number holds DocumentLine::line_index.
 const proto::LineOutcome* find_outcome(const DocumentLine& line, const proto::ChangeRecord& record) {
   const auto outcome = std::partition_point(
       record.lines().begin(), record.lines().end(),
-      [&](const proto::LineOutcome& other) { return other.line_number() < line.line_number; });
-  return outcome != record.lines().end() && outcome->line_number() == line.line_number ? &*outcome : nullptr;
+      [&](const proto::LineOutcome& other) { return other.line_number() < line.line_index; });
+  return outcome != record.lines().end() && outcome->line_number() == line.line_index ? &*outcome : nullptr;
 }
 
 // A record holds no message, because that may quote data that has to be erased.
@@ -261,7 +261,7 @@ void record_line_results(std::span<const DocumentLine> lines, std::span<const st
                          proto::ChangeRecord& record) {
   for (size_t index = 0; index < lines.size(); ++index) {
     proto::LineOutcome& outcome = *record.add_lines();
-    outcome.set_line_number(lines[index].line_number);
+    outcome.set_line_number(lines[index].line_index);
     if (const LineResult& result = results[index]) {
       outcome.set_id_hash(hash_identifier(ids[*result]));
       if (!record.is_finished() && changes[*result].line == &lines[index]) {
