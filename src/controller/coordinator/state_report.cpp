@@ -4,6 +4,7 @@
 
 #include "common/json.h"
 #include "controller/coordinator/upgrade_progress.h"
+#include "controller/planning/node_reachability.h"
 #include "controller/planning/replica_moves.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_state.h"
@@ -158,8 +159,7 @@ std::string find_pending_shard_condition(const ClusterModel& model, const ShardS
       return fmt::format("is activating epoch {} on {}", configuration.epoch(), replica.node());
     }
   }
-  const auto& desired_nodes = shard.record->desired_nodes();
-  if (!is_converged(configuration, {desired_nodes.begin(), desired_nodes.end()})) {
+  if (!is_converged(configuration, list_preferred_nodes(model, shard))) {
     return "is changing its members or its primary";
   }
   return {};

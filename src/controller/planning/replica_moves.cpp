@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "controller/planning/node_reachability.h"
 #include "controller/planning/replica_health.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
@@ -151,7 +152,7 @@ class MovePlanner {
     for (const ShardState& shard : model_.shards) {
       if (moved_shards_.contains(shard.get_id()) ||
           std::ranges::count(shard.record->desired_nodes(), destination) != 0 ||
-          !is_converged(shard.record->configuration(), list_desired_nodes(*shard.record))) {
+          !is_converged(shard.record->configuration(), list_preferred_nodes(model_, shard))) {
         continue;
       }
       for (const std::string& source : shard.record->desired_nodes()) {

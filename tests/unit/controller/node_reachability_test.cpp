@@ -47,6 +47,34 @@ TEST_F(NodeReachabilityTest, primary_moves_once_to_a_reachable_node_and_returns_
   expect_primary_after(11s, "node-0", 2);
 }
 
+TEST_F(NodeReachabilityTest, shard_with_a_moved_primary_has_no_pending_condition) {
+  set_unreachable_nodes({"node-0"});
+  expect_primary_after(5s, "node-1", 1);
+  EXPECT_EQ(cluster.get_pending_condition(), "");
+}
+
+TEST(NodeReachabilityBalancingTest, shards_with_a_moved_primary_are_balanced) {
+  CoordinatorHarness cluster{2, 3, 3};
+  cluster.members["node-0"].edit_report = [](proto::MemberReport& report) {
+    report.mutable_probes()->set_is_responsive(true);
+  };
+  cluster.members["node-1"].edit_report = cluster.members["node-0"].edit_report;
+  cluster.members["node-2"].edit_report = cluster.members["node-0"].edit_report;
+  cluster.run_for(2s);
+  const std::vector primaries{cluster.get_route(0).primary(), cluster.get_route(1).primary()};
+  cluster.members["gateway-0"].edit_report = [&](proto::MemberReport& report) {
+    report.mutable_probes()->set_has_reached_node(true);
+    report.mutable_probes()->mutable_unreachable_nodes()->Assign(primaries.begin(), primaries.end());
+  };
+  cluster.run_for(5s);
+  ASSERT_NE(cluster.get_route(0).primary(), primaries[0]);
+  ASSERT_NE(cluster.get_route(1).primary(), primaries[1]);
+
+  cluster.start_member("node-3");
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.members["node-3"].view.assignments.size(), 1);
+}
+
 TEST_F(NodeReachabilityTest, link_that_fails_repeatedly_moves_the_primary_once) {
   for (int round = 0; round < 5; ++round) {
     set_unreachable_nodes({"node-0"});
