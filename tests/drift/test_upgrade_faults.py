@@ -155,7 +155,7 @@ def test_restarted_node_serves_without_a_controller(start_cluster):
             "gateway",
             marks=pytest.mark.xfail(
                 strict=True,
-                raises=AssertionError,
+                raises=TimeoutError,
                 reason="A gateway without the model would fail its searches",
             ),
         ),
