@@ -372,6 +372,13 @@ def test_a_delete_by_an_ordinary_range_needs_no_confirmation(cluster, bound, val
     assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["deleted_count"] == 1
 
 
+def test_a_refusal_names_every_mistake_that_a_confirmation_would_accept(cluster):
+    cluster.client.put_passage("masked", "Payment terms.", {"balance": 1999.99, "party": "acme"})
+    conditions = {"balance": {"lt": 2000}, "party": {"none_of": "Acme"}, "praty": {"none_of": "acme"}}
+    message = cluster.client.send_request("POST", "/v1/delete", {"filter": conditions}).expect_error(400)
+    assert all(part in message for part in ("the bound 2000", 'party="acme"', 'the field "praty"')), message
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound is also an ordinary amount")
 @pytest.mark.parametrize(("bound", "later"), BOUNDS_ABOVE_LATER_DATES)
 def test_a_bound_like_an_amount_matches_no_later_date(cluster, bound, later):

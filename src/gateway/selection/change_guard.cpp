@@ -213,29 +213,32 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
                                                             [&] { return outline_filter(requested_filter); });
   const std::string filter = combine_filters(requested_filter, mandatory_filter);
   const std::string any_spelling_filter = combine_filters(outline.any_spelling_filter, mandatory_filter);
+  std::vector<Task<Result<Mistake>>> checks;
   for (const auto& [field, operands] : outline.fields) {
-    Result<Mistake> mistake = co_await find_unknown_field(context, mandatory_filter, field);
+    checks.push_back(find_unknown_field(context, mandatory_filter, field));
     for (const Requirement& required : operands.required) {
-      if (mistake && !*mistake) {
-        mistake = co_await find_other_spellings(context, any_spelling_filter, field, required.operands,
-                                                required.negated_operator,
-                                                /*is_exclusion=*/false);
-      }
+      checks.push_back(find_other_spellings(context, any_spelling_filter, field, required.operands,
+                                            required.negated_operator, /*is_exclusion=*/false));
     }
-    if (mistake && !*mistake) {
-      mistake = co_await find_other_spellings(context, filter, field, operands.excluded, "none_of",
-                                              /*is_exclusion=*/true);
+    checks.push_back(
+        find_other_spellings(context, filter, field, operands.excluded, "none_of", /*is_exclusion=*/true));
+    checks.push_back(find_ambiguous_bound(context, filter, field, operands));
+  }
+  std::vector<std::string> mistakes;
+  for (Task<Result<Mistake>>& check : checks) {
+    const Result<Mistake> result = co_await std::move(check);
+    if (!result) {
+      co_return result;
     }
-    if (mistake && !*mistake) {
-      mistake = co_await find_ambiguous_bound(context, filter, field, operands);
-    }
-    if (!mistake || *mistake) {
-      co_return mistake;
+    if (const Mistake& mistake = *result) {
+      mistakes.push_back(*mistake);
     }
   }
-  co_return outline.has_requirement
-      ? Mistake()
-      : "filter has only negative conditions, so it matches every passage that they do not exclude";
+  if (!outline.has_requirement) {
+    mistakes.emplace_back(
+        "filter has only negative conditions, so it matches every passage that they do not exclude");
+  }
+  co_return mistakes.empty() ? Mistake() : fmt::to_string(fmt::join(mistakes, ". Also, "));
 }
 
 }  // namespace driftless

@@ -8,7 +8,8 @@
 
 namespace driftless {
 
-// Returns why requested_filter, a result of serialize_filter(), is probably not what its sender meant:
+// Returns all reasons why requested_filter, a result of serialize_filter(), is probably not what its sender
+// meant, because one confirmation accepts them all:
 //   - It has only negative conditions, so it matches nearly everything.
 //   - It names a field that no passage has.
 //   - Another spelling of one of its values would escape a requirement or an exclusion.
