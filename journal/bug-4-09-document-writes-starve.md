@@ -41,6 +41,17 @@ is probably not the cause, because each of those clients was deleting a document
 (2.3 and 2.6 s), so from about 0.65 s for a plain write, it exceeds the longest timeout of 4 s. Only fewer commits in sequence would move that limit, and
 none would remove it. That was not attempted.
 
+**Later runs**, with the fix of [bug 47.1](bug-47-01-failover-that-only-gateways-know.md), had the same seed and duration, the whole workload and four cores.
+
+| Busy processes for each core | Document writes, deletes and updates that succeeded | Result |
+|---|---|---|
+| 3 | 65, 58 and 4 | Passed |
+| 6 | 0, 0 and 0 | **Failed**: no wrong answer in 68,568 requests, but 4 clients timed out |
+
+Beside the first of them, the tester's script passed three times: two clients completed 11, 12 and 11 amendments, and 40 clients 10 each time. Its control demands 10,
+and had failed with 8 and 9 on a busy machine. That is probably the same limit: each of two clients waits for the other's write and then for its own, which takes
+1.3 s of its 1.5 s even without load. The commits were left as they are, because each of the five (lock, barrier, start record, passages, end record) is a safety mechanism.
+
 **Cost.** Under such a load, an old request may be overtaken until its 429. A write needs five commits in sequence, so a client whose timeout is
 shorter than that completes none, and the bound was three commits before.
 

@@ -73,13 +73,16 @@ The failed setups sent no search under the trigger. Those of the move found thei
 ports, had no verified cluster after 90 s. The
 last two runs used other ports. An earlier failure of the idle-class worker's script under load did not repeat.
 
+With the fix of [bug 47.1](bug-47-01-failover-that-only-gateways-know.md), each of the four scripts passed five more runs of five. They ran side by side on four
+cores, which compilers and other tests also used.
+
 **Cost.** If a request thread hangs while the heartbeats go on, and its shard has no other majority, searches get a 429 for 25 s before they become
 partial. A shard whose replicas are cut off gets a 429 while one of their nodes is overloaded. Each change of the report changes the routes.
 
 **Still open.** A node that cannot even send a heartbeat does exactly what a paused one does, and G4 and G5 require leaving that one out after a second.
 So no fix can serve both. The report also needs an active controller.
 
-**Test.** `tests/search/test_healthy_shards.py`, with a strict expected failure for a node without any processor time.
+**Test.** `tests/search/test_healthy_shards.py`, with strict expected failures for a node without any processor time, and for a starved one without a controller.
 `test_starved_node_is_not_left_out` got only partial answers in all three cases before the fix. `tests/unit/node/loop_monitor_test.cpp` has the limits.
 `tests/unit/search/coordinator_test.cpp` has the pause and
 the added replica, and `tests/unit/gateway/search_test.cpp` the end of a move. The workers' stall is random, so a test checks their class.

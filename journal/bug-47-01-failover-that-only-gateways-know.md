@@ -21,6 +21,6 @@ accepted the new one. A node that was declared lost is not asked.
 **Cost.** In that state, each write makes one more call for each replica that it asks in vain, and waits up to 1 s for a paused one. A failover that has reached a node
 still needs a controller to finish.
 
-**Tests.** `tests/cluster/test_undelivered_failover.py` cuts the primary's link 4 s before the others. Both of its cases got the 503 before the fix.
+**Tests.** `tests/cluster/test_undelivered_failover.py` cuts the primary's link 2 s before the others. Both of its cases got the 503 before the fix.
 `tests/unit/gateway/write_test.cpp` has the lost and the paused replica. The replicas and the planner are unchanged, so the simulator has no new fault.
 After the fix, the script's trigger passed 36 of 36 runs, six at a time on the same four cores.

@@ -36,7 +36,7 @@ def test_previous_primary_takes_writes_until_its_successor_learns_of_its_role(st
 
         # The secondaries still count as alive when the primary is declared dead.
         primary_link.is_disconnected = True
-        time.sleep(FAILURE_TIMEOUT_S / 2)
+        time.sleep(2)  # After 4 s, the secondaries would relay the heartbeats of the primary.
         secondary_link.is_disconnected = True
         wait_until(lambda: get_primary() != "node-0", "the controller has chosen a successor")
         time.sleep(1)  # The gateway gets the route with its next heartbeat.
