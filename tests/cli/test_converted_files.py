@@ -64,6 +64,23 @@ def test_sentences_of_a_word_table_stay_whole(cluster, input_directory, second_p
     assert not any("-" * 100 in passage["text"] for passage in cluster.client.list_passages())
 
 
+def test_word_ordinals_and_footnotes_interrupt_no_phrase(cluster, input_directory):
+    markdown = "On the 1^st^ day of a *Material Adverse^[As defined below.] Effect*, it pays 2^n^ of lot[7]."
+    subprocess.run(["pandoc", "-o", input_directory / "loan.docx"], input=markdown, text=True, check=True)
+    convert_and_load(cluster, input_directory)
+    phrases = ["1st day", "material adverse effect", "as defined below", "2 n of lot 7"]
+    assert [phrase for phrase in phrases if count_phrase(cluster, phrase) != 1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pdftotext joins the mark to the word")
+def test_phrase_is_found_before_a_footnote_mark_in_a_pdf(cluster, input_directory):
+    (input_directory / "loan.pdf.txt").write_text(
+        "It ends on a Change of Control1 of the Buyer.\n\n1 As defined.\n\f"
+    )
+    convert_and_load(cluster, input_directory)
+    assert count_phrase(cluster, "change of control") == 1
+
+
 def test_phrase_is_found_in_a_pdf_with_two_columns(cluster, input_directory):
     left = ["The Customer may terminate on a change of", "control of the Supplier."]
     right = ["The fees are payable within thirty", "days after the invoice."]

@@ -302,6 +302,42 @@ def test_file_with_columns_is_identified_in_the_order_that_a_release_stored(work
     assert "agent" not in workspace.admin.get_passage("terms.txt#0")["text"]
 
 
+@pytest.mark.parametrize(
+    ("stored_name", "name", "directory"),
+    [
+        ("deed.txt", "deed.docx.txt", "room"),
+        ("deed.txt", "room/deed.docx.txt", "."),
+        ("deed.docx.txt", "deed.txt", "room"),
+        ("deed.DOCX.txt", "deed.pdf.txt", "room"),
+        ("deed.txt.gz", "deed.pdf.txt", "room"),
+    ],
+)
+@pytest.mark.parametrize("wall_field", ["client", "document"])
+def test_file_that_is_converted_again_stays_behind_its_wall(
+    workspace, stored_name, name, directory, wall_field
+):
+    workspace.write_file(f"room/{stored_name}", CONTRACT)
+    if wall_field == "client":
+        workspace.load_files(stored_name, directory="room", client="acme")
+    else:
+        workspace.load_files(stored_name, directory="room")
+        workspace.create_key(f"outside-{workspace.directory.name}", "read", document=stored_name)
+    workspace.write_file(f"{directory}/{name}", CONTRACT.replace(" ", "  "))
+    assert f'"{stored_name}"' in workspace.expect_refusal(name, directory=directory)
+
+
+def test_amendment_does_not_copy_a_contract_with_many_drafts_outside_its_wall(workspace):
+    workspace.write_file("notes.txt", "Public notes.")
+    workspace.write_file("template.txt", CONTRACT)
+    workspace.load_files("notes.txt")
+    for index in range(40):
+        workspace.write_document(f"draft{index}", CONTRACT, client="acme")
+    workspace.write_document("template.txt", CONTRACT)
+    workspace.load_files("template.txt")
+    workspace.write_file("notes.txt", CONTRACT)
+    assert '"draft' in workspace.expect_refusal("notes.txt")
+
+
 def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
     workspace.write_document("lease.txt", CONTRACT, client="acme")
     workspace.write_file("notes.txt", "Public notes.")

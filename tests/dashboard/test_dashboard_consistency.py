@@ -161,6 +161,8 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
             "rent -lease -license non-compete",
         ]:
             expected[query.replace("-", dash)] = [[], []]
+        expected[f"rent {dash}“for cause” {dash}lease"] = [[], ["for cause", "lease"]]
+        expected[f"rent {dash}O\u2019Brien {dash}AT&T {dash}10.2"] = [[], ["O\u2019Brien", "AT&T", "10.2"]]
         expected[f'pay {dash}including "VAT"'] = [["VAT"], []]
         expected[f'the parties {dash}"Buyer" and "Seller"{dash} agree'] = [["Seller"], []]
     for query in ["rent 5%,-10%", "100-200,-EUR rent", "a change (-10%)", 'pipes of 5",-10"']:

@@ -1,5 +1,6 @@
 #include "cli/passages/document_ids.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <memory>
 
 #include "common/hash.h"
+#include "common/passages/document_source.h"
 #include "common/passages/passage.h"
 
 namespace driftless {
@@ -60,16 +62,37 @@ fs::path normalize_path(const fs::path& path) {
   return result;
 }
 
-// The file may have been compressed or decompressed since its last load, or converted again under a name
-// that keeps the original's extension.
+// The file may have been compressed or decompressed since its last load, or converted again: from another
+// format, or under a name with or without the original's extension.
 std::vector<std::string> list_former_names(const std::string& name) {
-  std::vector names{name.ends_with(".gz") ? name.substr(0, name.rfind('.')) : name + ".gz"};
-  for (const absl::string_view suffix : {".pdf.txt", ".docx.txt"}) {
-    if (absl::EndsWithIgnoreCase(name, suffix)) {
-      names.push_back(name.substr(0, name.size() - suffix.size()) + ".txt");
+  std::string stem = name.ends_with(".gz") ? name.substr(0, name.rfind('.')) : name;
+  std::vector names{stem, stem + ".gz"};
+  for (const absl::string_view suffix : {".pdf.txt", ".docx.txt", ".txt"}) {
+    if (absl::EndsWithIgnoreCase(stem, suffix)) {
+      stem.resize(stem.size() - suffix.size());
+      for (const char* extension : {".txt", ".pdf.txt", ".docx.txt", ".PDF.txt", ".DOCX.txt", ".txt.gz"}) {
+        names.push_back(stem + extension);
+      }
+      break;
     }
   }
   return names;
+}
+
+// Appends the former names of both lists, as far as the gateway's limit allows.
+void add_former_names(DocumentIds& ids) {
+  std::vector<std::string>& duplicates = ids.possible_duplicates;
+  absl::flat_hash_set<std::string> listed_names(duplicates.begin(), duplicates.end());
+  std::vector<std::string> spellings = ids.same_file_ids;
+  spellings.insert(spellings.end(), duplicates.begin(), duplicates.end());
+  for (const std::string& spelling : spellings) {
+    for (std::string& name : list_former_names(spelling)) {
+      if (duplicates.size() < kMaxPossibleDuplicateCount && validate_id(name) &&
+          listed_names.insert(name).second) {
+        duplicates.push_back(std::move(name));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -102,10 +125,7 @@ DocumentIds list_document_ids(const std::string& path) {
     }
   }
   std::erase_if(ids.same_file_ids, [&](const std::string& id) { return id != path && !validate_id(id); });
-  for (const std::string& id : ids.same_file_ids) {
-    std::ranges::copy_if(list_former_names(id), std::back_inserter(ids.possible_duplicates),
-                         [](const std::string& name) { return validate_id(name).has_value(); });
-  }
+  add_former_names(ids);
   ids.same_file_ids.push_back(std::move(new_id));
   return ids;
 }

@@ -6,6 +6,8 @@
 
 namespace driftless {
 
+inline constexpr size_t kMaxPossibleDuplicateCount = 1000;  // In one line.
+
 // The metadata field that holds the source.
 inline constexpr std::string_view kSourceField = "document_source";
 

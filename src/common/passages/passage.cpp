@@ -4,6 +4,7 @@
 
 #include "common/json.h"
 #include "common/limits.h"
+#include "common/passages/document_source.h"
 #include "common/passages/filter_cost.h"
 #include "common/passages/stored_text.h"
 #include "common/types.h"
@@ -19,7 +20,6 @@ using ParseBuffer = std::array<unsigned char, 8192>;
 // Several times what the largest metadata holds.
 constexpr size_t kMaxPassageValueCount = 65536;
 constexpr size_t kMaxListedIdCount = 8;
-constexpr size_t kMaxPossibleDuplicateCount = 1000;
 constexpr std::string_view kPossibleDuplicatesField = "possible_duplicates";
 constexpr std::string_view kLayoutField = "layout";
 constexpr std::string_view kMarginsField = "margin_offsets";

@@ -21,6 +21,7 @@ struct DocumentChange {
   // The distinct metadata of the passages. After a line that is not a delete, it has one element.
   MetadataSet metadata;
   std::string text_digest;  // Of the stored passages, if read_text_digests has set it.
+  absl::flat_hash_set<ValueDigest> passage_digests;  // Likewise, of each of their texts.
   // The last line that is accepted for this document, if any. It decides the texts.
   const DocumentLine* line = nullptr;
   absl::flat_hash_set<uint64_t> kept_indexes;  // The passages that are neither written nor deleted.

@@ -14,8 +14,21 @@ size_t find_id_index(std::span<const std::string> ids, const std::string& id) {
   return std::ranges::lower_bound(ids, id) - ids.begin();
 }
 
+std::string_view get_file_name(std::string_view path) {
+  return path.substr(path.rfind('/') + 1);
+}
+
 bool has_source(const DocumentChange& document, const std::string& source) {
   return std::ranges::count(document.metadata, source, find_document_source) != 0;
+}
+
+// Unlike a CopyTable, it knows whether the document has a standard text.
+bool has_half_of_texts(const DocumentChange& document, const DocumentLine& line) {
+  return std::ranges::any_of(line.splits, [&](const SplitDigests& split) {
+    const size_t shared_count = std::ranges::count_if(
+        split.digests, [&](ValueDigest digest) { return document.passage_digests.contains(digest); });
+    return shared_count != 0 && 2 * shared_count >= split.digests.size();
+  });
 }
 
 bool is_id_visible(std::string_view document_id, const Filter& wall) {
@@ -52,7 +65,10 @@ struct IdentityCheck {
       }
     }
     const std::string stored_source = find_document_source(metadata);
-    return stored_source.empty() || stored_source == source ? check_id_walls(duplicate_id) : Status();
+    // A file that was compressed or converted again has another source too, but also another name.
+    const bool is_other_file =
+        !stored_source.empty() && stored_source != source && get_file_name(duplicate_id) == get_file_name(id);
+    return is_other_file ? Status() : check_id_walls(duplicate_id);
   }
 
   // A line that shares only standard texts with a document is another contract from the same template. It may
@@ -252,15 +268,16 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
   }
   DRIFTLESS_RETURN_IF_ERROR(same_file_status);
 
+  const bool resembles_target = is_amendment && has_half_of_texts(changes[target_index], line);
   // No other document can resemble it more, although the counts of two splits may say so.
-  if (is_amendment && copy_table.has_all_rare_texts(line, id)) {
+  if (resembles_target && copy_table.has_all_rare_texts(line, id)) {
     return {};
   }
   const auto stored_version = std::ranges::find(copies, id, &StoredCopy::id);
   const size_t kept_text_count = stored_version == copies.end() ? 0 : stored_version->rare_text_count;
   for (const StoredCopy& copy : copies) {
     // An amendment is compared only with the documents that it resembles more than its own.
-    if (is_amendment && copy.rare_text_count <= kept_text_count) {
+    if (copy.id == id || (resembles_target && copy.rare_text_count <= kept_text_count)) {
       continue;
     }
     for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {

@@ -4,6 +4,7 @@
 #include "common/passages/document_id.h"
 #include "common/passages/stored_text.h"
 #include "gateway/documents/file_identity.h"
+#include "gateway/selection/document_selection.h"
 #include "gateway/selection/passage_fetch.h"
 #include "gateway/selection/shard_selection.h"
 
@@ -53,6 +54,35 @@ Task<Result<std::vector<std::string>>> fetch_texts(const GatewayContext& context
   });
 }
 
+Task<Status> read_passage_digests(const GatewayContext& context, std::span<const DocumentLine> lines,
+                                  std::span<const std::string> ids, std::span<DocumentChange> changes) {
+  std::vector<size_t> indexes;
+  for (const DocumentLine& line : lines) {
+    if (const size_t index = find_target_index(line, ids, changes);
+        !changes[index].metadata.empty() && !get_line_source(line).empty()) {
+      indexes.push_back(index);
+    }
+  }
+  if (indexes.empty()) {
+    co_return Status();
+  }
+  std::ranges::sort(indexes);
+  indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  std::vector<std::string> amended_ids(indexes.size());
+  std::ranges::transform(indexes, amended_ids.begin(), [&](size_t index) { return ids[index]; });
+  const DocumentPageVisitor add_page = [&](const proto::DocumentResponse& page) {
+    for (const proto::DocumentPassage& passage : page.passages()) {
+      changes[indexes[passage.document_index()]].passage_digests.insert(
+          decode_value_digest(passage.text_digest()));
+    }
+    return make_ready_task(Status());
+  };
+  const ShardVisitor read_shard = [&](ShardId shard) {
+    return visit_document_passages(context, shard, amended_ids, add_page);
+  };
+  co_return co_await visit_shards(context, kMaxConcurrentReadCount, read_shard);
+}
+
 }  // namespace
 
 std::string compute_text_digest(std::span<const std::string> texts) {
@@ -88,7 +118,7 @@ Task<Status> read_text_digests(const GatewayContext& context, std::span<const Do
           co_await run_work(&context.workers, [&] { return compute_text_digest(*texts); });
     }
   }
-  co_return Status();
+  co_return co_await read_passage_digests(context, lines, ids, changes);
 }
 
 }  // namespace driftless
