@@ -30,4 +30,5 @@ An independent tester (a model) measured 78 s for 100,000 passages before the st
 `tests/storage/test_last_text_copy.py`. `test_moved_replica_hands_over_the_last_intact_copy` waited for the wrong success of `drain --wait`, and now
 waits for the move instead.
 
-**Simulator.** It has no texts, handovers or drains, and so does not have this fault.
+**Simulator.** It has no texts or handovers. `DamagedStorage.node_is_needed_until_it_has_listed_no_stored_replica` runs the controller's count
+across restarts of the node and the controller.

@@ -16,3 +16,5 @@ Renaming the target was rejected, because it may be a mount point, or its parent
 
 **Tests.** `test_erases_a_damaged_database_behind_a_symbolic_link` and `test_erasure_deletes_no_other_directory_behind_the_link_of_a_damaged_database` in
 `tests/storage/test_erasure.py`.
+
+**Simulator.** It does not run the changed code, because it has no files or links.

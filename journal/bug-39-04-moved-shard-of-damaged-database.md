@@ -15,4 +15,5 @@ which it used to overlook.
 
 **Cost.** One field in the heartbeat, and the marker. A node whose database is damaged again before the handover has ended keeps that database.
 
-**Test.** `test_damaged_database_hands_over_a_shard_that_moved_under_an_earlier_controller` in `tests/storage/test_last_text_copy.py`. The simulator has no texts.
+**Test.** `test_damaged_database_hands_over_a_shard_that_moved_under_an_earlier_controller` in `tests/storage/test_last_text_copy.py`. The simulator has no texts,
+but runs the controller's part in `DamagedStorage.new_controller_sends_the_assignment_of_a_quarantined_shard_that_has_moved`.

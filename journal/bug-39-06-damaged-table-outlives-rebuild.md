@@ -15,7 +15,9 @@ service and replaces the database as usual. Otherwise it deletes the marker.
 A longer timeout would only move the race. Without the grant, two damaged nodes could leave together and stop their shards.
 
 **Cost.** Two fields in the heartbeat protocol, one read of all tables, and a second short absence of the node. A shutdown waits for that read.
-If another node dies before the replacement, the shards still need the damaged node, as after any two simultaneous faults.
+If another node dies before the replacement, the shards still need the damaged node, as after any two simultaneous faults. Since
+[bug 42.6](bug-42-06-compaction-of-a-kept-damaged-table.md) they take writes meanwhile, as `test_kept_database_serves_if_another_node_dies_before_its_replacement` shows.
 
 **Tests.** `test_kept_database_with_a_damaged_table_is_replaced_later` in `tests/storage/test_damaged_files.py`, and
-`LostNodesTest.rebuild_grant_needs_a_majority_without_the_node_and_has_one_holder`. The simulator has no tables, and the grant changes no configuration.
+`LostNodesTest.rebuild_grant_needs_a_majority_without_the_node_and_has_one_holder`. The simulator has no tables, but runs the controller's
+part in `DamagedStorage.rebuild_grant_has_one_holder_and_ends_with_the_failure_of_another_node`.

@@ -12,8 +12,14 @@ activated, and nothing about the activated one, which therefore counted as possi
 and if it names the in-sync incarnation of the activated epoch. So the planner gets the evidence that the stopped owner had reported for
 the same log, and no more. A copy of a running node stays one, and no mark of a replaced incarnation is cleared.
 
-**Cost.** One optional field in the owner's row. A row without it causes the wait as before. So does a copy of an owner
-that crashed during an activation, even if a later process has superseded it.
+**Cost.** One optional field in the owner's row. A row without it causes the wait as before.
+
+**Still open.** An owner that crashes during an activation passes on nothing. A restart and a shutdown in its directory make up for that, unless the
+shutdown interrupts another activation. The moved nodes then wait for `--lost`, and lose nothing. The second case of
+`test_move_needs_no_operator_after_a_crash_during_an_activation` is expected to fail.
+
+Passing on a predecessor that is not in sync was rejected. A replica that has no configuration yet would report it in place of an owner that was
+activated and has shut down, and so could be marked as replaced. After a restore of etcd, it could also make an old copy look like a restart.
 
 **Tests.** `test_move_needs_no_operator_after_a_shutdown_during_an_activation` in `tests/cluster/test_lost_disks.py`,
 `LostDisk.shutdown_during_an_activation_needs_no_operator` and `LostDisk.owner_without_a_shutdown_passes_on_no_observation`.

@@ -8,18 +8,22 @@ node rebuilt its replica, and after an erasure no file held those writes.
 **Cause.** A node gave up a damaged replica or database as soon as the shard ran without it. Only a running replica compared its log with the
 shard's recoveries.
 
-**Fix.** The node reads the published point of each log in the damaged database, and compares it with the recoveries. For an unreadable log, the new
-field `EpochStart.lost_nodes` tells whether the shard continued while this node was declared lost. In either case the node does not delete the replica,
-and writes the marker `forked` before it quarantines the database. Neither an erasure nor a later quarantine deletes a database with that marker.
+**Fix.** Each published point is also written to the file `database/published`, and synced before the write is acknowledged. The node compares those
+points with the recoveries. If one is forked, or is unknown while the node is absent from a recovery, it does not delete the replica, and writes the
+marker `forked`. Neither an erasure nor a later quarantine deletes a database with that marker. A shard that has moved away is compared when its
+assignment arrives. The marker `handed-over` is written only after that, so a crash repeats the comparison.
 
-Keeping every unreadable log that was absent from a recovery was rejected. An erasure would then wait for the operator after any power loss that
-damages one node.
+**Failed attempt.** The first fix read the points from the damaged database and kept them in memory. It kept an unreadable log only if its node had been
+declared lost. That still deleted the writes of a node that nobody declared, and those of a moved shard after a crash. It also caused
+[bug 49.1](bug-49-01-declared-node-loses-forked-writes.md) and [bug 49.3](bug-49-03-false-fork-marker.md).
 
-**Cost.** An erasure waits until the operator deletes the marked directory. That includes a node with an unreadable log that was declared lost and had no
-later write. A quarantine opens the damaged database once more.
+**Rejected.** Keeping every unreadable log that was absent from a recovery would make an erasure wait for the operator after any power loss that
+damages one node. The other disks cannot tell that from a rollback, so the evidence has to be on the third. An unsynced file would prove nothing
+after a power loss.
 
-**Still open.** If a majority's file systems are rolled back unnoticed, the third log is unreadable, and nobody declares its node lost, nothing shows
-the fork. A shard that has moved away is compared only once its assignment arrives after the quarantine, and a crash before that skips the comparison.
+**Cost.** One more `fdatasync` for each group of published positions. It runs on another thread, beside that of the log. An erasure waits until the
+operator deletes a marked directory. That includes one without a later write, if its node missed a recovery and both its log and its `published`
+are unreadable, or an earlier release wrote the unreadable log.
 
-**Tests.** `tests/storage/test_forked_damage.py`, whose `manifest` case is expected to fail, and
-`unreadable_log_may_be_forked_from_its_declaration_until_its_node_is_in_sync` in the simulator.
+**Tests.** `tests/storage/test_forked_damage.py`. In the simulator, `LostDisk.published_point_shows_a_fork_that_no_controller_knows` and
+`DamagedStorage.power_loss_under_writes_leaves_no_forked_published_point` check the comparison. It does not run the code for the files.

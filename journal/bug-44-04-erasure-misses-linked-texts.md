@@ -16,3 +16,5 @@ the operator and names the link.
 
 **Tests.** `test_erases_the_linked_texts_of_a_damaged_database` and `test_erasure_deletes_no_live_texts_in_a_marked_link_target` in
 `tests/storage/test_erasure.py`. No test uses a bind mount.
+
+**Simulator.** It does not run the changed code, because it has no files or links.

@@ -11,3 +11,5 @@
 **Cost.** The retained database takes disk space until the operator resolves the conflict.
 
 **Test.** `test_link_target_with_another_file_does_not_prevent_a_second_rebuild` in `tests/storage/test_erasure.py`.
+
+**Simulator.** It does not run the changed code, because it has no files or links.

@@ -139,9 +139,19 @@ Status ErasureService::run_pass_if_needed(Database& database) {
   }
   lock.unlock();
   DRIFTLESS_RETURN_IF_ERROR(fence_replicas(pass));
+  // Until every replica is in sync again, the damaged database may be needed.
+  const Status removal =
+      pass.blockers.empty() ? remove_quarantined_database(options_.data_directory) : Status();
+  if (!removal) {
+    pass.blockers.push_back(make_wait(removal.error().message));
+  }
   // A blocked replica does not keep the others from being erased once.
   if (pass.blockers.empty() || is_due || last_attempted_number_ < pass.last_request_number) {
     last_attempted_number_ = pass.last_request_number;
+    if (!removal) {
+      spdlog::error("the erasure waits: {}", removal.error().message);
+    }
+    trim_logs(pass);
     DRIFTLESS_RETURN_IF_ERROR(erase_files(database, pass));
     if (pass.blockers.empty()) {
       schedule->set_erased_until_s(start_time_s);
@@ -188,19 +198,23 @@ Status ErasureService::fence_replicas(Pass& pass) {
       lagging_shards.insert(shard);
     }
   }
-  run_on_loop(loop_, [&] {
-    for (ReplicaDriver* driver : host_.list_replicas()) {
-      if (driver->is_running() && driver->get_data()) {
-        pass.targets.push_back({driver->get_data(), driver->trim_applied_entries()});
-      } else {
-        lagging_shards.insert(driver->get_shard());
-      }
-    }
-  });
   if (!lagging_shards.empty()) {
     pass.blockers.push_back(make_wait("not in sync with a majority", lagging_shards));
   }
   return {};
+}
+
+// A replica that catches up from one of these logs needs another snapshot afterwards.
+void ErasureService::trim_logs(Pass& pass) {
+  run_on_loop(loop_, [&] {
+    for (ReplicaDriver* driver : host_.list_replicas()) {
+      if (driver->is_running() && driver->get_data()) {
+        pass.targets.push_back({driver->get_data(), driver->trim_applied_entries()});
+      } else if (pass.blockers.empty()) {
+        pass.blockers.push_back(make_wait("being deleted or replaced", {driver->get_shard()}));
+      }
+    }
+  });
 }
 
 Status ErasureService::erase_files(Database& database, Pass& pass) {
@@ -223,10 +237,6 @@ Status ErasureService::erase_files(Database& database, Pass& pass) {
     return {};
   }
   DRIFTLESS_RETURN_IF_ERROR(status);
-  // Until every replica is in sync again, the damaged database may be needed.
-  if (pass.blockers.empty()) {
-    DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(options_.data_directory));
-  }
   spdlog::info("erased the deleted passages of {} replicas in {:.1f} s", pass.targets.size(),
                get_elapsed_seconds(start));
   return {};

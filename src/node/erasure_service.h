@@ -46,6 +46,7 @@ class ErasureService {
   void run_passes();
   [[nodiscard]] Status run_pass_if_needed(Database& database);
   [[nodiscard]] Status fence_replicas(Pass& pass);
+  void trim_logs(Pass& pass);
   [[nodiscard]] Status erase_files(Database& database, Pass& pass);
   [[nodiscard]] Status wait_for_targets(
       Pass& pass, const std::string& reason,

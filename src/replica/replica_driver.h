@@ -135,7 +135,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work);
   void finish_storage_action(Callback<void()> on_finished);
   void write_log(LogSlice slice);
-  void write_published_position(LogPosition position);
+  void write_published_position(LogPoint point);
   void read_log(LogRange range);
   // Applying has two stages, so that one batch is stored while the previous one is indexed.
   void store_entries(LogSlice slice);

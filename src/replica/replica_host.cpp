@@ -96,14 +96,7 @@ void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> cha
 }
 
 void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_over) {
-  // Only its assignment shows whether the log of a shard that has moved away is forked.
-  std::set<ShardId> unassigned_shards;
-  for (const auto& [shard, point] : damaged_log_points_) {
-    if (!environment_.view->assignments.contains(shard)) {
-      unassigned_shards.insert(shard);
-    }
-  }
-  environment_.maintenance_pool.submit([this, should_quarantine, are_packs_handed_over, unassigned_shards,
+  environment_.maintenance_pool.submit([this, should_quarantine, are_packs_handed_over,
                                         shard_count = get_shard_count(),
                                         cluster_id = environment_.view->settings.cluster_id()] {
     // While it is set, corruption concerns one shard, and does not take the node out of service.
@@ -144,11 +137,13 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
     auto damaged_shards =
         is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
     auto closed_logs = read_closed_logs(data_directory, **database, damaged_shards);
-    auto log_points =
-        read_published_points(**database, std::vector(damaged_shards.begin(), damaged_shards.end()));
+    const Status point_status = (*database)->complete_published_points(shard_count);
     *is_checking_shards = false;
+    if (!point_status) {
+      environment_.on_failure(point_status.error());
+      return;
+    }
     std::set<ShardId> quarantined_shards = list_pending_handovers(data_directory, shard_count);
-    quarantined_shards.insert(unassigned_shards.begin(), unassigned_shards.end());
     const bool has_suspect_tables = is_damage_kept || has_suspect_marker(data_directory);
     {
       const MutexLock lock(published_mutex_);
@@ -157,9 +152,7 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
       has_suspect_tables_ = has_suspect_tables;
     }
     environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
-                            damaged_shards = std::move(damaged_shards),
-                            log_points = std::move(log_points)]() mutable {
-      damaged_log_points_.merge(log_points);
+                            damaged_shards = std::move(damaged_shards)]() mutable {
       damaged_shards_ = std::move(damaged_shards);
       environment_.storage =
           std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),

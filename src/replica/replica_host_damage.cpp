@@ -4,6 +4,7 @@
 
 #include "replica/replica_host.h"
 #include "replication/configuration.h"
+#include "storage/published_points.h"
 
 namespace driftless {
 namespace {
@@ -28,7 +29,7 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
   hand_over_packs(
       get_quarantine_path(environment_.options.data_directory), shards,
       [this, deadline, shards](const Status& handover) {
-        const Status status = handover.and_then([&] {
+        const Status status = handover.and_then([&] { return check_assignments(shards); }).and_then([&] {
           return retain_dropped_writes(get_quarantine_path(environment_.options.data_directory), shards);
         });
         if (status) {
@@ -43,50 +44,56 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
 // A handover now keeps the snapshots from copying damage. Its failure must not delay the move, because a peer
 // may need this node's replica before it can serve the handover.
 void ReplicaHost::quarantine_database() {
-  const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
-  hand_over_packs(
-      directory, list_shards_with_packs(directory, get_shard_count()), [this](const Status& status) {
-        environment_.maintenance_pool.submit([this, are_packs_handed_over = status.has_value(),
-                                              cluster_id = environment_.view->settings.cluster_id()] {
-          environment_.loop.post([this, are_packs_handed_over,
-                                  points = read_published_points(environment_.options, cluster_id)] {
-            damaged_log_points_ = points;
-            replace_database(are_packs_handed_over);
-          });
+  environment_.maintenance_pool.submit(
+      [this, shard_count = get_shard_count(), cluster_id = environment_.view->settings.cluster_id()] {
+        salvage_published_points(environment_.options, cluster_id, shard_count);
+        const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
+        environment_.loop.post([this, directory, shards = list_shards_with_data(directory, shard_count)] {
+          if (!is_stopped_) {
+            hand_over_packs(directory, shards, [this, shards](const Status& status) {
+              replace_database(shards, status.has_value());
+            });
+          }
         });
       });
 }
 
-void ReplicaHost::replace_database(bool are_packs_handed_over) {
-  if (is_stopped_) {
-    return;
-  }
-  std::set<ShardId> shards;
-  for (const auto& [shard, assignment] : environment_.view->assignments) {
-    shards.insert(shard);
-  }
+// The comparison precedes the rebuild, because a node that is in sync again is absent from no recovery.
+void ReplicaHost::replace_database(const std::set<ShardId>& shards, bool are_packs_handed_over) {
   if (const Status status =
           retain_dropped_writes(get_database_path(environment_.options.data_directory), shards);
       !status) {
     environment_.on_failure(status.error());
     return;
   }
-  open_storage(true, are_packs_handed_over);
+  open_storage(true, are_packs_handed_over && check_assignments(shards));
 }
 
-bool ReplicaHost::may_hold_dropped_writes(ShardId shard) const {
+Status ReplicaHost::check_assignments(const std::set<ShardId>& shards) const {
+  for (const ShardId shard : shards) {
+    if (!environment_.view->assignments.contains(shard)) {
+      return make_error(ErrorCode::kUnavailable, "the configuration of shard {} has not arrived",
+                        to_underlying(shard));
+    }
+  }
+  return {};
+}
+
+bool ReplicaHost::may_hold_dropped_writes(const std::filesystem::path& database_directory,
+                                          ShardId shard) const {
   const auto assignment = environment_.view->assignments.find(shard);
-  const auto point = damaged_log_points_.find(shard);
+  const std::map<ShardId, LogPoint> points = read_published_points(database_directory);
   return assignment != environment_.view->assignments.end() &&
          may_be_forked(assignment->second.configuration(), environment_.options.name,
-                       point == damaged_log_points_.end() ? std::nullopt : std::optional(point->second));
+                       points.contains(shard) ? std::optional(points.at(shard)) : std::nullopt);
 }
 
 Status ReplicaHost::retain_dropped_writes(const std::filesystem::path& database_directory,
                                           const std::set<ShardId>& shards) const {
-  const auto shard =
-      std::ranges::find_if(shards, std::bind_front(&ReplicaHost::may_hold_dropped_writes, this));
-  if (shard == shards.end()) {
+  const auto shard = std::ranges::find_if(
+      shards, std::bind_front(&ReplicaHost::may_hold_dropped_writes, this, database_directory));
+  // The operator may have deleted the directory.
+  if (std::error_code error; shard == shards.end() || (!exists(database_directory, error) && !error)) {
     return {};
   }
   spdlog::error(
@@ -146,15 +153,14 @@ void ReplicaHost::hand_over_quarantined_packs(ShardId first_shard) {
     }
     environment_.loop.post([this, shard] { hand_over_quarantined_packs(ShardId{to_underlying(shard) + 1}); });
   };
-  hand_over_packs(
-      get_quarantine_path(environment_.options.data_directory), {*next},
-      [this, finish_attempt, shard = *next](const Status& status) {
-        const bool has_succeeded =
-            status &&
-            (!damaged_log_points_.contains(shard) || environment_.view->assignments.contains(shard)) &&
-            retain_dropped_writes(get_quarantine_path(environment_.options.data_directory), {shard});
-        environment_.maintenance_pool.submit(std::bind_front(finish_attempt, has_succeeded));
-      });
+  hand_over_packs(get_quarantine_path(environment_.options.data_directory), {*next},
+                  [this, finish_attempt, shard = *next](const Status& status) {
+                    const bool has_succeeded =
+                        retain_dropped_writes(get_quarantine_path(environment_.options.data_directory),
+                                              {shard}) &&
+                        check_assignments({shard}) && status;
+                    environment_.maintenance_pool.submit(std::bind_front(finish_attempt, has_succeeded));
+                  });
 }
 
 void ReplicaHost::handle_rebuild_grant() {
@@ -177,7 +183,8 @@ void ReplicaHost::discard_damaged_replica(ShardId shard) {
   const auto assignment = environment_.view->assignments.find(shard);
   if (assignment == environment_.view->assignments.end() ||
       !is_replica_redundant(assignment->second, environment_.options.name) ||
-      may_hold_dropped_writes(shard) || !discarding_shards_.insert(shard).second) {
+      may_hold_dropped_writes(get_database_path(environment_.options.data_directory), shard) ||
+      !discarding_shards_.insert(shard).second) {
     return;
   }
   hand_over_packs(

@@ -141,10 +141,10 @@ void ReplicaDriver::write_log(LogSlice slice) {
       [this, self = shared_from_this()] { finish_storage_action([this] { replica_->on_log_written(); }); });
 }
 
-void ReplicaDriver::write_published_position(LogPosition position) {
+void ReplicaDriver::write_published_position(LogPoint point) {
   ++storage_action_count_;
   environment_.storage->log_writer.submit(
-      [log = log_, position] { return log->write_published_position(position); },
+      [log = log_, point] { return log->write_published_position(point); },
       [this, self = shared_from_this()] {
         finish_storage_action([this] { replica_->on_published_position_synced(); });
       });

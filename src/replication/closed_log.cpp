@@ -12,7 +12,7 @@ LogPoint compute_published_point(const StoredReplicaState& state) {
 }
 
 std::optional<ClosedLog> summarize_closed_log(const StoredReplicaState& state) {
-  if (state.predecessor.is_copy()) {
+  if (state.predecessor.is_copy() && state.predecessor.state() != proto::Predecessor::STATE_SHUT_DOWN) {
     return std::nullopt;
   }
   return ClosedLog{.end = ReplicaLog(state, {}).get_last_point(),

@@ -21,7 +21,7 @@ struct ClosedLog {
 
 LogPoint compute_published_point(const StoredReplicaState& state);
 
-// Returns nothing for a copied database, whose owner may have acknowledged later writes.
+// Returns nothing for a copy of a running or crashed owner, which may have acknowledged later writes.
 std::optional<ClosedLog> summarize_closed_log(const StoredReplicaState& state);
 
 proto::ClosedLog encode_closed_log(const ClosedLog& log);

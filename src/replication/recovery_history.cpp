@@ -47,15 +47,9 @@ void update_recoveries(const proto::ShardConfiguration& current, const LogSurvey
     add_recoveries(current, survey, recoveries);
   }
   for (proto::EpochStart& recovery : recoveries) {
-    for (const std::string& node : recovery.absent_nodes()) {
-      if (survey.is_lost(node) && std::ranges::count(recovery.lost_nodes(), node) == 0) {
-        recovery.add_lost_nodes(node);
-      }
-    }
+    auto& nodes = *recovery.mutable_absent_nodes();
     for (const std::string& node : list_serving_nodes(next)) {
-      for (auto* nodes : {recovery.mutable_absent_nodes(), recovery.mutable_lost_nodes()}) {
-        nodes->erase(std::remove(nodes->begin(), nodes->end(), node), nodes->end());
-      }
+      nodes.erase(std::remove(nodes.begin(), nodes.end(), node), nodes.end());
     }
   }
   while (std::ranges::count_if(recoveries, is_complete) > kMaxCompleteRecoveryCount) {

@@ -378,7 +378,8 @@ class Replica::State {
   void collect_published_position(ReplicaActions& actions) {
     const LogPosition position = std::min(quorum_.get_published_position(), log_.get_durable_position());
     if (!syncing_position_ && position > synced_position_) {
-      actions.published_position = syncing_position_ = position;
+      syncing_position_ = position;
+      actions.published_position = log_.get_point(position);
     }
   }
 

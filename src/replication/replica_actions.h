@@ -47,7 +47,7 @@ struct ReplicaActions {
 
   // Store it as StoredReplicaState::published_position. After the fsync, call on_published_position_synced().
   // Only acknowledgements wait for it.
-  std::optional<LogPosition> published_position;
+  std::optional<LogPoint> published_position;
 
   // In one atomic write, delete the entries up to and including this one, and store it as
   // StoredReplicaState::trimmed. It needs no fsync and no callback, but must not survive a crash that

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/files/file.h"
+#include "replication/closed_log.h"
+#include "storage/published_points.h"
 #include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/store_rows.h"
@@ -69,8 +71,7 @@ std::set<ShardId> list_shards_with_rows(const Tables& tables, Table table) {
   std::set<ShardId> shards;
   rocksdb::ReadOptions options;
   options.total_order_seek = true;
-  const std::unique_ptr<rocksdb::Iterator> rows(
-      tables.get_database().NewIterator(options, tables.get_family(table)));
+  const std::unique_ptr<rocksdb::Iterator> rows = tables.create_iterator(options, table);
   for (rows->SeekToFirst(); rows->Valid();) {
     const ShardId shard{static_cast<uint32_t>(
         decode_trailing_number(rows->key().ToStringView().substr(0, sizeof(uint64_t))))};
@@ -111,6 +112,9 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& di
     DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(birth_path, ""));
   }
   database->birth_time_ns_ = read_birth_time_ns(birth_path);
+  Result<std::unique_ptr<PublishedPointFile>> published_points = PublishedPointFile::open(*database->tables_);
+  DRIFTLESS_RETURN_IF_ERROR(published_points);
+  database->published_points_ = std::move(*published_points);
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());
   DRIFTLESS_RETURN_IF_ERROR(database->remove_incomplete_shards());
   return database;
@@ -178,7 +182,7 @@ Status Database::migrate_format(proto::DatabaseIdentity& identity) {
   const Result<std::vector<ShardId>> shards = list_shards();
   DRIFTLESS_RETURN_IF_ERROR(shards);
   for (const ShardId shard : *shards) {
-    DRIFTLESS_RETURN_IF_ERROR(add_value_rules_to_log(*tables_, shard, ValueRules{version}));
+    DRIFTLESS_RETURN_IF_ERROR(add_value_rules_to_log(*tables_, *open_log(shard), shard, ValueRules{version}));
   }
   identity.set_previous_value_rules(version);
   return write_identity(*tables_, identity);
@@ -231,7 +235,7 @@ Result<std::shared_ptr<ShardStore>> Database::open_shard(ShardId shard) {
 }
 
 std::unique_ptr<ShardLog> Database::open_log(ShardId shard) const {
-  return std::make_unique<ShardLog>(*tables_, shard);
+  return std::make_unique<ShardLog>(*tables_, *published_points_, shard);
 }
 
 Status Database::remove_shard(ShardId shard) {
@@ -280,8 +284,26 @@ Status Database::write_owner(ShardId shard, const proto::ReplicaOwner& owner) {
   return batch.write(WriteKind::kLogAppend);
 }
 
+Status Database::complete_published_points(uint32_t shard_count) {
+  const Result<std::vector<ShardId>> stored_shards = list_shards();
+  DRIFTLESS_RETURN_IF_ERROR(stored_shards);
+  const std::map<ShardId, LogPoint> points = read_published_points(tables_->get_database().GetName());
+  for (uint32_t number = 0; number < shard_count; ++number) {
+    const ShardId shard{number};
+    if (std::ranges::count(*stored_shards, shard) == 0) {
+      DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, {}));
+    } else if (!points.contains(shard)) {
+      if (const Result<StoredReplicaState> state = open_log(shard)->load_state()) {
+        DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, compute_published_point(*state)));
+      }
+    }
+  }
+  return published_points_->start_sync().get();
+}
+
 Status Database::sync_logs() {
-  return tables_->sync_log();
+  std::future<Status> point_status = published_points_->start_sync();
+  return tables_->sync_log().and_then([&] { return point_status.get(); });
 }
 
 Status Database::sync() {
@@ -328,8 +350,10 @@ Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk
   DRIFTLESS_RETURN_IF_ERROR(write_snapshot_chunks(*tables_, shard, fetch_chunk));
   const Result<proto::ShardState> state = StoreReader(*tables_, shard).read_state();
   DRIFTLESS_RETURN_IF_ERROR(state);
+  const LogPoint applied{Epoch{state->applied_epoch()}, LogPosition{state->applied_position()}};
+  DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, applied));
   RowBatch batch(*tables_);
-  put_log_start(batch, shard, {Epoch{state->applied_epoch()}, LogPosition{state->applied_position()}});
+  put_log_start(batch, shard, applied);
   batch.put(Table::kNode, make_shard_list_key(shard), kShardComplete);
   return batch.write();
 }

@@ -1,6 +1,7 @@
 #include "storage/shard_log.h"
 
 #include "replication/batch_compression.h"
+#include "storage/published_points.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
 
@@ -66,11 +67,12 @@ Status ShardLog::write_entries(const LogSlice& slice) {
   return batch.write(WriteKind::kLogAppend);
 }
 
-Status ShardLog::write_published_position(LogPosition position) {
+Status ShardLog::write_published_position(LogPoint point) {
+  DRIFTLESS_RETURN_IF_ERROR(published_points_.write_point(shard_, point));
   RowBatch batch(tables_);
   const Key key = Key(shard_).append(LogPosition{});
   const std::string previous_row =
-      std::exchange(published_row_, encode_log_point({.position = position}).SerializeAsString());
+      std::exchange(published_row_, encode_log_point({.position = point.position}).SerializeAsString());
   if (previous_row.empty()) {
     batch.insert(Table::kLog, key, published_row_);
   } else {

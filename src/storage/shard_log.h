@@ -12,13 +12,15 @@
 
 namespace driftless {
 
+class PublishedPointFile;
 class Tables;
 
 // Every write is atomic, and durable after the next Database::sync(). One thread at a time may write, while
 // others read.
 class ShardLog {
  public:
-  ShardLog(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
+  ShardLog(const Tables& tables, PublishedPointFile& published_points, ShardId shard)
+      : tables_(tables), published_points_(published_points), shard_(shard) {}
 
   // Call it before any write.
   [[nodiscard]] Result<StoredReplicaState> load_state();
@@ -26,7 +28,7 @@ class ShardLog {
   // Replaces all entries from slice.first_position onward.
   [[nodiscard]] Status write_entries(const LogSlice& slice);
   // Durable after the next Database::sync_logs(), as the entries are.
-  [[nodiscard]] Status write_published_position(LogPosition position);
+  [[nodiscard]] Status write_published_position(LogPoint point);
   // Deletes the entries up to and including last_trimmed.
   [[nodiscard]] Status trim_entries(LogPoint last_trimmed);
   [[nodiscard]] Result<LogSlice> read_entries(LogRange range) const;
@@ -40,6 +42,7 @@ class ShardLog {
   }
 
   const Tables& tables_;
+  PublishedPointFile& published_points_;
   const ShardId shard_;
   mutable Mutex mutex_;
   LogPosition trimmed_position_ GUARDED_BY(mutex_) = LogPosition{};

@@ -225,6 +225,68 @@ def test_move_needs_no_operator_after_a_crash_a_restart_and_a_shutdown(
     assert_passage_ids(cluster, expected_ids)
 
 
+def log_epoch_without_activation(cluster, node_faults):
+    """Start the nodes, and kill the controller once they own their replicas. Their syncs stay blocked."""
+    cluster.start_processes("controller-0")
+    for name, faults in node_faults.items():
+        faults.clear_rule()
+        faults.start_process()
+        wait_for_node_logs(cluster, [name], "opened with")
+        cluster.pause_processes(name)
+        faults.set_rule("sync", ".log")
+    cluster.resume_processes(*node_faults)
+
+    def has_owner_row(name):
+        return any(b"owner" in path.read_bytes() for path in get_database(cluster, name).glob("*.log"))
+
+    wait_until(lambda: all(map(has_owner_row, node_faults)), "the nodes have logged the new epoch")
+    cluster.kill_processes("controller-0")
+
+
+@pytest.mark.parametrize(
+    "is_interrupted_again",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="a crashed owner passes on no evidence"
+            ),
+        ),
+    ],
+)
+def test_move_needs_no_operator_after_a_crash_during_an_activation(
+    start_cluster, monkeypatch, tmp_path, is_interrupted_again
+):
+    simulate_separate_machines(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1)
+    with contextlib.ExitStack() as stack:
+        node_faults = {name: stack.enter_context(DiskFaults(cluster, name)) for name in NODES[:2]}
+        expected_ids = write_passages(cluster, "old")
+        cluster.wait_until_verified()
+        cluster.kill_processes("controller-0", *NODES)
+        log_epoch_without_activation(cluster, node_faults)
+        cluster.kill_processes(*node_faults)
+        if is_interrupted_again:
+            log_epoch_without_activation(cluster, node_faults)
+        else:
+            cluster.start_processes(*node_faults)
+            wait_for_node_logs(cluster, node_faults, "listens on")
+    cluster.kill_processes(*node_faults, signal_number=signal.SIGTERM)
+    copy_stopped_disks(cluster, tmp_path, NODES)
+    restore_disks(cluster, tmp_path, NODES)
+    cluster.start_processes("controller-0", *NODES)
+    try:
+        wait_until(
+            lambda: check_full_answer(cluster, expected_ids),
+            "a full answer",
+            timeout_s=15 if is_interrupted_again else DEFAULT_TIMEOUT_S,
+        )
+    except TimeoutError:
+        wait_for_blocked_shards(cluster, "unblock_command", "--lost")
+        pytest.fail("the shard waits for an operator")
+
+
 @pytest.mark.parametrize("first_signal", [signal.SIGTERM, signal.SIGKILL])
 def test_move_needs_no_operator_after_a_shutdown_during_an_activation(
     start_cluster, monkeypatch, tmp_path, first_signal

@@ -141,4 +141,27 @@ check_removal "exemption of a running replica from a declaration" --declare-lost
 replace_text controller/planning/shard_planning.cpp 'model.is_node_gone(model.members.at(node))' 'model.members.at(node).is_lost()'
 check_removal "waiting for a replica whose declaration may have ended"
 
+replace_text replication/closed_log.cpp 'state.predecessor.state() != proto::Predecessor::STATE_SHUT_DOWN' 'true'
+check_removal "counting a closed log that was copied after a shutdown"
+
+replace_text replication/predecessor.cpp 'return inherited;' 'return owner;'
+check_removal "evidence of a shutdown across an interrupted activation"
+
+replace_text replication/configuration.cpp 'std::ranges::count(recovery.absent_nodes(), node) != 0' 'false'
+check_removal "keeping a damaged database whose published point is unknown"
+
+replace_text controller/planning/shard_planning.cpp 'list_preferred_nodes(model, shard)' \
+  '{shard.record->desired_nodes().begin(), shard.record->desired_nodes().end()}'
+check_removal "replacing a primary that no gateway reaches"
+
+replace_text controller/coordinator/coordinator_heartbeats.cpp \
+  'publish_assignment(ShardId{number}, request.member().name());' ''
+check_removal "assignment of a quarantined shard that has moved"
+
+replace_text controller/coordinator/coordinator_heartbeats.cpp 'may_grant_rebuild(model_, sender)' 'true'
+check_removal "conditions of a rebuild grant"
+
+replace_text controller/planning/replica_moves.cpp 'std::max(counts[name], needed_count)' 'counts[name]'
+check_removal "counting the replicas that a node still stores after their moves"
+
 exit $((missed_count > 0))

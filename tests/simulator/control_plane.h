@@ -11,6 +11,10 @@
 #include "replication/types.h"
 #include "simulator/scheduler.h"
 
+namespace driftless {
+struct ClusterModel;
+}
+
 namespace driftless::simulator {
 
 class Cluster;
@@ -47,6 +51,8 @@ class ControlPlane {
   // The nodes have no models, so an upgrade advances only with the reports of the editor.
   virtual void start_upgrade(uint64_t /*space*/) {}
   virtual void set_report_editor(const ReportEditor& /*editor*/) {}
+  // Null unless a coordinator is active.
+  virtual const ClusterModel* find_active_model() const { return nullptr; }
 
   // Called when the node has joined Cluster::list_declared_nodes().
   virtual void declare_lost(const std::string& /*node*/) {}

@@ -123,6 +123,11 @@ class CoordinatorControlPlane : public ControlPlane {
 
   void set_report_editor(const ReportEditor& editor) override { edit_report_ = editor; }
 
+  const ClusterModel* find_active_model() const override {
+    const auto tenure = find_active_tenure();
+    return tenure == tenures_.end() ? nullptr : &(*tenure)->coordinator.get_model();
+  }
+
   void erase_stored_view(const std::string& node) override { durable_views_.erase(node); }
 
   void set_clock(SimulatedTime time) override { clock_offset_ = time - cluster_.get_scheduler().get_time(); }
@@ -152,8 +157,7 @@ class CoordinatorControlPlane : public ControlPlane {
   }
 
   bool repeat_declaration(const std::string& node) override {
-    const auto tenure = std::ranges::find_if(
-        tenures_, [&](const auto& candidate) { return candidate && candidate->number == leader_tenure_; });
+    const auto tenure = find_active_tenure();
     const proto::ShardMember* member = find_member(cluster_.get_configuration().members(), node);
     const Replica* replica = cluster_.get_node(node).get_replica();
     if (tenure == tenures_.end() || (*tenure)->is_committing ||
@@ -206,6 +210,11 @@ class CoordinatorControlPlane : public ControlPlane {
     network_.send_packet(sender, relay, [=, this] {
       cluster_.get_node(relay).run_task([=, this] { network_.send_packet(relay, receiver, deliver); });
     });
+  }
+
+  std::vector<std::shared_ptr<Tenure>>::const_iterator find_active_tenure() const {
+    return std::ranges::find_if(
+        tenures_, [&](const auto& candidate) { return candidate && candidate->number == leader_tenure_; });
   }
 
   void end_tenure() {

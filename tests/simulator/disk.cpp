@@ -45,7 +45,7 @@ bool DiskImage::contains_point(LogPoint point) const {
 StoredReplicaState DiskImage::describe_state() const {
   StoredReplicaState state{.trimmed = trimmed,
                            .applied_position = applied.point.position,
-                           .published_position = published_position,
+                           .published_position = published.position,
                            .predecessor = owner,
                            .inherited_predecessor = inherited_predecessor};
   for (const auto& entry : entries) {

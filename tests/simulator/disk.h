@@ -38,7 +38,7 @@ struct DiskImage {
   LogPoint trimmed;
   std::deque<LogEntryPointer> entries;
   AppliedState applied;
-  LogPosition published_position{};
+  LogPoint published;
   // What the next incarnation finds out about the last one that logged its current epoch.
   proto::Predecessor owner;
   proto::Predecessor inherited_predecessor;

@@ -195,6 +195,15 @@ TEST_F(LostDisk, unreadable_log_may_be_forked_from_its_declaration_until_its_nod
   EXPECT_FALSE(may_be_forked(get_configuration(), "c", std::nullopt));
 }
 
+TEST_F(LostDisk, published_point_shows_a_fork_that_no_controller_knows) {
+  const Checker common_history = cluster->get_checker();
+  roll_back_majority({});
+  cluster->get_checker() = common_history;
+  wait_for_serving_nodes({"a", "b"});
+  EXPECT_TRUE(may_be_forked(get_configuration(), "c", get_image("c").published));
+  EXPECT_TRUE(may_be_forked(get_configuration(), "c", std::nullopt));
+}
+
 TEST_F(LostDisk, forked_log_becomes_the_history_when_the_others_are_declared_lost) {
   fork_history();
   lose_for_good("a");
@@ -451,6 +460,14 @@ TEST_F(LostDisk, log_of_a_damaged_store_confirms_a_disk_that_lacks_only_uncommit
   start_write("b", "uncommitted");
   get_node("b").damage_store();
   ASSERT_GT(get_image("b").get_last_position(), get_image("c").get_last_position());
+  expect_recovery_with({"x"});
+}
+
+TEST_F(LostDisk, log_of_a_damaged_store_that_moved_after_its_shutdown_confirms_a_disk) {
+  write_without_controller();
+  get_node("b").get_disk().replace_image(
+      get_image("b").create_copy(true, proto::Predecessor::STATE_SHUT_DOWN));
+  get_node("b").damage_store();
   expect_recovery_with({"x"});
 }
 

@@ -388,8 +388,12 @@ void Node::perform_storage_actions(ReplicaActions& actions) {
     });
   }
   if (actions.published_position) {
-    disk_.write_change(
-        [position = *actions.published_position](DiskImage& image) { image.published_position = position; });
+    disk_.write_change([point = *actions.published_position](DiskImage& image) {
+      require(image.contains_point(point),
+              "invalid action: the log lacks the published position {} of epoch {}", point.position,
+              point.epoch);
+      image.published = point;
+    });
     schedule_sync(min_sync_delay_ + draw_disk_delay(), &Replica::on_published_position_synced);
   }
   if (actions.log_read) {

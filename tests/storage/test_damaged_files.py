@@ -191,7 +191,23 @@ def test_cluster_recovers_from_a_damaged_table_on_every_node(
     check_answers(cluster, embedder, passages)
 
 
-def test_log_of_a_damaged_replica_confirms_the_only_other_one_in_sync(start_cluster, embedder, passages):
+def flip_middle_bit(path):
+    flip_bit(path, path.stat().st_size // 2)
+
+
+def flip_bit_and_move_database(path):
+    flip_middle_bit(path)
+    original = path.parent.rename(path.parent.with_name("original"))
+    shutil.copytree(original, path.parent)
+    shutil.rmtree(original)
+
+
+@pytest.mark.parametrize(
+    "damage_file", [flip_middle_bit, truncate_file, os.unlink, flip_bit_and_move_database]
+)
+def test_log_of_a_damaged_replica_confirms_the_only_other_one_in_sync(
+    start_cluster, embedder, passages, damage_file
+):
     cluster = start_cluster(shards=1, nodes=3)
     cluster.kill_processes("node-0")
     cluster.client.load_passages(passages[:3000], batch_size=50)
@@ -200,8 +216,7 @@ def test_log_of_a_damaged_replica_confirms_the_only_other_one_in_sync(start_clus
     cluster.start_processes("node-1", "node-2")
     cluster.wait_for_full_answers()
     cluster.kill_processes("node-1", "node-2", signal_number=signal.SIGTERM)
-    path = max(list_live_tables(get_database(cluster, "node-1"), "texts"), key=os.path.getsize)
-    flip_bit(path, path.stat().st_size // 2)
+    damage_file(max(list_live_tables(get_database(cluster, "node-1"), "texts"), key=os.path.getsize))
     cluster.start_processes("node-1")
     wait_for_log(cluster, "node-1", "shard 0: the replica stays closed")
     cluster.start_processes("node-0", "node-2")
@@ -232,9 +247,9 @@ def test_due_compaction_leaves_a_kept_database_in_service(start_cluster, embedde
     assert "Compaction error" not in kept_log
 
 
-def test_kept_database_with_a_damaged_table_is_replaced_later(start_cluster, embedder, passages):
-    cluster = start_cluster(shards=1)
-    cluster.client.load_passages(passages[:3000], batch_size=50)
+def start_only_damaged_node(cluster, passages):
+    """Stop all nodes, and start node-2, which has to keep a database with a damaged table."""
+    cluster.client.load_passages(passages, batch_size=50)
     # A restart writes the tables, which were in memory until then.
     cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
     cluster.start_processes("node-2")
@@ -243,11 +258,39 @@ def test_kept_database_with_a_damaged_table_is_replaced_later(start_cluster, emb
     path = max(list_live_tables(get_database(cluster, "node-2"), "texts"), key=os.path.getsize)
     flip_bit(path, path.stat().st_size // 2)
     cluster.start_processes("node-2")
-    wait_for_log(cluster, "node-2", "shard 0: the replica stays closed")
+    wait_for_log(cluster, "node-2", "the replica stays closed")
+
+
+def test_kept_database_with_a_damaged_table_is_replaced_later(start_cluster, embedder, passages):
+    cluster = start_cluster(shards=1)
+    start_only_damaged_node(cluster, passages[:3000])
     cluster.start_processes("node-0", "node-1")
     wait_for_log(cluster, "node-2", "moving the corrupt database")
     cluster.wait_until_verified()
     check_answers_of_node(cluster, "node-2", embedder, passages[:3000])
+
+
+def test_kept_database_serves_if_another_node_dies_before_its_replacement(start_cluster, embedder, passages):
+    cluster = start_cluster(shards=2, controllers=1)
+    start_only_damaged_node(cluster, passages[:3000])
+    cluster.start_processes("node-0", "node-1")
+    wait_for_log(cluster, "node-2", "deleting the damaged replica")
+    cluster.kill_processes("node-0")
+
+    def is_acknowledged(batch):
+        return cluster.client.send_bulk(batch).parse_json().get("acknowledged") == len(batch)
+
+    # Each start writes one table of level 0, so that a compaction becomes due.
+    for start_index in range(3000, 3040, 10):
+        cluster.wait_for_full_answers()
+        batch = passages[start_index : start_index + 10]
+        wait_until(lambda batch=batch: is_acknowledged(batch), "a write is acknowledged")
+        cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+        cluster.start_processes("node-2")
+    cluster.wait_for_full_answers()
+    cluster.start_processes("node-0")
+    cluster.wait_until_verified()
+    check_answers(cluster, embedder, passages[:3040])
 
 
 def test_database_of_another_cluster_is_refused_and_kept(cluster, start_cluster, embedder, passages):

@@ -33,7 +33,7 @@ struct Directory {
 bool is_database_entry(const fs::path& path) {
   static const std::regex pattern(
       R"(\d+\.(sst|log|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|LOG(\.old\.\d+)?|CURRENT|IDENTITY|LOCK|)"
-      "texts|vectors|synced|processes|birth|suspect|handed-over|forked");
+      "texts|vectors|synced|processes|birth|published|suspect|handed-over|forked");
   return std::regex_match(path.filename().string(), pattern);
 }
 

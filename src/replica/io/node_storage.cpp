@@ -10,6 +10,7 @@
 #include "replica/io/link_targets.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
+#include "storage/published_points.h"
 
 namespace driftless {
 namespace {
@@ -94,7 +95,8 @@ Status copy_published_entries(ShardLog& source, ShardLog& destination) {
         source.read_entries({.first_position = position, .last_position = position});
     DRIFTLESS_RETURN_IF_ERROR(slice);
     DRIFTLESS_RETURN_IF_ERROR(destination.write_entries(*slice));
-    DRIFTLESS_RETURN_IF_ERROR(destination.write_published_position(position));
+    DRIFTLESS_RETURN_IF_ERROR(
+        destination.write_published_position({Epoch{slice->entries.back()->epoch()}, position}));
   }
   return {};
 }
@@ -180,36 +182,31 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
   return logs;
 }
 
-std::map<ShardId, LogPoint> read_published_points(const Database& database, std::span<const ShardId> shards) {
-  std::map<ShardId, LogPoint> points;
-  for (const ShardId shard : shards) {
-    if (const Result<StoredReplicaState> state = database.open_log(shard)->load_state()) {
-      points[shard] = compute_published_point(*state);
-    }
-  }
-  return points;
-}
-
-std::map<ShardId, LogPoint> read_published_points(const ReplicaHostOptions& options,
-                                                  const std::string& cluster_id) {
+void salvage_published_points(const ReplicaHostOptions& options, const std::string& cluster_id,
+                              uint32_t shard_count) {
   const auto database =
       Database::open(get_database_path(options.data_directory), {.may_skip_damaged_tables = true});
-  if (!database || !(*database)->claim_identity(cluster_id, options.name)) {
-    return {};
+  if (database && (*database)->claim_identity(cluster_id, options.name)) {
+    std::ignore = (*database)->complete_published_points(shard_count);
   }
-  return read_published_points(**database, (*database)->list_shards().value_or(std::vector<ShardId>()));
 }
 
 Status set_fork_marker(const std::filesystem::path& database_directory) {
   return write_file_atomically(database_directory / kForkMarker, "");
 }
 
-std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
-                                         uint32_t shard_count) {
+std::set<ShardId> list_shards_with_data(const std::filesystem::path& database_directory,
+                                        uint32_t shard_count) {
+  if (std::error_code error; !exists(database_directory, error) && !error) {
+    return {};
+  }
+  const std::map<ShardId, LogPoint> points = read_published_points(database_directory);
   std::set<ShardId> shards;
   for (uint32_t number = 0; number < shard_count; ++number) {
-    if (!PackFiles(database_directory, ShardId{number}).is_empty()) {
-      shards.insert(ShardId{number});
+    const ShardId shard{number};
+    if (!points.contains(shard) || points.at(shard) != LogPoint{} ||
+        !PackFiles(database_directory, shard).is_empty()) {
+      shards.insert(shard);
     }
   }
   return shards;
@@ -218,7 +215,7 @@ std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_d
 std::set<ShardId> list_pending_handovers(const std::filesystem::path& data_directory, uint32_t shard_count) {
   const std::filesystem::path directory = get_quarantine_path(data_directory);
   return has_marker(directory / kHandoverMarker) ? std::set<ShardId>()
-                                                 : list_shards_with_packs(directory, shard_count);
+                                                 : list_shards_with_data(directory, shard_count);
 }
 
 void record_quarantine_handover(const std::filesystem::path& data_directory) {

@@ -29,11 +29,10 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
                                               const Database& database, const std::set<ShardId>& shards);
 
-// Omits a shard whose log is unreadable.
-std::map<ShardId, LogPoint> read_published_points(const Database& database, std::span<const ShardId> shards);
-// The same for all shards of the damaged <data directory>/database, which must be closed.
-std::map<ShardId, LogPoint> read_published_points(const ReplicaHostOptions& options,
-                                                  const std::string& cluster_id);
+// Runs Database::complete_published_points on the damaged <data directory>/database, which must be closed. A
+// failure only leaves records missing.
+void salvage_published_points(const ReplicaHostOptions& options, const std::string& cluster_id,
+                              uint32_t shard_count);
 
 // Marks a damaged database that may hold writes which a recovery dropped. Only the operator deletes it.
 [[nodiscard]] Status set_fork_marker(const std::filesystem::path& database_directory);
@@ -41,11 +40,11 @@ std::map<ShardId, LogPoint> read_published_points(const ReplicaHostOptions& opti
 std::filesystem::path get_database_path(const std::filesystem::path& data_directory);
 std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory);
 
-// Includes the shards whose pack directories are unreadable.
-std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
-                                         uint32_t shard_count);
+// Returns the shards of which the database may have packs or published entries.
+std::set<ShardId> list_shards_with_data(const std::filesystem::path& database_directory,
+                                        uint32_t shard_count);
 
-// Returns the shards with packs in database.corrupt, or none after record_quarantine_handover.
+// Returns the shards with data in database.corrupt, or none after record_quarantine_handover.
 std::set<ShardId> list_pending_handovers(const std::filesystem::path& data_directory, uint32_t shard_count);
 void record_quarantine_handover(const std::filesystem::path& data_directory);
 

@@ -115,7 +115,7 @@ Status add_row_summaries(const Tables& tables) {
   return batch.write();
 }
 
-Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules rules) {
+Status add_value_rules_to_log(const Tables& tables, ShardLog& log, ShardId shard, ValueRules rules) {
   // Parsing merges this into the record before it, whose bytes stay as they are.
   proto::LogRecord suffix;
   suffix.mutable_write()->set_value_rules(to_underlying(rules));
@@ -146,7 +146,6 @@ Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules ru
   if (!last_trimmed) {
     return {};
   }
-  ShardLog log(tables, shard);
   DRIFTLESS_RETURN_IF_ERROR(log.load_state());
   return log.trim_entries(*last_trimmed);
 }

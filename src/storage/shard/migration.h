@@ -7,6 +7,8 @@
 
 namespace driftless {
 
+class ShardLog;
+
 // Computes the summaries that format version 1 lacks. It may be repeated after a crash.
 [[nodiscard]] Status add_row_summaries(const Tables& tables);
 
@@ -14,7 +16,8 @@ namespace driftless {
 // then has its release's outcome on every replica that receives it. An applied entry may stem from a release
 // before that of `rules`, so it is trimmed instead, and a replica that lacks it copies a snapshot. It may be
 // repeated.
-[[nodiscard]] Status add_value_rules_to_log(const Tables& tables, ShardId shard, ValueRules rules);
+[[nodiscard]] Status add_value_rules_to_log(const Tables& tables, ShardLog& log, ShardId shard,
+                                            ValueRules rules);
 
 // Adds the text_digest to the store's records that lack it, and sets state.has_text_digests unless a text is
 // unreadable. state is the store's, which nothing else may use meanwhile. It may be repeated.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <optional>
+
 #include "common/files/file.h"
 #include "storage/tables/rocksdb_options.h"
 #include "storage/tables/synced_prefix.h"
@@ -51,8 +53,8 @@ rocksdb::Status open_families(OpenedDatabase& opened, OpenFunction open) {
   return status;
 }
 
-rocksdb::Status open_read_only(const fs::path& directory, OpenedDatabase& opened) {
-  const rocksdb::DBOptions options = make_read_only_options();
+rocksdb::Status open_read_only(const fs::path& directory, OpenedDatabase& opened,
+                               const rocksdb::DBOptions& options = make_read_only_options()) {
   return open_families(opened, [&](auto descriptors, auto... outputs) {
     size_t family_count = 0;
     const rocksdb::Status status = count_families(directory, options, family_count);
@@ -75,6 +77,24 @@ rocksdb::Status verify_live_files(const fs::path& directory) {
     status = verify_synced_prefixes(directory, min_numbers);
   }
   return status;
+}
+
+// Returns the tables that the manifest does not name, or nothing if they are unknown.
+std::optional<std::vector<fs::path>> list_orphan_tables(const fs::path& directory,
+                                                        const rocksdb::DBOptions& options) {
+  OpenedDatabase opened;
+  if (!verify_live_files(directory).ok() || !open_read_only(directory, opened, options).ok()) {
+    return std::nullopt;
+  }
+  const std::set<fs::path> live_names = list_live_tables(*opened.database);
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != end(entry); entry.increment(error)) {
+    if (entry->path().extension() == ".sst" && !live_names.contains(entry->path().filename())) {
+      paths.push_back(entry->path());
+    }
+  }
+  return error ? std::nullopt : std::optional(paths);
 }
 
 }  // namespace
@@ -112,17 +132,18 @@ std::set<fs::path> list_live_tables(rocksdb::DB& database) {
   return names;
 }
 
+bool may_have_orphan_tables(const fs::path& directory) {
+  rocksdb::DBOptions options = make_read_only_options();
+  options.paranoid_checks = false;
+  const auto paths = list_orphan_tables(directory, options);
+  return !paths || !paths->empty();
+}
+
 void remove_orphan_tables(const fs::path& directory) {
-  OpenedDatabase opened;
-  if (!verify_live_files(directory).ok() || !open_read_only(directory, opened).ok()) {
-    return;
-  }
-  const std::set<fs::path> live_names = list_live_tables(*opened.database);
-  std::error_code ignored;
-  for (fs::directory_iterator entry(directory, ignored); entry != end(entry); entry.increment(ignored)) {
-    if (entry->path().extension() == ".sst" && !live_names.contains(entry->path().filename())) {
-      fs::remove(entry->path(), ignored);
-    }
+  for (const fs::path& path :
+       list_orphan_tables(directory, make_read_only_options()).value_or(std::vector<fs::path>())) {
+    std::error_code ignored;
+    fs::remove(path, ignored);
   }
 }
 

@@ -25,6 +25,10 @@ rocksdb::Status open_database_directory(const std::filesystem::path& directory, 
 // Returns the file names of the tables that the manifest names.
 std::set<std::filesystem::path> list_live_tables(rocksdb::DB& database);
 
+// False if the manifest names every table in directory, even if some that it names are missing. The database
+// must be closed.
+bool may_have_orphan_tables(const std::filesystem::path& directory);
+
 // Deletes the tables that the manifest does not name. RocksDB does so only after a successful recovery, for
 // which they may leave no disk space. The database must be closed.
 void remove_orphan_tables(const std::filesystem::path& directory);

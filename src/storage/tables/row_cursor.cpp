@@ -32,7 +32,7 @@ void RowCursor::seek_first_row(const rocksdb::Snapshot* snapshot) {
   options.snapshot = snapshot;
   options.iterate_upper_bound = &end_slice_;
   options.fill_cache = false;
-  iterator_.reset(tables_.get_database().NewIterator(options, tables_.get_family(table_)));
+  iterator_ = tables_.create_iterator(options, table_);
   iterator_->Seek(begin_);
 }
 

@@ -17,6 +17,16 @@ Error convert_error(const rocksdb::Status& status) {
   return {is_damaged ? ErrorCode::kCorruption : ErrorCode::kIoError, "storage failed: " + status.ToString()};
 }
 
+bool is_table_damage(const rocksdb::Status& open_status, const std::filesystem::path& directory) {
+  const std::string corruption = open_status.IsCorruption() ? open_status.ToString() : "";
+  // RocksDB reports a missing table by its LevelDB name. An outdated manifest names missing tables too, and
+  // opening it would delete the tables that have replaced them.
+  if (corruption.find(".ldb") != std::string::npos) {
+    return !may_have_orphan_tables(directory);
+  }
+  return corruption.find(".sst") != std::string::npos || is_table_read_error(convert_error(open_status));
+}
+
 // The compactions of family must be suspended, because they delete files.
 bool has_damaged_file(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family) {
   std::vector<rocksdb::LiveFileMetaData> files;
@@ -85,12 +95,10 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
     return open_database_directory(directory, options, hooks.may_skip_damaged_tables, tables->opened_);
   };
   rocksdb::Status open_status = open_directory();
-  const bool is_table_corrupt =
-      open_status.IsCorruption() && open_status.ToString().find(".sst") != std::string::npos;
-  if (hooks.may_skip_damaged_tables &&
-      (is_table_corrupt || is_table_read_error(convert_error(open_status)))) {
+  if (hooks.may_skip_damaged_tables && is_table_damage(open_status, directory)) {
     // The sync markers, the row summaries and FailStopFileSystem still catch what RocksDB then ignores.
     options.paranoid_checks = false;
+    tables->has_skipped_files_ = true;
     open_status = open_directory();
   }
   const Status status = tables->check_status(open_status);
@@ -103,6 +111,23 @@ Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& direct
   }
   DRIFTLESS_RETURN_IF_ERROR(tables->resume_intact_compactions());
   return tables;
+}
+
+// RocksDB 7.8 can abort if a file of level 0 does not open and a newer one has range deletions. Such a file
+// fails every seek, and no other file has data that a seek beyond all keys reads.
+std::unique_ptr<rocksdb::Iterator> Tables::create_iterator(const rocksdb::ReadOptions& options,
+                                                           Table table) const {
+  using IteratorPointer = std::unique_ptr<rocksdb::Iterator>;
+  if (has_skipped_files_) {
+    rocksdb::ReadOptions probe_options;
+    probe_options.ignore_range_deletions = true;
+    probe_options.total_order_seek = true;
+    const IteratorPointer probe(get_database().NewIterator(probe_options, get_family(table)));
+    if (probe->Seek(Key().append(UINT64_MAX)); !probe->status().ok()) {
+      return IteratorPointer(rocksdb::NewErrorIterator(probe->status()));
+    }
+  }
+  return IteratorPointer(get_database().NewIterator(options, get_family(table)));
 }
 
 bool Tables::are_compactions_suspended(Table table) const {

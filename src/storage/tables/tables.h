@@ -112,6 +112,9 @@ class Tables : public std::enable_shared_from_this<Tables> {
     return opened_.families[to_underlying(table)].get();
   }
 
+  // Use it for every iterator that does not ignore range deletions.
+  std::unique_ptr<rocksdb::Iterator> create_iterator(const rocksdb::ReadOptions& options, Table table) const;
+
   // A batch becomes visible row by row. So it is written, and a snapshot is taken, under the mutexes of the
   // stripes concerned. A read without a snapshot may see part of a concurrent batch.
   Mutex& get_stripe_mutex(size_t stripe) const { return stripe_mutexes_[stripe]; }
@@ -176,6 +179,7 @@ class Tables : public std::enable_shared_from_this<Tables> {
   std::shared_ptr<FailStopFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> environment_;
   OpenedDatabase opened_;
+  bool has_skipped_files_ = false;  // See DatabaseHooks::may_skip_damaged_tables.
   mutable std::array<Mutex, kStripeCount> stripe_mutexes_;
   mutable SharedMutex mode_mutex_;             // Shared during a write of WriteKind::kOther.
   std::atomic<bool> is_in_bulk_mode_ = false;  // Cleared under mode_mutex_.

@@ -19,7 +19,7 @@ TEST(NodeStorageTest, copy_of_an_intact_shard_keeps_its_mark_and_its_published_e
     auto entry = std::make_shared<proto::LogEntry>();
     entry->set_epoch(1);
     ASSERT_TRUE(log->write_entries({LogPosition{1}, {entry, entry, entry}}));
-    ASSERT_TRUE(log->write_published_position(LogPosition{2}));
+    ASSERT_TRUE(log->write_published_position({Epoch{1}, LogPosition{2}}));
     ASSERT_TRUE(database->set_unconfirmed_copy(kShard, true));
     ASSERT_TRUE(database->sync());
   }

@@ -1,6 +1,7 @@
 #include <csignal>
 #include <random>
 
+#include "storage/published_points.h"
 #include "storage/shard/table_shard_store.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -44,7 +45,8 @@ struct BareReplica {
   }
 
   std::shared_ptr<Tables> tables;
-  ShardLog log{*tables, kShard};
+  std::unique_ptr<PublishedPointFile> published_points = PublishedPointFile::open(*tables).value();
+  ShardLog log{*tables, *published_points, kShard};
   std::shared_ptr<ShardStore> store = open_table_shard_store(*tables, kShard).value();
   uint64_t last_position = 0;
 };

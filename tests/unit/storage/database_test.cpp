@@ -108,14 +108,19 @@ TEST(DatabaseTest, reports_a_damaged_file_instead_of_a_wrong_text) {
   EXPECT_GT(storage.failure_count, 0);
 }
 
-TEST(DatabaseTest, compacts_no_damaged_table_of_a_kept_database) {
-  TestStorage storage;
+// Leaves storage closed.
+std::filesystem::path write_text_table(TestStorage& storage) {
   storage.commit(make_open_space(kFirstSpace));
   storage.commit(make_write("", {{"a", generate_random_bytes(50'000)}}));
-  ASSERT_TRUE(storage.log->trim_entries({Epoch{1}, LogPosition{2}}));
+  EXPECT_TRUE(storage.log->trim_entries({Epoch{1}, LogPosition{2}}));
   storage.reopen();
   storage.close();
-  const auto flip_bit = [path = find_largest_file(storage.get_path(), ".sst")] {
+  return find_largest_file(storage.get_path(), ".sst");
+}
+
+TEST(DatabaseTest, compacts_no_damaged_table_of_a_kept_database) {
+  TestStorage storage;
+  const auto flip_bit = [path = write_text_table(storage)] {
     std::fstream file(path);
     const int byte = file.seekg(20'000).get();
     file.seekp(20'000).put(static_cast<char>(byte ^ 1));
@@ -133,6 +138,27 @@ TEST(DatabaseTest, compacts_no_damaged_table_of_a_kept_database) {
   flip_bit();
   ASSERT_TRUE(database->verify_tables());
   EXPECT_TRUE(database->erase_deleted_rows(is_cancelled));
+}
+
+// An outdated manifest lacks the tables that have replaced those it names.
+TEST(DatabaseTest, skips_a_missing_table_only_if_the_manifest_names_all_others) {
+  TestStorage storage;
+  const std::filesystem::path later_path = storage.get_path() / "000999.sst";
+  rename(write_text_table(storage), later_path);
+  EXPECT_FALSE(Database::open(storage.get_path(), {.may_skip_damaged_tables = true}));
+  ASSERT_TRUE(remove(later_path));
+  EXPECT_FALSE(Database::open(storage.get_path()));
+  const auto database = Database::open(storage.get_path(), {.may_skip_damaged_tables = true}).value();
+  EXPECT_TRUE(database->open_log(kShard)->load_state());
+  EXPECT_FALSE(database->verify_tables());
+}
+
+TEST(DatabaseTest, skips_a_truncated_table_that_precedes_a_range_deletion) {
+  TestStorage storage;
+  resize_file(write_text_table(storage), 20'000);
+  ASSERT_TRUE(
+      Database::open(storage.get_path(), {.may_skip_damaged_tables = true}).value()->remove_shard(kShard));
+  EXPECT_TRUE(Database::open(storage.get_path(), {.may_skip_damaged_tables = true}));
 }
 
 // Makes every write beyond limit_bytes of a file fail, as on a full disk.

@@ -20,7 +20,7 @@ TEST(ShardLogTest, keeps_the_published_position_of_entries_that_are_not_applied)
     EXPECT_EQ(state.published_position, position);
     EXPECT_EQ(state.entries.size(), to_underlying(position));
     ASSERT_TRUE(log->write_entries({position + 1, {entry}}));
-    ASSERT_TRUE(log->write_published_position(position + 1));
+    ASSERT_TRUE(log->write_published_position({Epoch{1}, position + 1}));
     ASSERT_TRUE(database->sync_logs());
   }
 }
