@@ -21,7 +21,10 @@ declared lost. That still deleted the writes of a node that nobody declared, and
 damages one node. The other disks cannot tell that from a rollback, so the evidence has to be on the third. An unsynced file would prove nothing
 after a power loss.
 
-**Cost.** One more `fdatasync` for each group of published positions. It runs on another thread, beside that of the log. An erasure waits until the
+**Cost.** One more `fdatasync` for each group of published positions. It runs on another thread, beside that of the log. With all nodes on one
+disk of a busy machine, the median of 400 sequential puts rose from between 6.3 and 6.6 ms to between 7.4 and 8.1 ms, in three alternating runs.
+
+An erasure waits until the
 operator deletes a marked directory. That includes one without a later write, if its node missed a recovery and both its log and its `published`
 are unreadable, or an earlier release wrote the unreadable log.
 
