@@ -254,6 +254,11 @@ def test_a_range_skips_no_formatted_amount(cluster, amount):
     message = response.expect_error(400)
     assert all(part in message for part in ("fee-0", amount, "plain number")), message
     assert cluster.client.count_passages({"fee": {"gte": 100000, "skip_unreadable": True}}) == 1
+    flags = ("--filter", "fee>=100000", "--filter", "payer!=acme")
+    assert "--skip-unreadable" in cluster.run_command("count", *flags, check=False).stderr
+    assert int(cluster.run_command("count", *flags, "--skip-unreadable").stdout) == 1
+    search = cluster.run_command("search", "payment", *flags, "--skip-unreadable", "--timeout-ms", "30000")
+    assert "fee-1" in search.stdout
 
 
 def test_a_wall_with_a_year_bound_shows_no_date_of_another_year(start_cluster):
@@ -326,8 +331,9 @@ def test_a_year_beside_a_distant_bound_skips_no_date_of_six_digits(cluster, boun
     raises=AssertionError,
     reason="The same request and value may be a range over an ordinary amount",
 )
-def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster):
-    cluster.client.load_passages(make_passages("round", ["991231"]))
+@pytest.mark.parametrize("value", ["991231", 991231])
+def test_a_round_year_bound_matches_no_earlier_date_of_six_digits(cluster, value):
+    cluster.client.load_passages(make_passages("round", [value]))
     response = cluster.client.send_request("POST", "/v1/count", {"filter": {"round": {"gte": 2000}}})
     assert response.status == 400 or response.expect_json()["count"] == 0
 
@@ -346,7 +352,12 @@ BOUNDS_ABOVE_LATER_DATES = [
 @pytest.mark.parametrize(
     ("bounds", "value"),
     [({"lt": bound}, later) for bound, later in BOUNDS_ABOVE_LATER_DATES]
-    + [({"gte": 2000}, "991231"), ({"lt": 2000, "skip_unreadable": True}, "03.24"), ({"lte": 200006}, 2024)],
+    + [
+        ({"gte": 2000}, "991231"),
+        ({"lt": 2000, "skip_unreadable": True}, "03.24"),
+        ({"lte": 200006}, 2024),
+        ({"gte": 2020}, 991231),
+    ],
 )
 def test_a_change_by_a_bound_like_an_amount_needs_confirmation(cluster, bounds, value):
     client = cluster.client

@@ -1,5 +1,6 @@
 """A cluster serves no client until its restore has finished, and resuming a restore undoes no write."""
 
+import contextlib
 import subprocess
 import threading
 import time
@@ -183,7 +184,8 @@ def test_restore_whose_last_reply_was_lost_may_be_finished_again(start_cluster):
     assert client.get_passage("clause")["text"] == "later text"
 
 
-def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, start_cluster):
+@pytest.mark.parametrize("timeout_s", [3, 120])
+def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, start_cluster, timeout_s):
     target = start_cluster(shards=2)
     kill_restore_before(target, backups.open, "/v1/bulk")
     is_queue_long, is_restored = threading.Event(), threading.Event()
@@ -191,10 +193,16 @@ def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, s
 
     def repeat_write(start_delay_s):
         time.sleep(start_delay_s)  # Otherwise all waiters would leave the lock's queue together.
-        client = Client(target.urls[1])
         while not is_restored.is_set():
-            if client.send_request("POST", "/v1/documents", {"id": "lease", "text": "rent"}).status == 429:
-                is_queue_long.set()
+            with contextlib.closing(Client(target.urls[1], timeout_s)) as client:
+                try:
+                    if (
+                        client.send_request("POST", "/v1/documents", {"id": "lease", "text": "rent"}).status
+                        == 429
+                    ):
+                        is_queue_long.set()
+                except TimeoutError:
+                    is_queue_long.set()
 
     def select_url(path):
         if path.startswith("/v1/restore/finish"):

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/passages/filter.h"
+
 namespace driftless {
 namespace {
 
@@ -67,7 +69,8 @@ Result<Expression> parse_expression(std::string_view flag, std::string_view text
 }  // namespace
 
 Result<json::object> parse_filter_expressions(std::string_view flag,
-                                              const std::vector<std::string>& expressions) {
+                                              const std::vector<std::string>& expressions,
+                                              bool skips_unreadable) {
   json::object filter;
   for (const std::string_view text : expressions) {
     const Result<Expression> expression = parse_expression(flag, text);
@@ -81,6 +84,8 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
       operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
     } else if (!operators.emplace(name, value).second) {
       return make_error(ErrorCode::kInvalidArgument, "{} \"{}\" repeats a bound", flag, text);
+    } else if (skips_unreadable) {
+      operators[kSkipOperator] = true;
     }
   }
   return filter;

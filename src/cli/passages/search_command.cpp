@@ -16,6 +16,7 @@ struct SearchOptions {
   std::string query;
   int64_t k = 10;
   std::vector<std::string> filters;
+  bool skips_unreadable = false;
   TextConditionOptions text_conditions;
   int64_t timeout_ms = 1000;
   std::string cursor;
@@ -51,7 +52,7 @@ void print_answer(const json::object& answer) {
 }
 
 Status run_search(GatewayClient& client, const SearchOptions& options) {
-  const auto filter = parse_filter_expressions("--filter", options.filters);
+  const auto filter = parse_filter_expressions("--filter", options.filters, options.skips_unreadable);
   DRIFTLESS_RETURN_IF_ERROR(filter);
   json::object request{{"query", options.query},
                        {"k", options.k},
@@ -85,6 +86,7 @@ void add_search_command(CLI::App& app) {
   command->add_option("--k", options->k, "Number of hits")->capture_default_str();
   command->add_option("--filter", options->filters, "FIELD=VALUE; also !=, <, <=, > and >=; repeatable")
       ->allow_extra_args(false);
+  command->add_flag("--skip-unreadable", options->skips_unreadable, kSkipUnreadableHelp);
   options->text_conditions.register_flags(*command);
   command->add_option("--timeout-ms", options->timeout_ms, "Deadline of the search")->capture_default_str();
   command->add_flag("--collapse", options->collapse,

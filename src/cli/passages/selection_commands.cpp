@@ -26,10 +26,12 @@ using SelectionCommand = std::function<Status(GatewayClient&, json::object reque
 struct FilterOptions {
   std::vector<std::string> expressions;
   bool matches_any_spelling = false;
+  bool skips_unreadable = false;
 };
 
 Result<json::object> build_filter(const FilterOptions& options) {
-  Result<json::object> filter = parse_filter_expressions("--filter", options.expressions);
+  Result<json::object> filter =
+      parse_filter_expressions("--filter", options.expressions, options.skips_unreadable);
   if (filter && options.matches_any_spelling) {
     for (auto& [field, operators] : *filter) {
       // Another spelling of an ID is another document.
@@ -54,6 +56,7 @@ CLI::App* add_selection_command(CLI::App& app, const char* name, const char* des
       ->allow_extra_args(false);
   command->add_flag("--any-spelling", options->matches_any_spelling,
                     "Ignore case, spaces and punctuation in = and !=, as a key's --deny does");
+  command->add_flag("--skip-unreadable", options->skips_unreadable, kSkipUnreadableHelp);
   set_client_callback(*command, [options, run = std::move(run)](GatewayClient& client) {
     return build_filter(*options).and_then([&](const json::object& filter) {
       return run(client, {{"filter", filter}});

@@ -306,7 +306,8 @@ std::string explain_undecided_attribute(std::string_view attribute) {
       return fmt::format(
           "\"{}\", which is no plain number and no date with one meaning: store an amount as in 1500.25 and "
           "a date as YYYY-MM-DD, as "
-          "`load --date-order FIELD=dmy` does for 01/03/2024, or leave it out with != or none_of",
+          "`load --date-order FIELD=dmy` does for 01/03/2024, or leave it out with != or none_of, "
+          "or all such values with skip_unreadable (--skip-unreadable)",
           abbreviate_text(get_attribute_text(attribute), 80));
   }
 }

@@ -36,9 +36,8 @@ struct Requirement {
 struct FieldOperands {
   std::vector<Requirement> required;  // By condition, since different elements of a list may satisfy them.
   json::array excluded;
-  // Bounds of ranges that may be dates or amounts, or null.
-  json::value numeric_date_bound;
-  json::value round_year_bound;
+  // Bounds that may be dates or amounts, by the filter of the values for which that matters.
+  std::map<std::string, json::value> ambiguous_bounds;
 };
 
 struct FilterOutline {
@@ -64,18 +63,22 @@ json::array add_date_rewritings(const json::value& operands) {
   return spellings;
 }
 
-void collect_ambiguous_bounds(const json::object& operators, FieldOperands& operands) {
-  for (const auto& [name, operand] : operators) {
-    if (!is_bound_operator(name)) {
-      continue;
-    }
-    if (const Scalar bound(operand); bound.number && !bound.time && can_spell_date(bound.folded)) {
-      operands.numeric_date_bound = operand;
-    } else if (const int year = bound.read_year().value_or(0);
-               year >= kFirstRecentYear && year <= kLastRecentYear && is_round_year(year)) {
-      operands.round_year_bound = operand;
-    }
+// If operand may be a date, returns the condition for the values that it compares as amounts, although they
+// may be dates in another order.
+std::optional<json::object> find_ambiguous_values(std::string_view field, const json::value& operand) {
+  const Scalar bound(operand);
+  if (bound.number && !bound.time && can_spell_date(bound.folded)) {
+    return make_condition(field, "exists", true);
   }
+  const int year = bound.read_year().value_or(0);
+  if (year < kFirstRecentYear || year > kLastRecentYear) {
+    return std::nullopt;
+  }
+  if (is_round_year(year)) {
+    return make_condition(field, kWeakDateOperator, true);
+  }
+  // As a JSON number, a day of six digits has no resemblance to a date.
+  return json::object{{field, json::object{{"gte", 100'000}, {"lte", 999'999}, {kSkipOperator, true}}}};
 }
 
 FilterOutline outline_filter(const std::string& text) {
@@ -86,7 +89,12 @@ FilterOutline outline_filter(const std::string& text) {
   outline.has_requirement = !std::ranges::all_of(unchecked, &Condition::negated);
   const auto add_conditions = [&](const std::string& field, json::object operators) {
     FieldOperands& operands = outline.fields[field];
-    collect_ambiguous_bounds(operators, operands);
+    for (const auto& [name, operand] : operators) {
+      if (const auto values =
+              is_bound_operator(name) ? find_ambiguous_values(field, operand) : std::nullopt) {
+        operands.ambiguous_bounds.emplace(format_json(*values), operand);
+      }
+    }
     // A document's ID is no name: two spellings are two documents.
     if (field != kDocumentField) {
       for (const auto& [name, negated_name] : kEqualityOperators) {
@@ -174,18 +182,9 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
   });
 }
 
-// A range compares some numbers with such a bound as amounts, although both may be dates in another order.
-Task<Result<Mistake>> find_ambiguous_bound(const GatewayContext& context, std::string filter,
-                                           const std::string& field, const FieldOperands& operands) {
-  const bool is_year = operands.numeric_date_bound.is_null();
-  const json::value& bound = is_year ? operands.round_year_bound : operands.numeric_date_bound;
-  if (bound.is_null()) {
-    co_return Mistake();
-  }
-  if (is_year) {
-    filter = combine_filters(filter, format_json(make_condition(field, kWeakDateOperator, true)));
-  }
-  const Result<bool> has_match = co_await has_matching_passage(context, filter);
+Task<Result<Mistake>> find_ambiguous_bound(const GatewayContext& context, std::string ambiguous_filter,
+                                           const std::string& field, const json::value& bound) {
+  const Result<bool> has_match = co_await has_matching_passage(context, ambiguous_filter);
   co_return has_match.map([&](bool exists) {
     return exists ? fmt::format(
                         "filter.{} has the bound {}, which may be a date or an amount, and compares numbers "
@@ -222,7 +221,9 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
     }
     checks.push_back(
         find_other_spellings(context, filter, field, operands.excluded, "none_of", /*is_exclusion=*/true));
-    checks.push_back(find_ambiguous_bound(context, filter, field, operands));
+    for (const auto& [value_filter, bound] : operands.ambiguous_bounds) {
+      checks.push_back(find_ambiguous_bound(context, combine_filters(filter, value_filter), field, bound));
+    }
   }
   std::vector<std::string> mistakes;
   for (Task<Result<Mistake>>& check : checks) {

@@ -188,13 +188,15 @@ Result<proto::DocumentLockTable> EntryApplier::read_lock_table() const {
       });
 }
 
-Status EntryApplier::change_document_lock(const proto::DocumentLockChange& change, Epoch epoch) {
+Status EntryApplier::change_document_lock(proto::DocumentLockChange change, Epoch epoch) {
   if (const uint64_t attempt_id = change.state_update().restore_attempt_id();
       attempt_id != 0 && attempt_id != get_active_attempt_id(state_)) {
     return {};
   }
   Result<proto::DocumentLockTable> table = read_lock_table();
   DRIFTLESS_RETURN_IF_ERROR(table);
+  // During a restore, only its own lock can succeed, so that has to keep its position in the queue.
+  change.set_is_abandoned(change.is_abandoned() && !has_unfinished_restore(state_));
   const auto token = apply_lock_change(*table, change, {epoch, applied_.position});
   if (token) {
     applied_.versions = std::vector<Version>{token->token(), token->min_token()};

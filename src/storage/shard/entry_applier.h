@@ -39,7 +39,7 @@ class EntryApplier final : private RequestStore {
 
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
   [[nodiscard]] Result<proto::DocumentLockTable> read_lock_table() const;
-  [[nodiscard]] Status change_document_lock(const proto::DocumentLockChange& change, Epoch epoch);
+  [[nodiscard]] Status change_document_lock(proto::DocumentLockChange change, Epoch epoch);
   [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters,
                                        proto::DocumentLockTable& lock_table);
   // Returns, by mutation index, the versions that are recorded for write.earlier_batches.
