@@ -10,5 +10,5 @@
 
 **Cost.** One more sync at each start.
 
-**Test.** `test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node` in `tests/storage/test_forked_damage.py`.
-It guards the new rule, but also passed before the fix, so only the tester's script showed the bug. The simulator has no files.
+**Tests.** `test_damaged_database_of_a_node_that_was_replaced_after_lost_is_erased` in `tests/storage/test_forked_damage.py`, which failed before the fix.
+`test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node` guards the new rule. The simulator has no files.

@@ -185,3 +185,20 @@ def test_retained_database_does_not_repeat_the_erasure_pass(start_cluster):
     marker.unlink()
     cluster.run_command("erase", "--wait")
     assert not marker.parent.exists()
+
+
+def test_damaged_database_of_a_node_that_was_replaced_after_lost_is_erased(start_cluster):
+    cluster = start_cluster(shards=16, nodes=4, controllers=1, gateways=1)
+    cluster.client.load_passages(generate_passages(3000, seed=5))
+    cluster.kill_processes("node-3")
+    erase_disks(cluster, ["node-3"])
+    cluster.wait_for_state(lambda state: not all(node["alive"] for node in state["nodes"]), "node-3 is dead")
+    cluster.run_command("nodes", "remove", "node-3", "--lost")
+    wait_until(lambda: "moving the replica on node-3" in cluster.read_log("controller-0"), "a move begins")
+    cluster.start_processes("node-3")
+    wait_until(lambda: "opened with" in cluster.read_current_log("node-3"), "node-3 runs a replica")
+    cluster.wait_until_verified()
+    cluster.kill_processes("node-3", signal_number=signal.SIGTERM)
+    damage_files(get_database(cluster, "node-3"), "manifest")
+    cluster.start_processes("node-3")
+    assert_database_is_erased(cluster, "node-3")
