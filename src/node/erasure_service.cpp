@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
 
@@ -133,7 +132,9 @@ Status ErasureService::run_pass_if_needed(Database& database) {
   const bool is_due = start_time_s >= schedule->due_time_s();
 
   MutexLock lock(mutex_);
-  Pass pass{.last_request_number = request_count_, .shard_change_count = database.get_shard_change_count()};
+  Pass pass{.last_request_number = request_count_,
+            .shard_change_count = database.get_shard_change_count(),
+            .start_time_s = start_time_s};
   if (!is_due && request_count_ == completed_pass_.last_request_number) {
     return {};
   }
@@ -151,10 +152,15 @@ Status ErasureService::run_pass_if_needed(Database& database) {
     if (!removal) {
       spdlog::error("the erasure waits: {}", removal.error().message);
     }
-    trim_logs(pass);
+    if (!is_due && purged_pass_.last_request_number == pass.last_request_number &&
+        purged_pass_.shard_change_count == pass.shard_change_count) {
+      pass.start_time_s = purged_pass_.start_time_s;
+    } else {
+      DRIFTLESS_RETURN_IF_ERROR(purge_replicas(pass));
+    }
     DRIFTLESS_RETURN_IF_ERROR(erase_files(database, pass));
     if (pass.blockers.empty()) {
-      schedule->set_erased_until_s(start_time_s);
+      schedule->set_erased_until_s(pass.start_time_s);
       schedule->set_due_time_s(draw_due_time_s(options_.erasure_interval));
     } else if (is_due) {
       schedule->set_due_time_s(draw_due_time_s(std::min(options_.erasure_interval, kRetryInterval)));
@@ -217,7 +223,8 @@ void ErasureService::trim_logs(Pass& pass) {
   });
 }
 
-Status ErasureService::erase_files(Database& database, Pass& pass) {
+Status ErasureService::purge_replicas(Pass& pass) {
+  trim_logs(pass);
   const TimePoint start = Clock::now();
   while (Clock::now() < start + kReadGracePeriod && sleep_for(kPassPollInterval)) {
   }
@@ -227,6 +234,13 @@ Status ErasureService::erase_files(Database& database, Pass& pass) {
       wait_for_targets(pass, "rewriting text packs", [](ShardStore& store, LogPosition /*position*/) {
         return Result<bool>(!store.has_pack_to_rewrite());
       }));
+  if (pass.blockers.empty()) {
+    purged_pass_ = {pass.last_request_number, pass.shard_change_count, pass.start_time_s};
+  }
+  return {};
+}
+
+Status ErasureService::erase_files(Database& database, Pass& pass) {
   publish_waits({make_wait("compacting tables")});
   const Status status = database.erase_deleted_rows(is_stopping_);
   if (!status && status.error().code == ErrorCode::kOverloaded) {
@@ -237,8 +251,7 @@ Status ErasureService::erase_files(Database& database, Pass& pass) {
     return {};
   }
   DRIFTLESS_RETURN_IF_ERROR(status);
-  spdlog::info("erased the deleted passages of {} replicas in {:.1f} s", pass.targets.size(),
-               get_elapsed_seconds(start));
+  spdlog::info("erased the deleted passages in {} s", get_unix_time_s() - pass.start_time_s);
   return {};
 }
 

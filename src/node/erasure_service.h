@@ -34,6 +34,7 @@ class ErasureService {
     uint64_t last_request_number = 0;
     // Database::get_shard_change_count at the start. A replica that comes or goes brings or leaves old data.
     uint64_t shard_change_count = 0;
+    int64_t start_time_s = 0;
     std::vector<Target> targets;
     // The replicas that may lack an acknowledged write, or are closing. With any, the pass completes no
     // request.
@@ -47,6 +48,7 @@ class ErasureService {
   [[nodiscard]] Status run_pass_if_needed(Database& database);
   [[nodiscard]] Status fence_replicas(Pass& pass);
   void trim_logs(Pass& pass);
+  [[nodiscard]] Status purge_replicas(Pass& pass);
   [[nodiscard]] Status erase_files(Database& database, Pass& pass);
   [[nodiscard]] Status wait_for_targets(
       Pass& pass, const std::string& reason,
@@ -60,6 +62,8 @@ class ErasureService {
   ReplicaHost& host_;
   std::atomic<bool> is_stopping_ = false;
   uint64_t last_attempted_number_ = 0;  // Used by thread_ only.
+  // The last pass that had only the compaction left. If that has to wait, a retry repeats nothing else.
+  Pass purged_pass_;
 
   Mutex mutex_;
   std::condition_variable wake_condition_;

@@ -4,6 +4,7 @@
 
 #include "common/files/file.h"
 #include "replication/closed_log.h"
+#include "storage/database_files.h"
 #include "storage/published_points.h"
 #include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
@@ -335,8 +336,9 @@ Status Database::install_snapshot(ShardId shard, Callback<Result<proto::Snapshot
 }
 
 void Database::share_shard_files(ShardId shard, const Database& copy) const {
-  std::error_code error;  // A failure only leaves the space in use.
-  remove_all(get_vector_directory(*tables_, shard), error);
+  // A failure only leaves the space in use.
+  std::error_code error =
+      remove_database_entry(tables_->get_database().GetName(), get_vector_directory(*tables_, shard));
   for (uint64_t pack_index = 0; !error; ++pack_index) {
     const std::filesystem::path path = get_pack_path(*tables_, shard, pack_index);
     const std::filesystem::path link_path = path.string() + ".tmp";

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.corpus import generate_passages
-from support.database_files import get_database
+from support.database_files import get_database, run_ldb
 from support.disk_faults import DiskFaults
 from support.erasure import is_erasure_blocked
 from support.waiting import wait_until
@@ -175,6 +175,25 @@ def test_erasure_waits_for_disk_space(start_cluster):
     assert "taking all replicas out" not in cluster.read_log("node-0")
 
 
+def test_erasure_that_waits_for_disk_space_does_not_trim_the_log_again(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    deleted = put_secret_passage(cluster)
+
+    def count_attempts():
+        return cluster.read_log("node-0").count("the erasure waits: too little disk space")
+
+    with DiskFaults(cluster, "node-0") as faults:
+        faults.set_rule("space", "database", errno.ENOSPC)
+        cluster.client.delete_passage(deleted[0])
+        assert is_erasure_blocked(cluster, "too little disk space")
+        later = put_secret_passage(cluster)
+        attempt_count = count_attempts()
+        wait_until(lambda: count_attempts() > attempt_count, "the erasure is retried", timeout_s=120)
+        cluster.kill_processes("node-0")
+    rows = run_ldb(f"--db={get_database(cluster, 'node-0')}", "--column_family=log", "scan")
+    assert later[0].encode().hex().upper() in rows
+
+
 def quarantine_linked_database(cluster, target, subdirectory="."):
     """Moves a directory of node-1's database to target, links it back and damages the database.
 
@@ -239,6 +258,51 @@ def test_erases_the_linked_texts_of_a_damaged_database(start_cluster, tmp_path):
     quarantine_linked_database(cluster, tmp_path / "target", "texts")
     cluster.run_command("erase", "--wait")
     assert list((tmp_path / "target").iterdir()) == []
+
+
+def create_foreign_files(target, outside_directory):
+    """Creates the operator's files in target, and behind a link from there. Returns their paths."""
+    outside_directory.mkdir()
+    (target / "contracts").symlink_to(outside_directory)
+    names = ("notes.txt", "backups/manifest.json", "2024/report.pdf", "0/notes.txt", "contracts/lease.txt")
+    for name in names:
+        (target / name).parent.mkdir(exist_ok=True)
+        (target / name).write_text("original")
+    return [target / name for name in names]
+
+
+@pytest.mark.parametrize("subdirectory", ["texts", "vectors", "processes"])
+def test_neither_start_nor_erasure_deletes_foreign_files_in_a_linked_subdirectory(
+    start_cluster, tmp_path, subdirectory
+):
+    cluster = start_cluster(shards=1)
+    put_secret_passage(cluster)
+    cluster.wait_until_verified()
+    cluster.kill_processes("node-1")
+    database, target = get_database(cluster, "node-1"), tmp_path / "target"
+    (database / subdirectory).mkdir(exist_ok=True)
+    shutil.move(database / subdirectory, target)
+    (database / subdirectory).symlink_to(target)
+    foreign_paths = create_foreign_files(target, tmp_path / "contracts")
+    cluster.start_processes("node-1")
+    cluster.wait_until_verified()
+    assert [path for path in foreign_paths if not path.exists()] == []
+
+    cluster.kill_processes("node-1")
+    (database / "CURRENT").unlink()
+    cluster.start_processes("node-1")
+    wait_until((target / "quarantined").exists, "the link target is marked")
+    cluster.wait_until_verified()
+    assert is_erasure_blocked(cluster, "is a link to")
+    assert [path for path in foreign_paths if not path.exists()] == []
+    assert [path.name for path in (tmp_path / "contracts").iterdir()] == ["lease.txt"]
+
+    for name in ("notes.txt", "contracts"):
+        (target / name).unlink()
+    for name in ("backups", "2024", "0"):
+        shutil.rmtree(target / name)
+    cluster.run_command("erase", "--wait")
+    assert list(target.iterdir()) == []
 
 
 @pytest.mark.parametrize(

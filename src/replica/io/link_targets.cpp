@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/files/file.h"
+#include "storage/database_files.h"
 
 namespace driftless {
 namespace {
@@ -24,18 +25,14 @@ using FileIds = std::set<std::pair<dev_t, ino_t>>;
 
 struct Directory {
   fs::path path;
-  bool is_root = false;
+  // Starts at the database directory.
+  fs::path relative_path;
   // The last symbolic link in path, or empty.
   fs::path link;
   std::vector<fs::path> entries;
-};
 
-bool is_database_entry(const fs::path& path) {
-  static const std::regex pattern(
-      R"(\d+\.(sst|log|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|LOG(\.old\.\d+)?|CURRENT|IDENTITY|LOCK|)"
-      "texts|vectors|synced|processes|birth|published|suspect|handed-over|forked");
-  return std::regex_match(path.filename().string(), pattern);
-}
+  bool owns_entry(const fs::path& entry) const { return is_database_entry(relative_path / entry.filename()); }
+};
 
 // Lists the directories of a database that are not in visited_ids, each after its subdirectories.
 std::deque<Directory> list_directories(const fs::path& root, FileIds& visited_ids) {
@@ -46,7 +43,8 @@ std::deque<Directory> list_directories(const fs::path& root, FileIds& visited_id
       std::vector<fs::path> entries(fs::directory_iterator(path), fs::directory_iterator{});
       std::erase(entries, path / "lost+found");
       std::erase(entries, path / kMarkerName);
-      directories.push_back({path, path == root, is_symlink(path) ? path : parent_link, std::move(entries)});
+      directories.push_back({path, path == root ? fs::path() : path.lexically_relative(root),
+                             is_symlink(path) ? path : parent_link, std::move(entries)});
     }
   };
   add_directory(root, {});
@@ -54,7 +52,7 @@ std::deque<Directory> list_directories(const fs::path& root, FileIds& visited_id
   while (index < directories.size()) {
     const Directory& parent = directories[index++];
     for (const fs::path& entry : parent.entries) {
-      if (!parent.is_root || is_database_entry(entry)) {
+      if (parent.owns_entry(entry)) {
         add_directory(entry, parent.link);
       }
     }
@@ -72,10 +70,10 @@ Status check_ownership(const Directory& directory) {
   };
   const Result<std::string> marker = read_file(directory.path / kMarkerName);
   const auto is_marked = [&](const fs::path& entry) {
-    return marker && (directory.is_root
-                          ? is_database_entry(entry)
-                          : marker->starts_with(kMarkerHeader) &&
-                                marker->find('\n' + entry.filename().string() + '\n') != std::string::npos);
+    return marker && directory.owns_entry(entry) &&
+           (directory.relative_path.empty() ||
+            (marker->starts_with(kMarkerHeader) &&
+             marker->find('\n' + entry.filename().string() + '\n') != std::string::npos));
   };
   for (const fs::path& entry : directory.entries) {
     // No marker covers the target of a link to a single file.

@@ -8,6 +8,7 @@
 #include "common/files/file.h"
 #include "common/process_identity.h"
 #include "common/random_id.h"
+#include "storage/database_files.h"
 
 namespace driftless {
 namespace {
@@ -122,7 +123,7 @@ Status prepare_shutdown_record(const fs::path& data_directory, const Database& d
   for (fs::directory_iterator entry(path.parent_path(), ignored); entry != end(entry);
        entry.increment(ignored)) {
     if (!retained_stems.contains(entry->path().stem())) {
-      remove(entry->path(), ignored);
+      std::ignore = remove_database_entry(path.parent_path().parent_path(), entry->path());
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "common/files/file.h"
+#include "storage/tables/log_overlap.h"
 #include "storage/tables/rocksdb_options.h"
 #include "storage/tables/synced_prefix.h"
 #include "storage/tables/table_id.h"
@@ -63,9 +65,27 @@ rocksdb::Status open_read_only(const fs::path& directory, OpenedDatabase& opened
   });
 }
 
+rocksdb::Status verify_log_order(const fs::path& directory) {
+  std::vector<std::string> names;
+  if (rocksdb::Env::Default()->GetChildren(directory, &names).ok() &&
+      std::ranges::count_if(names, [](const std::string& name) { return name.ends_with(".log"); }) < 2) {
+    return rocksdb::Status::OK();
+  }
+  LogOverlapDetector detector;
+  rocksdb::DBOptions options = make_read_only_options();
+  options.wal_filter = &detector;
+  options.paranoid_checks = false;  // A damaged table must not hide the logs.
+  OpenedDatabase opened;
+  std::ignore = open_read_only(directory, opened, options);  // The caller's open reports other errors.
+  return detector.get_status();
+}
+
 // Verifies the manifests and write-ahead logs that RocksDB may read. A copy in two passes can also hold
 // incomplete obsolete ones. Changes nothing.
 rocksdb::Status verify_live_files(const fs::path& directory) {
+  if (rocksdb::Status status = verify_log_order(directory); !status.ok()) {
+    return status;
+  }
   MinFileNumbers min_numbers{.manifest = parse_file_number(read_file(directory / "CURRENT").value_or(""))};
   rocksdb::Status status = verify_synced_prefixes(directory, min_numbers);
   // Only an intact manifest can tell which logs have been flushed to tables.

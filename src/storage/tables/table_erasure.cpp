@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "storage/database_files.h"
 #include "storage/tables/row_batch.h"
 
 namespace driftless {
@@ -94,7 +95,8 @@ Result<std::vector<fs::path>> list_row_files(const Tables& tables) {
   DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->GetChildren(directory, &names)));
   std::vector<fs::path> paths;
   for (const std::string& name : names) {
-    if (name.ends_with(".sst") || name.ends_with(".log") || name.starts_with("MANIFEST-")) {
+    if (is_database_entry(name) &&
+        (name.ends_with(".sst") || name.ends_with(".log") || name.starts_with("MANIFEST-"))) {
       paths.push_back(directory / name);
     }
   }

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "common/hash.h"
+#include "storage/database_files.h"
 
 namespace driftless {
 namespace {
@@ -92,8 +93,8 @@ Status remove_other_files(const Tables& tables, const std::filesystem::path& dir
   }
   std::erase_if(names, [&](const std::string& name) { return kept_paths.contains(directory / name); });
   for (const std::string& name : names) {
-    std::error_code error;
-    if (remove_all(directory / name, error); error) {
+    if (const std::error_code error =
+            remove_database_entry(tables.get_database().GetName(), directory / name)) {
       return tables.check_status(rocksdb::Status::IOError((directory / name).string(), error.message()));
     }
   }

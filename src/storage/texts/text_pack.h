@@ -35,7 +35,7 @@ std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_
 // rewrite of their pack.
 std::filesystem::path get_patch_path(const Tables& tables, ShardId shard, uint64_t pack_index);
 
-// Deletes everything in directory except kept_paths.
+// Deletes the database's files in directory except kept_paths.
 [[nodiscard]] Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
                                         const std::set<std::filesystem::path>& kept_paths);
 
