@@ -4,7 +4,9 @@ import concurrent.futures
 import contextlib
 import http.client
 import json
+import re
 import socket
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -128,6 +130,23 @@ def test_costly_filter_below_32_kib_is_parsed_in_the_background(cluster, search_
     ticks = count_ticks() - initial_ticks
     shared_ticks = ticks["gateway-http"] + ticks["node-loop"] + ticks["scan"]
     assert ticks["gateway-worker"] + ticks["filter-parser"] > min_ratio * shared_ticks, ticks
+
+
+@pytest.mark.parametrize("fields", [{}, {"filter": {"client": "acme"}}])
+def test_long_non_ascii_query_keeps_its_priority(cluster, fields):
+    search = {"query": "계약의 해지는 서면으로 한다 " * 200, "timeout_ms": 60_000} | fields
+    body = json.dumps(search).encode()
+
+    def count_worker_wakeups():
+        paths = Path(f"/proc/{cluster.get_process('gateway-0')['pid']}/task").glob("*/status")
+        statuses = [status for status in map(Path.read_text, paths) if "gateway-worker" in status]
+        assert statuses
+        return sum(int(re.search(r"\nvoluntary_ctxt_switches:\s+(\d+)", status)[1]) for status in statuses)
+
+    initial_count = count_worker_wakeups()
+    for _ in range(100):
+        cluster.client.send_request("POST", "/v1/search", body).expect_json()
+    assert count_worker_wakeups() - initial_count < 50
 
 
 @pytest.mark.parametrize("search_filter", [{"client": LIGATURE * 690_000}, {LIGATURE * 690_000: 1}])

@@ -69,11 +69,16 @@ size_t count_value_characters(const boost::json::value& value) {
   return character_count;
 }
 
+// Whether no content could put json_text on the other side of kMaxInlineFilterBytes.
+bool has_decisive_size(std::string_view json_text) {
+  return json_text.size() * (1 + kValueCostBytes) <= kMaxInlineFilterBytes ||
+         json_text.size() > kMaxInlineFilterBytes;
+}
+
 }  // namespace
 
 size_t estimate_filter_bytes(std::string_view json_text) {
-  if (json_text.size() * (1 + kValueCostBytes) <= kMaxInlineFilterBytes ||
-      json_text.size() > kMaxInlineFilterBytes) {
+  if (has_decisive_size(json_text)) {
     return json_text.size();
   }
   size_t non_ascii_count =
@@ -87,6 +92,21 @@ size_t estimate_filter_bytes(std::string_view json_text) {
   }
   return json_text.size() + kValueCostBytes * std::ranges::count(json_text, ',') +
          kNonAsciiCostBytes * non_ascii_count;
+}
+
+size_t estimate_search_bytes(std::string_view body) {
+  if (has_decisive_size(body)) {
+    return body.size();
+  }
+  Result<boost::json::value> search = parse_json(body);
+  boost::json::value* query =
+      search && search->is_object() ? search->get_object().if_contains("query") : nullptr;
+  if (query == nullptr) {
+    return estimate_filter_bytes(body);
+  }
+  const size_t query_length = count_value_characters(*query);
+  query->emplace_null();
+  return std::max(body.size(), query_length + estimate_filter_bytes(format_json(*search)));
 }
 
 Status check_decomposed_length(std::string_view field_name, const boost::json::value& value) {

@@ -12,6 +12,8 @@ namespace driftless {
 // Returns the size of json_text for a comparison with kMaxInlineFilterBytes, in which values and non-ASCII
 // characters are weighted by their work. json_text may be invalid.
 size_t estimate_filter_bytes(std::string_view json_text);
+// The same for the body of a search, whose query counts only with its decomposed length.
+size_t estimate_search_bytes(std::string_view body);
 
 // Fails if the decomposed field names and strings of value have more characters than a body can have bytes.
 // The error calls it field_name.

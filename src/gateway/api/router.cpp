@@ -222,7 +222,7 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   ApiRequest request{std::move(http_request), std::move(match->path_parameter), std::move(query_string),
                      std::move(match->caller)};
   if (route.priority == RoutePriority::kLatencyCritical &&
-      estimate_filter_bytes(request.http.body) <= kMaxInlineFilterBytes) {
+      estimate_search_bytes(request.http.body) <= kMaxInlineFilterBytes) {
     return add_auditing(std::move(audit), route.audit_durability,
                         add_final_authorization(route, std::move(check_credentials),
                                                 run_api_handler(route.handler, std::move(request))));

@@ -23,7 +23,7 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
   const TimePoint start_time = Clock::now();
   const Caller& caller = request.caller;
   Result<SearchRequest> search =
-      co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
+      co_await run_request_parser(context, estimate_search_bytes(request.http.body), [&] {
         return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
             .and_then([&](const DateOrderRules& date_order) {
               return parse_search_request(request.http.body, caller.mandatory_filter, date_order);
