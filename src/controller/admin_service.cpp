@@ -78,7 +78,7 @@ proto::IncidentListResponse add_anchor_texts(const DriftService& drift,
 }  // namespace
 
 void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, DriftService& drift,
-                            ThreadPool& bundle_worker) {
+                            ThreadPool& bundle_worker, TakeoverMonitor& takeover_monitor) {
   register_tenure_method<proto::ClusterStateRequest, proto::ClusterStateResponse>(
       server, find_tenure, [](const auto& tenure, const auto& /*request*/, auto respond) {
         tenure->request_cluster_state(std::move(respond));
@@ -87,9 +87,18 @@ void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, 
       server, find_tenure, [&drift](const auto& tenure, const auto& request, auto respond) {
         respond(tenure->list_incidents(request).map(std::bind_front(add_anchor_texts, std::cref(drift))));
       });
-  register_tenure_method<proto::CommandTicketRequest, proto::CommandResponse>(
-      server, find_tenure, [](const auto& tenure, const auto& request, auto respond) {
-        tenure->request_command_ticket(request.node(), std::move(respond));
+  server.register_method<proto::CommandTicketRequest, proto::CommandResponse>(
+      [find_tenure, &takeover_monitor](const proto::CommandTicketRequest& request,
+                                       Responder<proto::CommandResponse> respond) {
+        const auto tenure = find_tenure();
+        if (tenure) {
+          (*tenure)->request_command_ticket(request.node(), std::move(respond));
+          return;
+        }
+        if (!request.relayed_node().empty()) {
+          takeover_monitor.record_refused_heartbeat(request.relayed_node(), Clock::now());
+        }
+        respond(tl::unexpected(tenure.error()));
       });
   register_tenure_method<proto::UpgradeRequest, proto::CommandResponse>(
       server, find_tenure, [&](const auto& tenure, proto::UpgradeRequest request, auto respond) {

@@ -5,6 +5,7 @@
 
 #include "common/concurrency/thread_pool.h"
 #include "controller/active_tenure.h"
+#include "controller/takeover_monitor.h"
 #include "drift/drift_service.h"
 
 namespace driftless {
@@ -15,6 +16,6 @@ using TenureFinder = std::function<Result<std::shared_ptr<ActiveTenure>>()>;
 // Serves ClusterStateRequest and the requests of admin.proto. bundle_worker validates and stores uploaded
 // bundles.
 void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, DriftService& drift,
-                            ThreadPool& bundle_worker);
+                            ThreadPool& bundle_worker, TakeoverMonitor& takeover_monitor);
 
 }  // namespace driftless

@@ -103,7 +103,7 @@ class Controller::State {
     drift_.register_methods(server_);
     control_.register_methods(server_);
     register_admin_methods(
-        server_, [this] { return find_tenure(); }, drift_, bundle_worker_);
+        server_, [this] { return find_tenure(); }, drift_, bundle_worker_, takeover_monitor_);
     server_.allow_without_membership<proto::HeartbeatRequest>();
     server_.allow_without_membership<proto::ClusterStateRequest>();  // For `cluster up`.
     server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>([this](auto request,
@@ -132,11 +132,15 @@ class Controller::State {
     const auto is_node = [](const auto& entry) { return entry.second.role() == proto::ROLE_NODE; };
     const size_t node_count =
         view ? std::ranges::count_if(view->members, is_node) : options_.coordinator.initial_node_count;
-    const auto is_live_node = [&](const auto& entry) { return is_node(entry) && entry.second.is_alive(); };
+    const TimePoint now = Clock::now();
+    // A node that calls this standby reaches the leader only through a relay, if at all.
+    const auto is_live_node = [&](const auto& entry) {
+      return is_node(entry) && entry.second.is_alive() && !takeover_monitor_.is_calling(entry.first, now);
+    };
     const size_t live_count = view ? std::ranges::count_if(view->members, is_live_node) : node_count;
     // Exactly half of the nodes suffice if fewer report to the leader, because those cannot take it back.
     const size_t voter_count = 2 * live_count < node_count ? node_count - 1 : node_count;
-    return takeover_monitor_.should_take_over(voter_count, Clock::now());
+    return takeover_monitor_.should_take_over(voter_count, now);
   }
 
   // As a member, a controller receives the spaces and so keeps a copy of every model in use.

@@ -22,12 +22,20 @@ void TakeoverMonitor::clear_refusals() {
   periods_.clear();
 }
 
+bool TakeoverMonitor::RefusalPeriod::is_sustained(TimePoint now) const {
+  return end - start >= kMinRefusalPeriod && now - end <= kMaxRefusalGap;
+}
+
+bool TakeoverMonitor::is_calling(const std::string& node, TimePoint now) const {
+  const MutexLock lock(mutex_);
+  const auto found = periods_.find(node);
+  return found != periods_.end() && found->second.is_sustained(now);
+}
+
 bool TakeoverMonitor::should_take_over(size_t node_count, TimePoint now) const {
   const MutexLock lock(mutex_);
-  const auto calling_count = std::ranges::count_if(periods_, [&](const auto& entry) {
-    return entry.second.end - entry.second.start >= kMinRefusalPeriod &&
-           now - entry.second.end <= kMaxRefusalGap;
-  });
+  const auto calling_count =
+      std::ranges::count_if(periods_, [&](const auto& entry) { return entry.second.is_sustained(now); });
   return static_cast<size_t>(calling_count) > node_count / 2;
 }
 

@@ -17,6 +17,9 @@ class TakeoverMonitor {
   // Forgets the refusals. Call it when the active controller changes, or is unknown.
   void clear_refusals();
 
+  // Whether the node has been calling for three seconds.
+  bool is_calling(const std::string& node, TimePoint now) const;
+
   // Whether more than half of node_count nodes have been calling for three seconds.
   bool should_take_over(size_t node_count, TimePoint now) const;
 
@@ -24,6 +27,8 @@ class TakeoverMonitor {
   struct RefusalPeriod {
     TimePoint start;
     TimePoint end;
+
+    bool is_sustained(TimePoint now) const;
   };
 
   mutable Mutex mutex_;

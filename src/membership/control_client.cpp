@@ -122,7 +122,7 @@ class ControlClient::State {
     DRIFTLESS_RETURN_IF_ERROR(view_store_.load(cluster_id));
     DRIFTLESS_RETURN_IF_ERROR(keys_.load(cluster_id));
     if (options_.role != proto::ROLE_CONTROLLER) {
-      DRIFTLESS_RETURN_IF_ERROR(known_addresses_.load(cluster_id));
+      DRIFTLESS_RETURN_IF_ERROR(known_addresses_.load(cluster_id, /*is_confirmed_by_default=*/!is_node()));
     }
     cluster_id_ = cluster_id;
     options_.credentials.membership.set_cluster_id(cluster_id);
@@ -282,11 +282,14 @@ class ControlClient::State {
     return format_peer_address(last_relay_name_, nodes.at(last_relay_name_));
   }
 
-  // Leaves the relay once the active controller answers directly. A request for a ticket changes nothing.
+  // Leaves the relay once the active controller answers directly. A request for a ticket changes nothing
+  // there.
   void probe_controllers() {
+    proto::CommandTicketRequest request;
+    request.set_relayed_node(is_node() ? options_.name : "");
     for (const std::string& address : options_.controller_addresses) {
       rpc_.call<proto::CommandResponse>(
-          address, proto::CommandTicketRequest(), kHeartbeatTimeout,
+          address, request, kHeartbeatTimeout,
           [this, address](const Result<proto::CommandResponse>& response) {
             if (response && !relay_address_.empty()) {
               const std::vector<std::string>& addresses = options_.controller_addresses;

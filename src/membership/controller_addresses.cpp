@@ -29,12 +29,12 @@ ControllerAddresses::ControllerAddresses(const std::filesystem::path& data_direc
       grace_period_(grace_period),
       file_(data_directory / "controllers", [this] { return serialize_state(); }) {}
 
-Status ControllerAddresses::load(std::string_view cluster_id) {
-  return file_.load(cluster_id).map([this](const std::optional<std::string>& content) {
+Status ControllerAddresses::load(std::string_view cluster_id, bool is_confirmed_by_default) {
+  return file_.load(cluster_id).map([&](const std::optional<std::string>& content) {
     const MutexLock lock(mutex_);
     is_loaded_ = true;
     // The directory is new, or a release without this file wrote it. A damaged file confirms no address.
-    if (content && content->empty()) {
+    if (is_confirmed_by_default && content && content->empty()) {
       confirmed_addresses_ = addresses_;
       file_.schedule_write();
     }

@@ -22,8 +22,8 @@ class ControllerAddresses {
   ControllerAddresses(const std::filesystem::path& data_directory, std::vector<std::string> addresses,
                       Duration grace_period);
 
-  // Fails if the file cannot be read.
-  [[nodiscard]] Status load(std::string_view cluster_id);
+  // Fails if the file cannot be read. If there is none, is_confirmed_by_default applies to the addresses.
+  [[nodiscard]] Status load(std::string_view cluster_id, bool is_confirmed_by_default);
 
   // Call it when a controller of the member's own cluster has answered at one of the addresses.
   void record_success();

@@ -159,3 +159,5 @@ def test_standby_takes_over_for_half_of_the_nodes_once_a_node_fails(start_cluste
         "a write commits",
         timeout_s,
     )
+    if failed_node == "node-2":
+        assert wait_for_controller(cluster, excluded_name=active_name) == standby_name

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from support.binary import get_model_space
 from support.proxy import TcpProxy
 from support.recovery import assert_passage_ids, set_argument, write_passages
@@ -15,6 +16,12 @@ def restart_with_controller_address(cluster, names, address):
     cluster.start_processes(*names)
 
 
+def wait_for_log_message(cluster, names, message):
+    wait_until(
+        lambda: all(message in cluster.read_current_log(name) for name in names), f"{names} log {message!r}"
+    )
+
+
 def test_majority_without_controller_links_follows_upgrade_and_failover(start_cluster, other_model_path):
     cluster = start_cluster(shards=3, controllers=1, gateways=1, etcd_members=1)
     with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
@@ -22,10 +29,7 @@ def test_majority_without_controller_links_follows_upgrade_and_failover(start_cl
         cluster.wait_until_verified()
         expected_ids = write_passages(cluster, "old")
         proxy.pause()
-        wait_until(
-            lambda: all("only through" in cluster.read_current_log(name) for name in ("node-0", "node-1")),
-            "both nodes use a relay",
-        )
+        wait_for_log_message(cluster, ["node-0", "node-1"], "only through")
         cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
         cluster.wait_until_verified()
         cluster.kill_processes("node-0")
@@ -42,9 +46,29 @@ def test_majority_without_controller_links_follows_upgrade_and_failover(start_cl
         )
 
 
-def test_node_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster):
+@pytest.mark.parametrize("node_count", [3, 4])
+def test_relayed_nodes_count_toward_a_takeover(start_cluster, node_count):
+    cluster = start_cluster(shards=1, nodes=node_count, controllers=2, gateways=1, etcd_members=1)
+    cluster.kill_processes("controller-1")
+    relayed_names = ["node-0", "node-1"]
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        standby_address = cluster.get_process("controller-1")["address"]
+        restart_with_controller_address(cluster, relayed_names, f"{proxy.address},{standby_address}")
+        wait_for_log_message(cluster, relayed_names, f"controller is {proxy.address}")
+        proxy.is_disconnected = True
+        wait_for_log_message(cluster, relayed_names, "only through")
+        if node_count == 4:
+            cluster.kill_processes("node-3")
+        cluster.start_processes("controller-1")
+        cluster.wait_for_state(lambda state: state["active_controller"] == "controller-1", "a takeover")
+
+
+@pytest.mark.parametrize("is_from_release", [False, True])
+def test_node_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster, is_from_release):
     cluster = start_cluster(shards=1, controllers=1, gateways=1, etcd_members=1)
     wait_until((cluster.directory / "node-0/controllers").exists, "node-0 has stored its --controllers")
+    if is_from_release:
+        (cluster.directory / "node-0/controllers").unlink()
     with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
         proxy.is_disconnected = True
         restart_with_controller_address(cluster, ["node-0"], proxy.address)
