@@ -17,6 +17,8 @@ constexpr Duration kPassPollInterval = std::chrono::milliseconds(50);
 // For the running reads that have selected a deleted passage, and not read its text yet. A slower one starts
 // over.
 constexpr Duration kReadGracePeriod = seconds(1);
+// A replica that has not applied its logged entries by then blocks the pass.
+constexpr Duration kCommitTimeout = seconds(5);
 // After a scheduled pass that some replica blocked.
 constexpr seconds kRetryInterval = std::chrono::minutes(30);
 constexpr Duration kDiskSpaceRetryDelay = seconds(30);
@@ -33,6 +35,10 @@ proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>&
 
 Status make_stopping_error() {
   return make_error(ErrorCode::kUnavailable, "the node is stopping");
+}
+
+ReplicaStatus get_replica_status(const ReplicaDriver& driver) {
+  return driver.is_running() ? driver.get_replica()->get_status() : ReplicaStatus();
 }
 
 int64_t get_unix_time_s() {
@@ -79,15 +85,22 @@ proto::ErasureResponse ErasureService::handle_request(uint64_t erasure_id) {
     }
   }
   const MutexLock lock(mutex_);
-  if (request_numbers_.size() > kMaxRememberedRequestCount) {
-    request_numbers_.clear();
+  if (requests_.size() > kMaxRememberedRequestCount) {
+    requests_.clear();
   }
-  uint64_t& number = request_numbers_[erasure_id];
+  auto& [number, erased_positions] = requests_[erasure_id];
   if (number <= completed_pass_.last_request_number) {
     if (number != 0 && completed_pass_.shard_change_count == database->get_shard_change_count()) {
+      if (!erased_positions) {
+        erased_positions = completed_pass_.erased_positions;
+      }
+      for (const auto& [shard, position] : *erased_positions) {
+        (*response.mutable_erased_positions())[to_underlying(shard)] = to_underlying(position);
+      }
       return response;
     }
     number = ++request_count_;
+    erased_positions.reset();
     wake_condition_.notify_all();
   }
   response.mutable_waits()->Add(waits_.begin(), waits_.end());
@@ -155,6 +168,7 @@ Status ErasureService::run_pass_if_needed(Database& database) {
     if (!is_due && purged_pass_.last_request_number == pass.last_request_number &&
         purged_pass_.shard_change_count == pass.shard_change_count) {
       pass.start_time_s = purged_pass_.start_time_s;
+      pass.erased_positions = purged_pass_.erased_positions;
     } else {
       DRIFTLESS_RETURN_IF_ERROR(purge_replicas(pass));
     }
@@ -169,7 +183,8 @@ Status ErasureService::run_pass_if_needed(Database& database) {
   }
   lock.lock();
   if (pass.blockers.empty()) {
-    completed_pass_ = {pass.last_request_number, pass.shard_change_count};
+    completed_pass_ = {pass.last_request_number, pass.shard_change_count, pass.start_time_s,
+                       pass.erased_positions};
   }
   waits_ = std::move(pass.blockers);
   return {};
@@ -177,6 +192,7 @@ Status ErasureService::run_pass_if_needed(Database& database) {
 
 Status ErasureService::fence_replicas(Pass& pass) {
   std::map<ShardId, std::future<bool>> fences;
+  Positions last_positions;
   run_on_loop(loop_, [&] {
     if (!host_.get_damaged_shards().empty()) {
       pass.blockers.push_back(make_wait("damaged, and not rebuilt yet", host_.get_damaged_shards()));
@@ -185,6 +201,7 @@ Status ErasureService::fence_replicas(Pass& pass) {
       pass.blockers.push_back(make_wait("database.corrupt may have the last copy of a text", shards));
     }
     for (ReplicaDriver* driver : host_.list_replicas()) {
+      last_positions[driver->get_shard()] = get_replica_status(*driver).last_position;
       std::promise<bool> is_fenced;
       fences[driver->get_shard()] = is_fenced.get_future();
       driver->fence([is_fenced = std::move(is_fenced)](const Result<ReplicaDataPointer>& data) mutable {
@@ -202,12 +219,38 @@ Status ErasureService::fence_replicas(Pass& pass) {
     }
     if (!is_fenced.get()) {
       lagging_shards.insert(shard);
+      last_positions.erase(shard);
     }
   }
   if (!lagging_shards.empty()) {
     pass.blockers.push_back(make_wait("not in sync with a majority", lagging_shards));
   }
-  return {};
+  return wait_for_logged_entries(pass, std::move(last_positions));
+}
+
+// Only applied entries can be trimmed, and an uncommitted repetition of a write may hold a deleted text.
+Status ErasureService::wait_for_logged_entries(Pass& pass, Positions last_positions) {
+  const TimePoint deadline = Clock::now() + kCommitTimeout;
+  do {
+    std::set<ShardId> shards;
+    run_on_loop(loop_, [&] {
+      for (const ReplicaDriver* driver : host_.list_replicas()) {
+        // A new primary may have truncated the log.
+        const ReplicaStatus status = get_replica_status(*driver);
+        if (status.applied_position < std::min(status.last_position, last_positions[driver->get_shard()])) {
+          shards.insert(driver->get_shard());
+        }
+      }
+    });
+    if (shards.empty()) {
+      return {};
+    }
+    if (Clock::now() >= deadline) {
+      pass.blockers.push_back(make_wait("committing logged writes", shards));
+      return {};
+    }
+  } while (sleep_for(kPassPollInterval));
+  return make_stopping_error();
 }
 
 // A replica that catches up from one of these logs needs another snapshot afterwards.
@@ -216,6 +259,7 @@ void ErasureService::trim_logs(Pass& pass) {
     for (ReplicaDriver* driver : host_.list_replicas()) {
       if (driver->is_running() && driver->get_data()) {
         pass.targets.push_back({driver->get_data(), driver->trim_applied_entries()});
+        pass.erased_positions[driver->get_shard()] = pass.targets.back().position;
       } else if (pass.blockers.empty()) {
         pass.blockers.push_back(make_wait("being deleted or replaced", {driver->get_shard()}));
       }
@@ -235,7 +279,8 @@ Status ErasureService::purge_replicas(Pass& pass) {
         return Result<bool>(!store.has_pack_to_rewrite());
       }));
   if (pass.blockers.empty()) {
-    purged_pass_ = {pass.last_request_number, pass.shard_change_count, pass.start_time_s};
+    purged_pass_ = {pass.last_request_number, pass.shard_change_count, pass.start_time_s,
+                    pass.erased_positions};
   }
   return {};
 }

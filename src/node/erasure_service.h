@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <condition_variable>
+#include <map>
+#include <optional>
 #include <thread>
 
 #include "common/concurrency/mutex.h"
@@ -29,12 +31,19 @@ class ErasureService {
     ReplicaDataPointer data;
     LogPosition position{};
   };
+  using Positions = std::map<ShardId, LogPosition>;
+  struct Request {
+    uint64_t number = 0;
+    // As of the first reply without waits.
+    std::optional<Positions> erased_positions;
+  };
   struct Pass {
     // Requests are numbered from 1, in the order of their arrival.
     uint64_t last_request_number = 0;
     // Database::get_shard_change_count at the start. A replica that comes or goes brings or leaves old data.
     uint64_t shard_change_count = 0;
     int64_t start_time_s = 0;
+    Positions erased_positions;
     std::vector<Target> targets;
     // The replicas that may lack an acknowledged write, or are closing. With any, the pass completes no
     // request.
@@ -47,6 +56,7 @@ class ErasureService {
   void run_passes();
   [[nodiscard]] Status run_pass_if_needed(Database& database);
   [[nodiscard]] Status fence_replicas(Pass& pass);
+  [[nodiscard]] Status wait_for_logged_entries(Pass& pass, Positions last_positions);
   void trim_logs(Pass& pass);
   [[nodiscard]] Status purge_replicas(Pass& pass);
   [[nodiscard]] Status erase_files(Database& database, Pass& pass);
@@ -67,7 +77,7 @@ class ErasureService {
 
   Mutex mutex_;
   std::condition_variable wake_condition_;
-  absl::flat_hash_map<uint64_t, uint64_t> request_numbers_ GUARDED_BY(mutex_);  // By erasure ID.
+  absl::flat_hash_map<uint64_t, Request> requests_ GUARDED_BY(mutex_);  // By erasure ID.
   uint64_t request_count_ GUARDED_BY(mutex_) = 0;
   Pass completed_pass_ GUARDED_BY(mutex_);
   Waits waits_ GUARDED_BY(mutex_);

@@ -3,6 +3,7 @@
 import errno
 import secrets
 import shutil
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +12,8 @@ from support.corpus import generate_passages
 from support.database_files import get_database, run_ldb
 from support.disk_faults import DiskFaults
 from support.erasure import is_erasure_blocked
+from support.proxy import TcpProxy
+from support.recovery import set_argument
 from support.waiting import wait_until
 
 
@@ -78,6 +81,49 @@ def test_names_and_awaits_a_replica_that_missed_the_delete(start_cluster):
     wait_until(lambda: not list_awaited_nodes(), "the erasure is done")
     assert find_files(cluster, *deleted) == []
     assert "16 hexadecimal digits" in cluster.client.send_request("GET", "/v1/erasures/x").expect_error(400)
+
+
+def test_erases_an_uncommitted_repetition_that_reaches_a_replica_late(start_cluster):
+    cluster = start_cluster(shards=1, gateways=2, controllers=1, etcd_members=1, insecure=True)
+    replicas = cluster.wait_until_verified()["shards"][0]["replicas"]
+    secondary = max(replica["node"] for replica in replicas if not replica["primary"])
+    text = secrets.token_hex(16)
+    is_entry_held, is_entry_released = threading.Event(), threading.Event()
+
+    def put_passage():
+        return cluster.get_client(1).send_request(
+            "PUT", "/v1/passages/a", {"text": text}, {"Idempotency-Key": "a"}
+        )
+
+    def hold_entry(data):
+        if text.encode() in data:
+            is_entry_held.set()
+            is_entry_released.wait(60)
+
+    with TcpProxy(cluster.get_process(secondary)["address"]) as proxy, ThreadPoolExecutor() as executor:
+        cluster.kill_processes(secondary)
+        set_argument(cluster, secondary, "--advertise", proxy.address)
+        cluster.start_processes(secondary)
+        cluster.wait_until_verified()
+        put_passage().expect_json()
+        cluster.client.delete_passage("a")
+        cluster.pause_processes("controller-0")  # Prevents the secondary's eviction.
+        proxy.on_request = hold_entry
+        executor.submit(put_passage)
+        wait_until(is_entry_held.is_set, "the primary has logged the repetition")
+        cluster.kill_processes("gateway-1")
+        path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
+
+        def list_awaited_nodes():
+            return [
+                wait["node"] for wait in cluster.client.send_request("GET", path).expect_json()["waiting_for"]
+            ]
+
+        wait_until(lambda: secondary not in list_awaited_nodes(), "the secondary has finished a pass")
+        is_entry_released.set()
+        cluster.resume_processes("controller-0")
+        wait_until(lambda: not list_awaited_nodes(), "the erasure is done")
+        assert find_files(cluster, text) == []
 
 
 def test_erases_on_schedule_without_a_request(start_cluster):

@@ -20,13 +20,31 @@ constexpr uint64_t kInitialSpaceRevision = 1;
 
 using NodeReplies = RepliesByName<proto::ErasureResponse>;
 
-// Also asks the nodes without replicas, whose files may hold the rows of earlier ones.
-void request_erasure(RpcClient& client, const ClusterView& view, uint64_t erasure_id,
-                     Callback<void(NodeReplies)> on_replies) {
+Task<NodeReplies> request_erasure(RpcClient& client, AddressesByName addresses, uint64_t erasure_id) {
   proto::ErasureRequest request;
   request.set_erasure_id(erasure_id);
-  call_peers<proto::ErasureResponse>(client, view.list_member_addresses(proto::ROLE_NODE), request,
-                                     kNodeTimeout, std::move(on_replies));
+  co_return co_await await_callback<NodeReplies>([&](Callback<void(NodeReplies)> on_replies) {
+    call_peers<proto::ErasureResponse>(client, addresses, request, kNodeTimeout, std::move(on_replies));
+  });
+}
+
+// Returns the nodes that have erased less of some shard's log than another node. No reply may be an error.
+AddressesByName list_lagging_nodes(const ClusterView& view, const NodeReplies& replies) {
+  std::map<uint32_t, uint64_t> max_positions;
+  for (const auto& [node, reply] : replies) {
+    for (const auto& [shard, position] : reply->erased_positions()) {
+      max_positions[shard] = std::max(max_positions[shard], position);
+    }
+  }
+  AddressesByName addresses;
+  for (const auto& [node, reply] : replies) {
+    for (const auto& [shard, position] : reply->erased_positions()) {
+      if (position < max_positions[shard]) {
+        addresses[node] = view.members.at(node).address();
+      }
+    }
+  }
+  return addresses;
 }
 
 json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
@@ -59,6 +77,22 @@ json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
     }
   }
   return waits;
+}
+
+// Also asks the nodes without replicas, whose files may hold the rows of earlier ones.
+Task<json::array> list_node_waits(RpcClient& client, const ClusterView& view, uint64_t erasure_id) {
+  const NodeReplies replies =
+      co_await request_erasure(client, view.list_member_addresses(proto::ROLE_NODE), erasure_id);
+  json::array waits = format_waits(view, replies);
+  const AddressesByName lagging_nodes = waits.empty() ? list_lagging_nodes(view, replies) : AddressesByName();
+  if (lagging_nodes.empty()) {
+    co_return waits;
+  }
+  // An entry from before the erasure may have reached these nodes after their pass. All such entries are
+  // committed now, so one more pass, under a derived ID, covers them.
+  NodeReplies second_replies = co_await request_erasure(client, lagging_nodes, ~erasure_id);
+  second_replies.insert(replies.begin(), replies.end());
+  co_return format_waits(view, second_replies);
 }
 
 // A gateway or controller holds no passage, so an unreachable one delays an erasure only after an upgrade.
@@ -105,11 +139,7 @@ Task<> report_erasure(const GatewayContext& context, uint64_t erasure_id, HttpRe
       co_return;
     }
     const ClusterView& view = *(*topology)->view;
-    const NodeReplies replies =
-        co_await await_callback<NodeReplies>([&](Callback<void(NodeReplies)> on_replies) {
-          request_erasure(context.write_client, view, erasure_id, std::move(on_replies));
-        });
-    waits = format_waits(view, replies);
+    waits = co_await list_node_waits(context.write_client, view, erasure_id);
     if (waits.empty()) {
       waits = co_await list_retired_model_waits(context.write_client, view);
     }
