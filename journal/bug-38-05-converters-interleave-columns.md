@@ -19,7 +19,7 @@ its passages hold the text in order, and the text does not show whether columns 
 
 **Test.** `test_sentences_of_a_word_table_stay_whole` in `tests/cli/test_converted_files.py`.
 
-## The fix for PDF files
+## Failed attempt for PDF files: reordering the columns
 
 Several pages do show how their columns are read: the cells of a row start together, and the paragraphs of a page's columns do so only by chance.
 
@@ -47,8 +47,26 @@ No sentence that was found before is missed. The passages of the 9 tables, and o
 **Cost.** A PDF with columns gets other passages at its next load. A phrase can match from a full line of one cell into the cell below it. A
 small table between paragraphs in columns is reordered with them if it shares their gutter. Splitting 16 MB of tiny pages takes up to 2.5 times as long.
 
-**Still open.** Where columns stay side by side, a passage can end between two lines of a sentence. Reordering those too would cut the rows of tables.
-`test_phrase_is_found_in_a_table_row_that_exceeds_a_passage` is expected to fail.
+## Why the reordering was undone
 
-**Tests.** `test_phrase_is_found_in_a_pdf_with_two_columns` and the two tests after it, and
-`test_file_with_columns_is_identified_in_the_order_that_a_release_stored` in `tests/cli/test_file_identity.py`. All failed before the fix.
+An independent tester of the fixes for converted files (a model) printed 29 other tables, and the splitter reordered pages of 11. These included
+5 of 6 bilingual contracts (18 of 108 rows), and tables of original and amended wording. It also reordered a signature table below two columns in
+4 of 9 layouts ([54.2](bug-54-02-tables-are-reordered.md)). Of 32 renamed copies without form feeds, 17 left their wall instead of 5
+([54.3](bug-54-03-copy-without-form-feeds.md)).
+
+The tester advised keeping it: missed sentences fell from 1,066 to 55 in 21 PDFs with columns, and from 1,931 to 309 in those 11 tables. It was
+undone because it guesses, a wrong guess changes whose wording a stored paragraph is, and a table must be cut only between rows.
+Steps 1 and 3 are removed. Step 2 changes no stored text, and stays.
+
+| Missed sentences | Sentences | At first | With the reordering | Now | Now, with `pdftotext -raw` |
+|---|---|---|---|---|---|
+| Columns | 4,199 | 3,941 | 75 | 1,493 | 18 |
+| Tables | 5,229 | 3,947 | 1,360 | 1,360 | 307 |
+
+The walk-through therefore converts a PDF with columns with `-raw`. PDFs that Word has printed were not tried.
+
+**Still open.** With `-layout`, a passage can end between two lines of a sentence. `test_phrases_are_found_in_full_pdf_pages_with_two_columns` and
+`test_phrase_is_found_in_a_table_row_that_exceeds_a_passage` are expected to fail.
+
+**Tests.** `test_phrase_is_found_in_a_pdf_with_two_columns`, `test_pdf_table_keeps_its_rows_and_matches_phrases_within_its_cells` and
+`test_phrases_are_found_in_pdf_columns_after_the_raw_conversion`.

@@ -22,8 +22,8 @@ def cluster(start_cluster):
     return start_cluster(shards=1, replicas=1, nodes=1, gateways=1, controllers=1, etcd_members=1)
 
 
-def convert_and_load(cluster, input_directory):
-    commands = re.search(r"```sh\n(.*?)```", WALKTHROUGH_PATH.read_text(), re.DOTALL)[1]
+def convert_and_load(cluster, input_directory, command_prefix="find room"):
+    commands = re.search(rf"```sh\n({command_prefix}.*?)```", WALKTHROUGH_PATH.read_text(), re.DOTALL)[1]
     subprocess.run(["sh", "-ec", commands], cwd=input_directory.parent, check=True)
     cluster.run_command("load", "--documents", "room", cwd=input_directory.parent)
 
@@ -72,6 +72,14 @@ def test_word_ordinals_and_footnotes_interrupt_no_phrase(cluster, input_director
     assert [phrase for phrase in phrases if count_phrase(cluster, phrase) != 1] == []
 
 
+def test_other_superscripts_are_not_joined_to_their_words(cluster, input_directory):
+    markdown = "Glumetza^TM^, B12^tm^ and Eurocinema^SM^ revert on the 2^ND^ Change of Control^ii^."
+    subprocess.run(["pandoc", "-o", input_directory / "marks.docx"], input=markdown, text=True, check=True)
+    convert_and_load(cluster, input_directory)
+    phrases = ["Glumetza", "B12", "Eurocinema", "2nd change of control"]
+    assert [phrase for phrase in phrases if count_phrase(cluster, phrase) != 1] == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pdftotext joins the mark to the word")
 def test_phrase_is_found_before_a_footnote_mark_in_a_pdf(cluster, input_directory):
     (input_directory / "loan.pdf.txt").write_text(
@@ -98,7 +106,7 @@ def wrap_clauses(clauses):
     return [line for clause in clauses for line in [*textwrap.wrap(clause, 44), ""]]
 
 
-def test_columns_of_pdf_pages_are_split_into_their_clauses(cluster, input_directory):
+def write_clauses_in_columns(path):
     clauses = [f"1.{index} {make_sentence('Buyer', 5 + index * 7 % 11)}" for index in range(1, 22)]
     lines = wrap_clauses(clauses)
     pages = [
@@ -109,19 +117,28 @@ def test_columns_of_pdf_pages_are_split_into_their_clauses(cluster, input_direct
         ]
         for start in range(0, len(lines), 88)
     ]
-    write_pdf(input_directory / "terms.pdf", pages)
+    write_pdf(path, pages)
+    return clauses
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pdftotext -layout interleaves the columns")
+def test_phrases_are_found_in_full_pdf_pages_with_two_columns(cluster, input_directory):
+    clauses = write_clauses_in_columns(input_directory / "terms.pdf")
     convert_and_load(cluster, input_directory)
     assert [clause for clause in clauses if count_phrase(cluster, clause) != 1] == []
-    texts = [
-        cluster.client.get_passage(f"room/terms.pdf.txt#{index}")["text"] for index in range(len(clauses))
-    ]
-    assert [" ".join(text.replace("Confidential", "").split()) for text in texts] == clauses
+
+
+def test_phrases_are_found_in_pdf_columns_after_the_raw_conversion(cluster, input_directory):
+    clauses = write_clauses_in_columns(input_directory / "terms.pdf")
+    convert_and_load(cluster, input_directory)
+    convert_and_load(cluster, input_directory, command_prefix="pdftotext -raw")
+    assert [clause for clause in clauses if count_phrase(cluster, clause) != 1] == []
 
 
 def load_table(cluster, input_directory, rows, page_line_count):
     left, right = [], []
     for row in rows:
-        cells = [wrap_clauses([cell]) for cell in row]
+        cells = [wrap_clauses(cell.splitlines()) for cell in row]
         for column, cell in zip((left, right), cells, strict=True):
             column.extend(cell + [""] * (max(map(len, cells)) - len(cell)))
     pages = [
@@ -141,6 +158,19 @@ def test_pdf_table_keeps_its_rows_and_matches_phrases_within_its_cells(cluster, 
     load_table(cluster, input_directory, rows, page_line_count=46)
     for row in rows:
         assert cluster.client.count_passages(contains=list(row)) == 1
+
+
+def test_pdf_table_with_several_paragraphs_in_a_cell_keeps_its_rows(cluster, input_directory):
+    def make_cell(name, event_counts):
+        return "\n".join(make_sentence(name, event_count) for event_count in event_counts)
+
+    names = [(f"Buyer{index}", f"Seller{index}") for index in range(8)]
+    rows = [(make_cell(buyer, [1, 4, 4]), make_cell(seller, [4, 4, 1])) for buyer, seller in names]
+    row_line_count = max(len(wrap_clauses(cell.splitlines())) for cell in rows[0])
+    load_table(cluster, input_directory, rows, page_line_count=2 * row_line_count)
+    stored_text = cluster.run_command("document", "room/table.pdf.txt", "--text").stdout
+    assert stored_text.split() == (input_directory / "table.pdf.txt").read_text().split()
+    assert [row for row in names if cluster.client.count_passages(contains=list(row)) == 0] == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the passage is cut between the lines of a row")

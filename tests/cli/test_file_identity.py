@@ -288,20 +288,6 @@ def test_unchanged_file_replaces_passages_that_were_cut_between_other_characters
     assert workspace.admin.get_passage("lease.txt#0")["text"] == "".join(clauses)
 
 
-def test_file_with_columns_is_identified_in_the_order_that_a_release_stored(workspace):
-    def make_column(name, line_count):
-        return ([f"the {name} shall keep records of all goods"] * line_count + ["and fees.", ""]) * 4
-
-    rows = zip(make_column("buyer", 9), make_column("agent", 12), strict=False)
-    lines = [f"{left:120}{right}".rstrip() for left, right in rows]
-    workspace.admin.put_passage("terms.txt#0", "\n".join(lines), {"document": "terms.txt"})
-    workspace.write_file("terms.txt", "\n".join(reversed(lines)) + "\f")
-    assert "would change its text" in workspace.expect_refusal("terms.txt")
-    workspace.write_file("terms.txt", "\n".join(lines) + "\f")
-    workspace.load_files("terms.txt")
-    assert "agent" not in workspace.admin.get_passage("terms.txt#0")["text"]
-
-
 @pytest.mark.parametrize(
     ("stored_name", "name", "directory"),
     [
@@ -324,6 +310,18 @@ def test_file_that_is_converted_again_stays_behind_its_wall(
         workspace.create_key(f"outside-{workspace.directory.name}", "read", document=stored_name)
     workspace.write_file(f"{directory}/{name}", CONTRACT.replace(" ", "  "))
     assert f'"{stored_name}"' in workspace.expect_refusal(name, directory=directory)
+
+
+def test_copy_of_columns_without_form_feeds_stays_behind_its_wall(workspace):
+    def make_column(name, line_count):
+        return ([f"the {name} shall keep records of all goods"] * line_count + ["and fees.", ""]) * 4
+
+    rows = zip(make_column("buyer", 9), make_column("agent", 12), strict=False)
+    text = "\n".join(f"{left:60}{right}".rstrip() for left, right in rows)
+    workspace.write_file("terms.txt", text + "\n\f")
+    workspace.load_files("terms.txt", client="acme")
+    workspace.write_file("copy.txt", text + "\n")
+    assert '"terms.txt"' in workspace.expect_refusal("copy.txt")
 
 
 def test_amendment_does_not_copy_a_contract_with_many_drafts_outside_its_wall(workspace):

@@ -162,11 +162,14 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
         ]:
             expected[query.replace("-", dash)] = [[], []]
         expected[f"rent {dash}“for cause” {dash}lease"] = [[], ["for cause", "lease"]]
-        expected[f"rent {dash}O\u2019Brien {dash}AT&T {dash}10.2"] = [[], ["O\u2019Brien", "AT&T", "10.2"]]
+        expected[f"rent {dash}O\u2019Brien {dash}AT&T"] = [[], ["O\u2019Brien", "AT&T"]]
         expected[f'pay {dash}including "VAT"'] = [["VAT"], []]
         expected[f'the parties {dash}"Buyer" and "Seller"{dash} agree'] = [["Seller"], []]
     for query in ["rent 5%,-10%", "100-200,-EUR rent", "a change (-10%)", 'pipes of 5",-10"']:
         expected[query] = [[], []]
+    for query in ["interest at LIBOR \u22120.25", "clauses 4.1 \u20134.5", "prime \u22121/2"]:
+        expected[query] = [[], []]
+    expected["rent -10.2"] = [[], ["10.2"]]
     expected["-lease rent -license non-compete"] = [[], ["lease", "license"]]
     expected['-lease,"as is"'] = [["as is"], ["lease,"]]
     expected["包含“不可抗力”的条款"] = [["不可抗力"], []]

@@ -20,6 +20,25 @@ std::string select_characters(std::string_view text, Predicate is_selected) {
   return selected;
 }
 
+// Removes and returns text up to and including its first soft hyphen, or else all of it.
+std::string_view consume_segment(std::string_view& text) {
+  const char* begin = text.data();
+  while (!text.empty() && !ends_with_soft_hyphen({begin, text.data()})) {
+    consume_code_point(text);
+  }
+  return {begin, text.data()};
+}
+
+// actual must equal expected, except that one "-" may be added directly after a soft hyphen.
+void check_characters(std::string_view actual, std::string_view expected) {
+  DRIFTLESS_CHECK(consume_segment(actual) == consume_segment(expected));
+  while (!actual.empty() || !expected.empty()) {
+    const std::string_view actual_segment = consume_segment(actual);
+    const std::string expected_segment(consume_segment(expected));
+    DRIFTLESS_CHECK(actual_segment == expected_segment || actual_segment == "-" + expected_segment);
+  }
+}
+
 void check_document(std::string_view document) {
   std::string joined;
   for (const std::string& stored_text : split_document_for_storage(document)) {
@@ -27,18 +46,8 @@ void check_document(std::string_view document) {
     DRIFTLESS_CHECK(is_valid_utf8(passage) && !is_blank(passage) && passage.size() <= kMaxSplitPassageBytes);
     joined += passage;
   }
-  const bool may_add_hyphens = !select_characters(document, ends_with_soft_hyphen).empty();
-  const bool may_reorder_columns = document.find('\f', kMaxSplitPassageBytes) != std::string_view::npos;
-  const auto list_characters = [&](std::string_view text) {
-    std::string characters = select_characters(text, [&](std::string_view character) {
-      return !is_blank(character) && !(may_add_hyphens && character == "-");
-    });
-    if (may_reorder_columns) {
-      std::ranges::sort(characters);
-    }
-    return characters;
-  };
-  DRIFTLESS_CHECK(list_characters(joined) == list_characters(remove_byte_order_mark(document)));
+  check_characters(select_characters(joined, std::not_fn(is_blank)),
+                   select_characters(remove_byte_order_mark(document), std::not_fn(is_blank)));
 }
 
 }  // namespace

@@ -24,6 +24,21 @@ constexpr size_t kMinWrapWidth = 20;
 // In a proportional font, full lines differ in their number of characters.
 constexpr size_t kMinFullWidthPercent = 75;
 
+// The part of a line that lies in one column. Positions and widths count code points.
+struct ColumnLine {
+  std::string_view text;  // Not empty, and without surrounding spaces.
+  uint16_t indentation = 0;
+  bool is_full = false;  // The first word of the column's next line would not have fitted.
+};
+
+struct TextColumn {
+  size_t begin = 0;
+  size_t width = 0;
+  std::vector<ColumnLine> lines;
+  // The full lines that end without a sentence's punctuation, before a lowercase letter.
+  size_t wrapped_line_count = 0;
+};
+
 size_t count_code_points(std::string_view text) {
   return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
 }
@@ -138,31 +153,33 @@ bool has_soft_hyphen_before_space(std::string_view text) {
   return false;
 }
 
+// The columns of successive paragraphs whose lines all have spaces at the same positions.
+using ColumnBlock = std::vector<TextColumn>;
+
 // Adds no block if text has only one column.
 void add_block(std::string_view text, const Positions& used_positions, std::vector<ColumnBlock>& blocks) {
   if (text.find(kMinGutter) == std::string_view::npos) {
     return;
   }
-  ColumnBlock block{text, locate_columns(used_positions)};
-  if (block.columns.size() < 2) {
+  ColumnBlock block = locate_columns(used_positions);
+  if (block.size() < 2) {
     return;
   }
-  for (uint32_t line_index = 0; !text.empty(); ++line_index) {
-    visit_segments(consume_line(text), [&](std::string_view segment, size_t begin, size_t) {
-      TextColumn& column = *std::prev(std::ranges::upper_bound(block.columns, begin, {}, &TextColumn::begin));
-      if (column.lines.empty() || column.lines.back().line_index != line_index) {
-        column.lines.push_back({segment, line_index, static_cast<uint16_t>(begin - column.begin)});
+  while (!text.empty()) {
+    const std::string_view line = consume_line(text);
+    visit_segments(line, [&](std::string_view segment, size_t begin, size_t) {
+      TextColumn& column = *std::prev(std::ranges::upper_bound(block, begin, {}, &TextColumn::begin));
+      if (column.lines.empty() || column.lines.back().text.data() < line.data()) {
+        column.lines.push_back({segment, static_cast<uint16_t>(begin - column.begin)});
       }
       column.lines.back().text = {column.lines.back().text.begin(), segment.end()};
     });
   }
-  if (std::all_of(block.columns.begin() + 1, block.columns.end(), is_left_aligned)) {
-    std::ranges::for_each(block.columns, mark_full_lines);
+  if (std::all_of(block.begin() + 1, block.end(), is_left_aligned)) {
+    std::ranges::for_each(block, mark_full_lines);
     blocks.push_back(std::move(block));
   }
 }
-
-}  // namespace
 
 std::vector<ColumnBlock> find_column_blocks(std::string_view text) {
   std::vector<ColumnBlock> blocks;
@@ -192,10 +209,12 @@ std::vector<ColumnBlock> find_column_blocks(std::string_view text) {
   return blocks;
 }
 
+}  // namespace
+
 std::vector<std::string> list_column_paragraphs(std::string_view text) {
   std::vector<std::string> paragraphs;
   for (const ColumnBlock& block : find_column_blocks(text)) {
-    for (const TextColumn& column : block.columns) {
+    for (const TextColumn& column : block) {
       for (size_t index = 0; column.wrapped_line_count != 0 && index < column.lines.size(); ++index) {
         if (column.lines[index].is_full) {
           if (index == 0 || !column.lines[index - 1].is_full) {

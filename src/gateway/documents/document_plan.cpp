@@ -5,7 +5,6 @@
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/splitting/document_splitter.h"
 #include "gateway/documents/splitting/released_splitter.h"
-#include "gateway/documents/text_digests.h"
 #include "gateway/write/content_digest.h"
 
 namespace driftless {
@@ -73,12 +72,10 @@ std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const
       lines.push_back({group.first_line_number + input.number - 1, line_index, std::move(line->listed_ids),
                        std::move(line->possible_duplicates), std::move(line->passage.metadata),
                        split_document_for_storage(line->passage.text)});
-      lines.back().text_bytes = line->passage.text.size();
       if (!lines.back().possible_duplicates.empty()) {
         lines.back().released_texts.push_back(split_document_as_released(line->passage.text));
         lines.back().released_texts.push_back(
             split_document(line->passage.text, SplitRules::kRelease183e2a3));
-        lines.back().released_text_digest = compute_text_digest(lines.back().released_texts.back());
         std::erase_if(lines.back().released_texts, [&](const std::vector<std::string>& texts) {
           return std::ranges::equal(texts, lines.back().texts, {}, {}, remove_margins);
         });

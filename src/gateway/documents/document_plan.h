@@ -29,8 +29,6 @@ struct DocumentLine {
   // The texts under each earlier release's splitter, if the line has possible_duplicates. find_stored_copies
   // clears it.
   std::vector<std::vector<std::string>> released_texts;
-  std::string released_text_digest;  // Their compute_text_digest(). Those releases did not reorder columns.
-  size_t text_bytes = 0;             // Before the split.
 };
 
 // Consecutive lines of the body, which are written under one lock.

@@ -144,9 +144,8 @@ struct IdentityCheck {
         }
       }
     }
-    const std::string digest =
-        target.line == nullptr ? target.text_digest : compute_text_digest(target.line->texts);
-    if (digest != line.released_text_digest && digest != compute_text_digest(line.texts)) {
+    if (compute_text_digest(line.texts) !=
+        (target.line == nullptr ? target.text_digest : compute_text_digest(target.line->texts))) {
       return make_other_file_error("does not record its file, and this one would change its text");
     }
     return {};

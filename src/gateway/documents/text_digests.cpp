@@ -108,8 +108,12 @@ Task<Status> read_text_digests(const GatewayContext& context, std::span<const Do
     if (!needs_text_digest(line, ids[index], changes[index], rules)) {
       continue;
     }
+    size_t line_bytes = 0;
+    for (const std::string& text : line.texts) {
+      line_bytes += text.size();
+    }
     // Another split keeps other white space.
-    const auto texts = co_await fetch_texts(context, ids[index], changes[index], 2 * line.text_bytes);
+    const auto texts = co_await fetch_texts(context, ids[index], changes[index], 2 * line_bytes);
     if (!texts) {
       co_return tl::unexpected(texts.error());
     }

@@ -10,7 +10,6 @@
 #include "embedding/phrases/phrase_characters.h"
 #include "embedding/phrases/text_gaps.h"
 #include "gateway/documents/splitting/boundaries.h"
-#include "gateway/documents/splitting/page_columns.h"
 #include "gateway/documents/splitting/page_layout.h"
 #include "gateway/documents/splitting/punctuation.h"
 #include "gateway/documents/splitting/running_margins.h"
@@ -151,11 +150,9 @@ std::vector<std::string> split_document(std::string_view document, SplitRules ru
 std::vector<std::string> split_document_for_storage(std::string_view document) {
   std::string normalized = normalize_line_ends(document);
   std::vector<MarginRange> margins = find_page_margins(normalized);
-  for (const auto rewrite_text : {reorder_page_columns, add_hyphens_before_margins}) {
-    if (std::optional<std::string> rewritten = rewrite_text(normalized, margins)) {
-      normalized = std::move(*rewritten);
-      margins = find_page_margins(normalized);
-    }
+  if (std::optional<std::string> hyphenated = add_hyphens_before_margins(normalized, margins)) {
+    normalized = std::move(*hyphenated);
+    margins = find_page_margins(normalized);
   }
   return cut_passages(normalized, SplitRules::kCurrent, margins);
 }

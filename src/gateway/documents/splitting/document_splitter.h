@@ -16,8 +16,8 @@ enum class SplitRules {
 };
 
 // document is UTF-8: plain text as pdftotext writes it, or Markdown. The passages hold all its text in order,
-// except for the white space between them. CRLF, CR and form feeds become LF. The columns of a page follow
-// one another, and a soft hyphen before a margin gets a visible one.
+// except for the white space between them. CRLF, CR and form feeds become LF. A soft hyphen before a margin
+// gets a visible one.
 std::vector<std::string> split_document(std::string_view document, SplitRules rules = SplitRules::kCurrent);
 
 // Like split_document, and appends to each passage the page margins within it, as in stored_text.h.
