@@ -265,6 +265,18 @@ def test_phrase_of_one_symbol_is_refused(cluster):
     )
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last line of the cell is full")
+@pytest.mark.parametrize("row_separator", ["\n", "\n\n"])
+def test_phrase_does_not_continue_in_the_cell_below(cluster, row_separator):
+    rows = [
+        f"{f'The {name} shall keep records of':40}Its fees are payable within\n{'all goods that it has received.':40}ten days."
+        for name in ("buyer", "agent")
+    ]
+    write_contract(cluster.client, row_separator.join(rows))
+    assert count_contracts(cluster.client, "records of all goods") == 1
+    assert count_contracts(cluster.client, "received the agent") == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hyphen joins the word to the footer")
 def test_count_finds_a_word_that_a_soft_hyphen_divides_in_a_put_passage(cluster):
     write_contract(cluster.client, "The rent is due.")
