@@ -15,7 +15,7 @@ and allows only one added `-` directly after a soft hyphen.
 **Test.** `test_pdf_table_with_several_paragraphs_in_a_cell_keeps_its_rows` in `tests/cli/test_converted_files.py`, which failed before.
 
 **Still open.** The matcher reads from a full line into the cell below it. The tester's `deposit to the settlement for the supplier` still matches
-from the end of a column into the signature table. In 56 layouts, 570 of 4,185 phrases made of a cell's last two words and the next cell's first
+from the end of a column into the signature table. In 59 layouts, 570 of 4,185 phrases made of a cell's last two words and the next cell's first
 two matched. `test_phrase_does_not_continue_in_the_cell_below` is expected to fail.
 
 **Failed attempt.** Ending a column's paragraph at a sentence's punctuation before a blank line left 298 of those matches. But of 9,563 real phrases

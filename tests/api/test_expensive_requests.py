@@ -58,6 +58,27 @@ def test_documents_of_short_lines_stay_within_the_memory_budget(cluster):
     assert read_memory_bytes(cluster, "gateway-0", "VmHWM") - initial_bytes < (512 + 384) * MEBIBYTE
 
 
+def test_possible_duplicates_stay_within_the_memory_budget(cluster):
+    initial_bytes = read_memory_bytes(cluster, "gateway-0", "VmHWM")
+    duplicates = [[f"{line}/{index}" for index in range(1000)] for line in range(100)]
+
+    def make_body(request_index):
+        return encode_json_lines(
+            [
+                FILE_LINE | {"id": [f"{request_index}-{line}"], "possible_duplicates": ids}
+                for line, ids in enumerate(duplicates)
+            ]
+        )
+
+    def send_documents(body):
+        return Client(cluster.urls[0]).send_request("POST", "/v1/documents", body).status
+
+    bodies = [make_body(index) for index in range(48)]
+    with concurrent.futures.ThreadPoolExecutor(len(bodies)) as executor:
+        assert set(executor.map(send_documents, bodies)) in ({200}, {200, 429})
+    assert read_memory_bytes(cluster, "gateway-0", "VmHWM") - initial_bytes < (512 + 384) * MEBIBYTE
+
+
 def test_bulk_lists_every_failed_line_but_limits_the_messages(cluster):
     admin = connect(cluster, create_admin_key(cluster.client, "root"))
     wall = {"name": "ann", "role": "read", "deny": {"client": "acme"}}

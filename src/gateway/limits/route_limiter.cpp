@@ -24,6 +24,8 @@ constexpr size_t kLineOverheadBytes = 256;
 // text. It works on one document at a time.
 constexpr size_t kSplitterExpansionFactor = 6;
 constexpr size_t kSplitterLineBytes = 64;
+// Each possible duplicate gets a DocumentChange and two copies of its ID.
+constexpr size_t kPossibleDuplicateBytes = 512;
 
 // The filter bytes that one request may have in flight to shards, and how often a call copies them.
 constexpr size_t kMaxFanOutBytes = size_t{2} << 20;
@@ -45,6 +47,12 @@ size_t estimate_splitter_bytes(std::string_view body) {
   }
   return kSplitterExpansionFactor * std::min(body.size(), kMaxDocumentBytes) +
          kSplitterLineBytes * line_break_count;
+}
+
+// Counts every JSON string of a body that lists possible duplicates.
+size_t estimate_duplicate_bytes(std::string_view body) {
+  const bool has_duplicates = body.find(R"("possible_duplicates")") != std::string_view::npos;
+  return has_duplicates ? kPossibleDuplicateBytes * (std::ranges::count(body, '"') / 2) : 0;
 }
 
 }  // namespace
@@ -88,7 +96,8 @@ size_t RouteLimiter::estimate_working_bytes(const ApiRequest& request) const {
   const std::string& body = request.http.body;
   if (has_line_bodies_) {
     return kRequestOverheadBytes + kLineExpansionFactor * body.size() +
-           kLineOverheadBytes * count_lines(body) + (splits_documents_ ? estimate_splitter_bytes(body) : 0);
+           kLineOverheadBytes * count_lines(body) +
+           (splits_documents_ ? estimate_splitter_bytes(body) + estimate_duplicate_bytes(body) : 0);
   }
   const size_t fan_out_bytes =
       std::min(kMaxFanOutBytes, count_filter_bytes(request) * kMaxConcurrentReadCount);
