@@ -390,6 +390,17 @@ def test_a_refusal_names_every_mistake_that_a_confirmation_would_accept(cluster)
     assert all(part in message for part in ("the bound 2000", 'party="acme"', 'the field "praty"')), message
 
 
+@pytest.mark.parametrize("unknown_field", ["aaa", "zzz"])
+def test_a_failed_check_does_not_discard_the_other_mistakes(cluster, unknown_field):
+    for lessor, renewed in [("Acme", "2015-01-01"), ("ACME", "Q3 2024")]:
+        cluster.client.put_passage(f"lessor-{lessor}", "Rent.", {"lessor": lessor, "renewed": renewed})
+    conditions = {unknown_field: {"none_of": 1}, "lessor": "Acme", "renewed": {"lt": "2018-01-01"}}
+    body = {"filter": conditions, "dry_run": True}
+    reply = cluster.client.send_request("POST", "/v1/delete", body).expect_json()
+    assert reply["deleted_count"] == 1
+    assert all(part in reply["refusal"] for part in (f'the field "{unknown_field}"', "Q3 2024")), reply
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The bound is also an ordinary amount")
 @pytest.mark.parametrize(("bound", "later"), BOUNDS_ABOVE_LATER_DATES)
 def test_a_bound_like_an_amount_matches_no_later_date(cluster, bound, later):

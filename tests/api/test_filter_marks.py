@@ -123,6 +123,60 @@ def test_change_of_one_part_of_a_partly_updated_document_is_refused(
     check_document(cluster, change.partial, make_clauses(3000) if fields else [], client="acme", wall="a")
 
 
+def create_walled_key(cluster):
+    """Return the headers of a write key that cannot see client=acme."""
+    headers = {}
+    for key in ({"role": "admin"}, {"role": "write", "deny": {"client": "acme"}}):
+        reply = cluster.client.send_request("POST", "/v1/keys", key | {"name": key["role"]}, headers)
+        headers = {"Authorization": f"Bearer {reply.expect_json()['secret']}"}
+    return headers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A mark also covers the hidden passages")
+def test_walled_read_ignores_the_hidden_part_of_an_update(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    path = f"/v1/document?id={change.partial}&limit=1"
+    assert cluster.client.send_request("GET", path, None, create_walled_key(cluster)).status == 200
+
+
+def test_refusal_of_a_walled_key_does_not_depend_on_hidden_values(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", set={"client": "acme", "deal": "merger"})
+    headers = create_walled_key(cluster)
+    for deal in ("lease", "merger"):
+        body = {"filter": {"document": change.partial}, "set": {"deal": deal}}
+        cluster.client.send_request("POST", "/v1/update", body, headers).expect_error(409)
+
+
+def test_advice_of_a_refusal_completes_the_document(start_cluster):
+    cluster = start_cluster(shards=2)
+    values = {"client": "acme", "reviewer": "ann"}
+    change = interrupt_change(cluster, "/v1/update", set=values)
+    update_document(cluster, change.partial, reviewer="bob")
+    message = cluster.client.send_request(*change.request[:3]).expect_error(409)
+    assert "a new request whose filter has only this document's ID" in message
+    update_document(cluster, change.partial, **values)
+    check_document(cluster, change.partial, make_clauses(3000), **values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An update is recorded with its lock")
+def test_refused_update_does_not_prevent_a_repetition(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    body = {"filter": {"client": "acme"}, "set": {"wall": "a"}}
+    cluster.client.send_request("POST", "/v1/update", body).expect_error(409)
+    assert cluster.client.send_request(*change.request).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dry run does not read the marks")
+def test_dry_run_reports_a_partly_updated_document(start_cluster):
+    cluster = start_cluster(shards=2)
+    interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    body = {"filter": {"client": "acme"}, "dry_run": True}
+    assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["refusal"]
+
+
 def test_update_of_very_many_fields_has_small_marks(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)
     fields = UPDATE_FIELDS | {"remove": [f"field{index}" for index in range(5000)]}

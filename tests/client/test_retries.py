@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -98,6 +99,24 @@ def test_a_failed_repetition_leaves_the_outcome_unknown(cluster, status):
         for _ in range(2):
             with pytest.raises(UnknownOutcomeError):
                 client.put_passage("repeated", "text", idempotency_key=f"repeated-{status}")
+
+
+@pytest.mark.parametrize("status", [401, 429])
+@pytest.mark.parametrize(
+    ("method", "arguments"), [("put_passage", ("keyed", "text")), ("delete_passages", ({"matter": 9},))]
+)
+def test_a_callers_key_without_a_final_reply_has_an_unknown_outcome(cluster, method, arguments, status):
+    cluster.client.put_passage("keyed", "text", {"matter": 9})
+
+    def check_repetition(url):
+        with Client(url, retry_timeout_s=0) as client, pytest.raises(UnknownOutcomeError):
+            getattr(client, method)(*arguments, idempotency_key=f"keyed-{status}")
+
+    with start_proxy(cluster, [make_failure(status)]) as url:
+        check_repetition(url)
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        check_repetition(f"http://127.0.0.1:{refusing_socket.getsockname()[1]}")
 
 
 def test_a_conflict_of_a_repeated_change_by_filter_is_no_request_error(cluster):

@@ -54,7 +54,7 @@ def test_change_that_an_amendment_overtakes_is_not_acknowledged(start_cluster, p
 def test_delayed_outcome_does_not_replace_that_of_the_repetition(start_cluster):
     cluster = start_cluster(shards=1, replicas=1, nodes=1, etcd_members=1, insecure=True)
     clauses = make_clauses(3)
-    body = b"\n" * 12344 + encode_json_lines([make_document("lease", clauses)])
+    body = encode_json_lines([make_document("lease", clauses)])
     is_delayed, is_released = threading.Event(), threading.Event()
 
     def write_document(gateway_index):

@@ -1,6 +1,7 @@
 #include "gateway/documents/unfinished_targets.h"
 
 #include "common/passages/document_id.h"
+#include "gateway/write/write_batch.h"
 
 namespace driftless {
 namespace {
@@ -114,13 +115,18 @@ Status UnfinishedTargets::check_whole_document(const std::string& id, const Docu
   }
   const std::set<std::string> unselected = stored_.list_unselected_metadata(
       id, row->second.update_mark(), [&](uint64_t index) { return targets.contains(index); });
-  if (std::ranges::none_of(unselected, std::bind_front(&FilterChange::changes_passage, &change_))) {
+  const Result<Filter> mandatory_filter = parse_filter_text(change_.get_request().caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
+  // A hidden passage always counts as changed, so that the result does not depend on its values.
+  if (std::ranges::none_of(unselected, [&](const std::string& metadata) {
+        return !check_metadata_visible(metadata, *mandatory_filter) || change_.changes_passage(metadata);
+      })) {
     return {};
   }
   return make_error(
       ErrorCode::kConflict,
       "the filter matches only a part of the document \"{}\", which an interrupted update has partly "
-      "changed: first repeat that update, or apply it with a filter on this document's ID",
+      "changed: first apply that update in a new request whose filter has only this document's ID",
       id);
 }
 

@@ -226,12 +226,15 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
     }
   }
   std::vector<std::string> mistakes;
+  Result<Mistake> invalid_check;  // A check can reach a value that a range cannot compare.
   for (Task<Result<Mistake>>& check : checks) {
     const Result<Mistake> result = co_await std::move(check);
-    if (!result) {
+    if (!result && result.error().code != ErrorCode::kInvalidArgument) {
       co_return result;
     }
-    if (const Mistake& mistake = *result) {
+    if (!result) {
+      invalid_check = result;
+    } else if (const Mistake& mistake = *result) {
       mistakes.push_back(*mistake);
     }
   }
@@ -239,7 +242,13 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
     mistakes.emplace_back(
         "filter has only negative conditions, so it matches every passage that they do not exclude");
   }
-  co_return mistakes.empty() ? Mistake() : fmt::to_string(fmt::join(mistakes, ". Also, "));
+  if (mistakes.empty()) {
+    co_return invalid_check;
+  }
+  if (!invalid_check) {
+    mistakes.push_back(invalid_check.error().message);
+  }
+  co_return Mistake(fmt::to_string(fmt::join(mistakes, ". Also, ")));
 }
 
 }  // namespace driftless

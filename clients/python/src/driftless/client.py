@@ -365,7 +365,8 @@ class Client:
         timeout_s = SELECTION_TIMEOUT_S if body["dry_run"] else CHANGE_TIMEOUT_S
         try:
             reply = self._transport.send_request(
-                Request("POST", path, encode_json(body), idempotency_key, timeout_s)
+                Request("POST", path, encode_json(body), idempotency_key, timeout_s),
+                may_be_repeated=may_be_repeated,
             )
         except RequestError as error:
             if may_be_repeated and error.status == 409:
@@ -391,5 +392,7 @@ class Client:
             headers=encode_conditions(conditions),
             ids=[passage_id],
         )
-        version: Version = self._transport.send_request(request)["version"]
+        version: Version = self._transport.send_request(request, may_be_repeated=bool(idempotency_key))[
+            "version"
+        ]
         return version

@@ -233,8 +233,11 @@ class Transport:
                 time.sleep(delay_s * random.uniform(1, 1.5))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
-    def send_request(self, request: Request) -> JsonObject:
-        """Returns the first reply with status 200."""
+    def send_request(self, request: Request, *, may_be_repeated: bool = False) -> JsonObject:
+        """Returns the first reply with status 200.
+
+        may_be_repeated means that an earlier call, of any client, may have sent request with the same key.
+        """
         is_outcome_unknown = False
         for attempt in self.generate_attempts(request):
             if attempt.reply is not None:
@@ -243,11 +246,11 @@ class Transport:
             is_outcome_unknown |= attempt.is_outcome_unknown
             if attempt.rejection is not None:
                 break
-        if attempt.rejection is None or attempt.rejection.status not in FINAL_STATUSES:
-            is_outcome_unknown |= request in self._abandoned_writes
+        is_final = attempt.rejection is not None and attempt.rejection.status in FINAL_STATUSES
         # A rejection says nothing about an earlier attempt of the same write.
-        if is_outcome_unknown and request.idempotency_key is not None:
-            self.abandon_write(request)
+        if request.idempotency_key is not None and (is_outcome_unknown or (may_be_repeated and not is_final)):
+            if is_outcome_unknown:
+                self.abandon_write(request)
             raise UnknownOutcomeError(str(attempt.rejection or attempt.failure), request.idempotency_key)
         raise attempt.rejection or UnavailableError(attempt.failure)
 

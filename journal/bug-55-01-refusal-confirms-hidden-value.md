@@ -1,0 +1,17 @@
+# Bug 55.1: a refusal confirmed a hidden value
+
+**Found by** an independent tester of the fixes for repeated requests (a model).
+
+**How it showed.** An update that set `client=acme, deal=merger` was interrupted. A key with `deny client=acme` then got a 409 for setting
+`deal=lease` on that document, and a 200 for `deal=merger`.
+
+**Cause.** The check of [51.1](bug-51-01-change-splits-partly-updated-document.md) asked whether the update would change the other passages, including hidden ones.
+
+**Fix.** A hidden passage always counts as changed. Ignoring hidden passages would let a walled key cut the document in two.
+
+**Cost.** Such a key cannot change the document until the update is complete.
+
+**Still open.** The 409, and the 503 of a read, show that the document has hidden passages. A 200 would instead present a part of a contract as the
+whole, so the read was left as it is. `test_walled_read_ignores_the_hidden_part_of_an_update` is expected to fail.
+
+**Test.** `test_refusal_of_a_walled_key_does_not_depend_on_hidden_values` in `tests/api/test_filter_marks.py`.
