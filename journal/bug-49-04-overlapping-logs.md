@@ -14,6 +14,6 @@ corruption, so the node keeps the files and rebuilds its replicas like those of 
 **Rejected.** Taking a manifest that is newer than `CURRENT` as the evidence. A crash during a flush leaves one too.
 
 **Cost.** A start with several logs reads them once more. Logs of two histories with a gap between them are not noticed here, because writes
-that bypass the log leave gaps too.
+that bypass the log leave gaps too. That case is open, and `logs_with_a_gap_are_corruption` is expected to fail.
 
 **Test.** `tests/unit/storage/log_overlap_test.cpp`, which aborted in the same assertion. The simulator has no files.

@@ -11,7 +11,7 @@ The fix of [bug 44.4](bug-44-04-erasure-misses-linked-texts.md) checked names on
 **Fix.** `is_database_entry` knows the names that a node creates at every level. All of those deletions, and the walk through a damaged
 database, use it. A start leaves other files alone. An erasure that finds one behind the link of a damaged database waits, as documented.
 
-**Cost.** A start no longer removes what other programs leave there, such as a temporary file of `rsync`. An erasure still deletes
-`database.corrupt` itself with all that it holds, without following links.
+**Cost.** A start no longer removes what other programs leave there, such as a temporary file of `rsync`. An erasure waits for such files,
+also in `database.corrupt` itself: see [bug 56.4](bug-56-04-erasure-ignores-foreign-copy.md).
 
 **Test.** `test_neither_start_nor_erasure_deletes_foreign_files_in_a_linked_subdirectory` in `tests/storage/test_erasure.py`.

@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "common/random_id.h"
+#include "replica/io/link_targets.h"
 
 namespace driftless {
 namespace {
@@ -35,6 +36,12 @@ proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>&
 
 Status make_stopping_error() {
   return make_error(ErrorCode::kUnavailable, "the node is stopping");
+}
+
+// Fails if a copy remains that only the operator may delete.
+Status remove_copies(const std::filesystem::path& data_directory) {
+  DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(data_directory));
+  return check_no_foreign_copy(get_database_path(data_directory));
 }
 
 ReplicaStatus get_replica_status(const ReplicaDriver& driver) {
@@ -154,8 +161,7 @@ Status ErasureService::run_pass_if_needed(Database& database) {
   lock.unlock();
   DRIFTLESS_RETURN_IF_ERROR(fence_replicas(pass));
   // Until every replica is in sync again, the damaged database may be needed.
-  const Status removal =
-      pass.blockers.empty() ? remove_quarantined_database(options_.data_directory) : Status();
+  const Status removal = pass.blockers.empty() ? remove_copies(options_.data_directory) : Status();
   if (!removal) {
     pass.blockers.push_back(make_wait(removal.error().message));
   }

@@ -92,8 +92,7 @@ Status ReplicaHost::retain_dropped_writes(const std::filesystem::path& database_
                                           const std::set<ShardId>& shards) const {
   const auto shard = std::ranges::find_if(
       shards, std::bind_front(&ReplicaHost::may_hold_dropped_writes, this, database_directory));
-  // The operator may have deleted the directory.
-  if (std::error_code error; shard == shards.end() || (!exists(database_directory, error) && !error)) {
+  if (shard == shards.end() || !needs_fork_check(database_directory)) {
     return {};
   }
   spdlog::error(

@@ -293,9 +293,10 @@ Status Database::complete_published_points(uint32_t shard_count) {
     const ShardId shard{number};
     if (std::ranges::count(*stored_shards, shard) == 0) {
       DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, {}));
-    } else if (!points.contains(shard)) {
-      if (const Result<StoredReplicaState> state = open_log(shard)->load_state()) {
-        DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, compute_published_point(*state)));
+    } else if (const Result<StoredReplicaState> state = open_log(shard)->load_state()) {
+      if (const LogPoint point = compute_published_point(*state);
+          !points.contains(shard) || points.at(shard) < point) {
+        DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, point));
       }
     }
   }

@@ -62,8 +62,8 @@ class Database {
   // suspended.
   [[nodiscard]] Status verify_tables() const;
 
-  // Adds the records that read_published_points() lacks, as far as the logs are readable, and resets those of
-  // the absent shards. No log may be written meanwhile.
+  // Updates the missing and outdated records of read_published_points(), as far as the logs are readable, and
+  // resets those of the absent shards. No log may be written meanwhile.
   [[nodiscard]] Status complete_published_points(uint32_t shard_count);
 
   // Makes the earlier calls of ShardLog::write_entries and ShardLog::write_published_position durable.

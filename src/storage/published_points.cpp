@@ -10,7 +10,6 @@
 namespace driftless {
 namespace {
 
-constexpr std::string_view kFileName = "published";
 constexpr uint32_t kFormatVersion = 1;
 
 // The file is an array of these, indexed by shard. None spans two sectors, so a power loss tears none.
@@ -29,7 +28,7 @@ static_assert(512 % sizeof(Record) == 0);
 }  // namespace
 
 std::map<ShardId, LogPoint> read_published_points(const std::filesystem::path& database_directory) {
-  const std::string bytes = read_file(database_directory / kFileName).value_or("");
+  const std::string bytes = read_file(database_directory / kPublishedFileName).value_or("");
   std::map<ShardId, LogPoint> points;
   for (size_t index = 0; index < bytes.size() / sizeof(Record); ++index) {
     Record record{};
@@ -47,7 +46,8 @@ PublishedPointFile::PublishedPointFile(const Tables& tables) : tables_(tables) {
 PublishedPointFile::~PublishedPointFile() = default;
 
 Result<std::unique_ptr<PublishedPointFile>> PublishedPointFile::open(const Tables& tables) {
-  const std::filesystem::path path = std::filesystem::path(tables.get_database().GetName()) / kFileName;
+  const std::filesystem::path path =
+      std::filesystem::path(tables.get_database().GetName()) / kPublishedFileName;
   // A write into an unreadable block would fail too.
   if (!read_file(path)) {
     remove_temporary_files(path);
@@ -75,7 +75,9 @@ std::future<Status> PublishedPointFile::start_sync() {
   if (!has_unsynced_writes_.exchange(false)) {
     return std::async(std::launch::deferred, [] { return Status(); });
   }
-  return std::async(std::launch::async, [this] { return tables_.check_status(file_->Sync()); });
+  // At the limit on threads, the sync runs in the caller's get().
+  return std::async(std::launch::async | std::launch::deferred,
+                    [this] { return tables_.check_status(file_->Sync()); });
 }
 
 }  // namespace driftless

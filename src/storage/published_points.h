@@ -20,6 +20,8 @@ namespace driftless {
 
 class Tables;
 
+inline constexpr std::string_view kPublishedFileName = "published";
+
 // Omits the shards whose records are missing or damaged. The database need not be open.
 std::map<ShardId, LogPoint> read_published_points(const std::filesystem::path& database_directory);
 

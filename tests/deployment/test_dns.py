@@ -50,6 +50,22 @@ def test_second_address_is_tried_if_the_first_is_silent(cluster):
         cluster.wait_until_verified(timeout_s=60)
 
 
+def test_nodes_accept_writes_at_the_limit_on_threads(cluster, tmp_path, monkeypatch):
+    limit_path = tmp_path / "thread-limit"
+    monkeypatch.setenv("THREAD_LIMIT_PATH", str(limit_path))
+    preload_library(monkeypatch, Path(__file__).with_name("thread_limit.c"), tmp_path)
+    node_names = cluster.list_names("node")
+    cluster.kill_processes(*node_names)
+    cluster.start_processes(*node_names)
+    cluster.wait_until_verified()
+    wait_until(cluster.can_write_all_shards, "every shard accepts writes")
+
+    limit_path.touch()
+    cluster.client.put_passage("notice", "The lease ends in June.")
+    limit_path.unlink()
+    assert not cluster.list_defects()
+
+
 def test_processes_survive_the_limit_on_threads(cluster, tmp_path, monkeypatch):
     limit_path = tmp_path / "thread-limit"
     monkeypatch.setenv("THREAD_LIMIT_PATH", str(limit_path))

@@ -306,6 +306,25 @@ def test_erases_the_linked_texts_of_a_damaged_database(start_cluster, tmp_path):
     assert list((tmp_path / "target").iterdir()) == []
 
 
+@pytest.mark.parametrize(
+    "relative_path",
+    [
+        "database/texts/0/.000000.pack.Ab3xYz",
+        "database/.000012.sst.Ab3xYz",
+        "database.corrupt/texts/lease.txt",
+    ],
+)
+def test_erasure_waits_for_a_foreign_file_and_keeps_it(start_cluster, relative_path):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    path = cluster.get_data_directory("node-0") / relative_path
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("original")
+    assert is_erasure_blocked(cluster, relative_path)
+    assert path.read_text() == "original"
+    path.unlink()
+    cluster.run_command("erase", "--wait")
+
+
 def create_foreign_files(target, outside_directory):
     """Creates the operator's files in target, and behind a link from there. Returns their paths."""
     outside_directory.mkdir()

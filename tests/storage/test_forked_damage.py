@@ -101,6 +101,8 @@ def damage_files(database, kinds):
         flip_bit(get_current_manifest(database), 10)
     if "published" in kinds:
         flip_bit(database / "published", 10)
+    if "unlink" in kinds:
+        (database / "published").unlink()
 
 
 @pytest.mark.parametrize("kinds", ["table", "manifest", "manifest+published"])
@@ -113,7 +115,7 @@ def test_damaged_database_with_an_unreported_fork_is_retained(start_cluster, mon
     assert_database_is_retained(cluster, "node-2")
 
 
-@pytest.mark.parametrize("kinds", ["table", "manifest"])
+@pytest.mark.parametrize("kinds", ["table", "manifest", "manifest+unlink"])
 def test_fork_of_a_moved_shard_is_retained_after_a_crash_during_the_quarantine(
     start_cluster, monkeypatch, tmp_path, kinds
 ):
@@ -147,6 +149,19 @@ def test_damaged_database_without_a_fork_is_erased_after_a_crash_of_all_nodes(st
     cluster.wait_for_full_answers()
     database = get_database(cluster, "node-2")
     damage_files(database, kinds)
+    cluster.start_processes("node-2")
+    assert_database_is_erased(cluster, "node-2")
+
+
+def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    cluster.kill_processes(*NODES)
+    # Both leave a directory with neither `published` nor `handed-over`.
+    quarantine = get_database(cluster, "node-2").with_suffix(".corrupt")
+    quarantine.mkdir()
+    (quarantine / "CURRENT").write_text("MANIFEST-000005\n")
+    cluster.start_processes(*NODES[:2])
+    cluster.wait_for_full_answers()
     cluster.start_processes("node-2")
     assert_database_is_erased(cluster, "node-2")
 

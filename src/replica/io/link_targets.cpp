@@ -61,6 +61,13 @@ std::deque<Directory> list_directories(const fs::path& root, FileIds& visited_id
   return directories;
 }
 
+Status make_foreign_entry_error(const fs::path& entry) {
+  return make_error(
+      ErrorCode::kConflict,
+      "{} is not a file of the database, and may hold deleted passages: delete it or move it elsewhere",
+      entry.string());
+}
+
 Status check_ownership(const Directory& directory) {
   const auto make_conflict = [](const fs::path& link) {
     return make_error(ErrorCode::kConflict,
@@ -82,6 +89,9 @@ Status check_ownership(const Directory& directory) {
     }
     if (!directory.link.empty() && !is_marked(entry)) {
       return make_conflict(directory.link);
+    }
+    if (!directory.owns_entry(entry)) {
+      return make_foreign_entry_error(entry);
     }
   }
   return {};
@@ -145,6 +155,21 @@ Status remove_link_target_markers(const fs::path& database_directory) {
       if (exists(directory.path / kMarkerName)) {
         remove(directory.path / kMarkerName);
         DRIFTLESS_RETURN_IF_ERROR(sync_directory(directory.path));
+      }
+    }
+    return {};
+  });
+}
+
+Status check_no_foreign_copy(const fs::path& database_directory) {
+  static const std::regex pattern(R"(^(texts|vectors)|\d\.(sst|log)|MANIFEST-\d)");
+  return catch_file_errors(database_directory, [&]() -> Status {
+    for (FileIds ids; const Directory& directory : list_directories(database_directory, ids)) {
+      for (const fs::path& entry : directory.entries) {
+        if (!directory.owns_entry(entry) &&
+            std::regex_search((directory.relative_path / entry.filename()).string(), pattern)) {
+          return make_foreign_entry_error(entry);
+        }
       }
     }
     return {};

@@ -11,8 +11,12 @@ namespace driftless {
 [[nodiscard]] Status mark_link_targets(const std::filesystem::path& quarantine_directory);
 [[nodiscard]] Status remove_link_target_markers(const std::filesystem::path& database_directory);
 
+// Fails with kConflict if another program has left a file among the texts or vectors, or one that is named
+// after a table, log or manifest.
+[[nodiscard]] Status check_no_foreign_copy(const std::filesystem::path& database_directory);
+
 // The targets may be mount points, so they stay. Skips those that database_directory uses. Deletes nothing
-// and fails with kConflict if a target may hold other files.
+// and fails with kConflict if quarantine_directory or a target may hold other files.
 [[nodiscard]] Status empty_link_targets(const std::filesystem::path& quarantine_directory,
                                         const std::filesystem::path& database_directory);
 

@@ -29,6 +29,11 @@ bool has_marker(const std::filesystem::path& path) {
   return exists(path, ignored);
 }
 
+bool is_file_missing(const std::filesystem::path& path) {
+  std::error_code error;
+  return !exists(path, error) && !error;
+}
+
 std::filesystem::path get_differing_root(const std::filesystem::path& data_directory) {
   return data_directory / "database.differing";
 }
@@ -59,6 +64,11 @@ Status remove_corrupt_database(const std::filesystem::path& directory) {
     return make_error(ErrorCode::kIoError, "cannot read {}: {}", directory.string(), error.message());
   }
   DRIFTLESS_RETURN_IF_ERROR(empty_link_targets(directory, get_database_path(directory.parent_path())));
+  // First, so that needs_fork_check is false for what a crash leaves. A link may lead to the running
+  // database.
+  if (!is_symlink(directory, error) && !error) {
+    remove(directory / kPublishedFileName, error);
+  }
   return remove_directory(directory);
 }
 
@@ -117,6 +127,9 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
   // The operator may have moved a quarantined database back.
   if (has_marker(directory / kHandoverMarker)) {
     DRIFTLESS_RETURN_IF_ERROR(remove_directory(directory / kHandoverMarker));
+  }
+  if (is_file_missing(directory / kPublishedFileName)) {  // See needs_fork_check.
+    update_marker(directory / kPublishedFileName, true);
   }
   std::error_code error;
   if (is_symlink(directory, error)) {
@@ -189,6 +202,11 @@ void salvage_published_points(const ReplicaHostOptions& options, const std::stri
   if (database && (*database)->claim_identity(cluster_id, options.name)) {
     std::ignore = (*database)->complete_published_points(shard_count);
   }
+}
+
+bool needs_fork_check(const std::filesystem::path& database_directory) {
+  const bool is_quarantined = database_directory == get_quarantine_path(database_directory.parent_path());
+  return !is_file_missing(is_quarantined ? database_directory / kPublishedFileName : database_directory);
 }
 
 Status set_fork_marker(const std::filesystem::path& database_directory) {

@@ -34,6 +34,10 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
 void salvage_published_points(const ReplicaHostOptions& options, const std::string& cluster_id,
                               uint32_t shard_count);
 
+// False if the operator has deleted database_directory. Every quarantine leaves the file `published`, so also
+// false for a database.corrupt without it: an earlier release has given that up, or its deletion has started.
+bool needs_fork_check(const std::filesystem::path& database_directory);
+
 // Marks a damaged database that may hold writes which a recovery dropped. Only the operator deletes it.
 [[nodiscard]] Status set_fork_marker(const std::filesystem::path& database_directory);
 

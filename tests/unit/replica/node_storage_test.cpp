@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/published_points.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {
@@ -30,6 +31,31 @@ TEST(NodeStorageTest, copy_of_an_intact_shard_keeps_its_mark_and_its_published_e
   const StoredReplicaState state = database->open_log(kShard)->load_state().value();
   EXPECT_EQ(state.published_position, LogPosition{2});
   EXPECT_EQ(state.entries.size(), 2);
+}
+
+TEST(NodeStorageTest, salvage_takes_the_later_of_the_published_record_and_the_log) {
+  constexpr ShardId kShard{0};
+  const TemporaryDirectory directory;
+  const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
+  const std::filesystem::path path = get_database_path(options.data_directory) / "published";
+  const std::filesystem::path outdated_path = options.data_directory / "outdated";
+  constexpr LogPoint kLastPoint{Epoch{1}, LogPosition{2}};
+  {
+    const auto database = open_node_database(options, "cluster", false, {}).value();
+    ASSERT_TRUE(database->open_shard(kShard));
+    const auto log = database->open_log(kShard);
+    ASSERT_TRUE(log->load_state());
+    auto entry = std::make_shared<proto::LogEntry>();
+    entry->set_epoch(1);
+    ASSERT_TRUE(log->write_entries({LogPosition{1}, {entry, entry}}));
+    ASSERT_TRUE(log->write_published_position({Epoch{1}, LogPosition{1}}));
+    copy_file(path, outdated_path);
+    ASSERT_TRUE(log->write_published_position(kLastPoint));
+    ASSERT_TRUE(database->sync());
+  }
+  rename(outdated_path, path);
+  salvage_published_points(options, "cluster", 1);
+  EXPECT_EQ(read_published_points(path.parent_path()).at(kShard), kLastPoint);
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+# Bug 56.2: an upgrade marked a release's `database.corrupt` as forked
+
+**Found by** an independent tester of the fixes for storage (a model).
+
+**How it showed.** A release had rebuilt a damaged database. After the upgrade that node started last, and every erasure waited for the
+operator, although nothing had forked.
+
+**Cause.** The directory had neither `published` nor `handed-over`. Since `7b28757c`, the node compared it with recoveries that came after its
+quarantine, and it had been absent from the upgrade's own. A crash during the deletion of `database.corrupt` could leave the same state.
+
+**Fix.** A quarantine creates `published` if it is missing, and a deletion removes it first. A `database.corrupt` without it is not compared
+again. Its packs are still handed over.
+
+**Cost.** A release's `database.corrupt` is erased without a comparison, as that release would have done. If `database.corrupt` is itself a
+link, its files are deleted in any order, so a crash then can still make an erasure wait for the operator.
+
+**Test.** `test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased` in `tests/storage/test_forked_damage.py`. The case
+`manifest+unlink` there shows that a forked database is still kept if it has lost `published`.
