@@ -13,3 +13,5 @@ order of the nodes, so the shard never counted as converged.
 **Cost.** None.
 
 **Tests.** The two `moved_primary` tests in `tests/unit/controller/node_reachability_test.cpp`, which run the coordinator on simulated time.
+In the simulator, `UnreachablePrimary.leaves_no_pending_condition_of_the_shard` checks the state report under seeded restarts. The balancer's
+change does not run there: with one shard, the replica counts of two nodes never differ by two.

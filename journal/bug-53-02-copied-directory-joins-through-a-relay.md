@@ -16,3 +16,5 @@ controller right after an upgrade.
 **Limit.** A copy that keeps one of the original's `--controllers` is still a second process of that cluster, and replaces the first.
 
 **Test.** `test_node_that_was_pointed_at_other_controllers_uses_no_relay[True]` in `tests/operations/test_relayed_heartbeats.py`.
+The simulator has no scenario for it. Its nodes use a model of the heartbeat client instead of `ControlClient` and `ControllerAddresses`, and have
+neither `--controllers` nor a directory.

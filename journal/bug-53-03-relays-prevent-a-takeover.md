@@ -15,3 +15,6 @@ heartbeat. For the rule on exactly half of the nodes, a node that calls the stan
 **Tests.** `test_relayed_nodes_count_toward_a_takeover` in `tests/operations/test_relayed_heartbeats.py`. With relays, the write in
 `test_standby_takes_over_for_half_of_the_nodes_once_a_node_fails[node-2]` no longer proved a takeover, so that test now asserts the active
 controller too.
+
+The simulator has no scenario for it. It runs a controller's `Coordinator`, which the fix does not change, and models the election as a lease. It runs
+none of `TakeoverMonitor`, `AdminService` and `ControlClient`.

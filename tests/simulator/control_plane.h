@@ -53,6 +53,8 @@ class ControlPlane {
   virtual void set_report_editor(const ReportEditor& /*editor*/) {}
   // Null unless a coordinator is active.
   virtual const ClusterModel* find_active_model() const { return nullptr; }
+  // ClusterStateResponse::pending_condition. Unset unless a coordinator is active.
+  virtual std::optional<std::string> find_pending_condition() const { return std::nullopt; }
 
   // Called when the node has joined Cluster::list_declared_nodes().
   virtual void declare_lost(const std::string& /*node*/) {}

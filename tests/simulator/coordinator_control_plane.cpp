@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/coordinator/coordinator.h"
+#include "controller/coordinator/state_report.h"
 #include "controller/etcd/record_format.h"
 #include "controller/planning/lost_nodes.h"
 #include "membership/cluster_view.h"
@@ -126,6 +127,14 @@ class CoordinatorControlPlane : public ControlPlane {
   const ClusterModel* find_active_model() const override {
     const auto tenure = find_active_tenure();
     return tenure == tenures_.end() ? nullptr : &(*tenure)->coordinator.get_model();
+  }
+
+  std::optional<std::string> find_pending_condition() const override {
+    const auto tenure = find_active_tenure();
+    if (tenure == tenures_.end()) {
+      return std::nullopt;
+    }
+    return report_cluster_state((*tenure)->coordinator, "").pending_condition();
   }
 
   void erase_stored_view(const std::string& node) override { durable_views_.erase(node); }
