@@ -20,6 +20,10 @@ that is going to fail.
 **Cost.** Beside running writes, most nodes run two passes for one erasure. A shard with uncommitted entries and no working primary delays an
 erasure. `ErasureResponse` has one new field, without which a node gets no second pass.
 
-**Limit.** A repetition that the primary logs only after its pass has begun stays until the next erasure.
+**Limit.** A repetition that the primary logs only after its pass has begun stays until the next erasure. This is an open bug: the
+passage was deleted before the erasure, so no file, and no replication log, may hold its text afterwards (E2, E3). Further passes cannot fix it,
+because a repetition can follow the last one. Only the rejected change of the write path could. The expected failure
+`test_erases_the_repeated_put_of_a_deleted_passage[True]` in `tests/storage/test_erasure.py` shows it.
 
 **Test.** `test_erases_an_uncommitted_repetition_that_reaches_a_replica_late` in `tests/storage/test_erasure.py`.
+The simulator has no scenario for it, because it runs neither a node's `ErasureService` nor a gateway's routes, and the fix changes only those.

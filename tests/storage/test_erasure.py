@@ -126,6 +126,43 @@ def test_erases_an_uncommitted_repetition_that_reaches_a_replica_late(start_clus
         assert find_files(cluster, text) == []
 
 
+REPETITION_IS_LOGGED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a repetition is logged with its text"
+)
+
+
+@pytest.mark.parametrize("is_pass_finished", [False, pytest.param(True, marks=REPETITION_IS_LOGGED)])
+def test_erases_the_repeated_put_of_a_deleted_passage(start_cluster, is_pass_finished):
+    cluster = start_cluster(shards=1, replicas=1, nodes=3)
+    [replica] = cluster.wait_until_verified()["shards"][0]["replicas"]
+    spare_node = max(set(cluster.list_names("node")) - {replica["node"]})
+    text = secrets.token_hex(16)
+
+    def put_passage():
+        cluster.client.put_passage("a", text, headers={"Idempotency-Key": "a"})
+
+    put_passage()
+    cluster.client.delete_passage("a")
+    cluster.kill_processes(spare_node)  # The erasure cannot end without this node.
+    if not is_pass_finished:
+        put_passage()
+    path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
+
+    def list_awaited_nodes():
+        waits = cluster.client.send_request("GET", path).expect_json()["waiting_for"]
+        return [wait["node"] for wait in waits]
+
+    wait_until(lambda: list_awaited_nodes() == [spare_node], "the other nodes have finished their passes")
+    assert find_files(cluster, text) == []
+    if is_pass_finished:
+        put_passage()
+    cluster.start_processes(spare_node)
+    wait_until(lambda: not list_awaited_nodes(), "the erasure is done")
+    cluster.client.send_request("GET", "/v1/passages/a").expect_error(404)
+    if paths := find_files(cluster, text):
+        pytest.fail(f"{paths} hold the text of the deleted passage")
+
+
 def test_erases_on_schedule_without_a_request(start_cluster):
     cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
     deleted = put_secret_passage(cluster)

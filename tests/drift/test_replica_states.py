@@ -1,0 +1,63 @@
+"""What a replica does while its reported state is not "verified"."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+from support.cluster import list_replicas
+from support.preload import preload_library
+from support.waiting import wait_until
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a drift does not stop writes")
+def test_acknowledged_write_is_searchable_on_a_drifted_replica(start_cluster, sample_passages):
+    """The shard's only replica is in sync, because it acknowledges the write."""
+    cluster = start_cluster(shards=1, replicas=1, nodes=1)
+    cluster.client.load_passages(sample_passages)
+    cluster.client.inject_fault(kind="weights", shard=0, stored_fraction=1, hold_repair_seconds=1800)
+    cluster.wait_for_state(lambda state: list_replicas(state)[0]["state"] == "drifted", "shard 0 is drifted")
+    text = "The tenant shall repaint the lighthouse."
+    cluster.client.put_passage("new", text)
+    answer = cluster.client.search(text, k=1)
+
+    cluster.client.inject_fault(shard=0, hold_repair_seconds=0)
+    cluster.wait_until_verified()
+    expected_hits = cluster.client.search(text, k=1)["hits"]
+    assert [hit["id"] for hit in expected_hits] == ["new"]
+    if answer["partial"]:
+        pytest.fail("the write was acknowledged before its replica could search it")
+    assert answer["hits"] == expected_hits
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an exact scan needs no layout")
+def test_unverified_replica_answers_no_search(start_cluster, tmp_path, monkeypatch):
+    passage_count = 21_000  # Below min_warmed_row_count, a replica is verified without a layout.
+    # With 8 threads, PlainScanLimiter admits a scan of passage_count rows.
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, node_threads=8)
+    cluster.client.load_passages(
+        [{"id": f"p{index}", "text": f"The rent is {index} pounds."} for index in range(passage_count)]
+    )
+    expected_hits = cluster.client.search("rent")["hits"]
+    cluster.kill_processes("node-0")
+    block_path = tmp_path / "blocked"
+    block_path.touch()
+    monkeypatch.setenv("BLOCKED_MAPPING_PATH", str(block_path))
+    preload_library(monkeypatch, Path(__file__).with_name("blocked_mapping.c"), tmp_path)
+    cluster.start_processes("node-0")
+
+    def find_full_answer():
+        body = {"query": "rent", "allow_partial": False, "timeout_ms": 30_000}
+        response = cluster.client.send_request("POST", "/v1/search", body)
+        return response.status == 200 and response.parse_json()
+
+    answer = None
+    with contextlib.suppress(TimeoutError):
+        answer = wait_until(find_full_answer, "an answer is full")
+    cluster.wait_for_state(
+        lambda state: list_replicas(state)[0]["state"] == "unverified", "shard 0 is unverified"
+    )
+    block_path.unlink()
+    cluster.wait_until_verified()
+    if answer:
+        assert answer["hits"] == expected_hits
+        pytest.fail("an unverified replica gave a full answer")
