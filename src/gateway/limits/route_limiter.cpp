@@ -49,13 +49,20 @@ size_t estimate_splitter_bytes(std::string_view body) {
          kSplitterLineBytes * line_break_count;
 }
 
-// Counts every JSON string of a body that lists possible duplicates.
-size_t estimate_duplicate_bytes(std::string_view body) {
-  const bool has_duplicates = body.find(R"("possible_duplicates")") != std::string_view::npos;
-  return has_duplicates ? kPossibleDuplicateBytes * (std::ranges::count(body, '"') / 2) : 0;
+size_t count_json_strings(std::string_view body) {
+  size_t quote_count = 0;
+  for (size_t offset = 0; offset < body.size(); offset += body[offset] == '\\' ? 2 : 1) {
+    quote_count += body[offset] == '"' ? 1 : 0;
+  }
+  return quote_count / 2;
 }
 
 }  // namespace
+
+size_t estimate_duplicate_bytes(std::string_view body) {
+  const bool has_duplicates = body.find(R"("possible_duplicates")") != std::string_view::npos;
+  return has_duplicates ? kPossibleDuplicateBytes * count_json_strings(body) : 0;
+}
 
 RouteLimiter::RouteLimiter(const GatewayContext& context, const Route& route)
     : context_(context),

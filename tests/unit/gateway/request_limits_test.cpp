@@ -5,6 +5,7 @@
 
 #include "gateway/gateway_context.h"
 #include "gateway/limits/admission_queue.h"
+#include "gateway/limits/route_limiter.h"
 
 namespace driftless {
 namespace {
@@ -59,6 +60,14 @@ TEST_F(RequestLimitsTest, ends_the_wait_of_a_disconnected_client) {
   std::future<Status> waiting = start_request(queue.acquire_memory(70), disconnect.get_token());
   disconnect.request_stop();
   EXPECT_FALSE(waiting.get());
+}
+
+TEST(DuplicateEstimateTest, counts_strings_and_not_the_escaped_quotes_in_them) {
+  const size_t expected_bytes = estimate_duplicate_bytes(R"({"text":"1,2","possible_duplicates":["a"]})");
+  EXPECT_EQ(estimate_duplicate_bytes(R"({"text":"\"1\",\"2\"","possible_duplicates":["a"]})"),
+            expected_bytes);
+  EXPECT_EQ(estimate_duplicate_bytes(R"({"text":"1\\","possible_duplicates":["a\\"]})"), expected_bytes);
+  EXPECT_GT(estimate_duplicate_bytes(R"({"text":"1,2","possible_duplicates":["a","b"]})"), expected_bytes);
 }
 
 TEST_F(RequestLimitsTest, skips_the_queued_work_of_a_disconnected_client) {
