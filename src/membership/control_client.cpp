@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <set>
 
 #include "common/concurrency/mutex.h"
 #include "common/files/file_operation.h"
@@ -285,12 +286,18 @@ class ControlClient::State {
   // Leaves the relay once the active controller answers directly. A request for a ticket changes nothing
   // there.
   void probe_controllers() {
-    proto::CommandTicketRequest request;
-    request.set_relayed_node(is_node() ? options_.name : "");
     for (const std::string& address : options_.controller_addresses) {
+      // A takeover helps this node only if the standby answers within kHeartbeatTimeout.
+      proto::CommandTicketRequest request;
+      request.set_relayed_node(is_node() && responsive_standbys_.contains(address) ? options_.name : "");
       rpc_.call<proto::CommandResponse>(
           address, request, kHeartbeatTimeout,
           [this, address](const Result<proto::CommandResponse>& response) {
+            if (!response && response.error().code == ErrorCode::kNotPrimary) {
+              responsive_standbys_.insert(address);
+            } else {
+              responsive_standbys_.erase(address);
+            }
             if (response && !relay_address_.empty()) {
               const std::vector<std::string>& addresses = options_.controller_addresses;
               failure_count_ = std::ranges::find(addresses, address) - addresses.begin();
@@ -384,6 +391,8 @@ class ControlClient::State {
   std::string last_success_address_;
   // The node that forwards the heartbeats of a member that reaches no controller, or empty.
   std::string relay_address_;
+  // The addresses at which a standby refused the last completed probe before its timeout.
+  std::set<std::string> responsive_standbys_;
   std::string last_relay_name_ = options_.name;  // So that nodes start with different relays.
   size_t failure_count_ = 0;                     // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;

@@ -63,6 +63,26 @@ def test_relayed_nodes_count_toward_a_takeover(start_cluster, node_count):
         cluster.wait_for_state(lambda state: state["active_controller"] == "controller-1", "a takeover")
 
 
+def test_relayed_nodes_do_not_count_for_a_standby_that_answers_after_the_timeout(start_cluster):
+    cluster = start_cluster(shards=1, controllers=2, gateways=1, etcd_members=1)
+    cluster.kill_processes("controller-1")
+    relayed_names = ["node-0", "node-1"]
+    with (
+        TcpProxy(cluster.get_process("controller-0")["address"]) as active_proxy,
+        TcpProxy(cluster.get_process("controller-1")["address"]) as standby_proxy,
+    ):
+        addresses = f"{active_proxy.address},{standby_proxy.address}"
+        restart_with_controller_address(cluster, relayed_names, addresses)
+        wait_for_log_message(cluster, relayed_names, f"controller is {active_proxy.address}")
+        active_proxy.is_disconnected = True
+        wait_for_log_message(cluster, relayed_names, "only through")
+        standby_proxy.on_request = lambda _: time.sleep(1.2)  # The heartbeat timeout is 1 s.
+        cluster.start_processes("controller-1")
+        time.sleep(10)  # For the handshake, and the 3 s of probes that cause a takeover.
+        state = cluster.wait_for_state(lambda state: state["active_controller"], "an active controller")
+        assert state["active_controller"] == "controller-0"
+
+
 @pytest.mark.parametrize("is_from_release", [False, True])
 def test_node_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster, is_from_release):
     cluster = start_cluster(shards=1, controllers=1, gateways=1, etcd_members=1)
