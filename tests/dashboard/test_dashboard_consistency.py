@@ -187,6 +187,17 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
     assert not any("Clause" in text for text in read_texts(page, ".hit-text"))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the decimal is text that follows the exclusion"
+)
+def test_typographic_dash_excludes_a_word_before_a_negative_decimal(page):
+    excludes = page.execute_script(
+        'return import("./query_syntax.js").then(({ parseQuery }) => parseQuery(arguments[0]).excludes)',
+        "rent \u2013lease \u201310.2",
+    )
+    assert "lease" in excludes
+
+
 def test_revocation_discards_the_queries(browser, secured):
     browser.get(secured.cluster.urls[0])
     sign_in(browser, secured.create_key("revoked"))
