@@ -11,8 +11,11 @@ quarantine, and it had been absent from the upgrade's own. A crash during the de
 **Fix.** A quarantine creates `published` if it is missing, and a deletion removes it first. A `database.corrupt` without it is not compared
 again. Its packs are still handed over.
 
-**Cost.** A release's `database.corrupt` is erased without a comparison, as that release would have done. If `database.corrupt` is itself a
-link, its files are deleted in any order, so a crash then can still make an erasure wait for the operator.
+**Cost.** A release's `database.corrupt` is erased without a comparison, as that release would have done. See
+[bug 58.3](bug-58-03-forked-quarantine-of-a-release.md).
+
+**Second fix.** If `database.corrupt` was itself a link, its files were still deleted in any order. Now `published` goes first there too, as
+`test_deletion_of_a_linked_damaged_database_starts_with_published` in `tests/storage/test_erasure.py` shows.
 
 **Test.** `test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased` in `tests/storage/test_forked_damage.py`. The case
 `manifest+unlink` there shows that a forked database is still kept if it has lost `published`.

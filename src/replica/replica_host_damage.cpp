@@ -46,8 +46,8 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
 void ReplicaHost::quarantine_database() {
   environment_.maintenance_pool.submit(
       [this, shard_count = get_shard_count(), cluster_id = environment_.view->settings.cluster_id()] {
-        salvage_published_points(environment_.options, cluster_id, shard_count);
         const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
+        salvage_published_points(directory, environment_.options, cluster_id, shard_count);
         environment_.loop.post([this, directory, shards = list_shards_with_data(directory, shard_count)] {
           if (!is_stopped_) {
             hand_over_packs(directory, shards, [this, shards](const Status& status) {

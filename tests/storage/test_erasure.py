@@ -348,6 +348,8 @@ def test_erases_the_linked_texts_of_a_damaged_database(start_cluster, tmp_path):
     [
         "database/texts/0/.000000.pack.Ab3xYz",
         "database/.000012.sst.Ab3xYz",
+        "database/lost/000004.log",
+        "database/.rsync-partial/000012.sst",
         "database.corrupt/texts/lease.txt",
     ],
 )
@@ -360,6 +362,50 @@ def test_erasure_waits_for_a_foreign_file_and_keeps_it(start_cluster, relative_p
     assert path.read_text() == "original"
     path.unlink()
     cluster.run_command("erase", "--wait")
+
+
+def create_files(directory, *names):
+    paths = [directory / name for name in names]
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    return paths
+
+
+def test_foreign_file_retains_no_file_of_a_damaged_database(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    directory = cluster.get_data_directory("node-0")
+    paths = create_files(directory / "database.corrupt", "CURRENT.bak", "000004.log", "texts/0/000000.pack")
+    paths += create_files(directory / "database.differing", "0-0123456789abcdef/000004.log")
+    assert is_erasure_blocked(cluster, "CURRENT.bak")
+    assert [path for path in paths if path.exists()] == paths[:1]
+
+
+def test_deletion_of_a_linked_damaged_database_starts_with_published(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    target = tmp_path / "target"
+    # The deletion fails at texts/0, which it cannot empty.
+    published, log, *_ = create_files(target, "published", "000004.log", "quarantined", "texts/0/lost+found")
+    (target / "texts/quarantined").write_text("version 1\n0\n")
+    get_database(cluster, "node-0").with_suffix(".corrupt").symlink_to(target)
+    assert is_erasure_blocked(cluster, "cannot access the files")
+    assert log.exists() and not published.exists()
+
+
+@pytest.mark.parametrize("vector_path", [".", "vectors", "index/vectors"])
+def test_erases_if_texts_and_vectors_share_a_directory(start_cluster, tmp_path, vector_path):
+    cluster = start_cluster_with_packs(start_cluster)
+    cluster.kill_processes("node-1")
+    database = get_database(cluster, "node-1")
+    for name, target in (("texts", tmp_path / "disk"), ("vectors", tmp_path / "disk" / vector_path)):
+        shutil.copytree(database / name, target, dirs_exist_ok=True)
+        shutil.rmtree(database / name)
+        (database / name).symlink_to(target)
+    cluster.start_processes("node-1")
+    cluster.wait_until_verified()
+    assert not is_erasure_blocked(cluster, "is not a file of")
+    create_files(database, "texts/0/.000000.pack.Ab3xYz")
+    assert is_erasure_blocked(cluster, ".000000.pack.Ab3xYz")
 
 
 def create_foreign_files(target, outside_directory):

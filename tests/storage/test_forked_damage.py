@@ -1,5 +1,6 @@
 """A damaged database keeps the acknowledged writes that no other node has, even after --lost."""
 
+import errno
 import secrets
 import signal
 import time
@@ -151,6 +152,40 @@ def test_damaged_database_without_a_fork_is_erased_after_a_crash_of_all_nodes(st
     damage_files(database, kinds)
     cluster.start_processes("node-2")
     assert_database_is_erased(cluster, "node-2")
+
+
+FORK_IS_UNKNOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a release records neither published entries nor absent nodes"
+)
+
+
+@pytest.mark.parametrize("kinds", ["table", pytest.param("manifest", marks=FORK_IS_UNKNOWN)])
+def test_forked_quarantine_of_a_release_is_retained(start_cluster, monkeypatch, tmp_path, kinds):
+    simulate_snapshots(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    fork_unnoticed(cluster, tmp_path, "node-2")
+    damage_files(get_database(cluster, "node-2"), kinds)
+    cluster.start_processes("node-2")
+    quarantine = assert_database_is_retained(cluster, "node-2")
+    cluster.kill_processes("node-2")
+    for name in ("published", "forked", "handed-over"):  # No release writes these.
+        (quarantine / name).unlink()
+    cluster.start_processes("node-2")
+    assert_database_is_retained(cluster, "node-2")
+
+
+def test_database_is_not_quarantined_without_published(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    database = get_database(cluster, "node-2")
+    quarantine = database.with_suffix(".corrupt")
+    with DiskFaults(cluster, "node-2") as faults:
+        cluster.kill_processes("node-2")
+        damage_files(database, "manifest+unlink")
+        faults.set_rule("sync", "published.tmp", errno.ENOSPC, is_one_shot=True)
+        faults.start_process()
+        faults.wait_for_match()
+        wait_until(quarantine.exists, "the database is quarantined")
+        assert (quarantine / "published").exists()
 
 
 def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_cluster):

@@ -10,6 +10,7 @@
 
 #include "common/files/file.h"
 #include "storage/database_files.h"
+#include "storage/published_points.h"
 
 namespace driftless {
 namespace {
@@ -21,7 +22,8 @@ constexpr std::string_view kMarkerName = "quarantined";
 constexpr std::string_view kMarkerHeader = "version 1\n";
 
 // Device and inode numbers, which are the same through every link and bind mount.
-using FileIds = std::set<std::pair<dev_t, ino_t>>;
+using FileId = std::pair<dev_t, ino_t>;
+using FileIds = std::set<FileId>;
 
 struct Directory {
   fs::path path;
@@ -30,21 +32,26 @@ struct Directory {
   // The last symbolic link in path, or empty.
   fs::path link;
   std::vector<fs::path> entries;
+  FileId id;
 
   bool owns_entry(const fs::path& entry) const { return is_database_entry(relative_path / entry.filename()); }
 };
 
-// Lists the directories of a database that are not in visited_ids, each after its subdirectories.
-std::deque<Directory> list_directories(const fs::path& root, FileIds& visited_ids) {
+// Lists the directories of a database that are not in visited_ids, each after its subdirectories. With
+// should_list_aliases, it lists a visited directory again for each of its paths.
+std::deque<Directory> list_directories(const fs::path& root, FileIds& visited_ids,
+                                       bool should_list_aliases = false) {
   std::deque<Directory> directories;
   const auto add_directory = [&](const fs::path& path, const fs::path& parent_link) {
-    if (struct stat status{}; is_directory(path) && ::stat(path.c_str(), &status) == 0 &&
-                              visited_ids.emplace(status.st_dev, status.st_ino).second) {
+    if (struct stat status{};
+        is_directory(path) && ::stat(path.c_str(), &status) == 0 &&
+        (visited_ids.emplace(status.st_dev, status.st_ino).second || should_list_aliases)) {
       std::vector<fs::path> entries(fs::directory_iterator(path), fs::directory_iterator{});
       std::erase(entries, path / "lost+found");
       std::erase(entries, path / kMarkerName);
       directories.push_back({path, path == root ? fs::path() : path.lexically_relative(root),
-                             is_symlink(path) ? path : parent_link, std::move(entries)});
+                             is_symlink(path) ? path : parent_link, std::move(entries),
+                             FileId(status.st_dev, status.st_ino)});
     }
   };
   add_directory(root, {});
@@ -90,9 +97,6 @@ Status check_ownership(const Directory& directory) {
     if (!directory.link.empty() && !is_marked(entry)) {
       return make_conflict(directory.link);
     }
-    if (!directory.owns_entry(entry)) {
-      return make_foreign_entry_error(entry);
-    }
   }
   return {};
 }
@@ -122,6 +126,33 @@ Status check_no_live_entry(const std::vector<fs::path>& entries, const FileIds& 
     }
   }
   return {};
+}
+
+// Returns entry, and its own entries if it is a directory. Snapshots of a file system are deeper than that.
+std::vector<fs::path> list_entry_with_children(const fs::path& entry) {
+  std::vector<fs::path> paths{entry};
+  if (is_directory(symlink_status(entry))) {
+    paths.insert(paths.end(), fs::directory_iterator(entry, fs::directory_options::skip_permission_denied),
+                 {});
+  }
+  return paths;
+}
+
+// Keeps the directories outside links, and all foreign entries. Fails at the end if there is a foreign one.
+Status remove_owned_entries(const std::deque<Directory>& directories) {
+  Status status;
+  for (const Directory& directory : directories) {
+    for (const fs::path& entry : directory.entries) {
+      if (!directory.owns_entry(entry)) {
+        status = make_foreign_entry_error(entry);
+      } else if (!directory.link.empty() || !is_directory(symlink_status(entry))) {
+        remove(entry);
+      }
+    }
+    DRIFTLESS_RETURN_IF_ERROR(sync_directory(directory.path));
+    remove(directory.path / kMarkerName);
+  }
+  return status;
 }
 
 Status catch_file_errors(const fs::path& root, const auto& operation) {
@@ -161,14 +192,43 @@ Status remove_link_target_markers(const fs::path& database_directory) {
   });
 }
 
+Status check_no_linked_directory(const fs::path& database_directory) {
+  return catch_file_errors(database_directory, [&]() -> Status {
+    for (FileIds ids; const Directory& directory : list_directories(database_directory, ids)) {
+      if (!directory.link.empty()) {
+        return make_error(ErrorCode::kConflict, "{} is a symbolic link", directory.link.string());
+      }
+    }
+    return {};
+  });
+}
+
 Status check_no_foreign_copy(const fs::path& database_directory) {
   static const std::regex pattern(R"(^(texts|vectors)|\d\.(sst|log)|MANIFEST-\d)");
   return catch_file_errors(database_directory, [&]() -> Status {
-    for (FileIds ids; const Directory& directory : list_directories(database_directory, ids)) {
+    FileIds live_ids;
+    const std::deque<Directory> directories = list_directories(database_directory, live_ids, true);
+    std::set<std::pair<FileId, fs::path>> owned_entries;
+    for (const Directory& directory : directories) {
+      if (directory.link == directory.path) {
+        add_link_target_ids({.path = directory.path}, live_ids);
+      }
       for (const fs::path& entry : directory.entries) {
-        if (!directory.owns_entry(entry) &&
-            std::regex_search((directory.relative_path / entry.filename()).string(), pattern)) {
-          return make_foreign_entry_error(entry);
+        if (directory.owns_entry(entry)) {
+          owned_entries.emplace(directory.id, entry.filename());
+        }
+      }
+    }
+    for (const Directory& directory : directories) {
+      for (const fs::path& entry : directory.entries) {
+        if (owned_entries.contains({directory.id, entry.filename()}) ||
+            !check_no_live_entry({entry}, live_ids)) {
+          continue;
+        }
+        for (const fs::path& path : list_entry_with_children(entry)) {
+          if (std::regex_search(path.lexically_relative(database_directory).string(), pattern)) {
+            return make_foreign_entry_error(path);
+          }
         }
       }
     }
@@ -176,7 +236,7 @@ Status check_no_foreign_copy(const fs::path& database_directory) {
   });
 }
 
-Status empty_link_targets(const fs::path& quarantine_directory, const fs::path& database_directory) {
+Status remove_quarantined_files(const fs::path& quarantine_directory, const fs::path& database_directory) {
   return catch_file_errors(quarantine_directory, [&]() -> Status {
     if (!exists(quarantine_directory)) {
       return {};
@@ -192,16 +252,12 @@ Status empty_link_targets(const fs::path& quarantine_directory, const fs::path& 
       DRIFTLESS_RETURN_IF_ERROR(check_no_live_entry(directory.entries, live_ids));
       DRIFTLESS_RETURN_IF_ERROR(check_ownership(directory));
     }
-    for (const Directory& directory : directories) {
-      if (!directory.link.empty()) {
-        for (const fs::path& entry : directory.entries) {
-          remove(entry);
-        }
-        DRIFTLESS_RETURN_IF_ERROR(sync_directory(directory.path));
-        remove(directory.path / kMarkerName);
-      }
+    // First, so that needs_fork_check is false for what a crash leaves. The list is empty for a link to the
+    // running database.
+    if (!directories.empty() && remove(quarantine_directory / kPublishedFileName)) {
+      DRIFTLESS_RETURN_IF_ERROR(sync_directory(quarantine_directory));
     }
-    return {};
+    return remove_owned_entries(directories);
   });
 }
 

@@ -63,12 +63,7 @@ Status remove_corrupt_database(const std::filesystem::path& directory) {
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot read {}: {}", directory.string(), error.message());
   }
-  DRIFTLESS_RETURN_IF_ERROR(empty_link_targets(directory, get_database_path(directory.parent_path())));
-  // First, so that needs_fork_check is false for what a crash leaves. A link may lead to the running
-  // database.
-  if (!is_symlink(directory, error) && !error) {
-    remove(directory / kPublishedFileName, error);
-  }
+  DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_files(directory, get_database_path(directory.parent_path())));
   return remove_directory(directory);
 }
 
@@ -129,7 +124,7 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
     DRIFTLESS_RETURN_IF_ERROR(remove_directory(directory / kHandoverMarker));
   }
   if (is_file_missing(directory / kPublishedFileName)) {  // See needs_fork_check.
-    update_marker(directory / kPublishedFileName, true);
+    DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(directory / kPublishedFileName, ""));
   }
   std::error_code error;
   if (is_symlink(directory, error)) {
@@ -195,12 +190,30 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
   return logs;
 }
 
-void salvage_published_points(const ReplicaHostOptions& options, const std::string& cluster_id,
+void salvage_published_points(const std::filesystem::path& database_directory,
+                              const ReplicaHostOptions& options, const std::string& cluster_id,
                               uint32_t shard_count) {
-  const auto database =
-      Database::open(get_database_path(options.data_directory), {.may_skip_damaged_tables = true});
+  const auto database = Database::open(database_directory, {.may_skip_damaged_tables = true});
   if (database && (*database)->claim_identity(cluster_id, options.name)) {
     std::ignore = (*database)->complete_published_points(shard_count);
+  }
+}
+
+void salvage_quarantined_points(const ReplicaHostOptions& options, const std::string& cluster_id,
+                                uint32_t shard_count) {
+  const std::filesystem::path directory = get_quarantine_path(options.data_directory);
+  // Opening deletes unused files, and the running database may have reused the target of a link.
+  if (!is_file_missing(directory / "CURRENT") && is_file_missing(directory / kHandoverMarker) &&
+      is_file_missing(directory / kForkMarker) && read_published_points(directory).size() < shard_count &&
+      check_no_linked_directory(directory)) {
+    const bool was_check_needed = needs_fork_check(directory);
+    salvage_published_points(directory, options, cluster_id, shard_count);
+    // Opening has created the file. Without a readable log, it would make later recoveries count as forks.
+    if (!was_check_needed && std::ranges::all_of(read_published_points(directory), [](const auto& record) {
+          return record.second == LogPoint{};
+        })) {
+      update_marker(directory / kPublishedFileName, false);
+    }
   }
 }
 
@@ -356,7 +369,9 @@ void quarantine_shard(const std::filesystem::path& data_directory, const ShardSt
 
 Status remove_quarantined_database(const std::filesystem::path& data_directory) {
   static const std::regex pattern(R"(database\.corrupt-[0-9a-f]{16})");
+  const Status differing_removal = remove_directory(get_differing_root(data_directory));
   DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(get_quarantine_path(data_directory)));
+  DRIFTLESS_RETURN_IF_ERROR(differing_removal);
   std::error_code error;
   for (std::filesystem::directory_iterator entry(data_directory, error); entry != end(entry);
        entry.increment(error)) {
@@ -367,7 +382,7 @@ Status remove_quarantined_database(const std::filesystem::path& data_directory) 
   if (error) {
     return make_error(ErrorCode::kIoError, "cannot list {}: {}", data_directory.string(), error.message());
   }
-  return remove_directory(get_differing_root(data_directory));
+  return {};
 }
 
 }  // namespace driftless

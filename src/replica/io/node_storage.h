@@ -29,13 +29,19 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
                                               const Database& database, const std::set<ShardId>& shards);
 
-// Runs Database::complete_published_points on the damaged <data directory>/database, which must be closed. A
+// Runs Database::complete_published_points on the damaged database_directory, which must be closed. A
 // failure only leaves records missing.
-void salvage_published_points(const ReplicaHostOptions& options, const std::string& cluster_id,
+void salvage_published_points(const std::filesystem::path& database_directory,
+                              const ReplicaHostOptions& options, const std::string& cluster_id,
                               uint32_t shard_count);
+// The same for a database.corrupt that awaits its comparison without all records, as earlier releases left
+// it.
+void salvage_quarantined_points(const ReplicaHostOptions& options, const std::string& cluster_id,
+                                uint32_t shard_count);
 
 // False if the operator has deleted database_directory. Every quarantine leaves the file `published`, so also
-// false for a database.corrupt without it: an earlier release has given that up, or its deletion has started.
+// false for a database.corrupt without it: it is unreadable and from an earlier release, or its deletion has
+// started.
 bool needs_fork_check(const std::filesystem::path& database_directory);
 
 // Marks a damaged database that may hold writes which a recovery dropped. Only the operator deletes it.

@@ -54,8 +54,19 @@ TEST(NodeStorageTest, salvage_takes_the_later_of_the_published_record_and_the_lo
     ASSERT_TRUE(database->sync());
   }
   rename(outdated_path, path);
-  salvage_published_points(options, "cluster", 1);
+  salvage_published_points(path.parent_path(), options, "cluster", 1);
   EXPECT_EQ(read_published_points(path.parent_path()).at(kShard), kLastPoint);
+}
+
+TEST(NodeStorageTest, quarantine_of_a_release_without_a_log_needs_no_fork_check) {
+  const TemporaryDirectory directory;
+  const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
+  ASSERT_TRUE(open_node_database(options, "cluster", false, {}));
+  ASSERT_TRUE(open_node_database(options, "cluster", true, {}));
+  const std::filesystem::path quarantine_path = get_quarantine_path(options.data_directory);
+  ASSERT_TRUE(remove(quarantine_path / "published"));
+  salvage_quarantined_points(options, "cluster", 1);
+  EXPECT_FALSE(needs_fork_check(quarantine_path));
 }
 
 }  // namespace
