@@ -8,7 +8,9 @@
 
 namespace driftless {
 
-// Used on one loop. Freed memory goes to the oldest requests that fit.
+// Used on one loop. Freed memory goes to the oldest requests that fit. A request is large if it needs over a
+// quarter of the capacity. So that no waiter starves, a request overtakes one only while it and the running
+// small requests fit into that quarter, or if it needs at most 1/256 of the capacity.
 class AdmissionQueue {
  public:
   AdmissionQueue(size_t capacity_bytes, Duration timeout)
@@ -28,12 +30,15 @@ class AdmissionQueue {
   };
 
   size_t compute_charge(size_t byte_count) const { return std::min(byte_count, capacity_bytes_ / 4 * 3); }
-  bool try_admit(size_t byte_count);
+  bool is_large(size_t byte_count) const { return byte_count > capacity_bytes_ / 4; }
+  bool try_admit(size_t byte_count, bool overtakes_waiter);
+  void admit_waiters();
 
   const size_t capacity_bytes_;
   const Duration timeout_;
   size_t used_bytes_ = 0;
-  std::list<Waiter*> waiters_;  // Each is in the frame of a call of acquire_memory.
+  size_t small_request_bytes_ = 0;  // Part of used_bytes_.
+  std::list<Waiter*> waiters_;      // Each is in the frame of a call of acquire_memory.
 };
 
 }  // namespace driftless

@@ -46,6 +46,48 @@ TEST_F(RequestLimitsTest, admits_small_requests_beside_one_oversized_and_waiting
   EXPECT_TRUE(third.get());
 }
 
+TEST_F(RequestLimitsTest, small_requests_leave_room_for_an_older_large_request) {
+  AdmissionQueue queue(100, 1h);
+  ASSERT_TRUE(start_request(queue.acquire_memory(20)).get());
+  ASSERT_TRUE(start_request(queue.acquire_memory(20)).get());
+  std::future<Status> large = start_request(queue.acquire_memory(75));
+  std::future<Status> small = start_request(queue.acquire_memory(20));
+  ASSERT_EQ(small.wait_for(200ms), std::future_status::timeout);
+
+  loop_.post([&] { queue.release_memory(20); });
+  EXPECT_TRUE(large.get());
+  loop_.post([&] { queue.release_memory(20); });
+  EXPECT_TRUE(small.get());
+}
+
+TEST_F(RequestLimitsTest, admits_the_requests_behind_a_large_request_whose_client_disconnects) {
+  AdmissionQueue queue(100, 1h);
+  ASSERT_TRUE(start_request(queue.acquire_memory(40)).get());
+  const std::stop_source disconnect;
+  std::future<Status> first = start_request(queue.acquire_memory(75), disconnect.get_token());
+  std::future<Status> second = start_request(queue.acquire_memory(40));
+  ASSERT_EQ(second.wait_for(200ms), std::future_status::timeout);
+
+  disconnect.request_stop();
+  EXPECT_FALSE(first.get());
+  EXPECT_TRUE(second.get());
+}
+
+TEST_F(RequestLimitsTest, only_negligible_requests_overtake_a_waiter_in_a_full_queue) {
+  AdmissionQueue queue(1000, 1h);
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_TRUE(start_request(queue.acquire_memory(220)).get());
+  }
+  std::future<Status> older = start_request(queue.acquire_memory(200));
+  std::future<Status> newer = start_request(queue.acquire_memory(100));
+  EXPECT_TRUE(start_request(queue.acquire_memory(3)).get());
+  EXPECT_EQ(newer.wait_for(0s), std::future_status::timeout);
+
+  loop_.post([&] { queue.release_memory(220); });
+  EXPECT_TRUE(older.get());
+  EXPECT_TRUE(newer.get());
+}
+
 TEST_F(RequestLimitsTest, refuses_a_request_that_waits_until_the_timeout) {
   AdmissionQueue queue(100, 1ms);
   ASSERT_TRUE(start_request(queue.acquire_memory(70)).get());
