@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/text.h"
+#include "gateway/documents/splitting/running_margins.h"
 
 namespace driftless {
 namespace {
@@ -160,6 +161,17 @@ TEST(DocumentSplitterTest, keeps_all_text_within_the_size_limit) {
       ASSERT_LE(passage.size(), kMaxSplitPassageBytes);
     }
     ASSERT_EQ(remove_white_space(absl::StrJoin(passages, "")), remove_white_space(document));
+  }
+}
+
+TEST(RunningMarginsTest, last_line_of_a_short_page_does_not_repeat_a_rule_below_the_header) {
+  const std::string pages =
+      "Acme Lease\n-----\n\nThe rent is due.\n\fAcme Lease\n-----\n\nThe term is one year.\n"
+      "\fAcme Lease\nSigned by both parties.\n";
+  for (const std::string& document : {pages + "\fThe rooms are listed here.\n", pages}) {
+    for (const auto& [begin, end] : find_page_margins(document)) {
+      EXPECT_THAT(document.substr(begin, end - begin), testing::Not(testing::HasSubstr("Signed")));
+    }
   }
 }
 

@@ -138,8 +138,8 @@ class MarginFinder {
           return false;
         }
         const std::string_view text = get_candidate_text(earlier_page, edge, depth);
-        return !text.empty() &&
-               is_line_repeated(text, get_candidate_text(earlier_page + step, edge, depth), step);
+        const std::string_view later_text = get_candidate_text(earlier_page + step, edge, depth);
+        return !text.empty() && !later_text.empty() && is_line_repeated(text, later_text, step);
       };
       int page_count = 1;
       for (int other = page; page_count < min_page_count && is_repeated(other); other += step) {
