@@ -5,11 +5,11 @@
 **How it showed.** `count_margin_lines` read an element after the last line. Without a sanitizer, the only body line of a short page counted as a margin, which a
 phrase may skip.
 
-**Cause.** A page has an empty candidate where only its body remains. A line without words, such as a rule below a header, is empty after normalization, so the two
+**Cause.** A page has an empty candidate where only its body remains. A line with only a combining mark is empty after normalization, so the two
 counted as a repetition.
 
 **Fix.** Both pages must have a candidate.
 
 **Cost.** None.
 
-**Test.** `RunningMarginsTest.last_line_of_a_short_page_does_not_repeat_a_rule_below_the_header`.
+**Test.** `RunningMarginsTest.last_line_of_a_short_page_does_not_repeat_a_lone_combining_mark`.

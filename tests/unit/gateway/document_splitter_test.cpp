@@ -164,9 +164,9 @@ TEST(DocumentSplitterTest, keeps_all_text_within_the_size_limit) {
   }
 }
 
-TEST(RunningMarginsTest, last_line_of_a_short_page_does_not_repeat_a_rule_below_the_header) {
+TEST(RunningMarginsTest, last_line_of_a_short_page_does_not_repeat_a_lone_combining_mark) {
   const std::string pages =
-      "Acme Lease\n-----\n\nThe rent is due.\n\fAcme Lease\n-----\n\nThe term is one year.\n"
+      "Acme Lease\n\u064D\n\nThe rent is due.\n\fAcme Lease\n\u064D\n\nThe term is one year.\n"
       "\fAcme Lease\nSigned by both parties.\n";
   for (const std::string& document : {pages + "\fThe rooms are listed here.\n", pages}) {
     for (const auto& [begin, end] : find_page_margins(document)) {
