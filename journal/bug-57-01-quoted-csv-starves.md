@@ -18,3 +18,6 @@ It now takes 7.9 s. Protecting only waiters that need over a quarter of the budg
 
 **Test.** `counts_strings_and_not_the_escaped_quotes_in_them` and `small_requests_leave_room_for_an_older_large_request`
 in `tests/unit/gateway/request_limits_test.cpp`, which failed before.
+
+**Measured cost.** An independent tester (a model) sent documents of 300 KB beside 48 to 64 clients with documents of 5 MB. In four pairs of runs, their median rose from
+between 0.7 and 1.1 s to between 5.1 and 6.1 s. None was refused, and documents of 100 KB were not delayed.

@@ -188,17 +188,32 @@ def test_database_is_not_quarantined_without_published(start_cluster):
         assert (quarantine / "published").exists()
 
 
-def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_cluster):
+def start_last_node_with_quarantine(start_cluster, *empty_file_names):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     cluster.kill_processes(*NODES)
-    # Both leave a directory with neither `published` nor `handed-over`.
     quarantine = get_database(cluster, "node-2").with_suffix(".corrupt")
     quarantine.mkdir()
     (quarantine / "CURRENT").write_text("MANIFEST-000005\n")
+    for name in empty_file_names:
+        (quarantine / name).touch()
     cluster.start_processes(*NODES[:2])
     cluster.wait_for_full_answers()
     cluster.start_processes("node-2")
-    assert_database_is_erased(cluster, "node-2")
+    return cluster
+
+
+def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_cluster):
+    # Both leave a directory with neither `published` nor `handed-over`.
+    assert_database_is_erased(start_last_node_with_quarantine(start_cluster), "node-2")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="An empty `published` also marks an unreadable log"
+)
+def test_quarantine_of_a_release_is_erased_after_a_crash_while_it_is_opened(start_cluster):
+    cluster = start_last_node_with_quarantine(start_cluster, "published")
+    cluster.wait_until_verified()
+    assert not is_erasure_blocked(cluster, "may hold acknowledged writes")
 
 
 def test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node(start_cluster):
