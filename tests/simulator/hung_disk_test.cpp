@@ -1,6 +1,7 @@
 // The disks of some nodes hang, or are slow, while the nodes store the model of an upgrade.
 #include <random>
 
+#include "controller/planning/cluster_model.h"
 #include "simulator/scenario.h"
 
 namespace driftless::simulator {
@@ -37,6 +38,17 @@ class HungDisk : public Scenario, public testing::WithParamInterface<uint64_t> {
   }
 
   void start_upgrade() { cluster->get_control_plane().start_upgrade(kTargetSpace); }
+
+  std::set<std::string> list_searchable_nodes() const {
+    std::set<std::string> nodes;
+    const ClusterModel* model = cluster->get_control_plane().find_active_model();
+    for (const proto::ReplicaRoute& replica : model->shards.at(0).route.replicas()) {
+      if (is_searchable(replica)) {
+        nodes.insert(replica.node());
+      }
+    }
+    return nodes;
+  }
 
   std::mt19937_64 generator{GetParam()};
   std::set<std::string> hung_nodes;
@@ -76,6 +88,31 @@ TEST_P(HungDisk, of_a_majority_prevents_the_switch) {
   ASSERT_FALSE(has_switched);
   hung_nodes.erase(hung_nodes.begin());
   wait_until([&] { return has_switched; });
+}
+
+TEST_P(HungDisk, stops_serving_searches_before_the_switch) {
+  hung_nodes = {"a"};
+  slow_nodes = {"b"};
+  start_upgrade();
+  cluster->run_for(seconds(15));
+  ASSERT_FALSE(has_switched);
+  ASSERT_EQ(list_searchable_nodes(), (std::set<std::string>{"b", "c"}));
+  slow_nodes.clear();
+  wait_until([&] { return has_switched; });
+  hung_nodes.clear();
+  cluster->run_for(seconds(15));
+  ASSERT_EQ(list_searchable_nodes(), (std::set<std::string>{"a", "b", "c"}));
+}
+
+TEST_P(HungDisk, serves_searches_again_if_the_others_are_no_majority) {
+  hung_nodes = {"a"};
+  slow_nodes = {"b"};
+  start_upgrade();
+  cluster->run_for(seconds(15));
+  get_node("c").cut_power();
+  cluster->run_for(seconds(10));
+  ASSERT_FALSE(has_switched);
+  ASSERT_EQ(list_searchable_nodes(), (std::set<std::string>{"a", "b"}));
 }
 
 TEST_P(HungDisk, is_not_inferred_from_a_slow_build) {

@@ -103,6 +103,18 @@ TEST_F(ScanFence, sees_an_unacknowledged_write_that_an_earlier_read_returned) {
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 2);
 }
 
+TEST_F(ScanFence, visibility_timeout_acknowledges_no_write_that_an_in_sync_member_has_not_indexed) {
+  start_cluster({.replica = {.visibility_timeout_intervals = 1}, .fence_broadcast_delay = milliseconds(10)});
+  get_node("c").set_max_disk_delay(milliseconds(800));
+  const LogPosition position = get_image("a").get_last_position() + 1;
+  const auto get_status = [&](const std::string& node) { return get_node(node).get_replica()->get_status(); };
+  get_node("a").submit_write("x", [](bool) {});
+  wait_until([&] { return get_status("a").visible_position == position; });
+  ASSERT_LT(get_status("c").indexed_position, position);
+  wait_until([&] { return cluster->get_checker().get_acknowledged_position() == position; });
+  EXPECT_EQ(get_status("c").visible_position, position);
+}
+
 TEST_F(ScanFence, write_stays_invisible_until_every_member_has_indexed_it) {
   cluster->run_for(milliseconds(10));
   const LogPosition position = get_image("a").get_last_position() + 1;

@@ -20,6 +20,21 @@ proto::ReplicaState compare_with_reference(const proto::SpaceReport* report) {
   return report->measured_space() == 0 ? proto::REPLICA_UNVERIFIED : proto::REPLICA_DRIFTED;
 }
 
+// A replica whose disk hangs stops serving searches while a searchable majority remains without it.
+void withdraw_hung_replicas(const ClusterModel& model, proto::ShardRoute& route) {
+  const auto is_healthy = [&](const proto::ReplicaRoute& replica) {
+    return is_searchable(replica) && !model.members.at(replica.node()).has_hung_disk;
+  };
+  if (std::ranges::count_if(route.replicas(), is_healthy) < int64_t{route.majority()}) {
+    return;
+  }
+  for (proto::ReplicaRoute& replica : *route.mutable_replicas()) {
+    if (is_searchable(replica) && !is_healthy(replica)) {
+      replica.set_state(proto::REPLICA_UNVERIFIED);
+    }
+  }
+}
+
 }  // namespace
 
 const proto::SpaceReport* find_space_report(
@@ -147,6 +162,7 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     replica.set_is_serving(is_serving_member(configuration, node, status->log().incarnation()));
     replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
   }
+  withdraw_hung_replicas(*this, route);
   return route;
 }
 

@@ -115,15 +115,14 @@ std::string find_unretired_shard(const ClusterModel& model, uint64_t space) {
   return find_replica_with_space(model, space);
 }
 
-// A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity. One
-// whose disk hangs adds none, because the next write would evict it.
+// A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity.
 std::string find_unready_shard(const ClusterModel& model, uint64_t space) {
   for (const ShardState& shard : model.shards) {
     size_t ready_count = 0;
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       if (is_verified(find_serving_report(model, shard, replica, space))) {
         ++ready_count;
-      } else if (is_searchable(replica) && !model.members.at(replica.node()).has_hung_disk) {
+      } else if (is_searchable(replica)) {
         return fmt::format("shard {} on {} is not ready", shard.route.shard(), replica.node());
       }
     }
