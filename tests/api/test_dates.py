@@ -1,6 +1,7 @@
 """Dates in metadata: a range matches them or fails, and never skips one."""
 
 import json
+import uuid
 
 import pytest
 from support.client import Client, encode_json_lines
@@ -357,6 +358,12 @@ BOUNDS_ABOVE_LATER_DATES = [
         ({"lt": 2000, "skip_unreadable": True}, "03.24"),
         ({"lte": 200006}, 2024),
         ({"gte": 2020}, 991231),
+        ({"gte": 2000}, 991231),
+        ({"gte": 2000}, 311299),
+        ({"gte": 2000}, 123199),
+        ({"lt": 10.24}, "03.25"),
+        ({"lt": 10.20}, "03.25"),
+        ({"lt": "06.24"}, 3.25),
     ],
 )
 def test_a_change_by_a_bound_like_an_amount_needs_confirmation(cluster, bounds, value):
@@ -381,6 +388,25 @@ def test_a_delete_by_an_ordinary_range_needs_no_confirmation(cluster, bound, val
     cluster.client.put_passage("ordinary", "Payment terms.", {"ordinary": value})
     body = {"filter": {"ordinary": {"lt": bound}}}
     assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["deleted_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("bound", "values", "needs_confirmation"),
+    [
+        (2000, [2500, 100000, 125000, 250000, 991300, 1500000], False),
+        (10.24, ["11.23", "3.25", 3.25, 450], False),
+        (10.24, ["11.23", "03.25"], True),
+        (13.24, ["14.23", "03.25"], False),
+        (10.24, ["03.25"], False),
+    ],
+)
+def test_the_stored_numbers_decide_whether_a_lower_bound_needs_confirmation(
+    cluster, bound, values, needs_confirmation
+):
+    field = uuid.uuid4().hex
+    cluster.client.load_passages(make_passages(field, values))
+    response = cluster.client.send_request("POST", "/v1/delete", {"filter": {field: {"gte": bound}}})
+    assert response.status == (400 if needs_confirmation else 200)
 
 
 def test_a_refusal_names_every_mistake_that_a_confirmation_would_accept(cluster):

@@ -137,9 +137,7 @@ class FilterBuilder {
       } else if (name == "exists") {
         DRIFTLESS_RETURN_IF_ERROR(add_existence(field, value, rules));
       } else if (name == kWeakDateOperator && !is_from_client_) {
-        const auto [begin, end] = find_all_attributes(AttributeType::kNumber);
-        add_requirement(field, {{make_number_like_date_attribute(DateResemblance::kWeak, begin),
-                                 make_number_like_date_attribute(DateResemblance::kWeak, end)}});
+        add_requirement(field, list_weak_date_attributes());
       } else if (is_bound_operator(name)) {
         DRIFTLESS_RETURN_IF_ERROR((range ? *range : range.emplace(rules)).apply_bound(field, name, value));
       } else if (name == kSkipOperator && value.is_bool() && operand.get_object().size() > 1) {

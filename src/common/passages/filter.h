@@ -23,7 +23,7 @@ inline constexpr std::string_view kAnySpellingOperator = "any_of_folded";
 // Like kAnySpellingOperator, but with find_possibly_equal_attributes(). Only parse_filter_text accepts it.
 inline constexpr std::string_view kPossibleMatchOperator = "any_of_possible_folded";
 
-// Requires a number with DateResemblance::kWeak, whatever its operand. Only parse_filter_text accepts it.
+// Requires one of list_weak_date_attributes(), whatever its operand. Only parse_filter_text accepts it.
 inline constexpr std::string_view kWeakDateOperator = "has_weak_date_resemblance";
 
 // If true beside a range, the range has no undecided values: they do not match.

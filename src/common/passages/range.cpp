@@ -286,6 +286,19 @@ std::vector<AttributeInterval> Range::list_undecided_matches() const {
   return undecided;
 }
 
+std::vector<AttributeInterval> list_weak_date_attributes() {
+  const auto [begin, end] = find_all_attributes(AttributeType::kNumber);
+  std::vector<AttributeInterval> attributes{{make_number_like_date_attribute(DateResemblance::kWeak, begin),
+                                             make_number_like_date_attribute(DateResemblance::kWeak, end)}};
+  for (int64_t first_pair = 10; first_pair <= 99; ++first_pair) {
+    // The middle pair of digits is a month, or a day if the first pair is a month.
+    const int64_t max_middle_pair = first_pair <= 12 ? 31 : 12;
+    attributes.push_back({make_number_attribute((first_pair * 100 + 1) * 100),
+                          make_number_attribute((first_pair * 100 + max_middle_pair + 1) * 100)});
+  }
+  return attributes;
+}
+
 std::string explain_undecided_attribute(std::string_view attribute) {
   switch (static_cast<AttributeType>(attribute.front())) {
     case AttributeType::kAmbiguousTime:

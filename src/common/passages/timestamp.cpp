@@ -485,4 +485,9 @@ bool can_spell_date(std::string_view text) {
   return starts_with_year_and_month(integer) || spells_day(0, 2) || spells_day(2, 0) || spells_day(2, 4);
 }
 
+bool can_spell_short_month(std::string_view text) {
+  const std::string month = fmt::format("{:0>2}", consume_digits(text));
+  return is_month(month) && consume_any_of(text, ".") && text.size() <= 2;
+}
+
 }  // namespace driftless

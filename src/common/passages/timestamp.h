@@ -63,4 +63,8 @@ std::optional<int64_t> find_year_factor(std::string_view text);
 // 200006, 2024.6, 150624, or 10.202, as which JSON writes 10.2020.
 bool can_spell_date(std::string_view text);
 
+// True if the decimal number text may be a month without its century: 06.24, 10.24, or 10.2, as which JSON
+// writes 10.20.
+bool can_spell_short_month(std::string_view text);
+
 }  // namespace driftless

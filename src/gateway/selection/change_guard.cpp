@@ -38,6 +38,7 @@ struct FieldOperands {
   json::array excluded;
   // Bounds that may be dates or amounts, by the filter of the values for which that matters.
   std::map<std::string, json::value> ambiguous_bounds;
+  std::optional<json::value> short_month_bound;  // See can_spell_short_month().
 };
 
 struct FilterOutline {
@@ -67,7 +68,8 @@ json::array add_date_rewritings(const json::value& operands) {
 // may be dates in another order.
 std::optional<json::object> find_ambiguous_values(std::string_view field, const json::value& operand) {
   const Scalar bound(operand);
-  if (bound.number && !bound.time && can_spell_date(bound.folded)) {
+  const bool is_padded_month = bound.folded.starts_with('0') && can_spell_short_month(bound.folded);
+  if (bound.number && !bound.time && (can_spell_date(bound.folded) || is_padded_month)) {
     return make_condition(field, "exists", true);
   }
   const int year = bound.read_year().value_or(0);
@@ -90,9 +92,13 @@ FilterOutline outline_filter(const std::string& text) {
   const auto add_conditions = [&](const std::string& field, json::object operators) {
     FieldOperands& operands = outline.fields[field];
     for (const auto& [name, operand] : operators) {
-      if (const auto values =
-              is_bound_operator(name) ? find_ambiguous_values(field, operand) : std::nullopt) {
+      if (!is_bound_operator(name)) {
+        continue;
+      }
+      if (const std::optional<json::object> values = find_ambiguous_values(field, operand)) {
         operands.ambiguous_bounds.emplace(format_json(*values), operand);
+      } else if (can_spell_short_month(Scalar(operand).folded)) {
+        operands.short_month_bound = operand;
       }
     }
     // A document's ID is no name: two spellings are two documents.
@@ -194,6 +200,21 @@ Task<Result<Mistake>> find_ambiguous_bound(const GatewayContext& context, std::s
   });
 }
 
+// Every price below 13 can spell a short month, so bound is ambiguous only if field holds a month with a
+// leading zero, such as "03.25". That value need not match, as under a lower bound of 10.24.
+Task<Result<Mistake>> find_short_month_bound(const GatewayContext& context, const std::string& filter,
+                                             const std::string& mandatory_filter, const std::string& field,
+                                             const json::value& bound) {
+  const json::object operators{{kWeakDateOperator, true}, {"gte", 1}, {"lt", 10}, {kSkipOperator, true}};
+  const std::string month_filter =
+      combine_filters(mandatory_filter, format_json(json::object{{field, operators}}));
+  const Result<bool> has_month = co_await has_matching_passage(context, month_filter);
+  if (!has_month || !*has_month) {
+    co_return has_month.map([](bool) { return Mistake(); });
+  }
+  co_return co_await find_ambiguous_bound(context, filter, field, bound);
+}
+
 Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const std::string& mandatory_filter,
                                          const std::string& field) {
   const std::string filter =
@@ -223,6 +244,9 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
         find_other_spellings(context, filter, field, operands.excluded, "none_of", /*is_exclusion=*/true));
     for (const auto& [value_filter, bound] : operands.ambiguous_bounds) {
       checks.push_back(find_ambiguous_bound(context, combine_filters(filter, value_filter), field, bound));
+    }
+    if (const std::optional<json::value>& bound = operands.short_month_bound) {
+      checks.push_back(find_short_month_bound(context, filter, mandatory_filter, field, *bound));
     }
   }
   std::vector<std::string> mistakes;
