@@ -187,15 +187,22 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
     assert not any("Clause" in text for text in read_texts(page, ".hit-text"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the decimal is text that follows the exclusion"
-)
 def test_typographic_dash_excludes_a_word_before_a_negative_decimal(page):
+    expected = {
+        "rent -lease -10.2": ["lease"],
+        "rent -lease -v2.0": ["lease"],
+        "rent -2019 -lease,-10.2 -1/2 -license": ["2019", "lease", "license"],
+        "rent -“for cause” -10.2.1": ["for cause"],
+        "margins of -1, -0.5": [],
+        "losses of -1m, -0.5": [],
+        "the rate -LIBOR -0.25 applies": [],
+    }
     excludes = page.execute_script(
-        'return import("./query_syntax.js").then(({ parseQuery }) => parseQuery(arguments[0]).excludes)',
-        "rent \u2013lease \u201310.2",
+        """return import("./query_syntax.js").then(({ parseQuery }) =>
+          arguments[0].map((query) => parseQuery(query).excludes))""",
+        [query.replace("-", "\u2013") for query in expected],
     )
-    assert "lease" in excludes
+    assert dict(zip(expected, excludes, strict=True)) == expected
 
 
 def test_revocation_discards_the_queries(browser, secured):
