@@ -21,6 +21,15 @@ postings lack the word's first part, and a change of the matcher alone would not
 matcher then read an ordinary hyphenated word. `test_count_finds_a_word_that_a_soft_hyphen_divides_at_a_footer` failed before. The stored text has
 that one more character, and a stored document needs another load.
 
-**Still open.** A put has to store its text exactly, and a model's terms for that text must not change. Requiring no term for a word's first part
-was rejected without a trial: it leaves no term for a word that ends like a common one, such as `termination`, so large counts would be refused.
+The splitter still drops nothing but white space, and adds the `-` before it cuts, so the limit of 2,000 bytes holds. `document_fuzzer` checks both.
+As after any hyphen at the end of a line, each part of the word also matches alone.
+
+**Still open.** A put has to store its text exactly, and a model's terms for that text must not change.
 `test_count_finds_a_word_that_a_soft_hyphen_divides_in_a_put_passage` is expected to fail.
+
+**Failed attempts.** The matcher got a second reading, with `-` for each soft hyphen at the end of a line. It matched all of `con-trol`, `termi-nation`,
+`contract-or`, `good-will` and `depos-it` around `Page 3`. But under a seeded model of format 3, only `contract-or` was a candidate, because the postings have
+the first part joined to `Page`. The other four passages would satisfy neither `contains` nor `excludes`.
+
+Requiring no term for a word's first part still lost `good-will` and `depos-it`. It also raised the candidates for `sublicense` from 245 to
+3,468 of 31,800 CUAD passages.
