@@ -265,7 +265,6 @@ def test_phrase_of_one_symbol_is_refused(cluster):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last line of the cell is full")
 @pytest.mark.parametrize("row_separator", ["\n", "\n\n"])
 def test_phrase_does_not_continue_in_the_cell_below(cluster, row_separator):
     rows = [
@@ -275,6 +274,49 @@ def test_phrase_does_not_continue_in_the_cell_below(cluster, row_separator):
     write_contract(cluster.client, row_separator.join(rows))
     assert count_contracts(cluster.client, "records of all goods") == 1
     assert count_contracts(cluster.client, "received the agent") == 0
+
+
+def write_columns(client, left_lines, right_lines):
+    lines = [f"{left:40}{right}" for left, right in zip(left_lines, right_lines, strict=True)]
+    write_contract(client, "\n".join(lines))
+
+
+LABEL_LINES = ["Conditions precedent to", "the drawing of the loan"]
+CELL_LINES = [
+    "The borrower shall deliver its",
+    "accounts for the last year and",
+    "a copy of the board's decision",
+    "to the agent within sixty days",
+    "after the date on which it has",
+    "signed this agreement",
+]
+
+
+@pytest.mark.parametrize(
+    ("skipped_line_count", "right_lines"),
+    [
+        pytest.param(1, [*CELL_LINES[:2], "", *CELL_LINES[:2]], id="blank_line"),
+        pytest.param(2, CELL_LINES, id="merged_neighbor"),
+        pytest.param(
+            0,
+            CELL_LINES[:2] * 2,
+            id="adjacent_rows",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nothing in the text marks the end of the row"
+            ),
+        ),
+    ],
+)
+def test_phrase_ends_with_a_cell_without_punctuation(cluster, skipped_line_count, right_lines):
+    write_columns(cluster.client, LABEL_LINES + [""] * skipped_line_count + LABEL_LINES, right_lines)
+    assert count_contracts(cluster.client, "precedent to the drawing") == 1
+    assert count_contracts(cluster.client, "loan conditions") == 0
+
+
+def test_phrase_continues_after_a_full_stop_beside_an_unfinished_sentence(cluster):
+    left_lines = ["All fees under this agreement", "shall be paid promptly in U.S.", "Dollars by wire."]
+    write_columns(cluster.client, left_lines, CELL_LINES[:3])
+    assert count_contracts(cluster.client, "in U.S. Dollars") == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hyphen joins the word to the footer")

@@ -7,6 +7,7 @@
 #include <array>
 #include <bitset>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "common/text.h"
@@ -27,15 +28,22 @@ constexpr size_t kMinFullWidthPercent = 75;
 // The part of a line that lies in one column. Positions and widths count code points.
 struct ColumnLine {
   std::string_view text;  // Not empty, and without surrounding spaces.
+  uint32_t block_line_index = 0;
   uint16_t indentation = 0;
-  bool is_full = false;  // The first word of the column's next line would not have fitted.
+  bool is_continued = false;  // Its paragraph continues on the column's next line.
+};
+
+// A whole line of a block, which may be blank.
+struct BlockLine {
+  uint16_t column_count = 0;  // Of the columns that have text on it.
+  bool is_wrapped = false;    // It counts in the wrapped_line_count of a column.
 };
 
 struct TextColumn {
   size_t begin = 0;
   size_t width = 0;
   std::vector<ColumnLine> lines;
-  // The full lines that end without a sentence's punctuation, before a lowercase letter.
+  // The continued lines that end without a sentence's punctuation, before a lowercase letter.
   size_t wrapped_line_count = 0;
 };
 
@@ -107,16 +115,45 @@ std::vector<TextColumn> locate_columns(const Positions& used_positions) {
   return columns;
 }
 
-void mark_full_lines(TextColumn& column) {
-  for (size_t index = 0; column.width >= kMinWrapWidth && index + 1 < column.lines.size(); ++index) {
+// True if the first word of the next line would not have fitted on the line at index.
+bool is_full_line(const TextColumn& column, size_t index) {
+  const ColumnLine& line = column.lines[index];
+  const std::string_view next = column.lines[index + 1].text;
+  const size_t required_width =
+      line.indentation + count_code_points(line.text) + 1 + count_code_points(next.substr(0, next.find(' ')));
+  return column.width >= kMinWrapWidth && required_width * 100 >= column.width * kMinFullWidthPercent;
+}
+
+bool ends_sentence(std::string_view line) {
+  return std::string_view(".;:!?").find(line.back()) != std::string_view::npos;
+}
+
+// Marks the full lines that end within a sentence, unless the layout shows that another cell follows.
+void mark_unfinished_lines(TextColumn& column, size_t column_count, std::span<BlockLine> block_lines) {
+  for (size_t index = 0; index + 1 < column.lines.size(); ++index) {
     ColumnLine& line = column.lines[index];
+    const size_t next_index = column.lines[index + 1].block_line_index;
+    const bool starts_row =
+        block_lines[next_index - 1].column_count == 0 && block_lines[next_index].column_count > 1;
+    // If the baselines differ, each other column can add one line between two lines of a cell.
+    const bool is_adjacent = next_index - line.block_line_index <= column_count;
+    line.is_continued =
+        is_adjacent && !starts_row && !ends_sentence(line.text) && is_full_line(column, index);
     std::string_view next = column.lines[index + 1].text;
-    const size_t required_width = line.indentation + count_code_points(line.text) + 1 +
-                                  count_code_points(next.substr(0, next.find(' ')));
-    line.is_full = required_width * 100 >= column.width * kMinFullWidthPercent;
-    if (line.is_full && std::string_view(".;:!?").find(line.text.back()) == std::string_view::npos &&
-        utf8proc_category(consume_code_point(next)) == UTF8PROC_CATEGORY_LL) {
+    if (line.is_continued && utf8proc_category(consume_code_point(next)) == UTF8PROC_CATEGORY_LL) {
       ++column.wrapped_line_count;
+      block_lines[line.block_line_index].is_wrapped = true;
+    }
+  }
+}
+
+// Marks the full lines beside a wrapped one. Their row continues, even if they end a sentence.
+void mark_lines_within_rows(TextColumn& column, std::span<const BlockLine> block_lines) {
+  for (size_t index = 0; index + 1 < column.lines.size(); ++index) {
+    ColumnLine& line = column.lines[index];
+    if (block_lines[line.block_line_index].is_wrapped &&
+        column.lines[index + 1].block_line_index == line.block_line_index + 1) {
+      line.is_continued = is_full_line(column, index);
     }
   }
 }
@@ -165,18 +202,25 @@ void add_block(std::string_view text, const Positions& used_positions, std::vect
   if (block.size() < 2) {
     return;
   }
-  while (!text.empty()) {
-    const std::string_view line = consume_line(text);
-    visit_segments(line, [&](std::string_view segment, size_t begin, size_t) {
+  std::vector<BlockLine> block_lines;
+  for (uint32_t line_index = 0; !text.empty(); ++line_index) {
+    BlockLine& block_line = block_lines.emplace_back();
+    visit_segments(consume_line(text), [&](std::string_view segment, size_t begin, size_t) {
       TextColumn& column = *std::prev(std::ranges::upper_bound(block, begin, {}, &TextColumn::begin));
-      if (column.lines.empty() || column.lines.back().text.data() < line.data()) {
-        column.lines.push_back({segment, static_cast<uint16_t>(begin - column.begin)});
+      if (column.lines.empty() || column.lines.back().block_line_index != line_index) {
+        column.lines.push_back({segment, line_index, static_cast<uint16_t>(begin - column.begin)});
+        ++block_line.column_count;
       }
       column.lines.back().text = {column.lines.back().text.begin(), segment.end()};
     });
   }
   if (std::all_of(block.begin() + 1, block.end(), is_left_aligned)) {
-    std::ranges::for_each(block, mark_full_lines);
+    for (TextColumn& column : block) {
+      mark_unfinished_lines(column, block.size(), block_lines);
+    }
+    for (TextColumn& column : block) {
+      mark_lines_within_rows(column, block_lines);
+    }
     blocks.push_back(std::move(block));
   }
 }
@@ -216,8 +260,8 @@ std::vector<std::string> list_column_paragraphs(std::string_view text) {
   for (const ColumnBlock& block : find_column_blocks(text)) {
     for (const TextColumn& column : block) {
       for (size_t index = 0; column.wrapped_line_count != 0 && index < column.lines.size(); ++index) {
-        if (column.lines[index].is_full) {
-          if (index == 0 || !column.lines[index - 1].is_full) {
+        if (column.lines[index].is_continued) {
+          if (index == 0 || !column.lines[index - 1].is_continued) {
             paragraphs.emplace_back(column.lines[index].text);
           }
           paragraphs.back().append("\n").append(column.lines[index + 1].text);
