@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import time
 import uuid
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -206,3 +207,36 @@ def test_update_by_ids_locks_one_page_of_passages_at_a_time(start_cluster):
 
     # The documents under one lock are marked together.
     assert len(wait_until(try_interruption, "an update is interrupted")) == 1
+
+
+@pytest.mark.parametrize("values", [{"state": "draft"}, {"matter": 8}])
+def test_update_during_a_repetition_does_not_split_a_document(start_cluster, values):
+    cluster = start_cluster(shards=2)
+    address = urlsplit(cluster.urls[0]).netloc
+    body = json.dumps({"filter": {"matter": 7}, "set": {"state": "signed"}})
+
+    def count_signed():
+        return cluster.client.count_passages({"document": "z", "state": "signed"})
+
+    def try_interruption():
+        for name in "abcdefz":
+            write_documents(cluster, make_document(name, make_clauses(3000), matter=7, state="draft"))
+        request = ("POST", "/v1/update", body, {"Idempotency-Key": uuid.uuid4().hex})
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            connection.request(*request)
+            wait_until(count_signed, "the update has reached the last document", interval_s=0)
+        # A refused line waits for the group's lock.
+        assert write_documents(cluster, make_document("z", ["Text."], document="other"))["errors"]
+        return request if count_signed() < 3000 else None
+
+    request = wait_until(try_interruption, "an update is interrupted")
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request(*request)
+        time.sleep(0.03)  # The repetition reads the finished documents. The assertions hold for any delay.
+        update_document(cluster, "z", **values)
+        status = connection.getresponse().status
+    assert status in (200, 409, 503)
+    if "state" in values:
+        check_document(cluster, "z", make_clauses(3000), matter=7, state="draft")
+    elif count_signed() < 3000:
+        assert status != 200 and get_read_status(cluster, "z") == 503

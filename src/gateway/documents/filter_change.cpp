@@ -102,6 +102,17 @@ void FilterChange::register_update(DocumentLock& lock) const {
   }
 }
 
+Task<Status> FilterChange::check_no_later_change() {
+  Status status;
+  if (is_continued() && !record_.is_ambiguous()) {
+    status = co_await detect_later_changes();
+  }
+  if (record_.is_ambiguous()) {
+    status = make_error(ErrorCode::kConflict, "another update or amendment has run since the first attempt");
+  }
+  co_return status;
+}
+
 bool FilterChange::is_later_write(ShardId shard, Version version) const {
   return is_continued() && version > record_.last_versions(static_cast<int>(to_underlying(shard)));
 }
@@ -127,7 +138,10 @@ Task<Status> FilterChange::run_recorded(DocumentLock& lock, const std::function<
     if (!record_.is_ambiguous()) {
       status = co_await work();
     }
-    if (status) {
+    if (status) {  // Another change may have removed passages from the matches before they were listed.
+      status = co_await check_no_later_change();
+    }
+    if (status || record_.is_ambiguous()) {
       status = co_await finish_attempt(lock);
     } else if (is_refusal(status.error().code) && !is_continued()) {
       // The client learns that nothing has happened, so the writes before its next attempt are earlier ones.

@@ -41,6 +41,9 @@ class FilterChange {
   DocumentLock* get_lock() { return lock_ ? &*lock_ : nullptr; }
   // Whether an earlier attempt has begun, and was not refused.
   bool is_continued() const { return is_continued_; }
+  // Fails with kConflict if another update or amendment has run since then. That can happen during this
+  // attempt, so call it under the lock of each group of documents, and return its error from work.
+  Task<Status> check_no_later_change();
   // Whether a match has been written since then. Leave it, and call record_left_match if it needs the change.
   bool is_later_write(ShardId shard, Version version) const;
   void record_left_match() { has_left_match_ = true; }

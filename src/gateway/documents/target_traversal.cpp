@@ -235,7 +235,10 @@ class TargetTraversal {
   Task<Status> visit_locked_group(std::span<const std::string> document_ids, DocumentLock& lock,
                                   const GroupVisitor& visit_group) {
     UnfinishedTargets unfinished(context_, *change_, lock);
-    Status status = co_await unfinished.read_documents(document_ids);
+    Status status = co_await change_->check_no_later_change();
+    if (status) {
+      status = co_await unfinished.read_documents(document_ids);
+    }
     if (status) {
       unfinished_ = &unfinished;
       status = co_await visit_group(document_ids, &lock);
