@@ -161,13 +161,45 @@ def test_advice_of_a_refusal_completes_the_document(start_cluster):
     check_document(cluster, change.partial, make_clauses(3000), **values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An update is recorded with its lock")
 def test_refused_update_does_not_prevent_a_repetition(start_cluster):
     cluster = start_cluster(shards=2)
     change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
     body = {"filter": {"client": "acme"}, "set": {"wall": "a"}}
     cluster.client.send_request("POST", "/v1/update", body).expect_error(409)
     assert cluster.client.send_request(*change.request).status == 200
+    check_document(cluster, change.partial, make_clauses(3000), client="acme")
+
+
+@pytest.mark.parametrize("target", ["document", "absent document", "passage", "absent passage"])
+def test_update_that_writes_nothing_prevents_a_repetition(start_cluster, target):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    cluster.client.put_passage("note", "Text.", {"kind": "passage"})
+    document_id = change.unreached if target == "document" else "absent"
+    conditions = {"document": document_id} if "document" in target else {"kind": target}
+    body = {"filter": conditions, "remove": ["unused"]}
+    cluster.client.send_request("POST", "/v1/update", body).expect_json()
+    cluster.client.send_request(*change.request).expect_error(409)
+
+
+def test_update_that_fails_after_it_has_changed_a_passage_prevents_a_repetition(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    cluster.client.put_passage("0", "Text.", {"client": "acme"})
+    body = {"filter": {"client": "acme"}, "set": {"wall": "a"}}
+    cluster.client.send_request("POST", "/v1/update", body).expect_error(503)
+    cluster.client.send_request(*change.request).expect_error(409)
+
+
+def test_interrupted_update_of_other_documents_prevents_a_repetition(start_cluster):
+    cluster = start_cluster(shards=2)
+    write_documents(cluster, make_document("other", make_clauses(3000)))
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    body = json.dumps({"filter": {"document": "other"}, "set": {"run": 1}})
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+        connection.request("POST", "/v1/update", body)
+        wait_until(lambda: cluster.client.count_passages({"run": 1}), "it has begun", interval_s=0)
+    cluster.client.send_request(*change.request).expect_error(409)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dry run does not read the marks")

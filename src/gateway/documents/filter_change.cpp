@@ -61,11 +61,13 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   } else {
     DocumentLock& lock = lock_.emplace(context_, lock_ids);
     lock.set_progress_id(derive_progress_id(change_id_));
-    register_update(lock);
     const std::function<Task<Status>()> run = [&]() -> Task<Status> {
       Task<Status> task = change_id_.empty() ? work() : run_recorded(lock, work);
       const Status outcome = co_await std::move(task);
       lock.record_read();  // The last listing may have had nothing to write.
+      if (outcome) {
+        register_update(lock);
+      }
       co_return outcome;
     };
     status = co_await lock.run_locked(request_, run);
@@ -111,6 +113,15 @@ Task<Status> FilterChange::check_no_later_change() {
     status = make_error(ErrorCode::kConflict, "another update or amendment has run since the first attempt");
   }
   co_return status;
+}
+
+Task<Status> FilterChange::commit_registration() {
+  if (!replaced_fields_ || !lock_ || std::exchange(is_registered_, true)) {
+    co_return Status();
+  }
+  register_update(*lock_);
+  proto::ChangeStateUpdate no_update;
+  co_return co_await lock_->commit_state(request_, std::move(no_update));
 }
 
 bool FilterChange::is_later_write(ShardId shard, Version version) const {

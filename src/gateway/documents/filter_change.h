@@ -35,8 +35,12 @@ class FilterChange {
   const std::optional<proto::ReplacedFields>& get_replaced_fields() const { return replaced_fields_; }
   // Whether a target with this metadata is deleted, or gets other metadata.
   bool changes_passage(const std::string& metadata) const;
-  // Makes the lock table record that this change held lock, if it is an update. Call it before run_locked.
+  // If this is an update, the next renewal of lock records it in the lock table, which stops the repetitions
+  // of other changes. That must precede the visit of any target under lock, but follow the checks that can
+  // refuse the update.
   void register_update(DocumentLock& lock) const;
+  // Registers the update on get_lock(), if any, and renews that lock. Later calls do nothing.
+  Task<Status> commit_registration();
   // Null if no lock is held for the whole attempt.
   DocumentLock* get_lock() { return lock_ ? &*lock_ : nullptr; }
   // Whether an earlier attempt has begun, and was not refused.
@@ -70,6 +74,7 @@ class FilterChange {
   proto::ChangeRecord record_;
   uint64_t earlier_count_ = 0;
   bool is_continued_ = false;
+  bool is_registered_ = false;
   bool has_left_match_ = false;
   bool has_sent_mutations_ = false;
 };

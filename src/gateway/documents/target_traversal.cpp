@@ -173,6 +173,11 @@ class TargetTraversal {
   }
 
   Task<Status> visit_page(const TargetPage& page) {
+    if (change_ != nullptr && !std::ranges::all_of(page.other_passages, std::ranges::empty)) {
+      if (const Status status = co_await change_->commit_registration(); !status) {
+        co_return status;
+      }
+    }
     if (const Status status =
             co_await visit_passages(page.other_passages, targets_.get_filter(), outer_lock_);
         !status) {
@@ -222,7 +227,6 @@ class TargetTraversal {
         status = co_await visit_group(group, nullptr);
       } else {
         DocumentLock lock(context_, group, outer_lock_);
-        change_->register_update(lock);
         const std::function<Task<Status>()> visit = [&] {
           return visit_locked_group(group, lock, visit_group);
         };
@@ -245,6 +249,7 @@ class TargetTraversal {
       unfinished_ = nullptr;
     }
     if (status) {
+      change_->register_update(lock);  // The group may have had no target.
       status = co_await unfinished.finish_documents();
     }
     co_return status;

@@ -65,6 +65,7 @@ Task<Status> UnfinishedTargets::record_targets(
   if (update.changed_id_digests().empty()) {
     co_return Status();
   }
+  change_.register_update(lock_);
   co_return co_await lock_.commit_state(change_.get_request(), std::move(update));
 }
 
