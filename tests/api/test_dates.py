@@ -1,5 +1,6 @@
 """Dates in metadata: a range matches them or fails, and never skips one."""
 
+import itertools
 import json
 import uuid
 
@@ -435,10 +436,35 @@ def test_a_bound_like_an_amount_matches_no_later_date(cluster, bound, later):
     assert response.status == 400 or response.expect_json()["count"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Both spellings have one numeric attribute")
 def test_a_list_with_two_spellings_of_one_number_matches_a_range(cluster):
     cluster.client.load_passages(make_passages("twice", [[3.2024], [3.2024, "3.2024"]]))
     assert cluster.client.count_passages({"twice": {"lt": 1500, "skip_unreadable": True}}) == 2
+
+
+SPELLINGS_ARE_MERGED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The attribute of the date does not identify its spelling"
+)
+SPELLINGS_OF_ONE_NUMBER = [
+    [3.2024, "3.2024", "03.2024", "3.20240"],
+    [991231, "991231", "991231.0"],
+    [20240301, "20240301", "20240301.0"],
+    [3.24, "3.24", "03.24"],
+    pytest.param([202403, 202403.0], marks=SPELLINGS_ARE_MERGED),
+    pytest.param(["20240301", "2.0240301e7"], marks=SPELLINGS_ARE_MERGED),
+]
+
+
+@pytest.mark.parametrize("spellings", SPELLINGS_OF_ONE_NUMBER)
+def test_two_spellings_in_a_list_match_a_range_if_one_does(cluster, spellings):
+    field = uuid.uuid4().hex
+    pairs = list(itertools.product(range(len(spellings)), repeat=2))
+    cluster.client.load_passages(make_passages(field, [[spellings[each] for each in pair] for pair in pairs]))
+    bounds = [1500, 2000, 2025, 3000, 202406, "062024", 20250101, "2020-01-01"]
+    for operator, bound in itertools.product(["lt", "gte"], bounds):
+        passages = cluster.client.list_passages({field: {operator: bound, "skip_unreadable": True}})
+        matches = {pairs[int(passage["id"].rpartition("-")[2])] for passage in passages}
+        expected = {pair for pair in pairs if any((each, each) in matches for each in pair)}
+        assert matches == expected, (operator, bound)
 
 
 def test_the_advice_for_a_refused_range_of_amounts_gives_all_matches(cluster):

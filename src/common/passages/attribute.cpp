@@ -48,7 +48,7 @@ void append_typed_attributes(std::vector<std::string>& attributes, const Scalar&
   } else if (!scalar.number) {
     append_attribute({to_underlying(classify_text(scalar.folded))}, true);
   } else if (const auto resemblance = find_date_resemblance(scalar.folded, scalar.is_number)) {
-    attributes.push_back(make_number_like_date_attribute(*resemblance, make_number_prefix(*scalar.number)));
+    attributes.push_back(make_number_like_date_attribute(*resemblance, attributes.back()));
   }
 }
 
@@ -210,12 +210,16 @@ std::string make_number_like_date_attribute(DateResemblance resemblance, std::st
 AttributeInterval find_equal_numbers(const std::string& attribute) {
   switch (static_cast<AttributeType>(attribute.front())) {
     case AttributeType::kNumberLikeDate:
-      return make_prefix_interval(attribute.substr(2));
+      return make_point_interval(attribute.substr(2));
     case AttributeType::kTimeInNumber:
     case AttributeType::kTimeInNumericString: {
       const absl::CivilSecond time = absl::CivilSecond() + get_unix_seconds(attribute);
-      return make_prefix_interval(
-          make_number_attribute((time.year() * 100 + time.month()) * 100 + time.day()));
+      AttributeInterval numbers =
+          make_prefix_interval(make_number_attribute((time.year() * 100 + time.month()) * 100 + time.day()));
+      const bool is_json_number = attribute.front() == to_underlying(AttributeType::kTimeInNumber);
+      (is_json_number ? numbers.end : numbers.begin) =
+          numbers.begin + to_underlying(NumberSource::kCanonicalString);
+      return numbers;
     }
     default:
       return make_point_interval(attribute);

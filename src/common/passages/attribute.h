@@ -88,7 +88,7 @@ std::string make_time_attribute(const Timestamp& time);
 // The attributes of one resemblance have the order of their number attributes.
 std::string make_number_like_date_attribute(DateResemblance resemblance, std::string_view number_attribute);
 
-// Returns the number attributes that equal the value which has attribute, a kNumberLikeDate, kTimeInNumber or
+// Returns the number attributes that a value can have beside attribute, a kNumberLikeDate, kTimeInNumber or
 // kTimeInNumericString. For any other attribute, returns an interval with only that one.
 AttributeInterval find_equal_numbers(const std::string& attribute);
 
