@@ -345,6 +345,35 @@ def test_amendment_does_not_copy_another_contract_outside_its_wall(workspace):
 
 
 @pytest.mark.parametrize(
+    "replaced_text", ["Public notes.", CONTRACT.replace("lot 5", "lot 55")], ids=["other", "similar"]
+)
+@pytest.mark.parametrize("text", [CONTRACT, AMENDED_CONTRACT], ids=["moved", "amended"])
+@pytest.mark.parametrize("metadata", [{"access": "restricted"}, {}], ids=["deny", "allow"])
+def test_renumbered_file_does_not_keep_the_values_of_the_replaced_contract(
+    workspace, replaced_text, text, metadata
+):
+    workspace.write_file("1.txt", replaced_text)
+    workspace.load_files("1.txt", access="open")
+    workspace.write_document("2.txt", CONTRACT, **metadata)
+    workspace.write_file("1.txt", text)
+    message = workspace.expect_refusal("1.txt")
+    assert '"2.txt"' in message and "--metadata access=" in message
+    workspace.load_files("1.txt", access="restricted")
+
+
+def test_similar_contracts_of_two_clients_get_the_same_new_clauses(workspace):
+    clients = ("acme", "globex")
+    for client in clients:
+        workspace.write_file(f"{client}.txt", CONTRACT.replace("lot 3", f"lot {client}"))
+        workspace.load_files(f"{client}.txt", client=client)
+    for client in clients:
+        text = "\n\n".join(make_clauses(9, "Acme")).replace("lot 3", f"lot {client}")
+        workspace.write_file(f"{client}.txt", text)
+    workspace.load_files(".")
+    assert [len(workspace.list_texts(client)) for client in clients] == [9, 9]
+
+
+@pytest.mark.parametrize(
     ("name", "text"),
     [("deal/merger.txt", "Rewritten entirely."), ("copy.txt", CONTRACT)],
     ids=["same_file", "copy"],

@@ -79,11 +79,22 @@ std::vector<StoredCopy> CopyTable::list_copies(
 bool CopyTable::has_all_rare_texts(const DocumentLine& line, const std::string& document_id) const {
   const auto is_stored_or_standard = [&](ValueDigest text_digest) {
     const std::span<const size_t> indexes = find_id_list(ids_by_text_digest_, text_digest);
-    return indexes.size() == kStandardTextDocumentCount ||
-           std::ranges::any_of(indexes, [&](size_t index) { return ids_[index] == document_id; });
+    return indexes.size() == kStandardTextDocumentCount || contains_id(indexes, document_id);
   };
   return std::ranges::any_of(line.splits, [&](const SplitDigests& split) {
     return !split.digests.empty() && std::ranges::all_of(split.digests, is_stored_or_standard);
+  });
+}
+
+bool CopyTable::has_distinguishing_text(const DocumentLine& line, const std::string& document_id,
+                                        const std::string& other_id) const {
+  const auto is_distinguishing = [&](ValueDigest text_digest) {
+    const std::span<const size_t> indexes = find_id_list(ids_by_text_digest_, text_digest);
+    return indexes.size() < kStandardTextDocumentCount && contains_id(indexes, document_id) &&
+           !contains_id(indexes, other_id);
+  };
+  return std::ranges::any_of(line.splits, [&](const SplitDigests& split) {
+    return std::ranges::any_of(split.digests, is_distinguishing);
   });
 }
 
@@ -116,6 +127,10 @@ std::vector<StoredCopy> CopyTable::match_texts(const SplitDigests& split, const 
     }
   }
   return copies;
+}
+
+bool CopyTable::contains_id(std::span<const size_t> indexes, const std::string& id) const {
+  return std::ranges::any_of(indexes, [&](size_t index) { return ids_[index] == id; });
 }
 
 void CopyTable::add_id(IdList& list, const std::string& id) {

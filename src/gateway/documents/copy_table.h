@@ -33,11 +33,15 @@ class CopyTable {
                                       absl::FunctionRef<bool(const std::string& id)> is_candidate) const;
   // True if, in one of the line's splits, the document lacks only standard texts.
   bool has_all_rare_texts(const DocumentLine& line, const std::string& document_id) const;
+  // True if document_id has a text of the line that other_id lacks, and that is no standard text.
+  bool has_distinguishing_text(const DocumentLine& line, const std::string& document_id,
+                               const std::string& other_id) const;
 
  private:
   using IdList = std::vector<size_t>;  // Distinct indexes in ids_.
 
   std::vector<StoredCopy> match_texts(const SplitDigests& split, const std::string& source) const;
+  bool contains_id(std::span<const size_t> indexes, const std::string& id) const;
   void add_id(IdList& list, const std::string& id);
 
   std::vector<std::string> ids_;

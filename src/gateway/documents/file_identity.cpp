@@ -91,6 +91,26 @@ struct IdentityCheck {
     return check_id_walls(copy_id);
   }
 
+  // For an amendment that may be the contract copy_id under another document's ID. The fields that it keeps
+  // describe the replaced contract. Even one that copy_id lacks matters, since it may satisfy an allow
+  // filter.
+  Status check_kept_fields(std::string_view copy_id, std::string_view metadata) const {
+    if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
+      return {};
+    }
+    std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
+    for (const auto& [field, value] : new_fields) {
+      if (!named_fields.contains(field) && stored_fields[field] != value) {
+        return make_error(
+            ErrorCode::kConflict,
+            "\"{0}\" may be a copy of the document \"{1}\", but would keep its own metadata.{2}, "
+            "which differs, and which a wall may depend on: load this file with --metadata {2}=VALUE",
+            id, copy_id, abbreviate_text(get_field_name(field), 80));
+      }
+    }
+    return {};
+  }
+
   // No field can put a copy behind a wall that names the stored document's ID.
   Status check_id_walls(std::string_view stored_id) const {
     if (rules.are_walls_unknown) {
@@ -279,9 +299,16 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
     if (copy.id == id || (resembles_target && copy.rare_text_count <= kept_text_count)) {
       continue;
     }
+    const bool shares_only_template = !copy.is_whole && copy.rare_text_count == 0;
+    // Two similar contracts may get the same new clauses, and each keeps those that tell it from the other.
+    const bool is_other_contract =
+        shares_only_template ||
+        (resembles_target && !copy.is_whole && copy_table.has_distinguishing_text(line, id, copy.id));
     for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {
-      DRIFTLESS_RETURN_IF_ERROR(
-          check.check_copy(copy.id, metadata, !copy.is_whole && copy.rare_text_count == 0));
+      DRIFTLESS_RETURN_IF_ERROR(check.check_copy(copy.id, metadata, shares_only_template));
+      if (!is_other_contract) {
+        DRIFTLESS_RETURN_IF_ERROR(check.check_kept_fields(copy.id, metadata));
+      }
     }
   }
   return {};
