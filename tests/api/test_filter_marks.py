@@ -202,12 +202,39 @@ def test_interrupted_update_of_other_documents_prevents_a_repetition(start_clust
     cluster.client.send_request(*change.request).expect_error(409)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A dry run does not read the marks")
 def test_dry_run_reports_a_partly_updated_document(start_cluster):
     cluster = start_cluster(shards=2)
     interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
     body = {"filter": {"client": "acme"}, "dry_run": True}
     assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["refusal"]
+
+
+def test_dry_run_predicts_which_changes_of_a_partly_updated_document_are_refused(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+
+    def get_refusal(path, body):
+        return cluster.client.send_request("POST", path, body | {"dry_run": True}).expect_json()["refusal"]
+
+    for conditions in ({"client": "acme"}, {"client": change.prefix, "document": change.partial}):
+        body = {"filter": conditions, "set": {"wall": "a"}, "confirm": True}
+        refusal = get_refusal("/v1/update", body)
+        assert refusal == cluster.client.send_request("POST", "/v1/update", body).expect_error(409)
+    for document_id in (change.finished, change.partial, change.unreached):
+        assert get_refusal("/v1/delete", {"filter": {"document": document_id}}) is None
+    assert get_refusal("/v1/update", {"filter": {"client": change.prefix}, **UPDATE_FIELDS}) is None
+    cluster.client.send_request(*change.request).expect_json()
+
+
+def test_dry_run_reports_no_refusal_during_an_update(start_cluster):
+    cluster = start_cluster(shards=2)
+    write_documents(cluster, make_document("lease", make_clauses(3000), client="globex"))
+    update = json.dumps({"filter": {"client": "globex"}, **UPDATE_FIELDS})
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+        connection.request("POST", "/v1/update", update)
+        wait_until(lambda: cluster.client.count_passages({"client": "acme"}), "it has begun", interval_s=0)
+        body = {"filter": {"client": "acme"}, "dry_run": True}
+        assert cluster.client.send_request("POST", "/v1/delete", body).expect_json()["refusal"] is None
 
 
 def test_update_of_very_many_fields_has_small_marks(start_cluster, tmp_path):

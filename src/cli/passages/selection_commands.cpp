@@ -119,7 +119,7 @@ Status send_change(GatewayClient& client, const char* path, std::string_view par
              response->contains("dry_run") ? "would be " : "", participle);
   if (const json::value* refusal = response->if_contains("refusal");
       refusal != nullptr && refusal->is_string()) {
-    print_diagnostic("warning: this needs --confirm: {}\n", make_printable(refusal->get_string()));
+    print_diagnostic("warning: this would be refused: {}\n", make_printable(refusal->get_string()));
   }
   return {};
 }

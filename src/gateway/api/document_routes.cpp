@@ -74,7 +74,7 @@ Task<Result<std::string>> serve_update(const GatewayContext& context, const ApiR
   if (!change) {
     co_return tl::unexpected(change.error());
   }
-  if (const auto reply = co_await review_change(context, request, *selection, "updated_count");
+  if (const auto reply = co_await review_change(context, request, *selection, &*change, "updated_count");
       !reply || *reply) {
     co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
   }

@@ -9,6 +9,7 @@
 #include "gateway/api/json_fields.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/filter_change.h"
+#include "gateway/documents/partial_change.h"
 #include "gateway/selection/change_guard.h"
 #include "gateway/write/content_digest.h"
 
@@ -136,6 +137,7 @@ Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& 
 
 Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
                                                        const ApiRequest& request, const Selection& selection,
+                                                       const MetadataChange* metadata_change,
                                                        std::string_view count_field) {
   if (selection.requested_filter.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "filter is empty: expected at least one condition");
@@ -162,6 +164,12 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
     co_return tl::unexpected(match_count.error());
   }
   if (selection.is_dry_run) {
+    if (!*mistake) {
+      mistake = co_await find_partial_change(context, request, *selection.targets, metadata_change);
+    }
+    if (!mistake) {
+      co_return mistake;
+    }
     if (const std::optional<std::string>& refusal = *mistake; refusal && request.caller.audit) {
       request.caller.audit->add_string("refusal", *refusal);
     }

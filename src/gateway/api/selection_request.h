@@ -6,6 +6,7 @@
 #include <string>
 
 #include "gateway/api/router.h"
+#include "gateway/selection/metadata_change.h"
 #include "gateway/selection/write_targets.h"
 
 namespace driftless {
@@ -34,8 +35,10 @@ std::string format_list_cursor(std::string_view last_id);
 
 // Call this before changing the matches. It refuses an empty filter, and an unconfirmed likely mistake. For a
 // dry run, it returns the whole reply, which has the number of matches under the name count_field.
+// metadata_change is null for a delete.
 Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
                                                        const ApiRequest& request, const Selection& selection,
+                                                       const MetadataChange* metadata_change,
                                                        std::string_view count_field);
 
 }  // namespace driftless

@@ -44,7 +44,7 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }
-  if (const auto reply = co_await review_change(context, request, *selection, "deleted_count");
+  if (const auto reply = co_await review_change(context, request, *selection, nullptr, "deleted_count");
       !reply || *reply) {
     co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
   }

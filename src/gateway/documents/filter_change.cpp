@@ -92,12 +92,6 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
                        name, passage_count, status.error().message);
 }
 
-bool FilterChange::changes_passage(const std::string& metadata) const {
-  proto::StoredPassage passage;
-  passage.set_metadata(metadata);
-  return metadata_change_ == nullptr || metadata_change_->apply_to(passage) != metadata;
-}
-
 void FilterChange::register_update(DocumentLock& lock) const {
   if (replaced_fields_) {
     lock.set_replaced_fields(make_change_field(change_id_));

@@ -33,8 +33,7 @@ class FilterChange {
   const ApiRequest& get_request() const { return request_; }
   const std::string& get_change_id() const { return change_id_; }
   const std::optional<proto::ReplacedFields>& get_replaced_fields() const { return replaced_fields_; }
-  // Whether a target with this metadata is deleted, or gets other metadata.
-  bool changes_passage(const std::string& metadata) const;
+  const MetadataChange* get_metadata_change() const { return metadata_change_; }
   // If this is an update, the next renewal of lock records it in the lock table, which stops the repetitions
   // of other changes. That must precede the visit of any target under lock, but follow the checks that can
   // refuse the update.

@@ -1,6 +1,7 @@
 #include "gateway/documents/filter_marks.h"
 
 #include "common/json.h"
+#include "common/passages/document_attributes.h"
 #include "common/passages/document_id.h"
 #include "gateway/selection/document_selection.h"
 #include "gateway/selection/shard_selection.h"
@@ -107,6 +108,16 @@ bool StoredDocuments::is_partly_updated(const std::string& id, const proto::Filt
   }
   return distinct_values.size() > 1 &&
          (mark.ignores_versions() || (has_written_target && has_remaining_target));
+}
+
+std::set<uint64_t> StoredDocuments::list_matching_indexes(const std::string& id, const Filter& filter) const {
+  std::set<uint64_t> indexes;
+  for (const auto& [index, passage] : documents_.at(id)) {
+    if (filter.matches(extract_passage_attributes(format_passage_id({id, index}), *passage.metadata))) {
+      indexes.insert(index);
+    }
+  }
+  return indexes;
 }
 
 std::set<std::string> StoredDocuments::list_unselected_metadata(

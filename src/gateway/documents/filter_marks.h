@@ -23,6 +23,7 @@ class StoredDocuments {
   bool is_partly_deleted(const std::string& id, const proto::FilterMark& mark) const;
   // Whether some of the targets were written since, others were not, and they differ in the updated fields.
   bool is_partly_updated(const std::string& id, const proto::FilterMark& mark) const;
+  std::set<uint64_t> list_matching_indexes(const std::string& id, const Filter& filter) const;
   // Returns the distinct metadata of the marked passages that are not selected, or none if no marked passage
   // is selected.
   std::set<std::string> list_unselected_metadata(

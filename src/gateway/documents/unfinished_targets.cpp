@@ -1,6 +1,7 @@
 #include "gateway/documents/unfinished_targets.h"
 
 #include "common/passages/document_id.h"
+#include "gateway/documents/partial_change.h"
 #include "gateway/write/write_batch.h"
 
 namespace driftless {
@@ -106,8 +107,6 @@ Task<Status> UnfinishedTargets::prune_marks(std::span<const std::string> documen
   });
 }
 
-// In a partly updated document, the matches of a filter can depend on where that update stopped. A change of
-// only those would be neither before nor after it.
 Status UnfinishedTargets::check_whole_document(const std::string& id, const DocumentTargets& targets) const {
   const auto row = state_.unfinished_documents.find(id);
   if (row == state_.unfinished_documents.end() || !row->second.has_update_mark() ||
@@ -116,19 +115,8 @@ Status UnfinishedTargets::check_whole_document(const std::string& id, const Docu
   }
   const std::set<std::string> unselected = stored_.list_unselected_metadata(
       id, row->second.update_mark(), [&](uint64_t index) { return targets.contains(index); });
-  const Result<Filter> mandatory_filter = parse_filter_text(change_.get_request().caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
-  // A hidden passage always counts as changed, so that the result does not depend on its values.
-  if (std::ranges::none_of(unselected, [&](const std::string& metadata) {
-        return !check_metadata_visible(metadata, *mandatory_filter) || change_.changes_passage(metadata);
-      })) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kConflict,
-      "the filter matches only a part of the document \"{}\", which an interrupted update has partly "
-      "changed: first apply that update in a new request whose filter has only this document's ID",
-      id);
+  return check_unselected_metadata(id, unselected, change_.get_request().caller,
+                                   change_.get_metadata_change());
 }
 
 void UnfinishedTargets::record_change(proto::UnfinishedDocument& document) const {

@@ -373,7 +373,7 @@ class Client:
                 raise IncompleteChangeError(str(error)) from None
             raise
         if reply.get("refusal"):
-            warnings.warn(f"this needs confirm=True: {reply['refusal']}", stacklevel=3)
+            warnings.warn(f"this would be refused: {reply['refusal']}", stacklevel=3)
         return reply
 
     def _send_write(
