@@ -149,3 +149,21 @@ def test_damaged_cluster_id_creates_no_second_cluster(start_cluster, tmp_path, f
     cluster.start_all()
     cluster.kill_processes("node-0")
     assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
+
+
+def test_restore_recovers_more_shards_than_fit_in_one_transaction(start_cluster, tmp_path):
+    cluster = start_cluster(shards=140, controllers=1, gateways=1, etcd_members=1)
+    expected_ids = write_passages(cluster, "old")
+    save_etcd_snapshot(cluster, tmp_path / "snapshot")
+    cluster.kill_processes("node-0")
+    cluster.start_processes("node-0")
+    wait_until(
+        lambda: cluster.read_current_log("node-0").count("opened with") == 140, "the replicas are open"
+    )
+    cluster.wait_until_verified()
+    cluster.kill_processes("etcd-0", "controller-0")
+    restore_etcd_snapshot(cluster, tmp_path / "snapshot")
+    cluster.start_processes("etcd-0", "controller-0")
+    cluster.wait_until_verified()
+    cluster.kill_processes("node-1")
+    assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))

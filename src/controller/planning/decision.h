@@ -11,8 +11,8 @@ namespace driftless {
 
 // Becomes one etcd transaction. Nothing in it is revealed to a member before that has committed.
 struct Decision {
-  // Each record is a condition and a write, and the leader key is one more condition.
-  static constexpr size_t kMaxRecordCount = kMaxEtcdOperationCount - 1;
+  // Each record is a condition and a write, and the leader key's revision and lease are two conditions.
+  static constexpr size_t kMaxRecordCount = kMaxEtcdOperationCount - 2;
 
   std::vector<proto::StoredRecord> written;
   std::vector<proto::StoredRecord> deleted;

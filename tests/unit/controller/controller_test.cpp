@@ -5,6 +5,7 @@
 
 #include "common/concurrency/blocking.h"
 #include "common/json.h"
+#include "controller/coordinator/incident_history.h"
 #include "controller/etcd/election.h"
 #include "controller/etcd/record_format.h"
 #include "controller/etcd/record_store.h"
@@ -164,6 +165,23 @@ TEST(ElectionTest, standby_deposes_controller_that_nodes_cannot_reach) {
   const auto standby = start_controller("standby");
   const TestMember node("node-0", proto::ROLE_NODE, {standby->get_address()}, server.get_directory());
   EXPECT_TRUE(wait_until([&] { return node.client.get_view() != nullptr; }));
+}
+
+TEST(RecordStoreTest, commits_the_largest_decision) {
+  EtcdServer server;
+  const auto etcd = server.create_client();
+  Decision decision = make_decision(1);
+  while (decision.has_capacity()) {
+    proto::DriftIncident& incident = *decision.written.emplace_back().mutable_incident();
+    incident.set_id(std::to_string(decision.get_record_count()));
+    incident.set_detail(std::string(IncidentHistory::kMaxIncidentBytes, 'x'));
+  }
+  const EtcdLease lease = etcd->grant_lease(600s).value();
+  const EtcdRevision revision = etcd->commit({{}, {{std::string(kLeaderKey), "leader", lease}}}).value();
+  RecordStore store(*etcd, {.revision = revision, .lease = lease});
+  const Status status = store.commit(decision);
+  ASSERT_TRUE(status) << status.error().message;
+  EXPECT_EQ(store.load_records().value().size(), Decision::kMaxRecordCount);
 }
 
 TEST(RecordStoreTest, compacts_history_from_before_previous_call) {
