@@ -114,9 +114,12 @@ class Controller::State {
         takeover_monitor_.record_refused_heartbeat(request.member().name(), Clock::now());
       }
       auto response = tenure.and_then([&](const auto& active) { return active->handle_heartbeat(request); });
-      // After a pause, this controller may have been deposed without knowing it.
-      if (response && Clock::now() >= view_confirmation_deadline_.load()) {
-        response->set_is_view_withheld(true);
+      if (response) {
+        response->set_controller_address(address_);
+        // After a pause, this controller may have been deposed without knowing it.
+        if (Clock::now() >= view_confirmation_deadline_.load()) {
+          response->set_is_view_withheld(true);
+        }
       }
       respond(std::move(response));
     });

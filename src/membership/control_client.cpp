@@ -110,6 +110,18 @@ class ControlClient::State {
         });
   }
 
+  // A cluster that runs on copies of this one's disks has the same cluster ID, but other controllers.
+  Status check_relay_sender(const proto::HeartbeatRequest& request) const {
+    const std::string& address = request.last_controller_address();
+    const ClusterViewPointer view = get_view();
+    const auto has_address = [&](const auto& entry) { return entry.second == address; };
+    if (address.empty() || std::ranges::count(options_.controller_addresses, address) != 0 ||
+        (view && std::ranges::any_of(view->list_member_addresses(proto::ROLE_CONTROLLER), has_address))) {
+      return {};
+    }
+    return make_error(ErrorCode::kUnavailable, "{} knows no controller at {}", options_.name, address);
+  }
+
   // Runs on the loop's thread.
   Result<std::string> format_last_state() const {
     if (!has_received_view_) {
@@ -166,6 +178,7 @@ class ControlClient::State {
     request.set_incarnation(incarnation_);
     request.set_cluster_id(cluster_id_);
     request.set_round(round);
+    request.set_last_controller_address(known_addresses_.get_last_controller_address());
     if (view_) {
       view_->describe_in(request);
     }
@@ -182,7 +195,7 @@ class ControlClient::State {
           const Status status =
               response.and_then([this](const auto& reply) { return apply_response(reply); });
           if (status) {
-            handle_success(address, is_relayed);
+            handle_success(address, is_relayed, response->controller_address());
           } else {
             handle_failure(address, is_relayed, status.error());
           }
@@ -262,10 +275,10 @@ class ControlClient::State {
   }
 
   bool can_use_relay() const {
-    // A node that was pointed at other controllers may run on a copy of a disk, and must not replace the
+    // A member that was pointed at other controllers may run on a copy of a disk, and must not replace the
     // original in the cluster of its stored view.
-    return is_node() ? Clock::now() - last_direct_success_time_ >= kNodeRelayDelay && check_cluster()
-                     : options_.role == proto::ROLE_GATEWAY && view_;
+    return check_cluster() && (is_node() ? Clock::now() - last_direct_success_time_ >= kNodeRelayDelay
+                                         : options_.role == proto::ROLE_GATEWAY && view_);
   }
 
   // Returns the address of the next node in turn, or an empty string if this member uses no relay.
@@ -309,7 +322,7 @@ class ControlClient::State {
     }
   }
 
-  void handle_success(const std::string& address, bool is_relayed) {
+  void handle_success(const std::string& address, bool is_relayed, const std::string& advertised_address) {
     if (std::exchange(last_success_address_, address) != address || !is_connected_) {
       spdlog::info("the active controller is {}{}", is_relayed ? "reachable only through " : "", address);
     }
@@ -320,7 +333,7 @@ class ControlClient::State {
       probe_controllers();
     }
     if (!is_relayed) {
-      known_addresses_.record_success();
+      known_addresses_.record_success(advertised_address);
       last_direct_success_time_ = Clock::now();
     }
     last_success_time_ = Clock::now();
@@ -416,6 +429,10 @@ void ControlClient::register_methods(RpcServer& server) {
   if (state_->is_node()) {
     server.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
         [this](const proto::HeartbeatRequest& request, Responder<proto::HeartbeatResponse> respond) {
+          if (const Status status = state_->check_relay_sender(request); !status) {
+            respond(tl::unexpected(status.error()));
+            return;
+          }
           call_controller<proto::HeartbeatResponse>(request, kHeartbeatTimeout, std::move(respond));
         });
   }

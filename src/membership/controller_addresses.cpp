@@ -42,6 +42,8 @@ Status ControllerAddresses::load(std::string_view cluster_id, bool is_confirmed_
     for (std::string kind, address; lines >> kind >> address;) {
       if (kind == "confirmed") {
         confirmed_addresses_.push_back(address);
+      } else if (kind == "last") {
+        last_controller_address_ = address;
       } else {
         foreign_addresses_.insert(address);
       }
@@ -49,11 +51,13 @@ Status ControllerAddresses::load(std::string_view cluster_id, bool is_confirmed_
   });
 }
 
-void ControllerAddresses::record_success() {
+void ControllerAddresses::record_success(const std::string& advertised_address) {
   file_.retry_write();
   const MutexLock lock(mutex_);
   grace_end_time_ = Clock::now() + grace_period_;
-  if (is_loaded_ && (confirmed_addresses_ != addresses_ || !foreign_addresses_.empty())) {
+  if (is_loaded_ && (confirmed_addresses_ != addresses_ || !foreign_addresses_.empty() ||
+                     last_controller_address_ != advertised_address)) {
+    last_controller_address_ = advertised_address;
     confirmed_addresses_ = addresses_;
     foreign_addresses_.clear();
     file_.schedule_write();
@@ -93,6 +97,11 @@ Status ControllerAddresses::check_cluster() const {
   return {};
 }
 
+std::string ControllerAddresses::get_last_controller_address() const {
+  const MutexLock lock(mutex_);
+  return last_controller_address_;
+}
+
 std::string ControllerAddresses::serialize_state() const {
   const MutexLock lock(mutex_);
   std::string content;
@@ -101,6 +110,9 @@ std::string ControllerAddresses::serialize_state() const {
   }
   for (const std::string& address : foreign_addresses_) {
     content += fmt::format("foreign {}\n", address);
+  }
+  if (!last_controller_address_.empty()) {
+    content += fmt::format("last {}\n", last_controller_address_);
   }
   return content;
 }

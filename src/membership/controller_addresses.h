@@ -1,6 +1,6 @@
 // What a member knows about its --controllers addresses, in the file "controllers" of its data directory.
 //
-// Without a controller, a gateway serves by its stored routes, and a node sends its heartbeats through the
+// Without a controller, a gateway serves by its stored routes, and a member sends its heartbeats through the
 // nodes of its stored view. Both are wrong once the operator has pointed the member at another cluster,
 // whether or not that cluster's controllers are running.
 #pragma once
@@ -26,12 +26,14 @@ class ControllerAddresses {
   [[nodiscard]] Status load(std::string_view cluster_id, bool is_confirmed_by_default);
 
   // Call it when a controller of the member's own cluster has answered at one of the addresses.
-  void record_success();
+  void record_success(const std::string& advertised_address);
   // Blocks on the disk if error shows for the first time that address belongs to another cluster.
   void record_failure(const std::string& address, const Error& error);
 
   // Fails if one of the addresses belongs to another cluster, or if all of them are new.
   [[nodiscard]] Status check_cluster() const;
+  // Returns the advertised_address of the last success, also before a restart, or an empty string.
+  std::string get_last_controller_address() const;
 
  private:
   std::string serialize_state() const;
@@ -43,6 +45,7 @@ class ControllerAddresses {
   // The addresses as of the last success, and those at which another cluster has answered since.
   std::vector<std::string> confirmed_addresses_ GUARDED_BY(mutex_);
   std::set<std::string> foreign_addresses_ GUARDED_BY(mutex_);
+  std::string last_controller_address_ GUARDED_BY(mutex_);
   TimePoint grace_end_time_ GUARDED_BY(mutex_);
   StateFile file_;
 };

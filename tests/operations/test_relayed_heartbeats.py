@@ -1,5 +1,6 @@
 """Nodes that have lost their links to the controller send their heartbeats through other nodes."""
 
+import signal
 import time
 
 import pytest
@@ -95,3 +96,16 @@ def test_node_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster,
         wait_until(lambda: "heartbeat to controller" in cluster.read_current_log("node-0"), "3 s of failures")
         time.sleep(3)  # A node would use a relay after 4 s.
         assert "the active controller is" not in cluster.read_current_log("node-0")
+
+
+def test_gateway_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=2, etcd_members=1)
+    write_passages(cluster, "old")
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        proxy.is_disconnected = True
+        cluster.kill_processes("gateway-1", signal_number=signal.SIGTERM)  # Stores its routes.
+        set_argument(cluster, "gateway-1", "--controllers", proxy.address)
+        cluster.start_processes("gateway-1")
+        wait_for_log_message(cluster, ["gateway-1"], "using the stored routes")
+        time.sleep(2)  # A gateway would use a relay at once.
+        assert "the active controller is" not in cluster.read_current_log("gateway-1")

@@ -1,0 +1,66 @@
+"""A second cluster runs on copies of etcd and of two of the three nodes, and can reach the original's third node."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from support.recovery import assert_passage_ids, copy_disks, write_passages
+
+COPIED_NODES = ["node-0", "node-1"]
+OPTIONS = {"shards": 3, "controllers": 1, "gateways": 1, "etcd_members": 1, "insecure": True}
+
+
+def start_clone(start_cluster, original, stopped_names):
+    clone = start_cluster(**OPTIONS)
+    clone.kill_processes(*clone.list_names())
+    names = ["etcd-0", "controller-0", *COPIED_NODES, "gateway-0"]
+    for name in names:
+        shutil.rmtree(clone.get_data_directory(name))
+    original.kill_processes(*stopped_names, signal_number=signal.SIGTERM)
+    for name in stopped_names:
+        shutil.copytree(original.get_data_directory(name), clone.get_data_directory(name))
+    copy_disks(original, clone.directory, [name for name in names if name not in stopped_names])
+    original.start_processes(*stopped_names)
+    original.wait_until_verified()
+    return clone, names
+
+
+def test_clone_without_its_controller_does_not_join_the_original(start_cluster):
+    original = start_cluster(**OPTIONS)
+    expected_ids = write_passages(original, "old")
+    clone, names = start_clone(start_cluster, original, stopped_names=COPIED_NODES)
+    original.kill_processes("node-2")  # The clone knows only its earlier incarnation.
+    original.start_processes("node-2")
+    expected_state = original.wait_until_verified()
+    clone.start_processes(*names)
+    assert_passage_ids(clone, expected_ids)
+
+    clone.kill_processes("controller-0")
+    time.sleep(7)  # A node would use a relay after 4 s.
+    state = original.client.get_cluster_state()
+    for role in ("nodes", "gateways"):
+        assert [member["address"] for member in state[role]] == [
+            member["address"] for member in expected_state[role]
+        ]
+    for name in (*COPIED_NODES, "gateway-0"):
+        assert "only through" not in clone.read_current_log(name).rpartition("the active controller is")[2]
+    assert_passage_ids(original, expected_ids | write_passages(original, "new"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the third node accepts the clone's epoch"
+)
+def test_declaration_in_a_clone_of_running_nodes_does_not_stop_the_original(start_cluster):
+    original = start_cluster(**OPTIONS)
+    write_passages(original, "old")
+    clone, names = start_clone(start_cluster, original, stopped_names=[])
+    clone.start_processes(*names)
+    state = clone.wait_for_state(
+        lambda state: all("unblock_command" in shard for shard in state["shards"]), "the clone waits"
+    )
+    clone.run_command(*state["shards"][0]["unblock_command"].split()[1:])
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        if not original.can_write_all_shards():
+            pytest.fail("a shard of the original has stopped")
