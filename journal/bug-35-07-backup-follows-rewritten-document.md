@@ -18,5 +18,9 @@ Each reply is appended to the backup meanwhile. Two designs were considered, and
 - Later replies could fetch the versions of the first listing. Nodes purge a replaced version after 10 to 20 s, so this only moves the limit.
 - The command could hold the document's lock across replies and gateways. That needs a new protocol, and refuses the document's writers for that long.
 
+A third was built: the limit kept doubling beyond 512 MiB. With an update before every reply, a document that takes 560 MB in a reply was saved
+after seven replies, but the gateway's peak memory was 1.9 GiB. At 1.2 GB it was 3.7 GiB, and the backup failed at the client's limit of 1 GiB for
+a body, which is [37.7](bug-37-07-export-reply-exceeds-the-client-limit.md) again. It was not kept, because it turns a wait into a failure, and leaves a gateway's memory unbounded.
+
 `test_backup_ends_although_a_rewritten_document_exceeds_the_largest_reply` is expected to fail. Its proxy limits replies to 32 MiB, because the
 full size takes 83 s.
