@@ -8,7 +8,7 @@ operations in txn request`. That ended the tenure, and each new one planned the 
 **Cause.** A decision had up to 127 records, each with one condition. The fix of [bug 34.3](bug-34-03-restore-revives-a-tenure.md) added a second
 condition on the leader key, which made 129, and etcd allows 128. Failovers and placements usually leave one record unused, so no test had a full decision.
 
-**Fix.** A decision has at most 126 records. The transactions of the election and of the keys do not grow with the cluster.
+**Fix.** A decision has at most 126 records. The election has one condition, and a transaction of the keys at most 102 writes.
 
 **Cost.** None that matters.
 

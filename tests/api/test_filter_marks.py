@@ -106,6 +106,20 @@ def test_backup_marks_a_partly_changed_document(start_cluster, tmp_path, path, f
     assert list_marks(target) == []
 
 
+def test_restored_mark_ignores_the_single_deletes_of_the_target(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=16)  # Each shard lists 256 deletes.
+    change = interrupt_change(source, "/v1/delete")
+    source.run_command("backup", tmp_path)
+    # A backup has such lines too, if the delete begins after it has saved those passages.
+    target.client.load_passages(
+        [{"id": f"{change.partial}#{index}", "delete": True} for index in range(3000)]
+    )
+    target.run_command("restore", tmp_path)
+    assert get_read_status(target, change.partial) == 503
+    write_documents(target, make_document(change.partial, make_clauses(2)))
+    assert get_read_status(target, change.partial) == 200
+
+
 @pytest.mark.parametrize("names_document", [False, True])
 @pytest.mark.parametrize(("path", "fields"), [("/v1/delete", {}), ("/v1/update", {"set": {"wall": "a"}})])
 def test_change_of_one_part_of_a_partly_updated_document_is_refused(
