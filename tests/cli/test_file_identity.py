@@ -406,6 +406,25 @@ def test_walled_key_does_not_learn_the_text_of_a_hidden_document(workspace):
     assert workspace.load_files("guess.txt", api_key=secret).stderr == ""
 
 
+def test_check_names_no_document_with_a_hidden_passage(workspace):
+    for document_id, client in (("hidden", "acme"), ("partly-hidden", "globex"), ("visible", "globex")):
+        workspace.write_document(document_id, CONTRACT, client=client)
+    workspace.admin.put_passage(
+        "partly-hidden#6", "A secret.", {"document": "partly-hidden", "client": "acme"}
+    )
+    secret = workspace.create_key("walled-checker", "write", client="acme")
+    walled = Client(workspace.cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+    for document_id, status in (("copy", 409), ("hidden", 403)):
+        line = {"id": [document_id], "possible_duplicates": [document_id], "text": CONTRACT}
+        line["metadata"] = {"document_source": "file-1"}
+        reply = walled.send_request("POST", "/v1/documents/check", line).expect_json()
+        assert reply["lines"] == [
+            {"line": 1, "amended_id": None, "removes_text": False, "copied_ids": ["visible"]}
+        ]
+        assert [error["status"] for error in reply["errors"]] == [status]
+        assert reply["errors"] == walled.send_request("POST", "/v1/documents", line).expect_json()["errors"]
+
+
 @pytest.mark.parametrize("is_verified", [True, False], ids=["index", "records"])
 def test_hidden_documents_do_not_displace_visible_copies(start_cluster, tmp_path, is_verified):
     cluster = start_cluster(shards=1)

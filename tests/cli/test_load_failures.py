@@ -90,6 +90,13 @@ def test_every_skipped_file_and_linked_directory_is_named(cluster, tmp_path):
     assert cluster.client.get_passage("room/annexes/annex.txt#0") is not None
 
 
+def test_file_name_that_is_not_utf8_is_named_as_the_cause(cluster, tmp_path):
+    (tmp_path / "room").mkdir()
+    (tmp_path / "room/m\udcfcller.txt").write_text("A contract with a Latin-1 name.")
+    result = cluster.run_command("load", "--documents", "room", cwd=tmp_path, check=False)
+    assert result.returncode == 1 and "id is not valid UTF-8" in result.stderr and "JSON" not in result.stderr
+
+
 def test_unreadable_file_does_not_stop_the_later_ones(cluster, tmp_path):
     (tmp_path / "first.pdf").write_text("%PDF-1.4\n")
     (tmp_path / "second.txt").write_text("The second contract.")

@@ -110,6 +110,7 @@ def call_passage_operations(api):
         "getPassageByQuery",
         "deletePassageByQuery",
         "writeDocuments",
+        "checkDocuments",
         "getDocument",
         "updatePassages",
         "countPassages",

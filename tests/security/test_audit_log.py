@@ -175,6 +175,20 @@ def test_line_repeats_the_messages_of_failed_lines(cluster, secret, tmp_path):
     assert read_audit_lines(cluster, "root")[-1]["line_errors"] == [error["message"]]
 
 
+def test_check_of_files_is_recorded_without_a_change(cluster, secret, tmp_path):
+    document = {"id": "merger", "text": "A clause.", "metadata": {"client": "acme"}}
+    connect(cluster, secret).send_request("POST", "/v1/documents", document).expect_json()
+    earlier_count = len(read_audit_lines(cluster, "root"))
+    names = ["first.txt", "second.txt"]
+    for name in names:
+        (tmp_path / name).write_text(document["text"])
+    cluster.run_command("load", "--documents", *names, "--api-key", secret, cwd=tmp_path, check=False)
+    (line,) = [line for line in read_audit_lines(cluster, "root")[earlier_count:] if line["method"] == "POST"]
+    assert (line["path"], line["status"]) == ("/v1/documents/check", 200)
+    assert set(names) <= set(line["documents"]) and set(line["copied_ids"]) == {"merger"}
+    assert len(line["line_errors"]) == 2
+
+
 def test_stored_key_keeps_its_secret_if_its_outcome_cannot_be_recorded(cluster, faults, secret):
     client = connect(cluster, secret)
     cluster.pause_processes("gateway-1")  # The creation waits for its lease.

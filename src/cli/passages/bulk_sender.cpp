@@ -17,14 +17,15 @@ constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
 }  // namespace
 
 BulkSender::BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
-                       RejectionHandler on_rejected)
+                       RejectionHandler on_rejected, LineCheckHandler on_checked)
     : client_(client),
       target_(std::move(target)),
       headers_(std::move(headers)),
       body_bytes_(std::clamp(fetch_shard_count(client).value_or(1) * kBodyBytesPerShard, kMinBodyBytes,
                              kMaxBodyBytes)),
       concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
-      on_rejected_(std::move(on_rejected)) {}
+      on_rejected_(std::move(on_rejected)),
+      on_checked_(std::move(on_checked)) {}
 
 Status BulkSender::add_line(std::span<const std::string> ids, std::string_view line,
                             const LineLocation& location, std::span<const std::string> compared_ids) {
@@ -87,10 +88,15 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
   for (const auto& error : errors) {
     std::string message(error.at("message").as_string());
     // Only an invalid line is rejected by every attempt.
-    if (has_unknown_outcome && error.at("status").as_int64() != 400) {
+    if (has_unknown_outcome && !on_checked_ && error.at("status").as_int64() != 400) {
       message += "; an earlier attempt may have applied this line, or a part of it";
     }
     outcome.rejections.emplace_back(outcome.line_count + error.at("line").as_int64() - 1, std::move(message));
+  }
+  if (on_checked_) {
+    for (const auto& check : response->at("lines").as_array()) {
+      outcome.line_checks.emplace_back(outcome.line_count + check.at("line").as_int64() - 1, check);
+    }
   }
   outcome.line_count += response->at("acknowledged").as_int64() + errors.size();
   outcome.passage_count +=
@@ -121,9 +127,14 @@ void BulkSender::await_oldest_request() {
     for (const auto& [line_index, message] : outcome->rejections) {
       on_rejected_(request.locations.at(line_index), message);
     }
+    for (const auto& [line_index, check] : outcome->line_checks) {
+      on_checked_(request.locations.at(line_index), check);
+    }
   } else if (status_) {
-    status_ = make_error(outcome.error().code, "{}:{}: lines from here on may not be applied: {}",
-                         request.locations[0].source, request.locations[0].number, outcome.error().message);
+    status_ =
+        make_error(outcome.error().code, "{}:{}: lines from here on {}: {}", request.locations[0].source,
+                   request.locations[0].number, on_checked_ ? "could not be checked" : "may not be applied",
+                   outcome.error().message);
   }
   for (const uint64_t id_hash : request.id_hashes) {
     const auto entry = last_request_by_id_hash_.find(id_hash);

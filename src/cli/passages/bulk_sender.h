@@ -1,4 +1,4 @@
-// Sends lines to POST /v1/bulk or /v1/documents, several requests at a time.
+// Sends lines to POST /v1/bulk, /v1/documents or /v1/documents/check, several requests at a time.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,15 +24,18 @@ class BulkSender {
     uint64_t number = 0;
   };
   using RejectionHandler = Callback<void(const LineLocation&, std::string_view message)>;
+  using LineCheckHandler = Callback<void(const LineLocation&, const boost::json::value& check)>;
 
+  // on_checked gets each element of a reply's `lines`. Pass it only for /v1/documents/check.
   BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
-             RejectionHandler on_rejected);
+             RejectionHandler on_rejected, LineCheckHandler on_checked = nullptr);
 
   // line is the JSON of a write that changes one of ids. It also follows the earlier writes of compared_ids.
   // An error means that a request has failed for good.
   [[nodiscard]] Status add_line(std::span<const std::string> ids, std::string_view line,
                                 const LineLocation& location, std::span<const std::string> compared_ids = {});
-  // Sends the remaining lines, unless a request has failed, and waits for every response.
+  // Sends the remaining lines, unless a request has failed, and waits for every response. More lines may
+  // follow.
   [[nodiscard]] Status finish();
 
   bool has_failed() const { return !status_; }
@@ -44,6 +47,7 @@ class BulkSender {
     uint64_t line_count = 0;
     uint64_t passage_count = 0;
     std::vector<std::pair<size_t, std::string>> rejections;  // Index of the line, and message.
+    std::vector<std::pair<size_t, boost::json::value>> line_checks;
   };
 
   struct Request {
@@ -65,6 +69,7 @@ class BulkSender {
   std::atomic<size_t> body_bytes_;
   const size_t concurrency_;
   RejectionHandler on_rejected_;
+  LineCheckHandler on_checked_;
   Request open_request_;
   std::string open_body_;
   // Requests are numbered from 0; the front of this queue has the number completed_count_.

@@ -7,6 +7,7 @@
 #include "cli/passages/load_files.h"
 #include "cli/passages/metadata_options.h"
 #include "cli/passages/text_documents.h"
+#include "cli/passages/text_file_plan.h"
 #include "cli/standard_streams.h"
 #include "common/files/input_file.h"
 #include "common/passages/document_source.h"
@@ -65,7 +66,8 @@ std::string format_parsed_line(const PassageLine& line) {
 class FileLoader {
  public:
   FileLoader(GatewayClient& client, const FileLoadOptions& options)
-      : options_(options),
+      : client_(client),
+        options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
@@ -76,17 +78,16 @@ class FileLoader {
   }
 
   Status load_all_files() {
-    for (const std::string& file : options_.files) {
-      if (sender_.has_failed()) {
-        print_message(fmt::format("{}: not loaded, because an earlier request has failed", file));
-        continue;
+    for (std::span<const std::string> files = options_.files; !files.empty();) {
+      // The lines of JSON Lines files keep their order, so only consecutive text files are reordered.
+      const size_t text_file_count =
+          options_.has_documents ? std::ranges::find_if_not(files, is_text_document) - files.begin() : 0;
+      if (text_file_count > 1) {
+        load_text_documents(files.first(text_file_count));
+      } else {
+        load_file(files.front());
       }
-      const Status status =
-          options_.has_documents && is_text_document(file) ? load_text_document(file) : load_json_lines(file);
-      if (!sender_.has_failed()) {
-        record_status(status);
-      }
-      completed_bytes_ += get_file_size(file);
+      files = files.subspan(std::max<size_t>(text_file_count, 1));
     }
     record_status(sender_.finish());
 
@@ -106,6 +107,20 @@ class FileLoader {
   }
 
  private:
+  void load_file(const std::string& file) {
+    if (has_failed()) {
+      print_message(fmt::format("{}: not loaded, because an earlier request has failed", file));
+      return;
+    }
+    if (options_.has_documents && is_text_document(file)) {
+      count_submission(0);
+      send_text_document(sender_, file);
+    } else if (const Status status = load_json_lines(file); !sender_.has_failed()) {
+      record_status(status);
+    }
+    completed_bytes_ += get_file_size(file);
+  }
+
   Status load_json_lines(const std::string& file) {
     const uint64_t previous_count = submitted_count_;
     bool has_valid_line = false;
@@ -131,20 +146,91 @@ class FileLoader {
     });
   }
 
-  Status load_text_document(const std::string& file) {
-    count_submission(0);
-    const Result<std::string> text = read_text_file(file, kMaxDocumentBytes);
+  // Makes the gateway's comparison of each file with the stored documents independent of the files' order.
+  void load_text_documents(std::span<const std::string> files) {
+    const TextFilePlan plan = check_text_documents(files);
+    const auto [amendments, new_documents] = plan.partition_files(files);
+    // No file is written then, because a new one may be a copy of the amendment that is left out.
+    if (const Status status = plan.check_copied_documents_are_kept(); !status && !has_failed()) {
+      const size_t file_count = amendments.size() + new_documents.size();
+      submitted_count_ += file_count;
+      rejected_count_ += file_count;
+      record_status(make_error(status.error().code, "none of {} text files was loaded, because {}",
+                               files.size(), status.error().message));
+      return;
+    }
+    for (const std::string* file : amendments) {
+      load_file(*file);
+    }
+    std::ignore = sender_.finish();  // load_all_files records its error.
+    for (const std::string* file : new_documents) {
+      load_file(*file);
+    }
+  }
+
+  // Compares files with the documents that the earlier inputs have left, and reports those that are rejected.
+  TextFilePlan check_text_documents(std::span<const std::string> files) {
+    TextFilePlan plan;
+    if (!sender_.finish() || has_failed_check_) {
+      return plan;
+    }
+    const auto reject_file = [&](std::string_view file) {
+      ++submitted_count_;
+      plan.add_rejection(file);
+    };
+    BulkSender checker(
+        client_, "/v1/documents/check", make_request_headers(options_), options_.concurrency,
+        [&](const BulkSender::LineLocation& location, std::string_view message) {
+          report_rejection(location, message);
+          reject_file(location.source);
+        },
+        [&](const BulkSender::LineLocation& location, const boost::json::value& check) {
+          plan.add_line_check(location.source, check);
+        });
+    for (const std::string& file : files) {
+      if (!checker.has_failed() && !send_text_document(checker, file)) {
+        reject_file(file);
+      }
+    }
+    record_status(checker.finish());
+    has_failed_check_ = checker.has_failed();
+    return plan;
+  }
+
+  // Returns false if it has reported the file as rejected instead. sender keeps the error of a request.
+  bool send_text_document(BulkSender& sender, const std::string& file) {
+    const Result<std::string> text = read_text_document(file);
     const Result<std::string> source = compute_file_source(file);
     if (!text || !source) {
       report_rejection({}, (text ? source : text).error().message);
-      return {};
+      return false;
+    }
+    const DocumentIds ids = list_document_ids(file);
+    for (const std::string& id : ids.same_file_ids) {
+      if (const Status status = validate_id(id); !status) {
+        report_rejection({file, 1}, "the file's path is its document's id, but " + status.error().message);
+        return false;
+      }
     }
     boost::json::object metadata = parse_metadata(options_.text_document_metadata);
     metadata[kSourceField] = *source;
-    const DocumentIds ids = list_document_ids(file);
-    return sender_.add_line(ids.same_file_ids, format_document_line(ids, *text, format_json(metadata)),
-                            {file, 1}, ids.possible_duplicates);
+    std::ignore = sender.add_line(ids.same_file_ids, format_document_line(ids, *text, format_json(metadata)),
+                                  {file, 1}, ids.possible_duplicates);
+    return true;
   }
+
+  Result<std::string> read_text_document(const std::string& file) {
+    if (const auto found = pipe_texts_.find(file); found != pipe_texts_.end()) {
+      return found->second;
+    }
+    Result<std::string> text = read_text_file(file, kMaxDocumentBytes);
+    if (std::error_code error; text && std::filesystem::is_other(file, error)) {
+      pipe_texts_.emplace(file, *text);
+    }
+    return text;
+  }
+
+  bool has_failed() const { return has_failed_check_ || sender_.has_failed(); }
 
   void count_submission(uint64_t file_offset) {
     ++submitted_count_;
@@ -176,11 +262,14 @@ class FileLoader {
     print_diagnostic("{}\n", make_printable(message));
   }
 
+  GatewayClient& client_;
   const FileLoadOptions& options_;
   const std::string unit_;
   ProgressBar progress_;
   BulkSender sender_;
   Status status_;
+  bool has_failed_check_ = false;
+  std::map<std::string, std::string> pipe_texts_;  // By file name. A named pipe can be read only once.
   uint64_t total_bytes_ = 0;
   uint64_t completed_bytes_ = 0;
   uint64_t submitted_count_ = 0;

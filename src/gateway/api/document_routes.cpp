@@ -93,6 +93,9 @@ void add_document_routes(Router& router, const GatewayContext& context) {
                  serve_document, "document");
   add_json_route(router, context, {"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes},
                  write_documents);
+  // It has its own path, because an earlier release would ignore a header or a parameter, and write.
+  add_json_route(router, context, {"POST", "/v1/documents/check", Role::kWrite, {}, kMaxRequestBodyBytes},
+                 check_documents);
   add_json_route(router, context, {"POST", "/v1/update", Role::kWrite}, serve_update);
 }
 

@@ -18,6 +18,8 @@ struct StoredCopy {
   std::string id;
   bool is_whole = false;       // It has the source, or all of the texts.
   size_t rare_text_count = 0;  // The shared texts that few documents have.
+
+  bool shares_only_template() const { return !is_whole && rare_text_count == 0; }
 };
 
 class CopyTable {

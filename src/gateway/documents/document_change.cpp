@@ -123,16 +123,15 @@ Status check_no_later_write(const DocumentLine& line, std::span<const std::strin
 
 }  // namespace
 
-Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
-                           std::span<DocumentChange> changes, CopyTable& copy_table, DocumentRules& rules) {
-  const size_t index = find_target_index(line, ids, changes);
-  DocumentChange& change = changes[index];
+Result<std::string> validate_document_line(const DocumentLine& line, size_t index,
+                                           std::span<const std::string> ids,
+                                           std::span<const DocumentChange> changes,
+                                           const CopyTable& copy_table, const DocumentRules& rules) {
+  const DocumentChange& change = changes[index];
   DRIFTLESS_RETURN_IF_ERROR(check_document_visible(change.metadata, rules.mandatory_filter));
   DRIFTLESS_RETURN_IF_ERROR(check_no_later_write(line, ids, changes));
   if (line.texts.empty()) {
-    change.metadata.clear();
-    change.line = &line;
-    return {};
+    return std::string();
   }
   if (const size_t id_bytes = format_passage_id({ids[index], line.texts.size() - 1}).size();
       id_bytes > kMaxIdBytes) {
@@ -140,10 +139,24 @@ Status apply_document_line(const DocumentLine& line, std::span<const std::string
                       id_bytes, line.texts.size() - 1, kMaxIdBytes);
   }
   DRIFTLESS_RETURN_IF_ERROR(check_is_document(ids[index], change));
-  const Result<std::string> metadata = build_metadata(line, ids[index], change.metadata);
+  Result<std::string> metadata = build_metadata(line, ids[index], change.metadata);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, rules.mandatory_filter));
   DRIFTLESS_RETURN_IF_ERROR(check_file_identity(line, index, *metadata, ids, changes, copy_table, rules));
+  return metadata;
+}
+
+Status apply_document_line(const DocumentLine& line, std::span<const std::string> ids,
+                           std::span<DocumentChange> changes, CopyTable& copy_table, DocumentRules& rules) {
+  const size_t index = find_target_index(line, ids, changes);
+  DocumentChange& change = changes[index];
+  const Result<std::string> metadata = validate_document_line(line, index, ids, changes, copy_table, rules);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  if (line.texts.empty()) {
+    change.metadata.clear();
+    change.line = &line;
+    return {};
+  }
   DRIFTLESS_RETURN_IF_ERROR(check_expansion(line, ids[index].size(), metadata->size(), rules));
   copy_table.add_line(line, ids[index]);
   change.metadata = {*metadata};

@@ -55,6 +55,14 @@ struct DocumentRules {
                                          std::span<DocumentChange> changes, CopyTable& copy_table,
                                          DocumentRules& rules);
 
+// The checks of apply_document_line, except for the limit of kMaxExpansionFactor. index is the result of
+// find_target_index. Returns the metadata of the new passages, which is empty for a delete.
+[[nodiscard]] Result<std::string> validate_document_line(const DocumentLine& line, size_t index,
+                                                         std::span<const std::string> ids,
+                                                         std::span<const DocumentChange> changes,
+                                                         const CopyTable& copy_table,
+                                                         const DocumentRules& rules);
+
 // The index in ids of the document that a line changes, or why the line is refused.
 using LineResult = Result<size_t>;
 

@@ -1,11 +1,13 @@
 #include "gateway/documents/document_write.h"
 
+#include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_source.h"
 #include "gateway/documents/document_change.h"
 #include "gateway/documents/document_lock.h"
 #include "gateway/documents/group_repetition.h"
 #include "gateway/documents/incomplete_documents.h"
+#include "gateway/documents/line_check.h"
 #include "gateway/documents/request_history.h"
 #include "gateway/documents/stored_copies.h"
 #include "gateway/documents/text_digests.h"
@@ -25,6 +27,8 @@ constexpr size_t kMaxStepBytes = size_t{8} << 20;
 constexpr size_t kMaxRetryCount = 32;
 constexpr std::chrono::milliseconds kTaskTimeSlice{20};
 
+enum class RequestMode { kWrite, kCheck };
+
 // What the groups of one request share.
 struct RequestState {
   const GatewayContext& context;
@@ -38,6 +42,9 @@ struct RequestState {
   BulkResult result;  // Its errors are in no order yet.
   size_t passage_count = 0;
   bool has_sent_mutations = false;
+  // Only for RequestMode::kCheck.
+  ChangeAudit copies{request, "copied_ids"};
+  boost::json::array line_checks;
 };
 
 std::vector<std::string> list_sorted_ids(std::span<const DocumentLine> lines,
@@ -80,10 +87,8 @@ class GroupWrite {
         change_id_(derive_change_id(state.change_id, std::to_string(group.first_line_index))) {}
 
   Task<Status> write_group() {
-    for (const std::string& id : locked_ids_) {
-      if (const Status status = state_.documents.record_id(id); !status) {
-        co_return status;
-      }
+    if (const Status status = audit_locked_ids(); !status) {
+      co_return status;
     }
     lock_.set_progress_id(progress_id_);
     const std::function<Task<Status>()> write = [this] { return replace_documents(); };
@@ -92,6 +97,15 @@ class GroupWrite {
       status = co_await state_.history.add_own_writes(change_id_);
     }
     co_return status ? put_conflict_ : status;
+  }
+
+  // Changes nothing. It takes the lock so that it sees no part of a running write or update.
+  Task<Status> check_group() {
+    if (const Status status = audit_locked_ids(); !status) {
+      co_return status;
+    }
+    const std::function<Task<Status>()> check = [this] { return check_lines(); };
+    co_return co_await lock_.run_locked(state_.request, check);
   }
 
  private:
@@ -103,6 +117,39 @@ class GroupWrite {
   enum class Phase { kPut, kDelete };
   using StoredPassageVisitor =
       std::function<Status(const proto::DocumentPassage&, const std::string& metadata)>;
+
+  Status audit_locked_ids() {
+    for (const std::string& id : locked_ids_) {
+      DRIFTLESS_RETURN_IF_ERROR(state_.documents.record_id(id));
+    }
+    return {};
+  }
+
+  Task<Status> check_lines() {
+    const StoredPassageVisitor add_passage = std::bind_front(&GroupWrite::add_stored_passage, this);
+    Status status = co_await visit_stored_passages(add_passage);
+    if (status) {
+      status = co_await read_text_digests(context_, lines_, ids_, changes_, state_.rules);
+    }
+    for (size_t index = 0; status && index < lines_.size(); ++index) {
+      status = co_await run_work(&context_.workers, [&] { return record_line_check(lines_[index]); });
+    }
+    co_return status;
+  }
+
+  Status record_line_check(const DocumentLine& line) {
+    const LineCheck check = check_line(line, ids_, changes_, copy_table_, state_.rules);
+    if (check.status) {
+      ++state_.result.acknowledged_count;
+    } else {
+      append_line_error(state_.result.errors, line.line_number, check.status.error());
+    }
+    state_.line_checks.push_back(format_line_check(line.line_number, check));
+    for (const std::string& id : check.copied_ids) {
+      DRIFTLESS_RETURN_IF_ERROR(state_.copies.record_id(id));
+    }
+    return {};
+  }
 
   Task<Status> replace_documents() {
     const Result<LockShardState> stored = co_await read_lock_shard(context_, locked_ids_, change_id_);
@@ -509,7 +556,7 @@ class GroupWrite {
   DocumentLock lock_{context_, locked_ids_};
 };
 
-Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> groups,
+Task<Status> write_groups(RequestState& state, RequestMode mode, std::span<const DocumentGroup> groups,
                           const DateOrderRules& date_order) {
   for (const DocumentGroup& group : groups) {
     std::vector<DocumentLine> lines =
@@ -523,22 +570,26 @@ Task<Status> write_groups(RequestState& state, std::span<const DocumentGroup> gr
       co_return tl::unexpected(copy_table.error());
     }
     GroupWrite write(state, group, lines, std::move(*copy_table));
-    if (const Status status = co_await write.write_group(); !status) {
+    Task<Status> task = mode == RequestMode::kCheck ? write.check_group() : write.write_group();
+    if (const Status status = co_await std::move(task); !status) {
       co_return status;
     }
   }
   co_return Status();
 }
 
-Result<std::string> format_reply(RequestState& state) {
+Result<std::string> format_reply(RequestState& state, RequestMode mode) {
   std::ranges::sort(state.result.errors, {}, &LineError::line_number);
   DRIFTLESS_RETURN_IF_ERROR(audit_line_errors(state.request, state.result.errors));
+  if (mode == RequestMode::kCheck) {
+    return fmt::format(R"({{{},"lines":{}}})", format_bulk_fields(state.result),
+                       format_json(std::move(state.line_checks)));
+  }
   return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(state.result), state.passage_count);
 }
 
-}  // namespace
-
-Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
+Task<Result<std::string>> serve_request(const GatewayContext& context, const ApiRequest& request,
+                                        RequestMode mode) {
   const std::string& body = request.http.body;
   const Result<WriteOrigin> origin = parse_write_origin(request);
   if (!origin) {
@@ -547,7 +598,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   std::string change_id;
   Result<DocumentPlan> plan = co_await run_sized_work(context, body.size(), [&] {
     Result<DocumentPlan> result = plan_documents(body, origin->date_order);
-    if (result && !origin->idempotency_key.empty()) {
+    if (result && mode == RequestMode::kWrite && !origin->idempotency_key.empty()) {
       change_id = compute_change_id(*origin, "documents", compute_plan_digest(*result, origin->date_order));
     }
     return result;
@@ -562,19 +613,29 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   state.rules.are_walls_unknown = origin->are_walls_unknown;
   state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);
-  const Status status = co_await write_groups(state, plan->groups, origin->date_order);
+  const Status status = co_await write_groups(state, mode, plan->groups, origin->date_order);
   state.documents.finish_audit();
-  state.deletions.finish_audit();
+  (mode == RequestMode::kCheck ? state.copies : state.deletions).finish_audit();
   if (status) {
     co_return co_await run_work(state.result.errors.empty() ? nullptr : &context.workers,
-                                [&] { return format_reply(state); });
+                                [&] { return format_reply(state, mode); });
   }
   if (!state.has_sent_mutations && status.error().code == ErrorCode::kOverloaded) {
     co_return tl::unexpected(status.error());
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the documents may be partly written, so repeat the request: {}",
+  co_return make_error(ErrorCode::kUnavailable, "the documents {}, so repeat the request: {}",
+                       mode == RequestMode::kCheck ? "were not checked" : "may be partly written",
                        status.error().message);
+}
+
+}  // namespace
+
+Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request) {
+  return serve_request(context, request, RequestMode::kWrite);
+}
+
+Task<Result<std::string>> check_documents(const GatewayContext& context, const ApiRequest& request) {
+  return serve_request(context, request, RequestMode::kCheck);
 }
 
 }  // namespace driftless

@@ -14,4 +14,7 @@ namespace driftless {
 // group_repetition.h for a request that is repeated with its idempotency key.
 Task<Result<std::string>> write_documents(const GatewayContext& context, const ApiRequest& request);
 
+// Serves POST /v1/documents/check, which compares each line with the stored documents and writes nothing.
+Task<Result<std::string>> check_documents(const GatewayContext& context, const ApiRequest& request);
+
 }  // namespace driftless

@@ -252,6 +252,14 @@ size_t find_target_index(const DocumentLine& line, std::span<const std::string> 
   return first_stored_index.value_or(find_id_index(ids, line.ids.back()));
 }
 
+std::vector<StoredCopy> list_compared_copies(const DocumentLine& line, std::span<const std::string> ids,
+                                             std::span<const DocumentChange> changes,
+                                             const CopyTable& copy_table) {
+  return copy_table.list_copies(line, get_line_source(line), [&](const std::string& copy_id) {
+    return std::ranges::binary_search(ids, copy_id) && !changes[find_id_index(ids, copy_id)].metadata.empty();
+  });
+}
+
 Status check_file_identity(const DocumentLine& line, size_t target_index, std::string_view new_metadata,
                            std::span<const std::string> ids, std::span<const DocumentChange> changes,
                            const CopyTable& copy_table, const DocumentRules& rules) {
@@ -275,11 +283,7 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
       DRIFTLESS_RETURN_IF_ERROR(check.check_possible_duplicate(duplicate_id, metadata));
     }
   }
-  const std::vector<StoredCopy> copies =
-      copy_table.list_copies(line, check.source, [&](const std::string& copy_id) {
-        return std::ranges::binary_search(ids, copy_id) &&
-               !changes[find_id_index(ids, copy_id)].metadata.empty();
-      });
+  const std::vector<StoredCopy> copies = list_compared_copies(line, ids, changes, copy_table);
   const Status same_file_status = check.check_same_file(line, changes[target_index]);
   if (!same_file_status ||
       (rules.allows_source_change && is_amendment && !has_source(changes[target_index], check.source))) {
@@ -299,13 +303,12 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
     if (copy.id == id || (resembles_target && copy.rare_text_count <= kept_text_count)) {
       continue;
     }
-    const bool shares_only_template = !copy.is_whole && copy.rare_text_count == 0;
     // Two similar contracts may get the same new clauses, and each keeps those that tell it from the other.
     const bool is_other_contract =
-        shares_only_template ||
+        copy.shares_only_template() ||
         (resembles_target && !copy.is_whole && copy_table.has_distinguishing_text(line, id, copy.id));
     for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {
-      DRIFTLESS_RETURN_IF_ERROR(check.check_copy(copy.id, metadata, shares_only_template));
+      DRIFTLESS_RETURN_IF_ERROR(check.check_copy(copy.id, metadata, copy.shares_only_template()));
       if (!is_other_contract) {
         DRIFTLESS_RETURN_IF_ERROR(check.check_kept_fields(copy.id, metadata));
       }

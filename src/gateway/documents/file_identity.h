@@ -13,11 +13,16 @@ std::string get_line_source(const DocumentLine& line);
 bool needs_text_digest(const DocumentLine& line, std::string_view id, const DocumentChange& target,
                        const DocumentRules& rules);
 
-// In both functions, ids and changes are as for apply_document_line.
+// In the functions below, ids and changes are as for apply_document_line.
 
 // Returns the index in ids of the document that line changes.
 size_t find_target_index(const DocumentLine& line, std::span<const std::string> ids,
                          std::span<const DocumentChange> changes);
+
+// Returns the line's best matches among the documents in ids that exist.
+std::vector<StoredCopy> list_compared_copies(const DocumentLine& line, std::span<const std::string> ids,
+                                             std::span<const DocumentChange> changes,
+                                             const CopyTable& copy_table);
 
 // Fails with kConflict if writing line as ids[target_index] with new_metadata may replace another file's
 // document, or may copy a document without one of its fields. Fails with kForbidden if one of

@@ -67,7 +67,7 @@ size_t estimate_duplicate_bytes(std::string_view body) {
 RouteLimiter::RouteLimiter(const GatewayContext& context, const Route& route)
     : context_(context),
       has_line_bodies_(route.max_body_bytes > kMaxJsonBodyBytes),
-      splits_documents_(route.path == "/v1/documents"),
+      splits_documents_(route.path.starts_with("/v1/documents")),
       route_hash_(hash_bytes(route.method + route.path)),
       admission_(has_line_bodies_ ? kLineRouteBudgetBytes : kJsonRouteBudgetBytes, kAdmissionTimeout) {}
 
