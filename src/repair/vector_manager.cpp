@@ -93,7 +93,7 @@ class VectorManager::State {
   void stop() {
     {
       const MutexLock lock(mutex_);
-      is_stopping_ = true;
+      node_.is_stopping = true;
     }
     work_condition_.notify_all();
     workers_.clear();
@@ -153,7 +153,7 @@ class VectorManager::State {
       set_background_priority();
     }
     MutexLock lock(mutex_);
-    while (!is_stopping_) {
+    while (!node_.is_stopping) {
       const uint64_t seen_wake_count = wake_count_;
       const auto settings = settings_;
       lock.unlock();
@@ -165,14 +165,14 @@ class VectorManager::State {
       const bool has_worked = run_steps(*settings, scope);
       lock.lock();
       const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-        return is_stopping_ || wake_count_ != seen_wake_count;
+        return node_.is_stopping || wake_count_ != seen_wake_count;
       };
       if (!has_worked) {
         work_condition_.wait_for(lock, is_poller ? kPollInterval : 10 * kPollInterval, is_woken);
       }
     }
     if (is_poller) {
-      enable_idle_workers(true);  // So that they see is_stopping_.
+      enable_idle_workers(true);  // So that they see node_.is_stopping.
     }
   }
 
@@ -253,7 +253,6 @@ class VectorManager::State {
   Mutex mutex_;
   std::condition_variable work_condition_;
   uint64_t wake_count_ GUARDED_BY(mutex_) = 0;
-  bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::shared_ptr<const proto::SpaceSettings> settings_ GUARDED_BY(mutex_) =
       std::make_shared<const proto::SpaceSettings>();
   std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_ GUARDED_BY(mutex_);

@@ -3,6 +3,8 @@
 import contextlib
 import random
 import re
+import signal
+import time
 
 import pytest
 from support.cluster import list_replicas
@@ -100,6 +102,46 @@ def test_replica_is_rebuilt_elsewhere_if_its_snapshot_blocks_on_the_disk(start_c
         )
 
 
+def load_and_delete_pack(cluster, passages):
+    """Leaves node-2 stopped, without its first pack."""
+    pack_path = get_database(cluster, "node-2") / "texts/0/000000.pack"
+    cluster.client.load_passages(passages)
+    wait_until(pack_path.exists, "the pack exists")
+    cluster.client.delete_passage("absent")
+    cluster.run_command("erase", "--wait")  # Makes the pack's row durable.
+    cluster.kill_processes("node-2")
+    pack_path.unlink()
+
+
+def wait_for_pack_repair(cluster):
+    wait_until(lambda: is_pack_repaired(cluster), "the pack is repaired")
+
+
+def is_pack_repaired(cluster):
+    return re.search(r"replaced (\d+) of \1 damaged", cluster.read_log("node-2"))
+
+
+def test_shutdown_interrupts_the_repair_of_a_pack(cluster):
+    generator = random.Random(1)
+    passages = [
+        {"id": f"p{index}", "text": "supplier " + generator.randbytes(30).hex(" ", 4)}
+        for index in range(8300)
+    ]
+    with proxy_source_nodes(cluster) as proxies:
+        load_and_delete_pack(cluster, passages)
+        for proxy in proxies:
+            proxy.response_bytes_per_s = 40_000  # The pack takes about 20 s.
+        cluster.start_processes("node-2")
+        wait_until(lambda: "000000.pack" in cluster.read_current_log("node-2"), "node-2 misses the pack")
+        time.sleep(3)
+        cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+        assert not is_pack_repaired(cluster)
+        for proxy in proxies:
+            proxy.response_bytes_per_s = None
+        cluster.start_processes("node-2")
+        wait_for_pack_repair(cluster)
+
+
 def test_deleted_pack_is_repaired_on_a_slow_link(cluster):
     generator = random.Random(1)
     # The first texts fill one reply. The others complete the pack.
@@ -107,18 +149,9 @@ def test_deleted_pack_is_repaired_on_a_slow_link(cluster):
         {"id": f"p{index}", "text": "supplier " + generator.randbytes(500 if index < 256 else 1).hex(" ", 4)}
         for index in range(8300)
     ]
-    pack_path = get_database(cluster, "node-2") / "texts/0/000000.pack"
     with proxy_source_nodes(cluster) as proxies:
-        cluster.client.load_passages(passages)
-        wait_until(pack_path.exists, "the pack exists")
-        cluster.client.delete_passage("absent")
-        cluster.run_command("erase", "--wait")  # Makes the pack's row durable.
-        cluster.kill_processes("node-2")
-        pack_path.unlink()
+        load_and_delete_pack(cluster, passages)
         for proxy in proxies:
             proxy.response_bytes_per_s = 120_000
         cluster.start_processes("node-2")
-        wait_until(
-            lambda: re.search(r"replaced (\d+) of \1 damaged", cluster.read_current_log("node-2")),
-            "the pack is repaired",
-        )
+        wait_for_pack_repair(cluster)

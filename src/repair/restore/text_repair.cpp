@@ -67,7 +67,7 @@ Result<std::vector<Version>> TextRepair::repair_texts(std::span<const Version> d
 
 Status TextRepair::fetch_copies(const std::string& address, std::span<const Version> versions,
                                 TextReplacement& replacement) const {
-  while (!versions.empty()) {
+  while (!versions.empty() && !replica_.node.is_stopping) {
     proto::FetchRequest request;
     for (const Version version : versions.first(std::min(versions.size(), kFetchTextCount))) {
       proto::PassageReference& reference = *request.add_passages();

@@ -71,6 +71,7 @@ struct NodeContext {
   std::function<void()> wake_workers;
   std::function<Duration()> get_scan_queueing_delay;
   VectorCache vector_cache;
+  std::atomic<bool> is_stopping = false;  // Ends the workers, and their long steps.
 };
 
 // Thread-safe. `store` and `hooks` are valid until the replica is closed.
