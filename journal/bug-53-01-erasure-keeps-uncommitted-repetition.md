@@ -14,16 +14,22 @@ That alone misses a secondary that receives the entry after its pass. Each node 
 all have finished, the gateway requests one more pass from each node whose position is lower than another's. That pass has a derived ID, so it
 runs once, however many writes follow.
 
-**Rejected.** The primary could answer a repetition without logging it. That changes the write path, and leaves the text of a conditional write
-that is going to fail.
-
 **Cost.** Beside running writes, most nodes run two passes for one erasure. A shard with uncommitted entries and no working primary delays an
 erasure. `ErasureResponse` has one new field, without which a node gets no second pass.
 
-**Limit.** A repetition that the primary logs only after its pass has begun stays until the next erasure. This is an open bug: the
-passage was deleted before the erasure, so no file, and no replication log, may hold its text afterwards (E2, E3). Further passes cannot fix it,
-because a repetition can follow the last one. Only the rejected change of the write path could. The expected failure
-`test_erases_the_repeated_put_of_a_deleted_passage[True]` in `tests/storage/test_erasure.py` shows it.
+**Second fix.** A repetition that the primary logged after its pass had begun still stayed until the next erasure. Further passes cannot fix
+that, because a repetition can follow the last one. The primary now looks up the request ID before it logs a batch. It logs a duplicate of an
+applied write with only its request ID and fencing tokens, and with one empty put that has no digests. The replicas answer it from the request
+record, as before. If that record expires between the lookup and the entry, every release rejects the empty put and records nothing, and the
+gateway sends the whole write again. No format changes. The cost is one more point lookup for each batch, on the primary.
 
-**Test.** `test_erases_an_uncommitted_repetition_that_reaches_a_replica_late` in `tests/storage/test_erasure.py`.
-The simulator has no scenario for it, because it runs neither a node's `ErasureService` nor a gateway's routes, and the fix changes only those.
+**Rejected.** Answering a repetition without any entry. That would skip the confirmation of the primary, and the wait until the write is visible.
+
+**Still open.** A write that an earlier release applied has another request ID, so its first repetition is logged whole. It is recognized line
+by line, from several records. An entry without those lines would be recorded with a wrong outcome if one of the records expired before it.
+No fix was built for that. `write_that_a_release_applied_is_a_duplicate` in `tests/unit/storage/shard_store_test.cpp` is expected to fail.
+
+**Tests.** In `tests/storage/test_erasure.py`, `test_erases_an_uncommitted_repetition_that_reaches_a_replica_late` covers the first fix. It
+needs an entry with the deleted text, so it now repeats a conditional put without a key. `test_erases_the_repeated_put_of_a_deleted_passage`
+and `test_repetition_after_an_erasure_stores_no_content` cover the second, and the two `redacted_duplicate` unit tests its entry.
+The simulator has no scenario for it, because it runs neither a node's `ErasureService` or `WriteService` nor a gateway's routes.

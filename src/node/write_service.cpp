@@ -3,6 +3,7 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "replication/batch_compression.h"
+#include "replication/deduplication.h"
 
 namespace driftless {
 namespace {
@@ -14,14 +15,17 @@ constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 // What a request costs beyond its payload.
 constexpr size_t kRequestOverheadBytes = 1024;
 
-Result<std::string> check_and_encode(VectorReplica& vectors, proto::WriteBatch batch, TimePoint deadline) {
+Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, TimePoint deadline) {
   if (Clock::now() > deadline) {
     return make_error(ErrorCode::kOverloaded, "the write's deadline passed before its digests were checked");
   }
   proto::WriteBatch expanded = batch;
   DRIFTLESS_RETURN_IF_ERROR(expand_batch(expanded));
-  DRIFTLESS_RETURN_IF_ERROR(vectors.check_digests(expanded));
-  return encode_write_payload(std::move(batch));
+  DRIFTLESS_RETURN_IF_ERROR(data.vectors->check_digests(expanded));
+  // After an error the store is discarded or has failed, which the proposal reports.
+  const Result<bool> is_duplicate =
+      data.access_store([&](const ShardStore& store) { return store.is_duplicate_write(expanded); });
+  return encode_write_payload(is_duplicate.value_or(false) ? redact_duplicate(batch) : std::move(batch));
 }
 
 uint64_t get_epoch(const ReplicaDriver& driver) {
@@ -156,8 +160,7 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   check_pool_.submit([this, ticket = request.ticket(), deadline, data = std::move(*data),
                       batch = std::move(*request.mutable_batch()),
                       on_applied = std::move(on_applied)]() mutable {
-    auto log_write = [this, ticket, deadline,
-                      payload = check_and_encode(*data->vectors, std::move(batch), deadline),
+    auto log_write = [this, ticket, deadline, payload = check_and_encode(*data, std::move(batch), deadline),
                       on_applied = std::move(on_applied)]() mutable {
       propose_write(ticket, std::move(payload), deadline, std::move(on_applied));
     };

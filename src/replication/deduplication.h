@@ -1,5 +1,5 @@
-// Applies a retried write once. Duplicates are logged like any write and recognized when they are applied,
-// so every replica decides alike, whichever primaries logged them.
+// Applies a retried write once. Duplicates are logged too, and recognized when they are applied, so every
+// replica decides alike, whichever primaries logged them.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/result.h"
+#include "proto/write.pb.h"
 #include "replication/types.h"
 
 namespace driftless {
@@ -41,5 +42,10 @@ bool is_request_expired(const proto::RequestRecord& record, LogPosition applied_
 [[nodiscard]] Result<std::string> apply_once(RequestStore& store, std::string_view request_id,
                                              LogPosition position,
                                              absl::FunctionRef<Result<std::string>()> apply_write);
+
+// Returns the batch to log for a duplicate of an applied write. It has the same outcome, but no ID, text,
+// metadata or filter, which an erasure may already have removed. If the request record expires before the
+// batch is applied, it fails with kSpaceMismatch and is not recorded, so the gateway sends the write again.
+proto::WriteBatch redact_duplicate(const proto::WriteBatch& duplicate);
 
 }  // namespace driftless

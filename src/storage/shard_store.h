@@ -103,6 +103,8 @@ class ShardStore {
   // The response is truncated at about max_bytes.
   [[nodiscard]] virtual Result<proto::DocumentResponse> find_document_passages(
       const proto::DocumentRequest& request, size_t max_bytes) const = 0;
+  // Whether applying write now would only return the versions of an earlier attempt. write must be expanded.
+  [[nodiscard]] virtual Result<bool> is_duplicate_write(const proto::WriteBatch& write) const = 0;
 
   // Stores or replaces vectors under the open space that they are meant for. Those of superseded
   // versions and of retired spaces are deleted automatically.

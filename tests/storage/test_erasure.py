@@ -91,9 +91,8 @@ def test_erases_an_uncommitted_repetition_that_reaches_a_replica_late(start_clus
     is_entry_held, is_entry_released = threading.Event(), threading.Event()
 
     def put_passage():
-        return cluster.get_client(1).send_request(
-            "PUT", "/v1/passages/a", {"text": text}, {"Idempotency-Key": "a"}
-        )
+        # Without an Idempotency-Key, the repetition is logged with its text, and then fails its condition.
+        return cluster.get_client(1).send_request("PUT", "/v1/passages/a", {"text": text}, {"If-Match": "*"})
 
     def hold_entry(data):
         if text.encode() in data:
@@ -105,6 +104,7 @@ def test_erases_an_uncommitted_repetition_that_reaches_a_replica_late(start_clus
         set_argument(cluster, secondary, "--advertise", proxy.address)
         cluster.start_processes(secondary)
         cluster.wait_until_verified()
+        cluster.client.put_passage("a", "draft")
         put_passage().expect_json()
         cluster.client.delete_passage("a")
         cluster.pause_processes("controller-0")  # Prevents the secondary's eviction.
@@ -126,12 +126,7 @@ def test_erases_an_uncommitted_repetition_that_reaches_a_replica_late(start_clus
         assert find_files(cluster, text) == []
 
 
-REPETITION_IS_LOGGED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a repetition is logged with its text"
-)
-
-
-@pytest.mark.parametrize("is_pass_finished", [False, pytest.param(True, marks=REPETITION_IS_LOGGED)])
+@pytest.mark.parametrize("is_pass_finished", [False, True])
 def test_erases_the_repeated_put_of_a_deleted_passage(start_cluster, is_pass_finished):
     cluster = start_cluster(shards=1, replicas=1, nodes=3)
     [replica] = cluster.wait_until_verified()["shards"][0]["replicas"]
@@ -161,6 +156,36 @@ def test_erases_the_repeated_put_of_a_deleted_passage(start_cluster, is_pass_fin
     cluster.client.send_request("GET", "/v1/passages/a").expect_error(404)
     if paths := find_files(cluster, text):
         pytest.fail(f"{paths} hold the text of the deleted passage")
+
+
+@pytest.mark.parametrize("kind", ["put", "cancellation", "delete", "bulk", "document"])
+def test_repetition_after_an_erasure_stores_no_content(start_cluster, kind):
+    cluster = start_cluster(shards=2, controllers=1, gateways=1)
+    identifier, text, client = (secrets.token_hex(16) for _ in range(3))
+    content = {"text": text, "metadata": {"client": client}}
+
+    def send_write(headers):
+        if kind == "bulk":
+            lines = [{"id": f"{identifier}-{index}", **content} for index in range(200)]
+            return cluster.client.send_bulk(lines, headers)
+        if kind == "delete":
+            return cluster.client.send_request("DELETE", f"/v1/passages/{identifier}", None, headers)
+        if kind == "document":
+            return cluster.client.send_request(
+                "POST", "/v1/documents", {"id": identifier, **content}, headers
+            )
+        return cluster.client.send_request("PUT", f"/v1/passages/{identifier}", content, headers)
+
+    cluster.client.load_passages([{"id": identifier, **content}, {"id": "other", **content}])
+    headers = {"Idempotency-Key": "a"}
+    first_reply = send_write(headers).expect_json()
+    cluster.client.send_request("POST", "/v1/delete", {"filter": {"client": client}}).expect_json()
+    cluster.run_command("erase", "--wait")
+    if kind == "cancellation":
+        headers["Cancel-Request"] = "true"
+    assert send_write(headers).expect_json() == first_reply
+    assert cluster.client.count_passages() == 0
+    assert find_files(cluster, identifier, text, client) == []
 
 
 def test_erases_on_schedule_without_a_request(start_cluster):

@@ -27,6 +27,17 @@ uint64_t hash_content(const proto::WriteBatch& write, std::span<const uint64_t> 
   return hash;
 }
 
+bool matches_outcome(const proto::WriteBatch& write, uint64_t content_hash,
+                     const proto::RequestOutcome& outcome) {
+  return write.request_id_covers_content() || outcome.content_hash() == content_hash;
+}
+
+Result<std::optional<proto::RequestRecord>> read_request(const Tables& tables, ShardId shard,
+                                                         std::string_view request_id) {
+  return tables.read_message<proto::RequestRecord>(Table::kState,
+                                                   Key(shard, StateRow::kRequestRecord).append(request_id));
+}
+
 Status validate_write(const proto::WriteBatch& write, const proto::ShardState& state) {
   bool has_put = false;
   for (const proto::Mutation& mutation : write.mutations()) {
@@ -87,6 +98,24 @@ Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload
     decoded.text_digests.push_back(compute_value_digest(remove_margins(mutation.text())));
   }
   return decoded;
+}
+
+Result<bool> is_duplicate_write(const Tables& tables, ShardId shard, const proto::WriteBatch& write,
+                                LogPosition position) {
+  const auto found = read_request(tables, shard, write.request_id());
+  DRIFTLESS_RETURN_IF_ERROR(found);
+  const std::optional<proto::RequestRecord>& record = *found;
+  if (!record || is_request_expired(*record, position)) {
+    return false;
+  }
+  std::vector<uint64_t> text_hashes;
+  for (const proto::Mutation& mutation : write.mutations()) {
+    text_hashes.push_back(hash_bytes(mutation.text()));
+  }
+  return tables.parse_row<proto::RequestOutcome>(record->result())
+      .map([&](const proto::RequestOutcome& outcome) {
+        return matches_outcome(write, hash_content(write, text_hashes), outcome);
+      });
 }
 
 EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch)
@@ -172,7 +201,7 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   DRIFTLESS_RETURN_IF_ERROR(result);
   const auto outcome = tables_.parse_row<proto::RequestOutcome>(*result);
   DRIFTLESS_RETURN_IF_ERROR(outcome);
-  if (write.request_id_covers_content() || outcome->content_hash() == content_hash) {
+  if (matches_outcome(write, content_hash, *outcome)) {
     applied_.versions->assign(outcome->versions().begin(), outcome->versions().end());
   } else {
     applied_.versions =
@@ -344,8 +373,7 @@ void EntryApplier::write_texts(std::string_view payload) {
 }
 
 Result<std::optional<proto::RequestRecord>> EntryApplier::find_request(std::string_view request_id) {
-  return tables_.read_message<proto::RequestRecord>(Table::kState,
-                                                    Key(shard_, StateRow::kRequestRecord).append(request_id));
+  return read_request(tables_, shard_, request_id);
 }
 
 void EntryApplier::put_request(std::string_view request_id, const proto::RequestRecord& record) {

@@ -20,6 +20,10 @@ struct DecodedEntry {
 };
 [[nodiscard]] Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload);
 
+// Whether the expanded write, applied at position, would only return the versions of an earlier attempt.
+[[nodiscard]] Result<bool> is_duplicate_write(const Tables& tables, ShardId shard,
+                                              const proto::WriteBatch& write, LogPosition position);
+
 // Computes the rows that one entry changes. The result depends only on the entry and on the applied
 // state, so all replicas agree, also on rejecting it.
 class EntryApplier final : private RequestStore {

@@ -107,6 +107,11 @@ class TableShardStore final : public ShardStore {
     return read_document_passages(tables_, shard_, request, max_bytes);
   }
 
+  Result<bool> is_duplicate_write(const proto::WriteBatch& write) const override {
+    return driftless::is_duplicate_write(tables_, shard_, write,
+                                         LogPosition{get_state().applied_position()} + 1);
+  }
+
   Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {
     const std::shared_ptr<VectorFile> file = get_vector_files()[space];
     return file ? tables_.check_status(file->write_vectors(vectors)) : Status();

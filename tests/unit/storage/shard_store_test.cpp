@@ -1,5 +1,8 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
+#include "replication/deduplication.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -75,6 +78,41 @@ TEST_F(ShardStoreTest, applies_retried_write_once) {
   EXPECT_THAT(retry.versions.value(), ElementsAre(1));
   EXPECT_THAT(retry.changes, IsEmpty());
   EXPECT_THAT(read_all_texts(*store), IsEmpty());
+}
+
+TEST_F(ShardStoreTest, redacted_duplicate_returns_the_recorded_versions) {
+  proto::LogRecord record = make_write("key", {{"a", "one"}, {"b", "two"}});
+  EXPECT_FALSE(store->is_duplicate_write(record.write()).value());
+  commit(record);
+  EXPECT_TRUE(store->is_duplicate_write(record.write()).value());
+  EXPECT_FALSE(store->is_duplicate_write(make_write("key", {{"a", "other"}}).write()).value());
+  *record.mutable_write() = redact_duplicate(record.write());
+  const AppliedEntry duplicate = commit(record);
+  EXPECT_THAT(duplicate.versions.value(), ElementsAre(1, 2));
+  EXPECT_THAT(duplicate.changes, IsEmpty());
+}
+
+TEST_F(ShardStoreTest, redacted_duplicate_without_a_request_record_is_rejected_and_not_recorded) {
+  const proto::LogRecord record = make_write("key", {{"a", "one"}});
+  proto::LogRecord redacted;
+  *redacted.mutable_write() = redact_duplicate(record.write());
+  EXPECT_EQ(commit(redacted).versions.error().code, ErrorCode::kSpaceMismatch);
+  EXPECT_FALSE(store->is_duplicate_write(record.write()).value());
+  commit(record);
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("a", "one")));
+}
+
+// Expected to fail: see the README's known issues.
+TEST_F(ShardStoreTest, write_that_a_release_applied_is_a_duplicate) {
+  commit(make_write("released", {{"a", "one"}}));
+  proto::LogRecord record = make_write("current", {{"a", "one"}});
+  proto::EarlierBatch& earlier = *record.mutable_write()->add_earlier_batches();
+  earlier.set_request_id("released");
+  earlier.add_mutation_indexes(0);
+  earlier.add_earlier_indexes(0);
+  const bool is_duplicate = store->is_duplicate_write(record.write()).value();
+  EXPECT_THAT(commit(record).changes, IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_duplicate), "is_duplicate");
 }
 
 TEST_F(ShardStoreTest, rejects_request_id_reused_for_other_content) {
