@@ -2,6 +2,7 @@
 
 import errno
 import secrets
+import shutil
 import signal
 import time
 
@@ -159,7 +160,7 @@ FORK_IS_UNKNOWN = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("kinds", ["table", pytest.param("manifest", marks=FORK_IS_UNKNOWN)])
+@pytest.mark.parametrize("kinds", ["table", "table+link", pytest.param("manifest", marks=FORK_IS_UNKNOWN)])
 def test_forked_quarantine_of_a_release_is_retained(start_cluster, monkeypatch, tmp_path, kinds):
     simulate_snapshots(monkeypatch, tmp_path)
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
@@ -170,6 +171,12 @@ def test_forked_quarantine_of_a_release_is_retained(start_cluster, monkeypatch, 
     cluster.kill_processes("node-2")
     for name in ("published", "forked", "handed-over"):  # No release writes these.
         (quarantine / name).unlink()
+    if "link" in kinds:  # The running database has reused the target.
+        vector_directory = get_database(cluster, "node-2") / "vectors"
+        target = vector_directory.rename(cluster.directory / "vectors")
+        shutil.rmtree(quarantine / "vectors")
+        for link in (vector_directory, quarantine / "vectors"):
+            link.symlink_to(target)
     cluster.start_processes("node-2")
     assert_database_is_retained(cluster, "node-2")
 
@@ -188,32 +195,40 @@ def test_database_is_not_quarantined_without_published(start_cluster):
         assert (quarantine / "published").exists()
 
 
-def start_last_node_with_quarantine(start_cluster, *empty_file_names):
+def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_cluster):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     cluster.kill_processes(*NODES)
+    # Both leave a directory with neither `published` nor `handed-over`.
     quarantine = get_database(cluster, "node-2").with_suffix(".corrupt")
     quarantine.mkdir()
     (quarantine / "CURRENT").write_text("MANIFEST-000005\n")
-    for name in empty_file_names:
-        (quarantine / name).touch()
     cluster.start_processes(*NODES[:2])
     cluster.wait_for_full_answers()
     cluster.start_processes("node-2")
-    return cluster
+    assert_database_is_erased(cluster, "node-2")
 
 
-def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_cluster):
-    # Both leave a directory with neither `published` nor `handed-over`.
-    assert_database_is_erased(start_last_node_with_quarantine(start_cluster), "node-2")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="An empty `published` also marks an unreadable log"
-)
 def test_quarantine_of_a_release_is_erased_after_a_crash_while_it_is_opened(start_cluster):
-    cluster = start_last_node_with_quarantine(start_cluster, "published")
-    cluster.wait_until_verified()
-    assert not is_erasure_blocked(cluster, "may hold acknowledged writes")
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    database = get_database(cluster, "node-2")
+    with DiskFaults(cluster, "node-2") as faults:
+        write_tables(cluster, "node-2")
+        cluster.kill_processes(*NODES)
+        quarantine = shutil.copytree(database, database.with_suffix(".corrupt"))
+        (quarantine / "published").unlink()
+        for table in list_live_tables(quarantine, "log"):  # The database opens, but its log is unreadable.
+            flip_bit(table, 20)
+        cluster.start_processes(*NODES[:2])
+        cluster.wait_for_full_answers()
+        faults.set_rule("sync", "published.tmp")
+        faults.start_process()
+        faults.wait_for_match()
+        faults.set_rule("sync", quarantine.name)  # Follows the creation of the empty `published`.
+        faults.wait_for_match()
+        cluster.kill_processes("node-2")
+    cluster.start_processes("node-2")
+    assert_database_is_erased(cluster, "node-2")
+    assert list(database.parent.glob("database.*")) == []
 
 
 def test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node(start_cluster):

@@ -192,17 +192,6 @@ Status remove_link_target_markers(const fs::path& database_directory) {
   });
 }
 
-Status check_no_linked_directory(const fs::path& database_directory) {
-  return catch_file_errors(database_directory, [&]() -> Status {
-    for (FileIds ids; const Directory& directory : list_directories(database_directory, ids)) {
-      if (!directory.link.empty()) {
-        return make_error(ErrorCode::kConflict, "{} is a symbolic link", directory.link.string());
-      }
-    }
-    return {};
-  });
-}
-
 Status check_no_foreign_copy(const fs::path& database_directory) {
   static const std::regex pattern(R"(^(texts|vectors)|\d\.(sst|log)|MANIFEST-\d)");
   return catch_file_errors(database_directory, [&]() -> Status {

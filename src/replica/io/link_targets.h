@@ -11,9 +11,6 @@ namespace driftless {
 [[nodiscard]] Status mark_link_targets(const std::filesystem::path& quarantine_directory);
 [[nodiscard]] Status remove_link_target_markers(const std::filesystem::path& database_directory);
 
-// Fails if database_directory or one of its subdirectories is a symbolic link.
-[[nodiscard]] Status check_no_linked_directory(const std::filesystem::path& database_directory);
-
 // Fails with kConflict if another program has left a file among the texts or vectors, or one that is named
 // after a table, log or manifest.
 [[nodiscard]] Status check_no_foreign_copy(const std::filesystem::path& database_directory);

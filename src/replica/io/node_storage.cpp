@@ -10,6 +10,7 @@
 #include "replica/io/link_targets.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
+#include "storage/database_files.h"
 #include "storage/published_points.h"
 
 namespace driftless {
@@ -73,6 +74,22 @@ Status move_directory(const std::filesystem::path& source, const std::filesystem
     return make_error(ErrorCode::kIoError, "cannot move {}: {}", source.string(), error.message());
   }
   return {};
+}
+
+// Copies RocksDB's files and their sync markers, but only links the tables, which never change. Opening the
+// copy reports a file that could not be copied.
+void copy_rocksdb_files(const std::filesystem::path& source, const std::filesystem::path& destination) {
+  std::error_code ignored;
+  create_directories(destination, ignored);
+  for (std::filesystem::directory_iterator entry(source, ignored); entry != end(entry);
+       entry.increment(ignored)) {
+    const std::filesystem::path name = entry->path().filename();
+    if (name.extension() == ".sst") {
+      create_symlink(absolute(entry->path(), ignored), destination / name, ignored);
+    } else if (name == "synced" || (is_database_entry(name) && entry->is_regular_file(ignored))) {
+      copy(entry->path(), destination / name, ignored);
+    }
+  }
 }
 
 // check_progress runs before each chunk, and its error ends the copy.
@@ -202,19 +219,33 @@ void salvage_published_points(const std::filesystem::path& database_directory,
 void salvage_quarantined_points(const ReplicaHostOptions& options, const std::string& cluster_id,
                                 uint32_t shard_count) {
   const std::filesystem::path directory = get_quarantine_path(options.data_directory);
-  // Opening deletes unused files, and the running database may have reused the target of a link.
-  if (!is_file_missing(directory / "CURRENT") && is_file_missing(directory / kHandoverMarker) &&
-      is_file_missing(directory / kForkMarker) && read_published_points(directory).size() < shard_count &&
-      check_no_linked_directory(directory)) {
-    const bool was_check_needed = needs_fork_check(directory);
-    salvage_published_points(directory, options, cluster_id, shard_count);
-    // Opening has created the file. Without a readable log, it would make later recoveries count as forks.
-    if (!was_check_needed && std::ranges::all_of(read_published_points(directory), [](const auto& record) {
-          return record.second == LogPoint{};
-        })) {
-      update_marker(directory / kPublishedFileName, false);
+  std::error_code ignored;
+  // A running database may have reused the target of a link. No erasure deletes an unmarked target.
+  if (needs_fork_check(directory) || is_file_missing(directory / "CURRENT") ||
+      has_marker(directory / kHandoverMarker) || has_marker(directory / kForkMarker) ||
+      is_symlink(directory, ignored)) {
+    return;
+  }
+  // Opening creates `published` before its records, and deletes unused files, also behind links. So a copy is
+  // opened, in a directory from which an erasure deletes it after a crash.
+  const std::filesystem::path copy_directory =
+      get_differing_root(options.data_directory) / directory.filename();
+  remove_all(copy_directory, ignored);
+  copy_rocksdb_files(directory, copy_directory);
+  salvage_published_points(copy_directory, options, cluster_id, shard_count);
+  // Without a readable log, the file would make later recoveries count as forks.
+  if (std::ranges::any_of(read_published_points(copy_directory),
+                          [](const auto& record) { return record.second != LogPoint{}; })) {
+    const Status status =
+        read_file(copy_directory / kPublishedFileName).and_then([&](const std::string& content) {
+          return write_file_atomically(directory / kPublishedFileName, content);
+        });
+    if (!status) {
+      spdlog::warn("cannot store the published points of the damaged database: {}", status.error().message);
     }
   }
+  remove_all(copy_directory, ignored);
+  remove(copy_directory.parent_path(), ignored);  // Only if it is empty.
 }
 
 bool needs_fork_check(const std::filesystem::path& database_directory) {

@@ -34,8 +34,8 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
 void salvage_published_points(const std::filesystem::path& database_directory,
                               const ReplicaHostOptions& options, const std::string& cluster_id,
                               uint32_t shard_count);
-// The same for a database.corrupt that awaits its comparison without all records, as earlier releases left
-// it.
+// Creates `published` in the database.corrupt of an earlier release, if one of its logs is readable. Changes
+// none of its other files.
 void salvage_quarantined_points(const ReplicaHostOptions& options, const std::string& cluster_id,
                                 uint32_t shard_count);
 
