@@ -16,11 +16,13 @@ class LogOverlapDetector final : public rocksdb::WalFilter {
                                      const rocksdb::WriteBatch& batch, rocksdb::WriteBatch* new_batch,
                                      bool* is_batch_changed) override;
 
-  // Corruption if the sequence numbers of the records do not ascend.
+  // Corruption if the sequence numbers of the records do not ascend, or if they have a gap between a copied
+  // log and one that was created in its directory.
   const rocksdb::Status& get_status() const { return status_; }
 
  private:
   uint64_t next_sequence_ = 0;
+  std::string previous_log_path_;
   rocksdb::Status status_;
 };
 

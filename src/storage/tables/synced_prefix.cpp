@@ -185,13 +185,17 @@ std::shared_ptr<rocksdb::FileSystem> create_marking_file_system() {
   return std::make_shared<MarkingFileSystem>();
 }
 
+std::optional<bool> is_copied_file(const fs::path& path) {
+  const int64_t expected_ns = read_marked_birth_time_ns(get_marker_path(path));
+  const int64_t actual_ns = read_birth_time_ns(path);
+  return expected_ns != 0 && actual_ns != 0 ? std::optional(expected_ns != actual_ns) : std::nullopt;
+}
+
 bool has_copied_logs(const fs::path& directory) {
   std::error_code ignored;
   for (fs::directory_iterator entry(directory / kMarkerDirectory, ignored); entry != end(entry);
        entry.increment(ignored)) {
-    const int64_t expected_ns = read_marked_birth_time_ns(entry->path());
-    const int64_t actual_ns = read_birth_time_ns(directory / entry->path().stem());
-    if (expected_ns != 0 && actual_ns != 0 && expected_ns != actual_ns) {
+    if (is_copied_file(directory / entry->path().stem()).value_or(false)) {
       return true;
     }
   }

@@ -10,6 +10,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 namespace driftless {
 
@@ -28,7 +29,11 @@ struct MinFileNumbers {
 // Fails with Corruption if a file in directory lacks the prefix that its marker describes. Changes nothing.
 rocksdb::Status verify_synced_prefixes(const std::filesystem::path& directory, MinFileNumbers min_numbers);
 
-// Whether a write-ahead log or a manifest has another birth time than when its marker was created.
+// Whether the write-ahead log or manifest at path has another birth time than when its marker was created.
+// Returns nothing if either time is unknown.
+std::optional<bool> is_copied_file(const std::filesystem::path& path);
+
+// Whether is_copied_file is true for a file in directory.
 bool has_copied_logs(const std::filesystem::path& directory);
 
 }  // namespace driftless

@@ -1,7 +1,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "common/files/file.h"
 #include "storage/tables/database_directory.h"
+#include "storage/tables/synced_prefix.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {
@@ -14,7 +16,7 @@ class LogOverlapTest : public testing::Test {
   // Leaves the rows in a new write-ahead log.
   void write_rows(int row_count, const std::string& value) const {
     OpenedDatabase opened;
-    ASSERT_TRUE(open_database_directory(root / "live", {}, false, opened).ok());
+    ASSERT_TRUE(open_database_directory(root / "live", options, false, opened).ok());
     for (int index = 0; index < row_count; ++index) {
       ASSERT_TRUE(opened.database->Put({}, "key", value).ok());
     }
@@ -25,6 +27,7 @@ class LogOverlapTest : public testing::Test {
          fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   }
 
+  rocksdb::DBOptions options;
   TemporaryDirectory directory;
   const fs::path root = directory.get_path();
 };
@@ -58,7 +61,68 @@ TEST_F(LogOverlapTest, consecutive_logs_of_one_history_are_recovered) {
   EXPECT_EQ(value, "later");
 }
 
-// Expected to fail: see the README's known issues.
+// The logs have sync markers with birth times, like those of a node.
+class MarkedLogTest : public LogOverlapTest {
+ protected:
+  void SetUp() override {
+    if (read_birth_time_ns(root) == 0) {
+      GTEST_SKIP() << "the file system has no birth times";
+    }
+    options.env = environment.get();
+  }
+
+  // Birth times have the resolution of a timer interrupt.
+  void wait_for_next_birth_time() const {
+    const auto create_probe = [&] {
+      EXPECT_TRUE(write_file_atomically(root / "probe", ""));
+      return read_birth_time_ns(root / "probe");
+    };
+    for (const int64_t start_ns = create_probe(); create_probe() == start_ns && !HasFailure();) {
+    }
+  }
+
+  const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(create_marking_file_system());
+};
+
+TEST_F(MarkedLogTest, gap_between_a_copied_and_an_original_log_is_corruption) {
+  write_rows(1, "earlier");
+  copy_directory("live", "old");
+  write_rows(10, "in a table that the old manifest lacks");
+  write_rows(1, "later");
+  wait_for_next_birth_time();
+  copy_directory("old", "live");
+
+  OpenedDatabase opened;
+  const rocksdb::Status status = open_database_directory(root / "live", options, false, opened);
+  EXPECT_TRUE(status.IsCorruption());
+  EXPECT_NE(status.ToString().find("does not continue"), std::string::npos) << status.ToString();
+}
+
+TEST_F(MarkedLogTest, gap_from_an_unlogged_write_is_recovered_in_the_original_and_in_a_copy) {
+  options.avoid_flush_during_shutdown = true;
+  {
+    OpenedDatabase opened;
+    ASSERT_TRUE(open_database_directory(root / "live", options, false, opened).ok());
+    rocksdb::WriteOptions unlogged;
+    unlogged.disableWAL = true;
+    ASSERT_TRUE(opened.database->Put({}, "key", "earlier").ok());
+    ASSERT_TRUE(opened.database->Put(unlogged, opened.families[1].get(), "key", "unlogged").ok());
+    ASSERT_TRUE(opened.database->Flush({}, opened.families[1].get()).ok());  // Starts a second log.
+    ASSERT_TRUE(opened.database->Put({}, "key", "later").ok());
+  }
+  wait_for_next_birth_time();
+  copy_directory("live", "copy");
+
+  for (const char* name : {"live", "copy"}) {
+    OpenedDatabase opened;
+    ASSERT_TRUE(open_database_directory(root / name, options, false, opened).ok()) << name;
+    std::string value;
+    EXPECT_TRUE(opened.database->Get({}, "key", &value).ok());
+    EXPECT_EQ(value, "later");
+  }
+}
+
+// Expected to fail, because these logs have no recorded birth times: see the README's known issues.
 TEST_F(LogOverlapTest, logs_with_a_gap_are_corruption) {
   write_rows(1, "earlier");
   copy_directory("live", "old");
