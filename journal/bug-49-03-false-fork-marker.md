@@ -10,5 +10,7 @@
 
 **Cost.** One more sync at each start.
 
-**Tests.** `test_damaged_database_of_a_node_that_was_replaced_after_lost_is_erased` in `tests/storage/test_forked_damage.py`, which failed before the fix.
-`test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node` guards the new rule. The simulator has no files.
+**Tests.** `test_damaged_database_of_a_node_that_was_replaced_after_lost_is_erased` in `tests/storage/test_forked_damage.py`, which fails in three of three
+runs with the commit before the fix.
+`test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node` passes there. Both fail if the
+record for a shard that is not stored is left out. The simulator has no files.
