@@ -27,6 +27,9 @@ client and a cluster with one node shared 4 cores of a busy AMD EPYC.
 | First load | 1.21, 0.83, 0.80 | 1.39, 1.13, 1.34 |
 | Reload | 1.16, 0.88, 0.98 | 1.80, 1.47, 1.61 |
 
+With 400 shards on three nodes and the same cores, in two alternating runs, a first load went from 13.8 and 11.6 s to 26.3 and 21.3 s, and a
+reload from 14.5 and 12.4 s to 23.2 and 22.0 s.
+
 A load of several text files now needs a gateway of this release.
 
 **Test.** `test_copy_of_an_amendment_in_another_request_needs_its_fields` in `tests/cli/test_copies_in_one_load.py`. The new route is also covered
