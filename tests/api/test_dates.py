@@ -364,6 +364,9 @@ BOUNDS_ABOVE_LATER_DATES = [
         ({"gte": 2000}, 123199),
         ({"lt": 10.24}, "03.25"),
         ({"lt": 10.20}, "03.25"),
+        ({"lt": 10.24}, "03.2025"),
+        ({"gte": 2020}, 50699),
+        ({"gte": 2020}, 5061999),
         ({"lt": "06.24"}, 3.25),
     ],
 )
@@ -408,6 +411,16 @@ def test_the_stored_numbers_decide_whether_a_lower_bound_needs_confirmation(
     cluster.client.load_passages(make_passages(field, values))
     response = cluster.client.send_request("POST", "/v1/delete", {"filter": {field: {"gte": bound}}})
     assert response.status == (400 if needs_confirmation else 200)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the bound and the value are ordinary amounts too"
+)
+@pytest.mark.parametrize(("bounds", "value"), [({"lt": 10.24}, 3.25), ({"gte": 2000}, 50699)])
+def test_a_delete_of_a_date_without_its_leading_zero_needs_confirmation(cluster, bounds, value):
+    field = uuid.uuid4().hex
+    cluster.client.load_passages(make_passages(field, [value]))
+    assert cluster.client.send_request("POST", "/v1/delete", {"filter": {field: bounds}}).status == 400
 
 
 def test_a_refusal_names_every_mistake_that_a_confirmation_would_accept(cluster):

@@ -189,8 +189,11 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
 
 def test_typographic_dash_excludes_a_word_before_a_negative_decimal(page):
     expected = {
-        "rent -lease -10.2": ["lease"],
-        "rent -lease -v2.0": ["lease"],
+        **{
+            f"rent -lease -{number}": ["lease"]
+            for number in ("10.2", "v2.0", "10.2(b)", "10(b)(ii)", "10%", "10.2a", "1,000", "95/46/EC")
+        },
+        "margins of -1, -1,000": [],
         "rent -2019 -lease,-10.2 -1/2 -license": ["2019", "lease", "license"],
         "rent -“for cause” -10.2.1": ["for cause"],
         "margins of -1, -0.5": [],

@@ -319,6 +319,21 @@ def test_phrase_continues_after_a_full_stop_beside_an_unfinished_sentence(cluste
     assert count_contracts(cluster.client, "in U.S. Dollars") == 1
 
 
+@pytest.mark.parametrize("punctuation", ".;:")
+def test_phrase_continues_after_punctuation_before_a_lowercase_letter(cluster, punctuation):
+    right_lines = [CELL_LINES[0], f"accounts to Acme Holdings Inc{punctuation}", "and to its agent."]
+    write_columns(cluster.client, [*LABEL_LINES, "Section 4"], right_lines)
+    assert count_contracts(cluster.client, "Holdings Inc and to its agent") == 1
+
+
+@pytest.mark.parametrize("closing_marks", ['"', "\u201d", ")", '")'])
+def test_phrase_ends_with_a_sentence_before_closing_marks(cluster, closing_marks):
+    right_lines = [CELL_LINES[0], f"accounts for the last quarter.{closing_marks}", "Rent is payable."]
+    write_columns(cluster.client, [*LABEL_LINES, "Payment"], right_lines)
+    assert count_contracts(cluster.client, "deliver its accounts") == 1
+    assert count_contracts(cluster.client, "quarter rent") == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hyphen joins the word to the footer")
 def test_count_finds_a_word_that_a_soft_hyphen_divides_in_a_put_passage(cluster):
     write_contract(cluster.client, "The rent is due.")

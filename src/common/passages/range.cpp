@@ -290,6 +290,9 @@ std::vector<AttributeInterval> list_weak_date_attributes() {
   const auto [begin, end] = find_all_attributes(AttributeType::kNumber);
   std::vector<AttributeInterval> attributes{{make_number_like_date_attribute(DateResemblance::kWeak, begin),
                                              make_number_like_date_attribute(DateResemblance::kWeak, end)}};
+  attributes.push_back(
+      {make_number_like_date_attribute(DateResemblance::kStrong, make_number_attribute(1)),
+       make_number_like_date_attribute(DateResemblance::kStrong, make_number_attribute(13))});
   for (int64_t first_pair = 10; first_pair <= 99; ++first_pair) {
     // The middle pair of digits is a month, or a day if the first pair is a month.
     const int64_t max_middle_pair = first_pair <= 12 ? 31 : 12;

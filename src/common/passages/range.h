@@ -58,8 +58,8 @@ class Range {
   bool has_evident_year_bound_ = false;  // A bound is a recent year, and no round amount such as 2000.
 };
 
-// Returns the attributes of the numbers with DateResemblance::kWeak, and of the six-digit numbers that may be
-// days. As JSON numbers, most of the latter have no resemblance.
+// Returns the attributes of the numbers with DateResemblance::kWeak, of months such as "03.2025", and of the
+// six-digit numbers that may be days. As JSON numbers, most of the latter have no resemblance.
 std::vector<AttributeInterval> list_weak_date_attributes();
 
 // Explains why a range cannot decide attribute, which is one of its undecided attributes, and what the user

@@ -124,8 +124,20 @@ bool is_full_line(const TextColumn& column, size_t index) {
   return column.width >= kMinWrapWidth && required_width * 100 >= column.width * kMinFullWidthPercent;
 }
 
+// Closing brackets and quotation marks may follow the punctuation.
 bool ends_sentence(std::string_view line) {
-  return std::string_view(".;:!?").find(line.back()) != std::string_view::npos;
+  bool has_punctuation = false;
+  while (!line.empty()) {
+    const auto code_point = static_cast<char32_t>(consume_code_point(line));
+    if (std::u32string_view(U")]\"'’“”«»").find(code_point) == std::u32string_view::npos) {
+      has_punctuation = std::u32string_view(U".;:!?").find(code_point) != std::u32string_view::npos;
+    }
+  }
+  return has_punctuation;
+}
+
+bool starts_with_lowercase(std::string_view line) {
+  return utf8proc_category(consume_code_point(line)) == UTF8PROC_CATEGORY_LL;
 }
 
 // Marks the full lines that end within a sentence, unless the layout shows that another cell follows.
@@ -139,19 +151,20 @@ void mark_unfinished_lines(TextColumn& column, size_t column_count, std::span<Bl
     const bool is_adjacent = next_index - line.block_line_index <= column_count;
     line.is_continued =
         is_adjacent && !starts_row && !ends_sentence(line.text) && is_full_line(column, index);
-    std::string_view next = column.lines[index + 1].text;
-    if (line.is_continued && utf8proc_category(consume_code_point(next)) == UTF8PROC_CATEGORY_LL) {
+    if (line.is_continued && starts_with_lowercase(column.lines[index + 1].text)) {
       ++column.wrapped_line_count;
       block_lines[line.block_line_index].is_wrapped = true;
     }
   }
 }
 
-// Marks the full lines beside a wrapped one. Their row continues, even if they end a sentence.
+// Marks the full lines beside a wrapped one, or before a lowercase letter. Their row continues, even after
+// punctuation.
 void mark_lines_within_rows(TextColumn& column, std::span<const BlockLine> block_lines) {
   for (size_t index = 0; index + 1 < column.lines.size(); ++index) {
     ColumnLine& line = column.lines[index];
-    if (block_lines[line.block_line_index].is_wrapped &&
+    if ((block_lines[line.block_line_index].is_wrapped ||
+         starts_with_lowercase(column.lines[index + 1].text)) &&
         column.lines[index + 1].block_line_index == line.block_line_index + 1) {
       line.is_continued = is_full_line(column, index);
     }

@@ -8,8 +8,8 @@ const EXCLUSION_START = /(?<=^|\s|(?<separator>[,;，、；]))(?<dash>[\p{Pd}−
 const UNSPACED_START = /(?<=[,;:/，、；：。"“”»」』\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])(?<unspacedDash>(?<=[,;，、；])[\p{Pd}−])?(?:«|["“„「『](?=\S))/u;
 const CONDITION_START_PATTERN = new RegExp(`${QUOTATION_START.source}|${UNSPACED_START.source}|${EXCLUSION_START.source}`, "gu");
 const EXCLUDED_WORD = /[\p{Pd}−](?:[\p{L}\p{M}\p{N}-]|['’&./](?=\p{L}))+(?:[\s,;，、；]+|$)/u;
-// A decimal such as –10.2 stays plain text. It needs an excluded word or quotation before it, so −1, −0.5 excludes nothing.
-const SKIPPED_DECIMAL = /(?<=(?:^|[\s,;，、；])[\p{Pd}−][\p{L}\p{Quotation_Mark}].*?)[\p{Pd}−][\p{L}\p{N}]+(?:[./]\p{N}+)+(?:[\s,;，、；]+|$)/u;
+// A number such as –10.2(b) stays plain text. It needs an excluded word or quotation before it, so −1, −0.5 excludes nothing.
+const SKIPPED_DECIMAL = /(?<=(?:^|[\s,;，、；])[\p{Pd}−][\p{L}\p{Quotation_Mark}].*?)[\p{Pd}−][\p{L}\p{N}]+(?:[./,]\p{N}[\p{L}\p{N}]*|%|\([\p{L}\p{N}]+\))+(?:\/\p{L}+)?(?:[\s,;，、；]+|$)/u;
 const EXCLUDED_WORDS = new RegExp(`(?:${EXCLUDED_WORD.source}|${SKIPPED_DECIMAL.source})*`, "u");
 const EXCLUDED_QUOTATIONS = /[\p{Pd}−]\p{Quotation_Mark}.*\p{Quotation_Mark}(?:[\s,;，、；]+|$)/u;
 const ONLY_EXCLUSIONS_PATTERN = new RegExp(`^${EXCLUDED_WORDS.source}(?:${EXCLUDED_QUOTATIONS.source}${EXCLUDED_WORDS.source})?$`, "u");

@@ -79,8 +79,9 @@ std::optional<json::object> find_ambiguous_values(std::string_view field, const 
   if (is_round_year(year)) {
     return make_condition(field, kWeakDateOperator, true);
   }
-  // As a JSON number, a day of six digits has no resemblance to a date.
-  return json::object{{field, json::object{{"gte", 100'000}, {"lte", 999'999}, {kSkipOperator, true}}}};
+  // As a JSON number, a date of six digits, or one that has lost its leading zero, has no resemblance to a
+  // date.
+  return json::object{{field, json::object{{"gte", 10'000}, {"lte", 9'999'999}, {kSkipOperator, true}}}};
 }
 
 FilterOutline outline_filter(const std::string& text) {
