@@ -115,11 +115,11 @@ class ControlClient::State {
     const std::string& address = request.last_controller_address();
     const ClusterViewPointer view = get_view();
     const auto has_address = [&](const auto& entry) { return entry.second == address; };
-    if (address.empty() || std::ranges::count(options_.controller_addresses, address) != 0 ||
+    if (std::ranges::count(options_.controller_addresses, address) != 0 ||
         (view && std::ranges::any_of(view->list_member_addresses(proto::ROLE_CONTROLLER), has_address))) {
       return {};
     }
-    return make_error(ErrorCode::kUnavailable, "{} knows no controller at {}", options_.name, address);
+    return make_error(ErrorCode::kUnavailable, "{} knows no controller at \"{}\"", options_.name, address);
   }
 
   // Runs on the loop's thread.

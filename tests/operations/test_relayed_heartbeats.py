@@ -98,12 +98,15 @@ def test_node_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster,
         assert "the active controller is" not in cluster.read_current_log("node-0")
 
 
-def test_gateway_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster):
+@pytest.mark.parametrize("is_from_release", [False, True])
+def test_gateway_that_was_pointed_at_other_controllers_uses_no_relay(start_cluster, is_from_release):
     cluster = start_cluster(shards=1, controllers=1, gateways=2, etcd_members=1)
     write_passages(cluster, "old")
     with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
         proxy.is_disconnected = True
         cluster.kill_processes("gateway-1", signal_number=signal.SIGTERM)  # Stores its routes.
+        if is_from_release:
+            (cluster.directory / "gateway-1/controllers").unlink()
         set_argument(cluster, "gateway-1", "--controllers", proxy.address)
         cluster.start_processes("gateway-1")
         wait_for_log_message(cluster, ["gateway-1"], "using the stored routes")
