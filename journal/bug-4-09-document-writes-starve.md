@@ -52,6 +52,46 @@ Beside the first of them, the tester's script passed three times: two clients co
 and had failed with 8 and 9 on a busy machine. That is probably the same limit: each of two clients waits for the other's write and then for its own, which takes
 1.3 s of its 1.5 s even without load. The commits were left as they are, because each of the five (lock, barrier, start record, passages, end record) is a safety mechanism.
 
+**Runs with a control**, by another developer (a model). Each had seed 34, 200 s and four cores, which the cluster and the clients shared with the busy
+processes. The original failure had a load of 3.75 for each core including the audit itself. Here, 3.75 busy processes left about 10 runnable or blocked threads
+for each core. Its slowest plain writes, of 2 s, were not reached, so these runs do not recreate it. The table lists every run. Its medians include only the writes that succeeded.
+
+| Commit | Busy processes for each core | Median plain write, in most periods of 20 s | Document writes, deletes and updates that succeeded | Result |
+|---|---|---|---|---|
+| `0f7755b` | 3.75 | 0.27 to 0.41 s | 98, 75 and 4 | Passed |
+| `183e2a3` | 3.75 | 0.21 to 0.35 s | 84, 64 and 8 | Passed |
+| `0f7755b` | 6 | 0.42 to 0.58 s | 46, 32 and 5 | Passed |
+| `183e2a3` | 6 | 0.22 to 0.44 s | 20, 16 and 3 | **Failed**: 3 clients timed out |
+| `0f7755b` | 10 | 0.48 to 1.23 s | 5, 3 and 0 | **Failed**: 4 clients timed out |
+| `0f7755b` with the early release below | 10 | 0.49 to 1.54 s | 9, 2 and 0 | **Failed**: 4 clients timed out |
+
+No run had a wrong answer. The workload was that of `183e2a3`, which differs from the failed run's in the two ways above.
+
+The control does not show that the fix helps this scenario. The release passed at the lower load, and its failure has a second cause: the audit twice stalled
+at a kill, for 57 and 82 s, while other faults were in force. The killed node's threads of the idle class ([bug 4.10](bug-4-10-healthy-shards.md)) probably
+delayed its exit. The release's medians leave out such periods. Between them, its document writes were faster: mostly 0.9 to 1.7 s at the lower load, against 1.8 to 3.2 s.
+
+**Why the clients time out.**
+
+- The loops lack processor time. With six busy processes, a node's loop got about 5% of a core and a gateway's cluster loop about 2%. They waited in the
+  run queue for up to 88% and 86% of the time. Neither profile had a function of the program above 2%. The cluster loop has a lower priority, which P16 promises.
+- Missed heartbeats are not the cause. Two periods without faults, of 50 s with six busy processes and 68 s with ten, had no new epoch.
+- A client that gives up stops its write, as [bug 1.11](bug-1-11-abandoned-write.md) requires. The audit sends no idempotency key with these requests, so each attempt starts anew.
+- One wait is avoidable: an abandoned attempt keeps its lock until its commit in progress ends, and the client's next attempt polls for that lock.
+
+**Failed attempt: early release.** A `std::stop_callback` in `DocumentLock::run_locked` sent the release as soon as the client had left, if the request was still
+waiting for the lock or its barriers. The table has the seconds that a document write took with the slow syncs of the test below, three times each.
+
+| The previous attempt | `0f7755b` | With the early release |
+|---|---|---|
+| None | 2.69, 2.65, 2.65 | 2.70, 2.66, 2.65 |
+| Abandoned after 0.1 s | 3.69, 3.71, 3.73 | 2.90, 2.89, 2.91 |
+| Abandoned after 0.25 s | 3.57, 3.59, 3.57 | 3.15, 3.16, 3.17 |
+| Abandoned after 0.5 s | 4.12, 4.11, 4.18 | 2.93, 2.91, 2.92 |
+
+That removes much of the wait, but none of the five commits, and the scenario failed as before. The change was left out, because it adds a second path that
+releases a lock without curing the failure. It had no regression test or review.
+
 **Cost.** Under such a load, an old request may be overtaken until its 429. A write needs five commits in sequence, so a client whose timeout is
 shorter than that completes none, and the bound was three commits before.
 
