@@ -14,4 +14,5 @@ third node gets the same messages when the controllers have moved and its two pe
 bug 63.1 on replication messages would keep it from learning of that failover from its peers, so it was not built. The manual now says to run such a copy on
 another network.
 
-**Test.** `test_declaration_in_a_clone_of_running_nodes_does_not_stop_the_original` is expected to fail.
+**Test.** `test_declaration_in_a_clone_of_running_nodes_does_not_stop_the_original` is expected to fail. It waits for the original to adopt
+the copy's epoch, because in some runs the shards recover from that.

@@ -159,7 +159,12 @@ class Cluster:
     def kill_processes(self, *names, signal_number=signal.SIGKILL):
         """Signal all the processes first, then wait until they have exited."""
         pids = self._signal_processes(names, signal_number)
-        wait_until(lambda: all(map(has_exited, pids)), f"{names} exit", interval_s=0.01)
+
+        def have_all_exited():
+            pids[:] = [pid for pid in pids if not has_exited(pid)]  # Another process may reuse a free pid.
+            return not pids
+
+        wait_until(have_all_exited, f"{names} exit", interval_s=0.01)
         self._record_exits(names)
 
     def pause_processes(self, *names):
