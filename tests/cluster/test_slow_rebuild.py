@@ -136,6 +136,7 @@ def test_shutdown_interrupts_the_repair_of_a_pack(cluster):
         time.sleep(3)
         cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
         assert not is_pack_repaired(cluster)
+        assert "no other replica" not in cluster.read_log("node-2").rpartition("node-2 is stopping")[2]
         for proxy in proxies:
             proxy.response_bytes_per_s = None
         cluster.start_processes("node-2")

@@ -39,7 +39,8 @@ bool TextRepair::run_step(bool is_scrubbed) {
   const Result<std::vector<Version>> unrepaired = repair_texts(damaged_versions);
   if (!unrepaired) {
     replica_.report_source_damage(unrepaired.error());
-  } else if (!unrepaired->empty() && logged_versions_.insert(unrepaired->front()).second) {
+  } else if (!unrepaired->empty() && !replica_.node.is_stopping &&
+             logged_versions_.insert(unrepaired->front()).second) {
     spdlog::error(
         "shard {}: the text of version {} is damaged, and no other replica has supplied it; {} texts "
         "of its pack await a copy",
