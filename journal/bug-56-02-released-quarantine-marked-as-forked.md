@@ -19,3 +19,6 @@ again. Its packs are still handed over.
 
 **Test.** `test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased` in `tests/storage/test_forked_damage.py`. The case
 `manifest+unlink` there shows that a forked database is still kept if it has lost `published`.
+
+**Later change.** Erasing a release's `database.corrupt` could lose writes. Since [bug 66.1](bug-66-01-fork-under-the-first-release.md), an erasure waits for
+it on purpose if it has a table or a write-ahead log. An interrupted erasure still resumes by itself.

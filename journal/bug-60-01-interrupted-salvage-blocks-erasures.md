@@ -16,3 +16,6 @@ a crash has left.
 **Test.** `test_quarantine_of_a_release_is_erased_after_a_crash_while_it_is_opened` in `tests/storage/test_forked_damage.py` kills the node right
 after the creation of the empty file, and failed before the fix. Its first version wrote that file by hand. No fix may pass that version,
 because the quarantine of an unreadable forked database leaves the same files. The simulator has no files.
+
+**Later change.** Since [bug 66.1](bug-66-01-fork-under-the-first-release.md), a node keeps a release's `database.corrupt` on purpose, without
+opening it. That removed this fix and its test.

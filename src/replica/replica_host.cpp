@@ -106,7 +106,6 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
         report(error);
       }
     };
-    salvage_quarantined_points(environment_.options, cluster_id, shard_count);
     auto database =
         open_node_database(environment_.options, cluster_id, should_quarantine,
                            {.on_failure = on_failure, .may_skip_damaged_tables = is_database_corrupt_});

@@ -90,6 +90,7 @@ bool ReplicaHost::may_hold_dropped_writes(const std::filesystem::path& database_
 
 Status ReplicaHost::retain_dropped_writes(const std::filesystem::path& database_directory,
                                           const std::set<ShardId>& shards) const {
+  DRIFTLESS_RETURN_IF_ERROR(retain_released_quarantine(database_directory));
   const auto shard = std::ranges::find_if(
       shards, std::bind_front(&ReplicaHost::may_hold_dropped_writes, this, database_directory));
   if (shard == shards.end() || !needs_fork_check(database_directory)) {

@@ -10,7 +10,8 @@ import pytest
 from support.corpus import generate_passages
 from support.database_files import flip_bit, get_current_manifest, get_database, list_live_tables
 from support.disk_faults import DiskFaults
-from support.erasure import is_erasure_blocked
+from support.erasure import assert_erasure_awaits, is_erasure_blocked
+from support.etcd import delete_record_field
 from support.recovery import (
     NODES,
     copy_disks,
@@ -155,12 +156,37 @@ def test_damaged_database_without_a_fork_is_erased_after_a_crash_of_all_nodes(st
     assert_database_is_erased(cluster, "node-2")
 
 
-FORK_IS_UNKNOWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a release records neither published entries nor absent nodes"
-)
+def delete_recoveries(cluster):
+    """Restart the controller on a record of shard 0 without recoveries, as 41f7d39 stored it."""
+    cluster.kill_processes("controller-0")
+    # StoredRecord.shard, ShardRecord.configuration, ShardConfiguration.recoveries
+    delete_record_field(cluster, "/driftless/state/shards/00000", [5, 1, 6])
+    cluster.start_processes("controller-0")
 
 
-@pytest.mark.parametrize("kinds", ["table", "table+link", pytest.param("manifest", marks=FORK_IS_UNKNOWN)])
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="41f7d39 recorded no recoveries")
+def test_intact_replica_with_an_unrecorded_fork_is_retained(start_cluster, monkeypatch, tmp_path):
+    simulate_snapshots(monkeypatch, tmp_path)
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    fork_unnoticed(cluster, tmp_path, "node-2")
+    cluster.client.load_passages(generate_passages(20, seed=6), batch_size=1)
+    assert_erasure_awaits(cluster, "node-2")  # Trims the other logs, as the migration does.
+    cluster.kill_processes(*NODES[:2], signal_number=signal.SIGTERM)
+    delete_recoveries(cluster)
+    cluster.start_processes(*NODES)
+
+    def get_outcome():
+        (shard,) = cluster.client.get_cluster_state()["shards"]
+        if "node-2 holds acknowledged writes" in shard.get("blocked_reason", ""):
+            return "retained"
+        return all(replica["state"] == "verified" for replica in shard["replicas"]) and "replaced"
+
+    cluster.wait_for_state(lambda state: all(node["alive"] for node in state["nodes"]), "all nodes are alive")
+    if wait_until(get_outcome, "the fork is reported, or node-2 is in sync") == "replaced":
+        pytest.fail("node-2 has replaced the only replica with the later write")
+
+
+@pytest.mark.parametrize("kinds", ["table", "table+link", "table+unrecorded", "manifest"])
 def test_forked_quarantine_of_a_release_is_retained(start_cluster, monkeypatch, tmp_path, kinds):
     simulate_snapshots(monkeypatch, tmp_path)
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
@@ -171,6 +197,9 @@ def test_forked_quarantine_of_a_release_is_retained(start_cluster, monkeypatch, 
     cluster.kill_processes("node-2")
     for name in ("published", "forked", "handed-over"):  # No release writes these.
         (quarantine / name).unlink()
+    if "unrecorded" in kinds:
+        delete_recoveries(cluster)
+        (cluster.get_data_directory("node-2") / "view").unlink()
     if "link" in kinds:  # The running database has reused the target.
         vector_directory = get_database(cluster, "node-2") / "vectors"
         target = vector_directory.rename(cluster.directory / "vectors")
@@ -208,26 +237,16 @@ def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_clus
     assert_database_is_erased(cluster, "node-2")
 
 
-def test_quarantine_of_a_release_is_erased_after_a_crash_while_it_is_opened(start_cluster):
+def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     database = get_database(cluster, "node-2")
-    with DiskFaults(cluster, "node-2") as faults:
-        write_tables(cluster, "node-2")
-        cluster.kill_processes(*NODES)
-        quarantine = shutil.copytree(database, database.with_suffix(".corrupt"))
-        (quarantine / "published").unlink()
-        for table in list_live_tables(quarantine, "log"):  # The database opens, but its log is unreadable.
-            flip_bit(table, 20)
-        cluster.start_processes(*NODES[:2])
-        cluster.wait_for_full_answers()
-        faults.set_rule("sync", "published.tmp")
-        faults.start_process()
-        faults.wait_for_match()
-        faults.set_rule("sync", quarantine.name)  # Follows the creation of the empty `published`.
-        faults.wait_for_match()
-        cluster.kill_processes("node-2")
+    cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+    quarantine = shutil.copytree(database, database.with_suffix(".corrupt"))
+    (quarantine / "published").unlink()
     cluster.start_processes("node-2")
-    assert_database_is_erased(cluster, "node-2")
+    assert_database_is_retained(cluster, "node-2")
+    quarantine.rename(tmp_path / "retained")
+    cluster.run_command("erase", "--wait")
     assert list(database.parent.glob("database.*")) == []
 
 

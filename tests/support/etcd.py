@@ -1,6 +1,8 @@
 """The operator's procedures for etcd."""
 
+import base64
 import contextlib
+import io
 import re
 import subprocess
 
@@ -14,6 +16,44 @@ def run_etcdctl(cluster, *arguments):
     endpoint = f"--endpoints=https://{cluster.get_process('etcd-0')['address']}"
     command = ["etcdctl", endpoint, "--cacert=ca.crt", "--cert=member.crt", "--key=member.key", *arguments]
     return subprocess.check_output(command, cwd=cluster.directory / "tls", text=True)
+
+
+def read_varint(stream):
+    byte = stream.read(1)[0]
+    return byte if byte < 128 else byte - 128 + (read_varint(stream) << 7)
+
+
+def encode_varint(value):
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
+
+
+def delete_field(message, field_numbers):
+    """Return the protobuf message without the nested field whose path is field_numbers."""
+    stream, result = io.BytesIO(message), b""
+    while (start := stream.tell()) < len(message):
+        tag = read_varint(stream)
+        field_number, wire_type = divmod(tag, 8)
+        if wire_type == 0:
+            read_varint(stream)
+        else:
+            value = stream.read({1: 8, 5: 4}.get(wire_type) or read_varint(stream))
+        if field_number != field_numbers[0]:
+            result += message[start : stream.tell()]
+        elif len(field_numbers) > 1:
+            value = delete_field(value, field_numbers[1:])
+            result += encode_varint(tag) + encode_varint(len(value)) + value
+    return result
+
+
+def delete_record_field(cluster, key, field_numbers):
+    """Apply delete_field to the value of key, which must have that field."""
+    url = f"https://{cluster.get_process('etcd-0')['address']}"
+    request = {"key": base64.b64encode(key.encode()).decode()}
+    with contextlib.closing(Client(url, 30, ssl_context=create_member_context(cluster))) as client:
+        (entry,) = client.send_request("POST", "/v3/kv/range", request).expect_json()["kvs"]
+        value = base64.b64encode(delete_field(base64.b64decode(entry["value"]), field_numbers)).decode()
+        assert value != entry["value"]
+        client.send_request("POST", "/v3/kv/put", request | {"value": value}).expect_json()
 
 
 def replace_etcd_member(cluster, name):

@@ -236,10 +236,13 @@ Status remove_quarantined_files(const fs::path& quarantine_directory, const fs::
       add_link_target_ids(directory, live_ids);
     }
     DRIFTLESS_RETURN_IF_ERROR(check_no_live_entry({quarantine_directory}, live_ids));
-    const std::deque<Directory> directories = list_directories(quarantine_directory, visited_ids);
-    for (const Directory& directory : directories) {
+    std::deque<Directory> directories = list_directories(quarantine_directory, visited_ids);
+    for (Directory& directory : directories) {
       DRIFTLESS_RETURN_IF_ERROR(check_no_live_entry(directory.entries, live_ids));
       DRIFTLESS_RETURN_IF_ERROR(check_ownership(directory));
+      // The marker goes last, so that retain_released_quarantine skips what a crash leaves.
+      std::ranges::stable_partition(
+          directory.entries, [](const fs::path& entry) { return entry.filename() != kHandoverMarker; });
     }
     // First, so that needs_fork_check is false for what a crash leaves. The list is empty for a link to the
     // running database.

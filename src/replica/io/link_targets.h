@@ -3,10 +3,14 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
 
 #include "common/result.h"
 
 namespace driftless {
+
+// An empty file in database.corrupt. See record_quarantine_handover.
+constexpr std::string_view kHandoverMarker = "handed-over";
 
 [[nodiscard]] Status mark_link_targets(const std::filesystem::path& quarantine_directory);
 [[nodiscard]] Status remove_link_target_markers(const std::filesystem::path& database_directory);

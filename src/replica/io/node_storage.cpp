@@ -22,7 +22,6 @@ constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 
 // Empty files in a database's directory.
 constexpr std::string_view kSuspectMarker = "suspect";
-constexpr std::string_view kHandoverMarker = "handed-over";
 constexpr std::string_view kForkMarker = "forked";
 
 bool has_marker(const std::filesystem::path& path) {
@@ -76,20 +75,16 @@ Status move_directory(const std::filesystem::path& source, const std::filesystem
   return {};
 }
 
-// Copies RocksDB's files and their sync markers, but only links the tables, which never change. Opening the
-// copy reports a file that could not be copied.
-void copy_rocksdb_files(const std::filesystem::path& source, const std::filesystem::path& destination) {
-  std::error_code ignored;
-  create_directories(destination, ignored);
-  for (std::filesystem::directory_iterator entry(source, ignored); entry != end(entry);
-       entry.increment(ignored)) {
-    const std::filesystem::path name = entry->path().filename();
-    if (name.extension() == ".sst") {
-      create_symlink(absolute(entry->path(), ignored), destination / name, ignored);
-    } else if (name == "synced" || (is_database_entry(name) && entry->is_regular_file(ignored))) {
-      copy(entry->path(), destination / name, ignored);
+// Whether the directory has a table or a write-ahead log, or cannot be listed.
+bool may_hold_rows(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path().extension() == ".sst" || entry->path().extension() == ".log") {
+      return true;
     }
   }
+  return static_cast<bool>(error);
 }
 
 // check_progress runs before each chunk, and its error ends the copy.
@@ -216,36 +211,18 @@ void salvage_published_points(const std::filesystem::path& database_directory,
   }
 }
 
-void salvage_quarantined_points(const ReplicaHostOptions& options, const std::string& cluster_id,
-                                uint32_t shard_count) {
-  const std::filesystem::path directory = get_quarantine_path(options.data_directory);
-  std::error_code ignored;
+Status retain_released_quarantine(const std::filesystem::path& directory) {
   // A running database may have reused the target of a link. No erasure deletes an unmarked target.
-  if (needs_fork_check(directory) || is_file_missing(directory / "CURRENT") ||
-      has_marker(directory / kHandoverMarker) || has_marker(directory / kForkMarker) ||
-      is_symlink(directory, ignored)) {
-    return;
+  if (std::error_code ignored;
+      is_file_missing(directory) || needs_fork_check(directory) || has_marker(directory / kHandoverMarker) ||
+      has_marker(directory / kForkMarker) || is_symlink(directory, ignored) || !may_hold_rows(directory)) {
+    return {};
   }
-  // Opening creates `published` before its records, and deletes unused files, also behind links. So a copy is
-  // opened, in a directory from which an erasure deletes it after a crash.
-  const std::filesystem::path copy_directory =
-      get_differing_root(options.data_directory) / directory.filename();
-  remove_all(copy_directory, ignored);
-  copy_rocksdb_files(directory, copy_directory);
-  salvage_published_points(copy_directory, options, cluster_id, shard_count);
-  // Without a readable log, the file would make later recoveries count as forks.
-  if (std::ranges::any_of(read_published_points(copy_directory),
-                          [](const auto& record) { return record.second != LogPoint{}; })) {
-    const Status status =
-        read_file(copy_directory / kPublishedFileName).and_then([&](const std::string& content) {
-          return write_file_atomically(directory / kPublishedFileName, content);
-        });
-    if (!status) {
-      spdlog::warn("cannot store the published points of the damaged database: {}", status.error().message);
-    }
-  }
-  remove_all(copy_directory, ignored);
-  remove(copy_directory.parent_path(), ignored);  // Only if it is empty.
+  spdlog::error(
+      "{} is from an earlier release and may hold acknowledged writes that no other node has, so it is never "
+      "deleted",
+      directory.string());
+  return set_fork_marker(directory);
 }
 
 bool needs_fork_check(const std::filesystem::path& database_directory) {

@@ -34,13 +34,14 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
 void salvage_published_points(const std::filesystem::path& database_directory,
                               const ReplicaHostOptions& options, const std::string& cluster_id,
                               uint32_t shard_count);
-// Creates `published` in the database.corrupt of an earlier release, if one of its logs is readable. Changes
-// none of its other files.
-void salvage_quarantined_points(const ReplicaHostOptions& options, const std::string& cluster_id,
-                                uint32_t shard_count);
+
+// Sets the fork marker if directory is a database.corrupt that an earlier release has left. No comparison can
+// rule out a fork, because its logs may be unreadable, and 41f7d39 recorded no recoveries. Call it before
+// record_quarantine_handover.
+[[nodiscard]] Status retain_released_quarantine(const std::filesystem::path& directory);
 
 // False if the operator has deleted database_directory. Every quarantine leaves the file `published`, so also
-// false for a database.corrupt without it: it is unreadable and from an earlier release, or its deletion has
+// false for a database.corrupt without it: it is from an earlier release, or its deletion has
 // started.
 bool needs_fork_check(const std::filesystem::path& database_directory);
 

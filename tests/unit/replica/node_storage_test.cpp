@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/files/file.h"
 #include "storage/published_points.h"
 #include "support/temporary_directory.h"
 
@@ -58,15 +59,39 @@ TEST(NodeStorageTest, salvage_takes_the_later_of_the_published_record_and_the_lo
   EXPECT_EQ(read_published_points(path.parent_path()).at(kShard), kLastPoint);
 }
 
-TEST(NodeStorageTest, quarantine_of_a_release_without_a_log_needs_no_fork_check) {
-  const TemporaryDirectory directory;
-  const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
-  ASSERT_TRUE(open_node_database(options, "cluster", false, {}));
-  ASSERT_TRUE(open_node_database(options, "cluster", true, {}));
-  const std::filesystem::path quarantine_path = get_quarantine_path(options.data_directory);
-  ASSERT_TRUE(remove(quarantine_path / "published"));
-  salvage_quarantined_points(options, "cluster", 1);
-  EXPECT_FALSE(needs_fork_check(quarantine_path));
+TEST(NodeStorageTest, only_the_quarantine_of_a_release_is_retained_without_a_comparison) {
+  for (const bool is_released : {false, true}) {
+    const TemporaryDirectory directory;
+    const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
+    ASSERT_TRUE(open_node_database(options, "cluster", false, {}));
+    ASSERT_TRUE(open_node_database(options, "cluster", true, {}));
+    const std::filesystem::path quarantine_path = get_quarantine_path(options.data_directory);
+    ASSERT_TRUE(!is_released || remove(quarantine_path / "published"));
+    ASSERT_TRUE(retain_released_quarantine(quarantine_path));
+    EXPECT_NE(remove_quarantined_database(options.data_directory).has_value(), is_released);
+    EXPECT_EQ(exists(quarantine_path / "CURRENT"), is_released);
+  }
+}
+
+TEST(NodeStorageTest, interrupted_deletion_does_not_count_as_the_quarantine_of_a_release) {
+  // The order of a directory's entries depends on their names.
+  for (int table_number = 0; table_number < 16; ++table_number) {
+    const TemporaryDirectory directory;
+    const std::filesystem::path target = directory.get_path() / "target";
+    // Behind a link, the deletion fails at a directory that it cannot empty.
+    create_directories(target / (std::to_string(table_number) + ".sst") / "lost+found");
+    for (const char* name : {"published", "handed-over", "quarantined"}) {
+      ASSERT_TRUE(write_file_atomically(target / name, ""));
+    }
+    const std::filesystem::path quarantine_path = get_quarantine_path(directory.get_path());
+    create_directory_symlink(target, quarantine_path);
+    ASSERT_FALSE(remove_quarantined_database(directory.get_path()));
+    ASSERT_FALSE(exists(target / "published"));
+    remove(quarantine_path);
+    rename(target, quarantine_path);
+    ASSERT_TRUE(retain_released_quarantine(quarantine_path));
+    EXPECT_FALSE(exists(quarantine_path / "forked"));
+  }
 }
 
 }  // namespace
