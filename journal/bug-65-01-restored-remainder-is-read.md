@@ -9,6 +9,7 @@ restored one answered 200 with as little as 1 of 150 passages. A target that had
 versions, which were read as zero. So every listed delete was later, including the backup's own delete lines.
 
 **Fix.** A delete is later only if the mark has a version for that shard. The comparison for updates already ignored the versions of a restored mark.
+That was incomplete, and the fix of [67.1](bug-67-01-second-delete-unmarks-a-remainder.md) has replaced it.
 
 **Cost.** None. A backup has a mark only for a document that is partly deleted.
 

@@ -23,6 +23,14 @@ inline void add_recent_delete(proto::RecentDeletes& deletes, std::string_view id
   deletes.add_versions(version);
 }
 
+inline void evict_all_deletes(proto::RecentDeletes& deletes) {
+  for (const uint64_t version : deletes.versions()) {
+    deletes.set_evicted_version(std::max(deletes.evicted_version(), version));
+  }
+  deletes.clear_versions();
+  deletes.clear_id_hashes();
+}
+
 // Returns the version of the last delete of id that the list still has, or zero.
 inline uint64_t find_listed_version(const proto::RecentDeletes& deletes, std::string_view id) {
   const auto id_hash = static_cast<uint32_t>(hash_identifier(id));

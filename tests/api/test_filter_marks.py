@@ -3,12 +3,14 @@
 import contextlib
 import http.client
 import json
+import select
 import time
 import uuid
 from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
+from support.client import encode_json_lines
 from support.documents import check_document, make_clauses, make_document, write_documents
 from support.waiting import wait_until
 
@@ -43,6 +45,23 @@ def interrupt_change(cluster, path, **fields):
         return None
 
     return wait_until(try_interruption, "a change is interrupted")
+
+
+def has_document_lock(cluster):
+    return bool(cluster.client.send_request("GET", "/v1/export/state").expect_json()["locked_id_hashes"])
+
+
+def interrupt_request(cluster, request, condition):
+    """Close the request's connection once condition() holds or the reply has arrived."""
+    wait_until(lambda: not has_document_lock(cluster), "the earlier requests have ended")
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)) as connection:
+        connection.request(*request)
+        wait_until(
+            lambda: condition() or select.select([connection.sock], [], [], 0)[0],
+            "the request has begun",
+            interval_s=0,
+        )
+    wait_until(lambda: not has_document_lock(cluster), "the request has ended")
 
 
 def get_read_status(cluster, document_id):
@@ -120,6 +139,32 @@ def test_restored_mark_ignores_the_single_deletes_of_the_target(start_cluster, t
     assert get_read_status(target, change.partial) == 200
 
 
+def test_second_interrupted_delete_leaves_a_restored_remainder_unreadable(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    send_request = cluster.client.send_request
+    change = interrupt_change(cluster, "/v1/delete")
+    cluster.run_command("backup", tmp_path)
+    (row,) = json.loads((tmp_path / "manifest.json").read_text())["unfinished_documents"]
+    # The lines of a backup that has saved the passages before the delete began.
+    ids = [f"{change.partial}#{index}" for index in range(3000)]
+    puts = [{"id": each, "text": "Text.", "metadata": {"client": change.prefix}} for each in ids]
+    deletes = [{"id": each, "delete": True} for each in ids[-400:]]  # Each shard lists 256 deletes.
+    for attempt_id in range(1, 4):
+        send_request(*change.request[:3]).expect_json()
+        send_request("POST", f"/v1/restore/begin?backup=1&attempt={attempt_id}").expect_json()
+        headers = {"Driftless-Restore-Attempt": str(attempt_id)}
+        for lines in (puts, deletes):
+            assert not send_request("POST", "/v1/bulk", encode_json_lines(lines), headers).expect_json()[
+                "errors"
+            ]
+        send_request("POST", f"/v1/restore/finish?attempt={attempt_id}", row.encode()).expect_json()
+        # The delete marks both documents, and begins with this one. The assertion holds for any timing.
+        write_documents(cluster, make_document(change.finished, make_clauses(1400), client=change.prefix))
+        interrupt_request(cluster, change.request[:3], lambda: len(list_marks(cluster)) == 2)
+        remaining_count = cluster.client.count_passages({"document": change.partial})
+        assert get_read_status(cluster, change.partial) == (503 if remaining_count else 404)
+
+
 @pytest.mark.parametrize("names_document", [False, True])
 @pytest.mark.parametrize(("path", "fields"), [("/v1/delete", {}), ("/v1/update", {"set": {"wall": "a"}})])
 def test_change_of_one_part_of_a_partly_updated_document_is_refused(
@@ -182,6 +227,39 @@ def test_refused_update_does_not_prevent_a_repetition(start_cluster):
     cluster.client.send_request("POST", "/v1/update", body).expect_error(409)
     assert cluster.client.send_request(*change.request).status == 200
     check_document(cluster, change.partial, make_clauses(3000), client="acme")
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_repetition_that_visits_no_target_does_not_prevent_another(start_cluster, is_finished):
+    cluster = start_cluster(shards=2)
+    earlier = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    if is_finished:
+        cluster.client.send_request(*earlier.request).expect_json()
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    assert cluster.client.send_request(*earlier.request).status == (200 if is_finished else 409)
+    assert cluster.client.send_request(*change.request).status == 200
+    check_document(cluster, change.partial, make_clauses(3000), client="acme")
+    assert get_read_status(cluster, earlier.partial) == (200 if is_finished else 503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A mark lacks the ID of its document")
+def test_update_that_is_completed_with_a_new_key_leaves_no_mark(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    update_document(cluster, "absent", state="signed")
+    cluster.client.send_request(*change.request).expect_error(409)
+    cluster.client.send_request(*change.request[:3], {"Idempotency-Key": "new"}).expect_json()
+    assert list_marks(cluster) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A version does not show which request wrote it"
+)
+def test_put_of_the_updated_field_leaves_an_unreached_document_readable(start_cluster):
+    cluster = start_cluster(shards=2)
+    change = interrupt_change(cluster, "/v1/update", **UPDATE_FIELDS)
+    cluster.client.put_passage(f"{change.unreached}#0", "Later.", {"client": "globex"})
+    assert get_read_status(cluster, change.unreached) == 200
 
 
 @pytest.mark.parametrize("target", ["document", "absent document", "passage", "absent passage"])
@@ -313,3 +391,39 @@ def test_update_during_a_repetition_does_not_split_a_document(start_cluster, val
         check_document(cluster, "z", make_clauses(3000), matter=7, state="draft")
     elif count_signed() < 3000:
         assert status != 200 and get_read_status(cluster, "z") == 503
+
+
+@pytest.mark.parametrize(
+    "attempt_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="The progress has another lock owner"
+            ),
+        ),
+    ],
+)
+def test_interrupted_amendment_leaves_an_unreached_document_readable(start_cluster, attempt_count):
+    cluster = start_cluster(shards=2)
+
+    def has_sent_barriers():
+        # A write takes as long as the barriers that follow the grant of the lock.
+        return has_document_lock(cluster) and cluster.client.put_passage("note", "Text.")
+
+    def try_interruption():
+        run = uuid.uuid4().hex
+        write_documents(cluster, *(make_document(name, make_clauses(3000), run="old") for name in "az"))
+        lines = [make_document(name, make_clauses(3000), run=run) for name in "az"]
+        request = ("POST", "/v1/documents", encode_json_lines(lines), {"Idempotency-Key": run})
+        if attempt_count == 2:
+            interrupt_request(cluster, request, has_sent_barriers)
+        if list_marks(cluster):
+            return None
+        interrupt_request(cluster, request, lambda: list_marks(cluster))
+        if cluster.client.count_passages({"document": "z", "run": run}):
+            return None
+        return get_read_status(cluster, "z")
+
+    assert [wait_until(try_interruption, "an amendment is interrupted") for _ in range(3)] == [200] * 3

@@ -61,13 +61,18 @@ Task<Result<uint64_t>> FilterChange::apply_once(std::vector<std::string> lock_id
   } else {
     DocumentLock& lock = lock_.emplace(context_, lock_ids);
     lock.set_progress_id(derive_progress_id(change_id_));
+    const std::function<Task<Status>()> run_registered_work = [&]() -> Task<Status> {
+      const Status outcome = co_await work();
+      if (outcome) {
+        register_update(lock);  // It may have had no target.
+      }
+      co_return outcome;
+    };
     const std::function<Task<Status>()> run = [&]() -> Task<Status> {
-      Task<Status> task = change_id_.empty() ? work() : run_recorded(lock, work);
+      Task<Status> task =
+          change_id_.empty() ? run_registered_work() : run_recorded(lock, run_registered_work);
       const Status outcome = co_await std::move(task);
       lock.record_read();  // The last listing may have had nothing to write.
-      if (outcome) {
-        register_update(lock);
-      }
       co_return outcome;
     };
     status = co_await lock.run_locked(request_, run);

@@ -136,14 +136,12 @@ std::set<std::string> StoredDocuments::list_unselected_metadata(
   return metadata;
 }
 
-// Such a passage would be absent whether or not the delete by filter had reached it. A restored mark lists
-// no versions, so no delete is known to be later.
+// Such a passage would be absent whether or not the delete by filter had reached it.
 bool StoredDocuments::has_later_single_delete(const std::string& passage_id,
                                               const proto::FilterMark& mark) const {
   const ShardId shard = compute_shard(passage_id, shards_.size());
-  return find_shard_index(mark, shard) < mark.last_versions_size() &&
-         find_listed_version(shards_[to_underlying(shard)].lock_table().recent_deletes(), passage_id) >
-             get_listed_version(mark, shard);
+  return find_listed_version(shards_[to_underlying(shard)].lock_table().recent_deletes(), passage_id) >
+         get_listed_version(mark, shard);
 }
 
 void add_mark_target(proto::FilterMark& mark, uint64_t passage_index, ShardId shard, Version version) {

@@ -163,8 +163,10 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   applied_.request_id = write.request_id();
   const uint64_t content_hash = hash_content(write, decoded.text_hashes);
 
+  const bool may_end_restore = write.has_restore_change() && has_unfinished_restore(state_);
   Result<proto::DocumentLockTable> lock_table =
-      write.has_fencing_token() || write.records_deletes() ? read_lock_table() : proto::DocumentLockTable();
+      write.has_fencing_token() || write.records_deletes() || may_end_restore ? read_lock_table()
+                                                                              : proto::DocumentLockTable();
   DRIFTLESS_RETURN_IF_ERROR(lock_table);
   const std::string previous_lock_row = lock_table->SerializeAsString();
   const Status token_status = apply_fencing_tokens(*lock_table, write);
@@ -191,6 +193,10 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
         outcome.mutable_versions()->Add(applied_.versions->begin(), applied_.versions->end());
         return outcome.SerializeAsString();
       });
+  // A restored proto::FilterMark has no versions, so every listed delete must be later than the restore.
+  if (may_end_restore && !has_unfinished_restore(state_) && lock_table->has_recent_deletes()) {
+    evict_all_deletes(*lock_table->mutable_recent_deletes());
+  }
   if (const std::string lock_row = lock_table->SerializeAsString(); lock_row != previous_lock_row) {
     batch_.put(Table::kState, Key(shard_, StateRow::kDocumentLocks), lock_row);
   }
