@@ -250,6 +250,18 @@ def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cl
     assert list(database.parent.glob("database.*")) == []
 
 
+def test_quarantine_of_a_release_is_retained_despite_a_full_disk(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    database = get_database(cluster, "node-2")
+    with DiskFaults(cluster, "node-2") as faults:
+        cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+        (shutil.copytree(database, database.with_suffix(".corrupt")) / "published").unlink()
+        faults.set_rule("sync", "forked.tmp", errno.ENOSPC, is_one_shot=True)
+        faults.start_process()
+        assert_database_is_retained(cluster, "node-2")
+        assert any((cluster.directory / "node-2.faults").glob("rule matched *"))
+
+
 def test_damaged_database_is_erased_if_it_never_held_a_shard_that_recovered_without_its_node(start_cluster):
     cluster = start_cluster(shards=1, nodes=4, controllers=1, gateways=1)
     *other_names, name = list_replica_nodes(cluster)
