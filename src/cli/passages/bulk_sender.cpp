@@ -13,6 +13,10 @@ constexpr size_t kBodyBytesPerShard = size_t{128} << 10;
 constexpr size_t kMinBodyBytes = size_t{2} << 20;
 constexpr size_t kMaxBodyBytes = size_t{32} << 20;
 constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
+// Every shard looks up each compared ID, and the gateway keeps a record of it. Without these limits, a load's
+// requests to a large cluster would exceed their timeout, or the gateway's memory budget.
+constexpr size_t kMaxComparedIdsPerRequest = 50'000;
+constexpr size_t kMaxComparedIdsInFlight = 200'000;
 
 }  // namespace
 
@@ -31,7 +35,8 @@ Status BulkSender::add_line(std::span<const std::string> ids, std::string_view l
                             const LineLocation& location, std::span<const std::string> compared_ids) {
   // The gateway refuses a whole request that has more than kMaxInvalidLineCount invalid lines.
   if (open_body_.size() + line.size() > body_bytes_ ||
-      open_request_.locations.size() == kMaxInvalidLineCount) {
+      open_request_.locations.size() == kMaxInvalidLineCount ||
+      open_request_.compared_id_count + compared_ids.size() > kMaxComparedIdsPerRequest) {
     send_open_request();
   }
   for (const std::string& id : compared_ids) {
@@ -44,6 +49,8 @@ Status BulkSender::add_line(std::span<const std::string> ids, std::string_view l
     open_request_.id_hashes.push_back(id_hash);
   }
   open_request_.locations.push_back(location);
+  open_request_.compared_id_count += compared_ids.size();
+  pending_compared_id_count_ += compared_ids.size();
   open_body_.append(line) += '\n';
   return status_;
 }
@@ -105,7 +112,8 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
 }
 
 void BulkSender::send_open_request() {
-  if (requests_in_flight_.size() == concurrency_) {
+  while (!requests_in_flight_.empty() && (requests_in_flight_.size() == concurrency_ ||
+                                          pending_compared_id_count_ > kMaxComparedIdsInFlight)) {
     await_oldest_request();
   }
   if (!status_ || open_body_.empty()) {
@@ -142,6 +150,7 @@ void BulkSender::await_oldest_request() {
       last_request_by_id_hash_.erase(entry);
     }
   }
+  pending_compared_id_count_ -= request.compared_id_count;
   requests_in_flight_.pop_front();
   ++completed_count_;
 }

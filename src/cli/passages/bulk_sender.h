@@ -53,6 +53,7 @@ class BulkSender {
   struct Request {
     std::vector<LineLocation> locations;
     std::vector<uint64_t> id_hashes;
+    size_t compared_id_count = 0;
     std::future<Result<Outcome>> outcome;
   };
 
@@ -75,6 +76,7 @@ class BulkSender {
   // Requests are numbered from 0; the front of this queue has the number completed_count_.
   std::deque<Request> requests_in_flight_;
   uint64_t completed_count_ = 0;
+  size_t pending_compared_id_count_ = 0;  // Of the open request and those in flight.
   // For each ID in an incomplete request, the number of the last request that has it.
   absl::flat_hash_map<uint64_t, uint64_t> last_request_by_id_hash_;
   uint64_t acknowledged_count_ = 0;
