@@ -49,6 +49,7 @@ Status ModelCollector::delete_retired_models(const ModelBundle& active) {
   // The copy comes first, so that a crash leaves the file that causes another attempt.
   if (!active_copy_path_.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(active_copy_path_, active.get_bytes()));
+    remove_temporary_files(active_copy_path_);  // A controller that shares the path repeats its write.
   }
   for (const std::string& file_name : *file_names) {
     DRIFTLESS_RETURN_IF_ERROR(store_.retire_file(file_name));
