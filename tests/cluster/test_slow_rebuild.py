@@ -114,11 +114,11 @@ def load_and_delete_pack(cluster, passages):
 
 
 def wait_for_pack_repair(cluster):
-    wait_until(lambda: is_pack_repaired(cluster), "the pack is repaired")
+    wait_until(lambda: is_pack_repaired(cluster.read_current_log("node-2")), "the pack is repaired")
 
 
-def is_pack_repaired(cluster):
-    return re.search(r"replaced (\d+) of \1 damaged", cluster.read_log("node-2"))
+def is_pack_repaired(log):
+    return re.search(r"replaced (\d+) of \1 damaged", log)
 
 
 def test_shutdown_interrupts_the_repair_of_a_pack(cluster):
@@ -135,7 +135,7 @@ def test_shutdown_interrupts_the_repair_of_a_pack(cluster):
         wait_until(lambda: "000000.pack" in cluster.read_current_log("node-2"), "node-2 misses the pack")
         time.sleep(3)
         cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
-        assert not is_pack_repaired(cluster)
+        assert not is_pack_repaired(cluster.read_log("node-2"))
         assert "no other replica" not in cluster.read_log("node-2").rpartition("node-2 is stopping")[2]
         for proxy in proxies:
             proxy.response_bytes_per_s = None

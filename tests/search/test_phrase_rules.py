@@ -334,6 +334,13 @@ def test_phrase_ends_with_a_sentence_before_closing_marks(cluster, closing_marks
     assert count_contracts(cluster.client, "quarter rent") == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the abbreviation looks like the end of a cell")
+def test_phrase_continues_after_an_abbreviation_before_a_capital(cluster):
+    right_lines = [CELL_LINES[0], "accounts to Acme Holdings (U.K.)", "Limited and its agent."]
+    write_columns(cluster.client, [*LABEL_LINES, "Section 4"], right_lines)
+    assert count_contracts(cluster.client, "Holdings (U.K.) Limited") == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hyphen joins the word to the footer")
 def test_count_finds_a_word_that_a_soft_hyphen_divides_in_a_put_passage(cluster):
     write_contract(cluster.client, "The rent is due.")

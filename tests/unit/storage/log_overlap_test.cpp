@@ -1,6 +1,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "common/files/file.h"
 #include "storage/tables/database_directory.h"
 #include "storage/tables/synced_prefix.h"
@@ -81,6 +83,18 @@ class MarkedLogTest : public LogOverlapTest {
     }
   }
 
+  void write_logs_with_a_gap() {
+    options.avoid_flush_during_shutdown = true;
+    OpenedDatabase opened;
+    ASSERT_TRUE(open_database_directory(root / "live", options, false, opened).ok());
+    rocksdb::WriteOptions unlogged;
+    unlogged.disableWAL = true;
+    ASSERT_TRUE(opened.database->Put({}, "key", "earlier").ok());
+    ASSERT_TRUE(opened.database->Put(unlogged, opened.families[1].get(), "key", "unlogged").ok());
+    ASSERT_TRUE(opened.database->Flush({}, opened.families[1].get()).ok());  // Starts a second log.
+    ASSERT_TRUE(opened.database->Put({}, "key", "later").ok());
+  }
+
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(create_marking_file_system());
 };
 
@@ -99,17 +113,7 @@ TEST_F(MarkedLogTest, gap_between_a_copied_and_an_original_log_is_corruption) {
 }
 
 TEST_F(MarkedLogTest, gap_from_an_unlogged_write_is_recovered_in_the_original_and_in_a_copy) {
-  options.avoid_flush_during_shutdown = true;
-  {
-    OpenedDatabase opened;
-    ASSERT_TRUE(open_database_directory(root / "live", options, false, opened).ok());
-    rocksdb::WriteOptions unlogged;
-    unlogged.disableWAL = true;
-    ASSERT_TRUE(opened.database->Put({}, "key", "earlier").ok());
-    ASSERT_TRUE(opened.database->Put(unlogged, opened.families[1].get(), "key", "unlogged").ok());
-    ASSERT_TRUE(opened.database->Flush({}, opened.families[1].get()).ok());  // Starts a second log.
-    ASSERT_TRUE(opened.database->Put({}, "key", "later").ok());
-  }
+  write_logs_with_a_gap();
   wait_for_next_birth_time();
   copy_directory("live", "copy");
 
@@ -120,6 +124,21 @@ TEST_F(MarkedLogTest, gap_from_an_unlogged_write_is_recovered_in_the_original_an
     EXPECT_TRUE(opened.database->Get({}, "key", &value).ok());
     EXPECT_EQ(value, "later");
   }
+}
+
+// Expected to fail, because this looks like a restored older log: see the README's known issues.
+TEST_F(MarkedLogTest, gap_is_recovered_after_only_the_older_log_was_moved) {
+  write_logs_with_a_gap();
+  wait_for_next_birth_time();
+  std::set<fs::path> paths{fs::directory_iterator(root / "live"), fs::directory_iterator()};
+  std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".log"; });
+  ASSERT_EQ(paths.size(), 2);
+  copy_file(*paths.begin(), root / "moved");
+  rename(root / "moved", *paths.begin());
+
+  OpenedDatabase opened;
+  const rocksdb::Status status = open_database_directory(root / "live", options, false, opened);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status.ToString(), "does not continue");
 }
 
 // Expected to fail, because these logs have no recorded birth times: see the README's known issues.
