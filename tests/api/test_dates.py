@@ -463,6 +463,7 @@ SPELLINGS_OF_ONE_NUMBER = [
     [20240301, "20240301", "20240301.0"],
     [3.24, "3.24", "03.24"],
     pytest.param([202403, 202403.0], marks=SPELLINGS_ARE_MERGED),
+    pytest.param(["20240301", 20240301.0], marks=SPELLINGS_ARE_MERGED),
     pytest.param(["20240301", "2.0240301e7"], marks=SPELLINGS_ARE_MERGED),
 ]
 

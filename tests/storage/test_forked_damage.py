@@ -237,17 +237,31 @@ def test_quarantine_of_a_release_or_an_interrupted_deletion_is_erased(start_clus
     assert_database_is_erased(cluster, "node-2")
 
 
-def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cluster, tmp_path):
-    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+def restart_with_released_quarantine(cluster):
     database = get_database(cluster, "node-2")
     cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
     quarantine = shutil.copytree(database, database.with_suffix(".corrupt"))
     (quarantine / "published").unlink()
     cluster.start_processes("node-2")
+    return quarantine
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows that it has no fork")
+def test_unforked_quarantine_of_a_release_is_erased(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    restart_with_released_quarantine(cluster)
+    cluster.wait_until_verified()
+    if is_erasure_blocked(cluster, "may hold acknowledged writes"):
+        pytest.fail("the erasure has kept database.corrupt")
+
+
+def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    quarantine = restart_with_released_quarantine(cluster)
     assert_database_is_retained(cluster, "node-2")
     quarantine.rename(tmp_path / "retained")
     cluster.run_command("erase", "--wait")
-    assert list(database.parent.glob("database.*")) == []
+    assert list(quarantine.parent.glob("database.*")) == []
 
 
 def test_quarantine_of_a_release_is_retained_despite_a_full_disk(start_cluster):
