@@ -473,7 +473,7 @@ def test_two_spellings_in_a_list_match_a_range_if_one_does(cluster, spellings):
     field = uuid.uuid4().hex
     pairs = list(itertools.product(range(len(spellings)), repeat=2))
     cluster.client.load_passages(make_passages(field, [[spellings[each] for each in pair] for pair in pairs]))
-    bounds = [1500, 2000, 2025, 3000, 202406, "062024", 20250101, "2020-01-01"]
+    bounds = [1500, 2000, 2024, 2025, 3000, 202406, "062024", 20250101, "2020-01-01"]
     for operator, bound in itertools.product(["lt", "gte"], bounds):
         passages = cluster.client.list_passages({field: {operator: bound, "skip_unreadable": True}})
         matches = {pairs[int(passage["id"].rpartition("-")[2])] for passage in passages}
