@@ -1,7 +1,9 @@
 """A file is compared with the old and the new texts of the documents that the same load amends."""
 
+import gzip
 import json
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -171,3 +173,115 @@ def test_amendment_does_not_copy_the_new_text_of_a_later_amendment(start_cluster
         write_contract(tmp_path / "room" / name, "Acme")
     load_files(cluster, tmp_path, "room", check=False)
     assert cluster.client.count_passages({"access": "open"}, contains=["Acme"]) == 0
+
+
+def create_walled_key(cluster, monkeypatch, wall):
+    """Also makes an admin key the default of later commands."""
+    admin_secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    monkeypatch.setenv("DRIFTLESS_API_KEY", admin_secret)
+    return cluster.run_command("key", "create", "ann", "--role", "write", "--deny", wall).stdout.strip()
+
+
+def write_similar_contract(path, party):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("\n\n".join(make_clauses(6) + make_clauses(1, party)))
+
+
+def test_hidden_file_does_not_stop_the_amendment_of_a_similar_contract(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(shards=2)
+    secret = create_walled_key(cluster, monkeypatch, "client=acme")
+    for client in ("acme", "globex"):
+        write_similar_contract(tmp_path / f"room/{client}.txt", client)
+        load_files(cluster, tmp_path, f"room/{client}.txt", "--metadata", f"client={client}")
+    write_similar_contract(tmp_path / "room/globex.txt", "Buyer")
+    result = load_files(cluster, tmp_path, "room", "--api-key", secret, check=False)
+    assert "1 acknowledged, 1 rejected" in result.stdout and "may not change" in result.stderr
+
+
+def test_file_with_another_source_does_not_stop_the_amendment_of_a_similar_contract(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    write_contract(tmp_path / "first/1.txt", "Acme")
+    load_files(cluster, tmp_path / "first", "1.txt")
+    write_similar_contract(tmp_path / "second/1.txt", "Globex")
+    for party in ("Initech", "Buyer"):
+        write_similar_contract(tmp_path / "second/2.txt", party)
+        result = load_files(cluster, tmp_path / "second", "1.txt", "2.txt", check=False)
+        assert "1 acknowledged, 1 rejected" in result.stdout and "another file" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["new.txt", "other.txt", "room/lease.txt"])
+def test_refusal_names_all_fields_and_the_wall_on_the_id(start_cluster, tmp_path, monkeypatch, name):
+    cluster = start_cluster(shards=2)
+    write_documents(
+        cluster, make_document("lease.txt", make_clauses(6, "Acme"), client="acme", matter="merger")
+    )
+    cluster.client.put_passage("lease.txt#6", "A note.", {"document": "lease.txt", "access": "restricted"})
+    create_walled_key(cluster, monkeypatch, "document=lease.txt")
+    write_contract(tmp_path / "other.txt", "Globex")
+    load_files(cluster, tmp_path, "other.txt", "--metadata", "client=globex")
+    write_contract(tmp_path / name, "Acme")
+    message = load_files(cluster, tmp_path, name, check=False).stderr
+    assert sorted(re.findall(r"--metadata (\w+)=", message)) == ["access", "client", "matter"]
+    assert "--allow-wall-removal" in message
+
+
+def test_stopped_load_writes_no_later_input(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    write_contract(tmp_path / "room/1.txt", "Acme")
+    load_files(cluster, tmp_path, "room", "--metadata", "client=acme")
+    stored_passages = list(cluster.client.list_passages({}))
+    for name, party in (("room/1", "Globex"), ("room/2", "Acme"), ("mail/1", "Globex"), ("mail/2", "Buyer")):
+        write_contract(tmp_path / f"{name}.txt", party)
+    (tmp_path / "notes.jsonl").write_text(json.dumps({"id": "note", "text": "A note."}))
+    result = load_files(cluster, tmp_path, "room", "notes.jsonl", "mail", check=False)
+    assert list(cluster.client.list_passages({})) == stored_passages
+    assert result.returncode == 1 and result.stderr.count(": not loaded, because earlier text files") == 3
+
+
+def test_contract_without_a_field_replaces_a_deleted_document(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    write_contract(tmp_path / "room/2.txt", "Acme")
+    load_files(cluster, tmp_path, "room", "--metadata", "access=restricted")
+    write_contract(tmp_path / "room/1.txt", "Globex")
+    load_files(cluster, tmp_path, "room")
+    for index, party in enumerate(("Initech", "Globex", "Acme"), 1):
+        write_contract(tmp_path / f"room/{index}.txt", party)
+    message = load_files(cluster, tmp_path, "room", check=False).stderr
+    assert 'without metadata.access, first delete the document "room/2.txt"' in message
+    load_files(cluster, tmp_path, "room/3.txt", "--metadata", "access=restricted")
+    write_documents(cluster, {"id": "room/2.txt", "delete": True})
+    load_files(cluster, tmp_path, "room/2.txt")
+    load_files(cluster, tmp_path, "room")
+    check_document(cluster, "room/2.txt", make_clauses(6, "Globex"), has_source=True)
+    check_document(cluster, "room/3.txt", make_clauses(6, "Acme"), has_source=True, access="restricted")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="amendments are not compared with new files")
+def test_amendment_does_not_copy_a_new_file_that_is_hidden_by_its_id(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(shards=2)
+    secret = create_walled_key(cluster, monkeypatch, "document=room/merger.txt")
+    write_contract(tmp_path / "room/notes.txt", "Drafter")
+    load_files(cluster, tmp_path, "room")
+    for name in ("merger", "notes"):
+        write_contract(tmp_path / f"room/{name}.txt", "Acme")
+    load_files(cluster, tmp_path, "room", check=False)
+    assert int(cluster.run_command("count", "--contains", "Acme", "--api-key", secret).stdout) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="replaced and deleted texts are not remembered")
+@pytest.mark.parametrize("cause", ["unreadable", "deleted"])
+def test_rejected_file_stays_refused_after_its_original_is_gone(start_cluster, tmp_path, cause):
+    cluster = start_cluster(shards=2)
+    write_contract(tmp_path / "room/1.txt", "Acme")
+    load_files(cluster, tmp_path, "room", "--metadata", "client=acme")
+    content = gzip.compress((tmp_path / "room/1.txt").read_bytes())
+    (tmp_path / "room/1.txt").unlink()
+    is_unreadable = cause == "unreadable"
+    write_contract(tmp_path / ("room/1.txt" if is_unreadable else "room/3.txt"), "Globex")
+    (tmp_path / "deletes.jsonl").write_text(json.dumps({"id": "room/1.txt", "delete": True}))
+    for data in (content[:50] if is_unreadable else content, content):
+        (tmp_path / "room/2.txt.gz").write_bytes(data)
+        load_files(cluster, tmp_path, "room", *([] if is_unreadable else ["deletes.jsonl"]), check=False)
+    assert cluster.client.count_passages({}, contains=["Acme"]) == cluster.client.count_passages(
+        {"client": "acme"}, contains=["Acme"]
+    )

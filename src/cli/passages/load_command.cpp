@@ -109,7 +109,9 @@ class FileLoader {
  private:
   void load_file(const std::string& file) {
     if (has_failed()) {
-      print_message(fmt::format("{}: not loaded, because an earlier request has failed", file));
+      print_message(
+          fmt::format("{}: not loaded, because {}", file,
+                      is_stopped_ ? "earlier text files were not loaded" : "an earlier request has failed"));
       return;
     }
     if (options_.has_documents && is_text_document(file)) {
@@ -151,10 +153,12 @@ class FileLoader {
     const TextFilePlan plan = check_text_documents(files);
     const auto [amendments, new_documents] = plan.partition_files(files);
     // No file is written then, because a new one may be a copy of the amendment that is left out.
+    // That includes the files of later inputs.
     if (const Status status = plan.check_copied_documents_are_kept(); !status && !has_failed()) {
       const size_t file_count = amendments.size() + new_documents.size();
       submitted_count_ += file_count;
       rejected_count_ += file_count;
+      is_stopped_ = true;
       record_status(make_error(status.error().code, "none of {} text files was loaded, because {}",
                                files.size(), status.error().message));
       return;
@@ -171,7 +175,7 @@ class FileLoader {
   // Compares files with the documents that the earlier inputs have left, and reports those that are rejected.
   TextFilePlan check_text_documents(std::span<const std::string> files) {
     TextFilePlan plan;
-    if (!sender_.finish() || has_failed_check_) {
+    if (!sender_.finish() || has_failed()) {
       return plan;
     }
     const auto reject_file = [&](std::string_view file) {
@@ -230,7 +234,7 @@ class FileLoader {
     return text;
   }
 
-  bool has_failed() const { return has_failed_check_ || sender_.has_failed(); }
+  bool has_failed() const { return is_stopped_ || has_failed_check_ || sender_.has_failed(); }
 
   void count_submission(uint64_t file_offset) {
     ++submitted_count_;
@@ -269,6 +273,7 @@ class FileLoader {
   BulkSender sender_;
   Status status_;
   bool has_failed_check_ = false;
+  bool is_stopped_ = false;                        // By TextFilePlan::check_copied_documents_are_kept.
   std::map<std::string, std::string> pipe_texts_;  // By file name. A named pipe can be read only once.
   uint64_t total_bytes_ = 0;
   uint64_t completed_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_source.h"
+#include "gateway/documents/copy_conflicts.h"
 #include "gateway/documents/text_digests.h"
 
 namespace driftless {
@@ -51,7 +52,18 @@ std::map<std::string, json::value> parse_user_fields(std::string_view metadata,
 
 // Compares one line with stored documents.
 struct IdentityCheck {
-  Status check_possible_duplicate(std::string_view duplicate_id, std::string_view metadata) const {
+  IdentityCheck(const DocumentLine& line, const std::string& target_id, std::string_view new_metadata,
+                const DocumentRules& request_rules)
+      : id(target_id),
+        source(get_line_source(line)),
+        rules(request_rules),
+        line_metadata(parse_metadata(line.metadata)),
+        named_fields(parse_user_fields(line.metadata)),
+        new_fields(parse_user_fields(new_metadata)),
+        conflicts(target_id) {}
+
+  // Fails if the duplicate is hidden. Otherwise it adds to conflicts, as the compare functions do.
+  Status check_possible_duplicate(std::string_view duplicate_id, std::string_view metadata) {
     if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
       return make_error(
           ErrorCode::kForbidden,
@@ -61,22 +73,62 @@ struct IdentityCheck {
     for (const auto& [field, value] : parse_user_fields(metadata, line_metadata)) {
       if (!value.is_null() && !named_fields.contains(field) &&
           (!new_fields.contains(field) || new_fields.at(field) != value)) {
-        return make_missing_field_error("the same file as", duplicate_id, field);
+        conflicts.add_missing_field("the same file as", duplicate_id, field);
       }
     }
     const std::string stored_source = find_document_source(metadata);
     // A file that was compressed or converted again has another source too, but also another name.
     const bool is_other_file =
         !stored_source.empty() && stored_source != source && get_file_name(duplicate_id) == get_file_name(id);
-    return is_other_file ? Status() : check_id_walls(duplicate_id);
+    if (!is_other_file) {
+      conflicts.add_wall_status(check_id_walls(duplicate_id));
+    }
+    return {};
+  }
+
+  // Returns the IDs of the copies that have added to conflicts.
+  std::vector<std::string> compare_copies(const DocumentLine& line, std::span<const StoredCopy> copies,
+                                          std::span<const std::string> ids,
+                                          std::span<const DocumentChange> changes,
+                                          const CopyTable& copy_table) {
+    const DocumentChange& target = changes[find_id_index(ids, id)];
+    const bool resembles_target = !target.metadata.empty() && has_half_of_texts(target, line);
+    // No other document can resemble it more, although the counts of two splits may say so.
+    if (resembles_target && copy_table.has_all_rare_texts(line, id)) {
+      return {};
+    }
+    const auto stored_version = std::ranges::find(copies, id, &StoredCopy::id);
+    const size_t kept_text_count = stored_version == copies.end() ? 0 : stored_version->rare_text_count;
+    std::vector<std::string> conflicting_ids;
+    for (const StoredCopy& copy : copies) {
+      // An amendment is compared only with the documents that it resembles more than its own.
+      if (copy.id == id || (resembles_target && copy.rare_text_count <= kept_text_count)) {
+        continue;
+      }
+      // Two similar contracts may get the same new clauses, and each keeps those that tell it from the other.
+      const bool is_other_contract =
+          copy.shares_only_template() ||
+          (resembles_target && !copy.is_whole && copy_table.has_distinguishing_text(line, id, copy.id));
+      const size_t previous_count = conflicts.get_count();
+      for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {
+        compare_copy(copy.id, metadata, copy.shares_only_template());
+        if (!is_other_contract) {
+          compare_kept_fields(copy.id, metadata);
+        }
+      }
+      if (conflicts.get_count() != previous_count) {
+        conflicting_ids.push_back(copy.id);
+      }
+    }
+    return conflicting_ids;
   }
 
   // A line that shares only standard texts with a document is another contract from the same template. It may
   // lack a field, unless a wall uses that field, or the line has none of the stored fields.
-  Status check_copy(std::string_view copy_id, std::string_view metadata, bool shares_only_template) const {
+  void compare_copy(std::string_view copy_id, std::string_view metadata, bool shares_only_template) {
     // A refusal would tell the caller what a hidden document says.
     if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
-      return {};
+      return;
     }
     const std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
     const bool may_lack_fields =
@@ -85,30 +137,25 @@ struct IdentityCheck {
         });
     for (const auto& [field, value] : stored_fields) {
       if (!value.is_null() && !new_fields.contains(field) && (!may_lack_fields || is_wall_field(field))) {
-        return make_missing_field_error("a copy of", copy_id, field);
+        conflicts.add_missing_field("a copy of", copy_id, field);
       }
     }
-    return check_id_walls(copy_id);
+    conflicts.add_wall_status(check_id_walls(copy_id));
   }
 
   // For an amendment that may be the contract copy_id under another document's ID. The fields that it keeps
   // describe the replaced contract. Even one that copy_id lacks matters, since it may satisfy an allow
   // filter.
-  Status check_kept_fields(std::string_view copy_id, std::string_view metadata) const {
+  void compare_kept_fields(std::string_view copy_id, std::string_view metadata) {
     if (!check_metadata_visible(metadata, rules.mandatory_filter)) {
-      return {};
+      return;
     }
     std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
     for (const auto& [field, value] : new_fields) {
       if (!named_fields.contains(field) && stored_fields[field] != value) {
-        return make_error(
-            ErrorCode::kConflict,
-            "\"{0}\" may be a copy of the document \"{1}\", but would keep its own metadata.{2}, "
-            "which differs, and which a wall may depend on: load this file with --metadata {2}=VALUE",
-            id, copy_id, abbreviate_text(get_field_name(field), 80));
+        conflicts.add_kept_field(copy_id, field, stored_fields[field].is_null());
       }
     }
-    return {};
   }
 
   // No field can put a copy behind a wall that names the stored document's ID.
@@ -197,15 +244,6 @@ struct IdentityCheck {
            });
   }
 
-  Status make_missing_field_error(std::string_view relation, std::string_view stored_id,
-                                  const std::string& field) const {
-    return make_error(ErrorCode::kConflict,
-                      "\"{0}\" may be {1} the document \"{2}\", and would not have its metadata.{3}, which a "
-                      "wall may depend on: to amend that document, load the file as \"{2}\"; to store a "
-                      "second document, pass --metadata {3}=VALUE",
-                      id, relation, stored_id, abbreviate_text(get_field_name(field), 80));
-  }
-
   Status make_other_file_error(std::string_view reason) const {
     return make_error(
         ErrorCode::kConflict,
@@ -220,6 +258,7 @@ struct IdentityCheck {
   const json::object line_metadata;
   const std::map<std::string, json::value> named_fields;
   const std::map<std::string, json::value> new_fields;  // Including those that an amendment keeps.
+  CopyConflicts conflicts;
 };
 
 }  // namespace
@@ -268,15 +307,10 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
   }
   const std::string& id = ids[target_index];
   const bool is_amendment = !changes[target_index].metadata.empty();
-  const IdentityCheck check{id,
-                            get_line_source(line),
-                            rules,
-                            parse_metadata(line.metadata),
-                            parse_user_fields(line.metadata),
-                            parse_user_fields(new_metadata)};
+  IdentityCheck check(line, id, new_metadata, rules);
   for (const std::string& duplicate_id : line.possible_duplicates) {
-    // The remaining documents are less likely to be the line's than the one that it amends.
-    if (duplicate_id == id && is_amendment) {
+    // The remaining documents are less likely to be the line's than the one that it amends or conflicts with.
+    if ((duplicate_id == id && is_amendment) || check.conflicts.get_count() != 0) {
       break;
     }
     for (const std::string& metadata : changes[find_id_index(ids, duplicate_id)].metadata) {
@@ -284,37 +318,25 @@ Status check_file_identity(const DocumentLine& line, size_t target_index, std::s
     }
   }
   const std::vector<StoredCopy> copies = list_compared_copies(line, ids, changes, copy_table);
-  const Status same_file_status = check.check_same_file(line, changes[target_index]);
-  if (!same_file_status ||
-      (rules.allows_source_change && is_amendment && !has_source(changes[target_index], check.source))) {
-    DRIFTLESS_RETURN_IF_ERROR(check.check_source_is_unused(copies, ids, changes));
+  if (check.conflicts.get_count() == 0) {
+    const Status same_file_status = check.check_same_file(line, changes[target_index]);
+    if (!same_file_status ||
+        (rules.allows_source_change && is_amendment && !has_source(changes[target_index], check.source))) {
+      DRIFTLESS_RETURN_IF_ERROR(check.check_source_is_unused(copies, ids, changes));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(same_file_status);
   }
-  DRIFTLESS_RETURN_IF_ERROR(same_file_status);
+  check.compare_copies(line, copies, ids, changes, copy_table);
+  return check.conflicts.get_status();
+}
 
-  const bool resembles_target = is_amendment && has_half_of_texts(changes[target_index], line);
-  // No other document can resemble it more, although the counts of two splits may say so.
-  if (resembles_target && copy_table.has_all_rare_texts(line, id)) {
-    return {};
-  }
-  const auto stored_version = std::ranges::find(copies, id, &StoredCopy::id);
-  const size_t kept_text_count = stored_version == copies.end() ? 0 : stored_version->rare_text_count;
-  for (const StoredCopy& copy : copies) {
-    // An amendment is compared only with the documents that it resembles more than its own.
-    if (copy.id == id || (resembles_target && copy.rare_text_count <= kept_text_count)) {
-      continue;
-    }
-    // Two similar contracts may get the same new clauses, and each keeps those that tell it from the other.
-    const bool is_other_contract =
-        copy.shares_only_template() ||
-        (resembles_target && !copy.is_whole && copy_table.has_distinguishing_text(line, id, copy.id));
-    for (const std::string& metadata : changes[find_id_index(ids, copy.id)].metadata) {
-      DRIFTLESS_RETURN_IF_ERROR(check.check_copy(copy.id, metadata, copy.shares_only_template()));
-      if (!is_other_contract) {
-        DRIFTLESS_RETURN_IF_ERROR(check.check_kept_fields(copy.id, metadata));
-      }
-    }
-  }
-  return {};
+std::vector<std::string> list_conflicting_copies(const DocumentLine& line, size_t target_index,
+                                                 std::string_view new_metadata,
+                                                 std::span<const std::string> ids,
+                                                 std::span<const DocumentChange> changes,
+                                                 const CopyTable& copy_table, const DocumentRules& rules) {
+  return IdentityCheck(line, ids[target_index], new_metadata, rules)
+      .compare_copies(line, list_compared_copies(line, ids, changes, copy_table), ids, changes, copy_table);
 }
 
 }  // namespace driftless

@@ -32,4 +32,11 @@ std::vector<StoredCopy> list_compared_copies(const DocumentLine& line, std::span
                                          std::span<const DocumentChange> changes, const CopyTable& copy_table,
                                          const DocumentRules& rules);
 
+// Returns the copies for which check_file_identity would fail if it had no other reason.
+std::vector<std::string> list_conflicting_copies(const DocumentLine& line, size_t target_index,
+                                                 std::string_view new_metadata,
+                                                 std::span<const std::string> ids,
+                                                 std::span<const DocumentChange> changes,
+                                                 const CopyTable& copy_table, const DocumentRules& rules);
+
 }  // namespace driftless

@@ -10,7 +10,8 @@ struct LineCheck {
   // Of an accepted line: the stored document that it changes, if any, and whether that would lose a text.
   std::optional<std::string> amended_id;
   bool removes_text = false;
-  // Of a refused line: the stored documents that it may copy, and that the caller may see entirely.
+  // Of a refused line: the stored documents that it may copy outside their walls, and that the caller may see
+  // entirely.
   std::vector<std::string> copied_ids;
 };
 
