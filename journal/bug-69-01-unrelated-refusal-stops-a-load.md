@@ -12,6 +12,7 @@ the reply must not depend on it, so only documents with the file's source or all
 
 **Cost.** A walled key's load no longer stops for a visible contract that was both edited and moved to a hidden path. Without the hidden text, that
 looks the same as this bug's case. The manual says to load a renumbered data room with a key that sees all of it.
+`test_edited_file_at_a_hidden_path_stays_refused_after_a_walled_load` shows this, and is expected to fail.
 
 **Test.** `test_hidden_file_does_not_stop_the_amendment_of_a_similar_contract` and
 `test_file_with_another_source_does_not_stop_the_amendment_of_a_similar_contract` in `tests/cli/test_copies_in_one_load.py`.

@@ -285,3 +285,19 @@ def test_rejected_file_stays_refused_after_its_original_is_gone(start_cluster, t
     assert cluster.client.count_passages({}, contains=["Acme"]) == cluster.client.count_passages(
         {"client": "acme"}, contains=["Acme"]
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a file at a hidden path lists only whole copies"
+)
+def test_edited_file_at_a_hidden_path_stays_refused_after_a_walled_load(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(shards=2)
+    secret = create_walled_key(cluster, monkeypatch, "client=globex")
+    for index, client in enumerate(("acme", "globex"), 1):
+        write_contract(tmp_path / f"room/{index}.txt", client)
+        load_files(cluster, tmp_path, f"room/{index}.txt", "--metadata", f"client={client}")
+    write_contract(tmp_path / "room/1.txt", "Initech")
+    (tmp_path / "room/2.txt").write_text("\n\n".join(make_clauses(7, "acme")))
+    load_files(cluster, tmp_path, "room", "--api-key", secret, check=False)
+    load_files(cluster, tmp_path, "room", check=False)
+    assert int(cluster.run_command("count", "--contains", "acme", "--filter", "client=globex").stdout) == 0
