@@ -77,7 +77,7 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
 void remove_temporary_files(const std::filesystem::path& path) {
   const std::string prefix = path.filename().string() + ".tmp-";
   std::error_code ignored;
-  for (std::filesystem::directory_iterator file(path.parent_path(), ignored); file != end(file);
+  for (std::filesystem::directory_iterator file(path.parent_path() / ".", ignored); file != end(file);
        file.increment(ignored)) {
     if (file->path().filename().string().starts_with(prefix)) {
       unlink(file->path().c_str());

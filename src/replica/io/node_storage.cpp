@@ -80,7 +80,8 @@ bool may_hold_rows(const std::filesystem::path& directory) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
        entry.increment(error)) {
-    if (entry->path().extension() == ".sst" || entry->path().extension() == ".log") {
+    const std::filesystem::path name = entry->path().filename();
+    if ((name.extension() == ".sst" || name.extension() == ".log") && is_database_entry(name)) {
       return true;
     }
   }

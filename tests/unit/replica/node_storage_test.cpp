@@ -73,6 +73,16 @@ TEST(NodeStorageTest, only_the_quarantine_of_a_release_is_retained_without_a_com
   }
 }
 
+TEST(NodeStorageTest, foreign_log_does_not_count_as_the_quarantine_of_a_release) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_file_atomically(directory.get_path() / "fsck.log", ""));
+  ASSERT_TRUE(retain_released_quarantine(directory.get_path()));
+  EXPECT_FALSE(exists(directory.get_path() / "forked"));
+  ASSERT_TRUE(write_file_atomically(directory.get_path() / "000004.log", ""));
+  ASSERT_TRUE(retain_released_quarantine(directory.get_path()));
+  EXPECT_TRUE(exists(directory.get_path() / "forked"));
+}
+
 TEST(NodeStorageTest, interrupted_deletion_does_not_count_as_the_quarantine_of_a_release) {
   // The order of a directory's entries depends on their names.
   for (int table_number = 0; table_number < 16; ++table_number) {
