@@ -75,12 +75,14 @@ TEST(NodeStorageTest, only_the_quarantine_of_a_release_is_retained_without_a_com
 
 TEST(NodeStorageTest, foreign_log_does_not_count_as_the_quarantine_of_a_release) {
   const TemporaryDirectory directory;
-  ASSERT_TRUE(write_file_atomically(directory.get_path() / "fsck.log", ""));
-  ASSERT_TRUE(retain_released_quarantine(directory.get_path()));
-  EXPECT_FALSE(exists(directory.get_path() / "forked"));
-  ASSERT_TRUE(write_file_atomically(directory.get_path() / "000004.log", ""));
-  ASSERT_TRUE(retain_released_quarantine(directory.get_path()));
-  EXPECT_TRUE(exists(directory.get_path() / "forked"));
+  const std::filesystem::path quarantine_path = get_quarantine_path(directory.get_path());
+  create_directory(quarantine_path);
+  ASSERT_TRUE(write_file_atomically(quarantine_path / "fsck.log", ""));
+  ASSERT_TRUE(retain_released_quarantine(quarantine_path));
+  EXPECT_FALSE(exists(quarantine_path / "forked"));
+  ASSERT_TRUE(write_file_atomically(quarantine_path / "000004.log", ""));
+  ASSERT_TRUE(retain_released_quarantine(quarantine_path));
+  EXPECT_TRUE(exists(quarantine_path / "forked"));
 }
 
 TEST(NodeStorageTest, interrupted_deletion_does_not_count_as_the_quarantine_of_a_release) {
