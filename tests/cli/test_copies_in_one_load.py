@@ -4,10 +4,13 @@ import gzip
 import json
 import os
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.binary import run_driftless
 from support.documents import check_document, make_clauses, make_document, write_documents
+from support.http_proxy import run_http_proxy
 
 # More than the documents that are compared with one file, and than those that make a passage standard.
 COPY_COUNT = 20
@@ -254,6 +257,36 @@ def test_contract_without_a_field_replaces_a_deleted_document(start_cluster, tmp
     load_files(cluster, tmp_path, "room")
     check_document(cluster, "room/2.txt", make_clauses(6, "Globex"), has_source=True)
     check_document(cluster, "room/3.txt", make_clauses(6, "Acme"), has_source=True, access="restricted")
+
+
+def test_advice_to_delete_names_the_fields_that_an_amendment_would_keep(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    for index, party in enumerate(("Globex", "Acme"), 1):
+        write_contract(tmp_path / f"room/{index}.txt", party)
+    load_files(cluster, tmp_path, "room", "--metadata", "matter=merger")
+    cluster.run_command("update", "--filter", "document=room/2.txt", "--set", "review=clear")
+    write_contract(tmp_path / "room/2.txt", "Globex")
+    message = load_files(cluster, tmp_path, "room/2.txt", check=False).stderr
+    assert "without metadata.review, first delete" in message
+    assert "--metadata matter=VALUE" in message
+
+
+def test_copy_is_compared_with_an_earlier_file_whose_request_is_slow(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    for name, party in (("lease", "Acme"), ("notes", "Globex")):
+        write_contract(tmp_path / f"room/{name}.txt", party)
+        load_files(cluster, tmp_path, f"room/{name}.txt", "--metadata", f"client={party}")
+        # A request has at most 2 MiB.
+        (tmp_path / f"room/{name}.txt").write_text("\n\n".join(make_clauses(6, "Initech")) + " " * 1_100_000)
+
+    def delay_first_file(body):
+        time.sleep(2 if b"lease.txt" in body else 0)
+        return body
+
+    with run_http_proxy(lambda _: cluster.urls[0], rewrite_body=delay_first_file) as url:
+        run_driftless("load", "--documents", "room", "--url", url, cwd=tmp_path, check=False)
+    check_document(cluster, "room/notes.txt", make_clauses(6, "Globex"), has_source=True, client="Globex")
+    check_document(cluster, "room/lease.txt", make_clauses(6, "Initech"), has_source=True, client="Acme")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="amendments are not compared with new files")

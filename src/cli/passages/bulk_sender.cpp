@@ -112,7 +112,9 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
 }
 
 void BulkSender::send_open_request() {
-  while (!requests_in_flight_.empty() && (requests_in_flight_.size() == concurrency_ ||
+  // The gateway compares a file only with stored texts, so its write follows all earlier writes.
+  const size_t concurrency = open_request_.compared_id_count != 0 && !on_checked_ ? 1 : concurrency_;
+  while (!requests_in_flight_.empty() && (requests_in_flight_.size() >= concurrency ||
                                           pending_compared_id_count_ > kMaxComparedIdsInFlight)) {
     await_oldest_request();
   }

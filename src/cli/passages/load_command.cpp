@@ -328,7 +328,9 @@ void add_load_command(CLI::App& app) {
           "JSON Lines files, or - for standard input; with --documents, also text files and directories")
       ->required()
       ->check(CLI::ExistingPath | CLI::IsMember({"-"}));
-  command->add_option("--concurrency", options->concurrency, "Bulk requests in flight")
+  command
+      ->add_option("--concurrency", options->concurrency,
+                   "Bulk requests in flight; text files are written one request at a time")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
   command

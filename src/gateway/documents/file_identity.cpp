@@ -151,9 +151,17 @@ struct IdentityCheck {
       return;
     }
     std::map<std::string, json::value> stored_fields = parse_user_fields(metadata);
+    bool advises_delete = false;
     for (const auto& [field, value] : new_fields) {
       if (!named_fields.contains(field) && stored_fields[field] != value) {
         conflicts.add_kept_field(copy_id, field, stored_fields[field].is_null());
+        advises_delete |= stored_fields[field].is_null();
+      }
+    }
+    // After that delete, the file keeps no field, so it also needs those that are equal now.
+    for (const auto& [field, value] : stored_fields) {
+      if (advises_delete && !value.is_null() && !named_fields.contains(field)) {
+        conflicts.add_missing_field("a copy of", copy_id, field);
       }
     }
   }
