@@ -401,6 +401,7 @@ def test_foreign_file_retains_no_file_of_a_damaged_database(start_cluster):
     cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
     directory = cluster.get_data_directory("node-0")
     paths = create_files(directory / "database.corrupt", "CURRENT.bak", "000004.log", "texts/0/000000.pack")
+    paths += create_files(directory / "database.corrupt", "published")  # As this release leaves it.
     paths += create_files(directory / "database.differing", "0-0123456789abcdef/000004.log")
     assert is_erasure_blocked(cluster, "CURRENT.bak")
     assert [path for path in paths if path.exists()] == paths[:1]

@@ -264,6 +264,27 @@ def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cl
     assert list(quarantine.parent.glob("database.*")) == []
 
 
+def test_quarantine_of_a_release_is_retained_if_it_appears_after_the_start(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    database = get_database(cluster, "node-2")
+    cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+    moved_directory = shutil.copytree(database, tmp_path / "moved")
+    damage_files(moved_directory, "unlink")
+    cluster.start_processes("node-2")
+    cluster.wait_until_verified()
+    cluster.run_command("erase", "--wait")
+    moved_directory.rename(database.with_suffix(".corrupt"))
+    assert_database_is_retained(cluster, "node-2")
+
+
+def test_unreadable_database_of_a_release_is_retained_without_a_recorded_absence(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1, gateways=1)
+    cluster.kill_processes("node-2", signal_number=signal.SIGTERM)
+    damage_files(get_database(cluster, "node-2"), "manifest+unlink")  # No release writes `published`.
+    cluster.start_processes("node-2")
+    assert_database_is_retained(cluster, "node-2")
+
+
 def test_quarantine_of_a_release_is_retained_despite_a_full_disk(start_cluster):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     database = get_database(cluster, "node-2")

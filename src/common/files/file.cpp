@@ -79,7 +79,8 @@ void remove_temporary_files(const std::filesystem::path& path) {
   std::error_code ignored;
   for (std::filesystem::directory_iterator file(path.parent_path() / ".", ignored); file != end(file);
        file.increment(ignored)) {
-    if (file->path().filename().string().starts_with(prefix)) {
+    if (const std::string name = file->path().filename();
+        name.starts_with(prefix) && name.size() == (prefix + "XXXXXX").size()) {
       unlink(file->path().c_str());
     }
   }

@@ -55,7 +55,11 @@ void update_marker(const std::filesystem::path& path, bool is_set) {
 
 Status remove_corrupt_database(const std::filesystem::path& directory) {
   std::error_code error;
-  if (exists(directory / kForkMarker, error)) {
+  // A release's directory may have been inaccessible or absent at the node's start.
+  if (!has_marker(directory / kForkMarker) && !exists(directory / kPublishedFileName, error) && !error) {
+    DRIFTLESS_RETURN_IF_ERROR(retain_released_quarantine(directory));
+  }
+  if (!error && exists(directory / kForkMarker, error)) {
     return make_error(ErrorCode::kConflict,
                       "{} may hold acknowledged writes that no other node has: delete it to give them up",
                       directory.string());
@@ -137,6 +141,14 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
     DRIFTLESS_RETURN_IF_ERROR(remove_directory(directory / kHandoverMarker));
   }
   if (is_file_missing(directory / kPublishedFileName)) {  // See needs_fork_check.
+    // This release has never opened the database, and earlier releases recorded no absent nodes.
+    if (may_hold_rows(directory)) {
+      spdlog::error(
+          "{} has no file `published` and may hold acknowledged writes that no other node has, so it is "
+          "never deleted",
+          directory.string());
+      DRIFTLESS_RETURN_IF_ERROR(set_fork_marker(directory));
+    }
     DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(directory / kPublishedFileName, ""));
   }
   std::error_code error;

@@ -18,5 +18,14 @@ TEST(TemporaryFilesTest, are_removed_for_a_path_without_a_directory) {
   EXPECT_FALSE(std::filesystem::exists("active.model.tmp-AbC123"));
 }
 
+TEST(TemporaryFilesTest, do_not_include_a_file_with_a_suffix_of_another_length) {
+  const TemporaryDirectory directory;
+  for (const char* name : {"active.model.tmp-before-upgrade.txt", "active.model.tmp-old"}) {
+    ASSERT_TRUE(write_file_atomically(directory.get_path() / name, ""));
+    remove_temporary_files(directory.get_path() / "active.model");
+    EXPECT_TRUE(exists(directory.get_path() / name)) << name;
+  }
+}
+
 }  // namespace
 }  // namespace driftless
