@@ -74,7 +74,8 @@ bool may_be_forked(const proto::ShardConfiguration& configuration, std::string_v
     return is_forked(configuration, *published);
   }
   return std::ranges::any_of(configuration.recoveries(), [&](const proto::EpochStart& recovery) {
-    return std::ranges::count(recovery.absent_nodes(), node) != 0;
+    // Earlier releases recorded neither the previous epoch nor the absent nodes.
+    return !recovery.has_previous_epoch() || std::ranges::count(recovery.absent_nodes(), node) != 0;
   });
 }
 

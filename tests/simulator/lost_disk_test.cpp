@@ -183,6 +183,18 @@ TEST_F(LostDisk, forked_log_is_kept_and_halts_the_shard_until_it_is_declared_los
   expect_recovery_with({"y", "z"});
 }
 
+TEST_F(LostDisk, unreadable_log_may_be_forked_by_a_recovery_that_a_release_recorded) {
+  fork_history();
+  proto::ShardConfiguration configuration = get_configuration();
+  ASSERT_FALSE(may_be_forked(configuration, "a", std::nullopt));
+  for (proto::EpochStart& recovery : *configuration.mutable_recoveries()) {
+    recovery.clear_absent_nodes();
+    recovery.clear_previous_epoch();
+  }
+  EXPECT_TRUE(may_be_forked(configuration, "c", std::nullopt));
+  EXPECT_FALSE(may_be_forked(configuration, "a", get_image("a").published));
+}
+
 TEST_F(LostDisk, unreadable_log_may_be_forked_from_its_declaration_until_its_node_is_in_sync) {
   fork_history();
   cluster->declare_lost("c");
