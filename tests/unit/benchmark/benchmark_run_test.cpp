@@ -16,10 +16,10 @@ class BenchmarkRunTest : public testing::Test {
  protected:
   void TearDown() override { loop.stop(); }
 
-  RunReport run_against_gateway() {
+  RunReport run_against_gateway(double duration_s = 1) {
     const LoadOptions load{.urls = {"http://" + server.listen("127.0.0.1:0").value()}, .timeout_ms = 30'000};
     const RunOptions options{
-        .rates = {100}, .duration_s = 1, .warmup_s = 0, .window_s = 0.5, .writes_per_s = 100};
+        .rates = {100}, .duration_s = duration_s, .warmup_s = 0, .window_s = 0.5, .writes_per_s = 100};
     return run_benchmark(corpus, cluster.embedder, load, options).value();
   }
 
@@ -85,7 +85,8 @@ TEST_F(BenchmarkRunTest, passes_a_correct_gateway_and_restores_the_corpus) {
 
 TEST_F(BenchmarkRunTest, fails_a_gateway_that_loses_deletes) {
   loses_deletes = true;
-  const RunReport report = run_against_gateway();
+  // A search must start after a delete's reply, which can take over a second on a loaded machine.
+  const RunReport report = run_against_gateway(/*duration_s=*/4);
   EXPECT_FALSE(report.status.has_value());
   EXPECT_GT(report.json.at("check").at("wrong").to_number<int>(), 0);
 }

@@ -119,7 +119,7 @@ void FakeCluster::update(const std::function<void(ClusterState&)>& action) {
 }
 
 ClusterState FakeCluster::copy_state() {
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_, loop_mutex_);
   return state_;
 }
 
