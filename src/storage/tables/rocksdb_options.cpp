@@ -118,6 +118,9 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   if (table == Table::kIds || table == Table::kRecords || table == Table::kTexts) {
     options.compression = rocksdb::kLZ4Compression;
   }
+  // This disables RocksDB's move of several files out of level 0. Before version 7.10 that move ignores the
+  // key ranges of running compactions, and aborts the process. Single files are still moved.
+  options.compression_per_level = {options.compression};
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
   return options;
 }
