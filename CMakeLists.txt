@@ -14,6 +14,7 @@ add_module(common DEPENDS Boost::json fmt::fmt spdlog::spdlog tl::expected PkgCo
 add_protocol_module(proto)
 add_module(scoring DEPENDS driftless_common protobuf::libprotobuf)
 add_module(embedding DEPENDS driftless_scoring Eigen3::Eigen zstd::libzstd_static)
+add_module(ingest DEPENDS driftless_embedding)
 add_module(index DEPENDS driftless_scoring Eigen3::Eigen)
 add_module(replication DEPENDS driftless_common driftless_proto)
 add_module(search DEPENDS driftless_common driftless_proto)
@@ -27,7 +28,7 @@ add_module(replica DEPENDS driftless_search driftless_drift driftless_index drif
 add_module(repair DEPENDS driftless_replica)
 add_module(node DEPENDS driftless_repair)
 add_module(controller DEPENDS driftless_drift driftless_membership)
-add_module(gateway DEPENDS driftless_search driftless_drift driftless_membership)
+add_module(gateway DEPENDS driftless_ingest driftless_search driftless_drift driftless_membership)
 add_module(benchmark DEPENDS driftless_embedding driftless_index driftless_http)
 add_module(cli DEPENDS driftless_node driftless_controller driftless_gateway driftless_benchmark CLI11::CLI11)
 

@@ -2,7 +2,7 @@
 #include "common/json.h"
 #include "common/passages/stored_text.h"
 #include "embedding/phrases/phrase_characters.h"
-#include "gateway/documents/splitting/document_splitter.h"
+#include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
 namespace {

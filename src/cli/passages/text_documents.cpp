@@ -8,7 +8,7 @@
 #include "cli/standard_streams.h"
 #include "common/files/input_file.h"
 #include "common/json.h"
-#include "gateway/documents/splitting/document_splitter.h"
+#include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
 

@@ -6,7 +6,7 @@
 #include "common/limits.h"
 #include "common/passages/document_source.h"
 #include "common/passages/filter_cost.h"
-#include "common/passages/stored_text.h"
+#include "common/passages/layout_json.h"
 #include "common/types.h"
 
 namespace driftless {
@@ -19,13 +19,17 @@ using ParseBuffer = std::array<unsigned char, 8192>;
 
 // Several times what the largest metadata holds.
 constexpr size_t kMaxPassageValueCount = 65536;
+// A document may have 131,072 passages, each an object of three values.
+constexpr size_t kMaxDocumentValueCount = kMaxPassageValueCount + size_t{4} * 131072;
 constexpr size_t kMaxListedIdCount = 8;
 constexpr std::string_view kPossibleDuplicatesField = "possible_duplicates";
-constexpr std::string_view kLayoutField = "layout";
-constexpr std::string_view kMarginsField = "margin_offsets";
+constexpr std::string_view kPassagesField = "passages";
 
-Result<json::value> parse_object(std::string_view text, json::memory_resource& memory) {
-  auto value = parse_json(text, &memory, kMaxPassageValueCount);
+Result<json::value> parse_object(std::string_view text, json::memory_resource& memory,
+                                 const PassageSyntax& syntax) {
+  auto value =
+      parse_json(text, &memory,
+                 syntax.max_text_bytes == kMaxDocumentBytes ? kMaxDocumentValueCount : kMaxPassageValueCount);
   if (value && !is_json_object(*value)) {
     return make_error(ErrorCode::kInvalidArgument, "a passage must be a JSON object, got {}",
                       abbreviate_json(*value));
@@ -109,38 +113,18 @@ Result<std::string> extract_text(const json::object& object, size_t max_bytes) {
   return std::string(text);
 }
 
-// Returns null unless object has the field that format_passage_line() writes. Being an object, it cannot be
-// meant as metadata.
-const json::array* find_margin_offsets(const json::object& object, const PassageSyntax& syntax) {
-  const json::value* value = object.if_contains(kLayoutField);
-  const json::object* layout = value != nullptr && is_json_object(*value) ? value->if_object() : nullptr;
-  const bool is_passage = syntax.max_text_bytes == kMaxTextBytes && !syntax.ignores_all_extra_fields;
-  return is_passage && layout != nullptr && layout->size() == 1 && layout->contains(kMarginsField)
-             ? layout->at(kMarginsField).if_array()
-             : nullptr;
+// Unset where a line has no layout of its own: in a document, and where only texts are read.
+std::optional<LayoutSyntax> get_layout_syntax(const PassageSyntax& syntax, bool is_reply) {
+  if (syntax.max_text_bytes != kMaxTextBytes || syntax.ignores_all_extra_fields) {
+    return std::nullopt;
+  }
+  return is_reply ? LayoutSyntax::kTopLevel : LayoutSyntax::kNested;
 }
 
-Status append_margin_offsets(std::string& text, const json::array& offsets) {
-  std::vector<MarginRange> margins;
-  int64_t previous_offset = 0;
-  for (size_t index = 0; index < offsets.size(); ++index) {
-    const int64_t* offset = offsets[index].if_int64();
-    if (offset == nullptr || *offset <= previous_offset || *offset >= std::ssize(text) ||
-        offsets.size() % 2 != 0) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "layout.margin_offsets is {}: expected pairs of ascending byte offsets from 1 to {}",
-                        abbreviate_json(offsets), text.size() - 1);
-    }
-    (index % 2 == 0 ? margins.emplace_back().begin : margins.back().end) = static_cast<uint32_t>(*offset);
-    previous_offset = *offset;
-  }
-  append_margins(text, margins);
-  if (text.size() > kMaxTextBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "text and layout.margin_offsets take {} bytes, the limit is {} (64 KiB)", text.size(),
-                      kMaxTextBytes);
-  }
-  return {};
+// Whether object is a document that its writer has split.
+bool has_passages(const json::object& object, const PassageSyntax& syntax) {
+  return syntax.max_text_bytes == kMaxDocumentBytes && !object.contains("text") &&
+         object.contains(kPassagesField);
 }
 
 // True for a passage as get, list and search return it. Its other fields describe the stored copy.
@@ -159,7 +143,9 @@ bool is_api_output(const json::object& object) {
            !value->is_null();
   };
   const json::value* space = object.if_contains("space");
-  size_t field_count = 4;
+  size_t field_count = 4 + std::ranges::count_if(object, [](const json::key_value_pair& member) {
+                         return is_layout_member(member.key(), member.value(), LayoutSyntax::kTopLevel);
+                       });
   if (has_integer("shard") && space != nullptr && space->is_string() && parse_space_id(space->get_string())) {
     field_count += 2;
   } else if (has_integer("distance") && has_number("score")) {
@@ -244,12 +230,14 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
     DRIFTLESS_RETURN_IF_ERROR(append_member(output, field, value, date_order));
   }
   if (!syntax.ignores_all_extra_fields && !is_reply) {
-    const std::array<std::string_view, 4> known_fields{get_id_field(object), "text", "metadata", "delete"};
+    const std::array<std::string_view, 4> known_fields{
+        get_id_field(object), has_passages(object, syntax) ? kPassagesField : "text", "metadata", "delete"};
+    const std::optional<LayoutSyntax> layout_syntax = get_layout_syntax(syntax, is_reply);
     for (const json::key_value_pair& member : object) {
       const std::string_view field = member.key();
       if (std::ranges::count(known_fields, field) == 0 &&
           !(field == kPossibleDuplicatesField && has_id_list(object, syntax)) &&
-          !(field == kLayoutField && find_margin_offsets(object, syntax) != nullptr)) {
+          !(layout_syntax && is_layout_member(field, member.value(), *layout_syntax))) {
         DRIFTLESS_RETURN_IF_ERROR(
             append_extra_field(output, field, member.value(), metadata, syntax.date_order));
       }
@@ -268,10 +256,10 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
 
 Result<Passage> extract_passage(std::string id, const json::object& object, const PassageSyntax& syntax,
                                 bool is_reply) {
-  auto text = extract_text(object, syntax.max_text_bytes);
+  auto text = has_passages(object, syntax) ? std::string() : extract_text(object, syntax.max_text_bytes);
   DRIFTLESS_RETURN_IF_ERROR(text);
-  if (const json::array* offsets = find_margin_offsets(object, syntax)) {
-    DRIFTLESS_RETURN_IF_ERROR(append_margin_offsets(*text, *offsets));
+  if (const std::optional<LayoutSyntax> layout_syntax = get_layout_syntax(syntax, is_reply)) {
+    DRIFTLESS_RETURN_IF_ERROR(append_parsed_layout(*text, object, *layout_syntax));
   }
   auto metadata = extract_metadata(object, syntax, is_reply);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
@@ -297,7 +285,7 @@ Status validate_id(std::string_view id) {
 Result<PassageLine> parse_passage_line(std::string_view line, const PassageSyntax& syntax) {
   ParseBuffer buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
-  auto value = parse_object(line, memory);
+  auto value = parse_object(line, memory, syntax);
   if (!value) {
     return make_error(value.error().code,
                       "{}; expected JSON Lines: one object on each line, ended by LF or CRLF",
@@ -324,6 +312,11 @@ Result<PassageLine> parse_passage_line(std::string_view line, const PassageSynta
   DRIFTLESS_RETURN_IF_ERROR(passage);
   parsed->passage = std::move(*passage);
   parsed->is_reply = is_reply;
+  if (has_passages(object, syntax)) {
+    auto texts = parse_passages_member(object.at(kPassagesField));
+    DRIFTLESS_RETURN_IF_ERROR(texts);
+    parsed->split_texts = std::move(*texts);
+  }
   return parsed;
 }
 
@@ -331,7 +324,7 @@ Result<Passage> parse_passage_body(std::string_view id, std::string_view body, c
   DRIFTLESS_RETURN_IF_ERROR(validate_id(id));
   ParseBuffer buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
-  const auto value = parse_object(body, memory);
+  const auto value = parse_object(body, memory, syntax);
   DRIFTLESS_RETURN_IF_ERROR(value);
   const json::object& object = value->get_object();
   if (object.contains(get_id_field(object)) && parse_id(object.at(get_id_field(object))) != id) {
@@ -354,15 +347,7 @@ json::object parse_metadata(std::string_view metadata) {
 std::string format_passage_line(const Passage& passage) {
   std::string line = "{\"id\":";
   append_json_string(line, passage.id);
-  line += ",\"text\":";
-  append_json_string(line, remove_margins(passage.text));
-  json::array offsets;
-  for (const MarginRange& margin : decode_margins(passage.text)) {
-    offsets.insert(offsets.end(), {margin.begin, margin.end});
-  }
-  if (!offsets.empty()) {
-    line += fmt::format(R"(,"{}":{{"{}":{}}})", kLayoutField, kMarginsField, json::serialize(offsets));
-  }
+  append_text_members(line += ',', passage.text, LayoutSyntax::kNested);
   if (!passage.metadata.empty()) {
     line += ",\"metadata\":" + passage.metadata;
   }

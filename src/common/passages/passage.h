@@ -29,6 +29,8 @@ struct PassageLine {
   std::vector<std::string> possible_duplicates;
   // The line is a passage as the API returns it, whose values need no date order.
   bool is_reply = false;
+  // The stored texts of a document that has "passages" instead of "text". passage.text is then empty.
+  std::vector<std::string> split_texts;
 };
 
 // Fields other than id, text, metadata and delete are extra. Unless ignored, they join the metadata or are

@@ -7,8 +7,8 @@
 #include "common/json.h"
 #include "common/limits.h"
 #include "common/passages/filter.h"
+#include "common/passages/layout_json.h"
 #include "common/passages/passage.h"
-#include "common/passages/stored_text.h"
 #include "embedding/phrases/text_conditions.h"
 #include "embedding/rerank.h"
 #include "gateway/api/json_fields.h"
@@ -175,8 +175,7 @@ void append_version(std::string& output, Version version, bool is_shown) {
 }
 
 void append_passage_content(std::string& output, std::string_view text, std::string_view metadata) {
-  output += R"("text":)";
-  append_json_string(output, remove_margins(text));
+  append_text_members(output, text, LayoutSyntax::kTopLevel);
   output += R"(,"metadata":)";
   output += metadata.empty() ? "{}" : metadata;
 }

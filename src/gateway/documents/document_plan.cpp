@@ -3,9 +3,9 @@
 #include "common/json.h"
 #include "common/passages/stored_text.h"
 #include "gateway/documents/document_lock.h"
-#include "gateway/documents/splitting/document_splitter.h"
 #include "gateway/documents/splitting/released_splitter.h"
 #include "gateway/write/content_digest.h"
+#include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
 namespace {
@@ -16,7 +16,8 @@ constexpr size_t kFullGroupBytes = size_t{8} << 20;
 Result<PassageLine> parse_document_line(std::string_view text, const DateOrderRules& date_order) {
   Result<PassageLine> line = parse_passage_line(
       text, {.max_text_bytes = kMaxDocumentBytes, .date_order = date_order, .allows_id_list = true});
-  if (line && !line->is_delete && is_blank(remove_byte_order_mark(line->passage.text))) {
+  if (line && !line->is_delete && line->split_texts.empty() &&
+      is_blank(remove_byte_order_mark(line->passage.text))) {
     return make_error(ErrorCode::kInvalidArgument, "text must not be blank");
   }
   return line;
@@ -71,7 +72,8 @@ std::vector<DocumentLine> parse_document_group(const DocumentGroup& group, const
       }
       lines.push_back({group.first_line_number + input.number - 1, line_index, std::move(line->listed_ids),
                        std::move(line->possible_duplicates), std::move(line->passage.metadata),
-                       split_document_for_storage(line->passage.text)});
+                       line->split_texts.empty() ? split_document_for_storage(line->passage.text)
+                                                 : std::move(line->split_texts)});
       if (!lines.back().possible_duplicates.empty()) {
         lines.back().released_texts.push_back(split_document_as_released(line->passage.text));
         lines.back().released_texts.push_back(

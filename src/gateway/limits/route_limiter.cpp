@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/hash.h"
-#include "gateway/documents/splitting/punctuation.h"
 #include "gateway/selection/shard_selection.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "common/json.h"
 #include "common/text.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

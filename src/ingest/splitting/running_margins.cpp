@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/running_margins.h"
+#include "ingest/splitting/running_margins.h"
 
 #include <absl/strings/ascii.h>
 
@@ -11,9 +11,9 @@
 #include "common/text.h"
 #include "embedding/phrases/phrase_characters.h"
 #include "embedding/phrases/text_gaps.h"
-#include "gateway/documents/splitting/clause_marker.h"
-#include "gateway/documents/splitting/page_layout.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/page_layout.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/page_layout.h"
+#include "ingest/splitting/page_layout.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -8,8 +8,8 @@
 
 #include "common/page_number.h"
 #include "common/text.h"
-#include "gateway/documents/splitting/clause_marker.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/line_spacing.h"
+#include "ingest/splitting/line_spacing.h"
 
 #include <utf8proc.h>
 
@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "common/text.h"
-#include "gateway/documents/splitting/clause_marker.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

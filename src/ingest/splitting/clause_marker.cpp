@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/clause_marker.h"
+#include "ingest/splitting/clause_marker.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "common/text.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "gateway/documents/splitting/page_layout.h"
+#include "ingest/splitting/page_layout.h"
 
 namespace driftless {
 

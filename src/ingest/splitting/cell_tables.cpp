@@ -1,12 +1,12 @@
-#include "gateway/documents/splitting/cell_tables.h"
+#include "ingest/splitting/cell_tables.h"
 
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <vector>
 
-#include "gateway/documents/splitting/clause_marker.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

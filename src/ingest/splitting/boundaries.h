@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/passages/stored_text.h"
-#include "gateway/documents/splitting/document_splitter.h"
+#include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
 

@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/boundaries.h"
+#include "ingest/splitting/boundaries.h"
 
 #include <absl/strings/ascii.h>
 
@@ -6,11 +6,11 @@
 #include <utility>
 
 #include "common/text.h"
-#include "gateway/documents/splitting/cell_tables.h"
-#include "gateway/documents/splitting/clause_marker.h"
-#include "gateway/documents/splitting/line_spacing.h"
-#include "gateway/documents/splitting/page_layout.h"
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/cell_tables.h"
+#include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/line_spacing.h"
+#include "ingest/splitting/page_layout.h"
+#include "ingest/splitting/punctuation.h"
 
 namespace driftless {
 namespace {

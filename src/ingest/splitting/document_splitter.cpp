@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/document_splitter.h"
+#include "ingest/splitting/document_splitter.h"
 
 #include <absl/strings/str_replace.h>
 
@@ -9,10 +9,10 @@
 #include "common/text.h"
 #include "embedding/phrases/phrase_characters.h"
 #include "embedding/phrases/text_gaps.h"
-#include "gateway/documents/splitting/boundaries.h"
-#include "gateway/documents/splitting/page_layout.h"
-#include "gateway/documents/splitting/punctuation.h"
-#include "gateway/documents/splitting/running_margins.h"
+#include "ingest/splitting/boundaries.h"
+#include "ingest/splitting/page_layout.h"
+#include "ingest/splitting/punctuation.h"
+#include "ingest/splitting/running_margins.h"
 
 namespace driftless {
 namespace {
@@ -128,7 +128,7 @@ std::vector<std::string> cut_passages(std::string_view normalized, SplitRules ru
     const size_t length = find_passage_end(text, begin, {next_boundary, boundaries.end()}) - begin;
     std::string& passage = passages.emplace_back(trim_white_space(rest.substr(0, length)));
     std::ranges::replace(passage, '\f', '\n');
-    append_margins(passage, consume_margins(margins, begin, begin + passage.size()));
+    append_layout(passage, {.margins = consume_margins(margins, begin, begin + passage.size())});
     rest = trim_white_space(rest.substr(length));
   }
   return passages;

@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/punctuation.h"
+#include "ingest/splitting/punctuation.h"
 
 #include <absl/strings/ascii.h>
 #include <utf8proc.h>

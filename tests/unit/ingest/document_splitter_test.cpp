@@ -1,4 +1,4 @@
-#include "gateway/documents/splitting/document_splitter.h"
+#include "ingest/splitting/document_splitter.h"
 
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
@@ -7,7 +7,7 @@
 #include <random>
 
 #include "common/text.h"
-#include "gateway/documents/splitting/running_margins.h"
+#include "ingest/splitting/running_margins.h"
 
 namespace driftless {
 namespace {

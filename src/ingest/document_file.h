@@ -1,0 +1,38 @@
+// Reads a user's file into the passages of its documents.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// For messages, as in "skipped a.xlsx, which is not {}".
+inline constexpr std::string_view kDocumentExtensions = ".pdf, .docx, .eml, .txt or .md";
+
+struct FileDocument {
+  // Empty for the file itself. For an attachment of an e-mail, its file name, after those of the attached
+  // e-mails that contain it and a "/" each. It is valid UTF-8, and unique within the file.
+  std::string attachment_name;
+  // At least one stored text (stored_text.h), in reading order. Only an attachment can have an error here,
+  // which names the file and the attachment.
+  Result<std::vector<std::string>> passages;
+};
+
+struct FileContents {
+  std::vector<FileDocument> documents;  // The file itself, and then its attachments.
+  // What was left out, such as a scanned page or an attached spreadsheet. Each names the file.
+  std::vector<std::string> warnings;
+};
+
+// Whether path has one of kDocumentExtensions, in any case. ".txt" and ".md" may precede ".gz".
+bool is_document_file(const std::filesystem::path& path);
+
+// The extension selects the reader. The result depends only on the file's bytes and on the versions of the
+// readers. An error names the file and the cause. Blocks, and may be called from several threads.
+[[nodiscard]] Result<FileContents> read_document_file(const std::filesystem::path& path);
+
+}  // namespace driftless
