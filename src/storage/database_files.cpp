@@ -16,7 +16,7 @@ bool is_database_entry(const fs::path& relative_path) {
       R"(processes(/[0-9a-f]{16}\.(state|running|stopped|superseded))?|)"
       R"(texts(/\d+(/\d+\.(pack|patch))?)?|)"
       R"(vectors(/\d+(/[0-9a-f]{16}\.(slots|vectors)\d+)?)?))"
-      R"((\.tmp(-\w{6})?)?)");
+      R"((\.tmp((-driftless)?-\w{6})?)?)");
   return std::regex_match(relative_path.string(), pattern);
 }
 

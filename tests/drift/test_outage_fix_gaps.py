@@ -127,13 +127,16 @@ def test_model_copy_replaces_the_target_of_a_link(start_cluster, model_path, oth
     assert (tmp_path / "target.model").read_bytes() == other_model_path.read_bytes()
 
 
-def test_erasure_leaves_no_temporary_file_of_the_model_copy(start_cluster, model_path, other_model_path):
+def test_erasure_deletes_only_temporary_files_of_the_model_copy(start_cluster, model_path, other_model_path):
     cluster = start_cluster(shards=1, controllers=2)  # They share the copy.
-    temporary_path = cluster.directory / "initial.model.tmp-AbC123"
+    temporary_path = cluster.directory / "initial.model.tmp-driftless-AbC123"
+    operator_path = cluster.directory / "initial.model.tmp-backup"
+    operator_path.write_text("operator data")
     temporary_path.write_bytes(model_path.read_bytes())  # As a crash before the rename leaves it.
     cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
     cluster.run_command("erase", "--wait")
     assert not temporary_path.exists()
+    assert operator_path.read_text() == "operator data"
     assert (cluster.directory / "initial.model").read_bytes() == other_model_path.read_bytes()
 
 

@@ -14,6 +14,10 @@
 namespace driftless {
 namespace {
 
+// Precedes the random part of a temporary file's name. It names the product, because remove_temporary_files
+// also runs in directories that hold an operator's files.
+constexpr const char* kTemporaryInfix = ".tmp-driftless-";
+
 using FilePointer = std::unique_ptr<FILE, decltype(&std::fclose)>;
 
 tl::unexpected<Error> make_file_error(std::string_view operation, const std::filesystem::path& path) {
@@ -59,7 +63,7 @@ Status sync_directory(const std::filesystem::path& path) {
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content) {
   const FileOperation operation;
-  std::string temporary_path = path.string() + ".tmp-XXXXXX";
+  std::string temporary_path = path.string() + kTemporaryInfix + "XXXXXX";
   const FilePointer file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "wb"), std::fclose);
   if (!file) {
     return make_error(ErrorCode::kIoError, "cannot create {}: its directory is missing, full or not writable",
@@ -75,7 +79,7 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
 }
 
 void remove_temporary_files(const std::filesystem::path& path) {
-  const std::string prefix = path.filename().string() + ".tmp-";
+  const std::string prefix = path.filename().string() + kTemporaryInfix;
   std::error_code ignored;
   for (std::filesystem::directory_iterator file(path.parent_path() / ".", ignored); file != end(file);
        file.increment(ignored)) {
