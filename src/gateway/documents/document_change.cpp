@@ -202,11 +202,6 @@ Status make_overtaken_error(std::string_view id) {
       id);
 }
 
-bool has_document_field(std::string_view id, std::string_view metadata) {
-  json::object fields = parse_metadata(metadata);
-  return fields.contains(kDocumentField) && add_document_field(fields, id).has_value();
-}
-
 Status check_document_visible(const MetadataSet& stored_metadata, const Filter& mandatory_filter) {
   for (const std::string& metadata : stored_metadata) {
     if (!check_metadata_visible(metadata, mandatory_filter)) {

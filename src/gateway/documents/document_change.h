@@ -9,6 +9,7 @@
 #include <boost/json/object.hpp>
 #include <span>
 
+#include "common/passages/document_hash.h"
 #include "gateway/documents/copy_table.h"
 
 namespace driftless {
@@ -78,9 +79,6 @@ std::vector<uint64_t> list_deleted_indexes(const DocumentChange& change);
 
 // For a line that a repetition of its request cannot apply without undoing a later write of the document id.
 [[nodiscard]] Status make_overtaken_error(std::string_view id);
-
-// Whether metadata has the field that a write of the document id gives each passage.
-bool has_document_field(std::string_view id, std::string_view metadata);
 
 // Fails with kForbidden unless all of stored_metadata matches mandatory_filter.
 [[nodiscard]] Status check_document_visible(const MetadataSet& stored_metadata,

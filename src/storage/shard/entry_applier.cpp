@@ -10,6 +10,7 @@
 #include "replication/recent_deletes.h"
 #include "replication/restore_state.h"
 #include "storage/shard/change_rows.h"
+#include "storage/shard/passage_writer.h"
 
 namespace driftless {
 namespace {
@@ -186,7 +187,8 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
         DRIFTLESS_RETURN_IF_ERROR(apply_mutations(decoded, *filters, *lock_table));
         DRIFTLESS_RETURN_IF_ERROR(
             record_progress(tables_, write, id_hashes, *applied_.versions, applied_.position, *this));
-        write_changes();
+        DRIFTLESS_RETURN_IF_ERROR(
+            PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes));
         write_texts(payload);
         proto::RequestOutcome outcome;
         outcome.set_content_hash(content_hash);
@@ -332,33 +334,6 @@ Result<std::optional<PassageRecord>> EntryApplier::find_current_record(const std
     return std::nullopt;
   }
   return reader_.read_record(stored_version);
-}
-
-void EntryApplier::remove_record(const PassageRecord& record) {
-  const Key key = make_version_key(shard_, record.version);
-  batch_.remove(Table::kRecords, key, summarize_row(key.view(), encode_record(record)));
-}
-
-void EntryApplier::write_changes() {
-  proto::SupersededVersions superseded;
-  for (const PassageChange& change : applied_.changes) {
-    if (const std::optional<PassageRecord>& record = change.previous) {
-      state_.set_passage_count(state_.passage_count() - 1);
-      superseded.add_versions(record->version);
-      remove_record(*record);
-      const Key id_key = std::move(Key(shard_).append(record->id));
-      batch_.remove(Table::kIds, id_key, summarize_row(id_key.view(), Key().append(record->version).view()));
-    }
-    if (const std::optional<PassageRecord>& record = change.current) {
-      state_.set_passage_count(state_.passage_count() + 1);
-      batch_.insert(Table::kRecords, make_version_key(shard_, record->version), encode_record(*record));
-      batch_.insert(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
-    }
-  }
-  if (!superseded.versions().empty()) {
-    batch_.put(Table::kState, Key(shard_, StateRow::kSuperseded).append(applied_.position),
-               superseded.SerializeAsString());
-  }
 }
 
 void EntryApplier::write_texts(std::string_view payload) {

@@ -51,8 +51,6 @@ class EntryApplier final : private RequestStore {
       const proto::WriteBatch& write);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
                                                                          Version stored_version) const;
-  void remove_record(const PassageRecord& record);
-  void write_changes();
   void write_texts(std::string_view payload);
   bool accept_settings_revision(uint64_t revision);
   void open_space(const proto::OpenSpace& request);

@@ -105,6 +105,20 @@ Result<PassageRecord> StoreReader::read_record(Version version) const {
   return std::move(**record);
 }
 
+Result<std::vector<PassageRecord>> StoreReader::read_records(std::span<const std::string_view> ids) const {
+  auto found = find_versions(ids).and_then([&](const auto& versions) { return find_records(versions); });
+  DRIFTLESS_RETURN_IF_ERROR(found);
+  std::vector<PassageRecord> records;
+  records.reserve(ids.size());
+  for (std::optional<PassageRecord>& record : *found) {
+    if (!record) {
+      return tables_.report_corruption("a passage that its document's row lists has no record");
+    }
+    records.push_back(std::move(*record));
+  }
+  return records;
+}
+
 Result<std::optional<PassageRecord>> StoreReader::find_record(Version version) const {
   rocksdb::PinnableSlice value;
   const Result<bool> exists =

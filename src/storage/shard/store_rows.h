@@ -29,6 +29,8 @@ class StoreReader {
   [[nodiscard]] Result<std::optional<PassageRecord>> find_record(std::string_view id) const;
   // The version must be live.
   [[nodiscard]] Result<PassageRecord> read_record(Version version) const;
+  // The IDs must be live.
+  [[nodiscard]] Result<std::vector<PassageRecord>> read_records(std::span<const std::string_view> ids) const;
   [[nodiscard]] Result<std::optional<PassageRecord>> find_record(Version version) const;
   [[nodiscard]] Result<std::vector<std::optional<PassageRecord>>> find_records(
       std::span<const Version> versions) const;

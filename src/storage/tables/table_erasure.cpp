@@ -46,8 +46,10 @@ Status flush_tables(const Tables& tables) {
   return tables.flush_memtables();
 }
 
-// A tombstone outlives the rows that it covers, so a table without any holds no deleted row.
-Status compact_tombstones(const Tables& tables, Table table, std::atomic<bool>& is_cancelled) {
+// A tombstone outlives the rows that it covers, so a table without any holds no deleted row. It may hold
+// overwritten ones, which includes_overwritten_rows removes too.
+Status compact_tombstones(const Tables& tables, Table table, std::atomic<bool>& is_cancelled,
+                          bool includes_overwritten_rows = false) {
   if (tables.are_compactions_suspended(table)) {
     return make_error(ErrorCode::kOverloaded,
                       "a damaged table cannot be compacted until the database is rebuilt: column_family={}",
@@ -56,7 +58,7 @@ Status compact_tombstones(const Tables& tables, Table table, std::atomic<bool>& 
   rocksdb::TablePropertiesCollection files;
   DRIFTLESS_RETURN_IF_ERROR(
       tables.check_status(tables.get_database().GetPropertiesOfAllTables(tables.get_family(table), &files)));
-  if (std::ranges::all_of(files, [](const auto& file) {
+  if (!includes_overwritten_rows && std::ranges::all_of(files, [](const auto& file) {
         return file.second->num_deletions + file.second->num_range_deletions == 0;
       })) {
     return {};
@@ -117,7 +119,10 @@ Status erase_deleted_rows(const Tables& tables, std::atomic<bool>& is_cancelled)
       }));
   DRIFTLESS_RETURN_IF_ERROR(flush_tables(tables));
   for (uint32_t index = 0; index < kTableCount; ++index) {
-    DRIFTLESS_RETURN_IF_ERROR(compact_tombstones(tables, Table{index}, is_cancelled));
+    // An amendment overwrites the metadata in its document's row.
+    DRIFTLESS_RETURN_IF_ERROR(
+        compact_tombstones(tables, Table{index}, is_cancelled,
+                           /*includes_overwritten_rows=*/Table{index} == Table::kState));
   }
 
   // The manifest still has the first and last keys of the last compaction's input.

@@ -1,0 +1,40 @@
+#include "storage/shard/passage_writer.h"
+
+#include "storage/shard/document_rows.h"
+#include "storage/texts/text_block.h"
+
+namespace driftless {
+
+Status PassageWriter::write_changes(std::span<const PassageChange> changes) {
+  proto::SupersededVersions superseded;
+  for (const PassageChange& change : changes) {
+    if (const std::optional<PassageRecord>& record = change.previous) {
+      state_.set_passage_count(state_.passage_count() - 1);
+      superseded.add_versions(record->version);
+      const Key key = make_version_key(shard_, record->version);
+      batch_.remove(Table::kRecords, key, summarize_row(key.view(), encode_record(*record)));
+      const Key id_key = std::move(Key(shard_).append(record->id));
+      batch_.remove(Table::kIds, id_key, summarize_row(id_key.view(), Key().append(record->version).view()));
+    }
+    if (const std::optional<PassageRecord>& record = change.current) {
+      state_.set_passage_count(state_.passage_count() + 1);
+      batch_.insert(Table::kRecords, make_version_key(shard_, record->version), encode_record(*record));
+      batch_.insert(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
+    }
+  }
+  if (!superseded.versions().empty()) {
+    batch_.put(Table::kState, Key(shard_, StateRow::kSuperseded).append(state_.applied_position() + 1),
+               superseded.SerializeAsString());
+  }
+  return update_document_rows(tables_, shard_, changes, batch_);
+}
+
+void PassageWriter::write_text_rows(std::span<const PassageChange> changes) {
+  for (const auto& [previous, record, text] : changes) {
+    if (record) {
+      batch_.insert(Table::kTexts, make_version_key(shard_, record->version), encode_text_row(*record, text));
+    }
+  }
+}
+
+}  // namespace driftless
