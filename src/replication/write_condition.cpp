@@ -51,6 +51,10 @@ bool omits_wall_field(const proto::Mutation& mutation, const BatchFilters& filte
   if (mutation.is_delete()) {
     return false;
   }
+  if (find_wall_field_change(filters.wall_fields, filters.wall_removal, current.metadata,
+                             mutation.metadata())) {
+    return true;
+  }
   if (filters.protects_all_fields) {
     return std::ranges::any_of(extract_attributes(current.metadata), [&](const FieldAttributes& stored) {
       return !is_field_named(mutation.metadata(),
@@ -106,9 +110,17 @@ Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
       wall_filter->conditions.push_back({find_equal_fields(field, match), {{"", "\xFF"}}, /*negated=*/true});
     }
   }
-  return BatchFilters{.access_filter = std::move(*access_filter),
-                      .wall_filter = std::move(*wall_filter),
-                      .protects_all_fields = batch.protects_all_fields()};
+  BatchFilters filters{.access_filter = std::move(*access_filter),
+                       .wall_filter = std::move(*wall_filter),
+                       .protects_all_fields = batch.protects_all_fields()};
+  if (const proto::WallProtection& protection = batch.wall_protection(); batch.has_wall_protection()) {
+    filters.wall_removal = protection.is_strict() ? WallRemoval::kStrict : WallRemoval::kRefuse;
+    if (!protection.covers_all_fields()) {
+      filters.wall_fields.emplace(protection.folded_field_names().begin(),
+                                  protection.folded_field_names().end());
+    }
+  }
+  return filters;
 }
 
 std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "access/wall_fields.h"
 #include "common/hash.h"
 #include "common/passages/filter.h"
 #include "common/passages/released_filter.h"
@@ -47,6 +48,8 @@ struct BatchFilters {
   ReleasedFilter released_access_filter;
   ReleasedFilter released_wall_filter;
   bool protects_all_fields = false;
+  WallFields wall_fields;
+  WallRemoval wall_removal = WallRemoval::kAllow;
 };
 
 [[nodiscard]] Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch);

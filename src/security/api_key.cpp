@@ -188,23 +188,4 @@ std::string build_mandatory_filter(const proto::ApiKey& key) {
           : format_json(mark_wall_conditions(make_deny_filter(deny.as_object()), ValueRules::kCurrent)));
 }
 
-WallExclusions list_wall_exclusions(const std::string& mandatory_filter) {
-  WallExclusions exclusions;
-  if (mandatory_filter.empty()) {
-    return exclusions;
-  }
-  const json::value filter = parse_optional_filter(mandatory_filter);
-  for (const json::value& element : view_elements(filter)) {
-    for (const auto& [field, operators] : element.as_object()) {
-      json::object condition;
-      condition[field] = operators;
-      std::string text = format_json(condition);
-      if (const Result<Filter> parsed = parse_filter_text(text); parsed && parsed->matches({})) {
-        exclusions[std::string(field)].insert(std::move(text));
-      }
-    }
-  }
-  return exclusions;
-}
-
 }  // namespace driftless

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <boost/json/fwd.hpp>
-#include <map>
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -14,9 +12,6 @@
 namespace driftless {
 
 inline constexpr uint32_t kApiKeyFormatVersion = 2;
-
-// With the value "allow", a put may omit a field by which a wall hides the stored passage.
-inline constexpr std::string_view kWallRemovalHeader = "Wall-Removal";
 
 // Returns a new secret with 256 random bits. A hash without salt or stretching protects such a secret.
 std::string generate_key_secret();
@@ -44,12 +39,5 @@ bool lacks_value_rules(const proto::ApiKey& key);
 // Returns the filter, in JSON, of the passages that match the key's allow filter and have none of its
 // denied values. It is empty for an unrestricted key. key comes from parse_key_definition.
 std::string build_mandatory_filter(const proto::ApiKey& key);
-
-// For each field, the conditions by which walls hide passages, but which a passage without the field meets.
-// Each is a filter in JSON.
-using WallExclusions = std::map<std::string, std::set<std::string>>;
-
-// mandatory_filter comes from build_mandatory_filter.
-WallExclusions list_wall_exclusions(const std::string& mandatory_filter);
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/wall.h"
 #include "common/hash.h"
 
 namespace driftless {
@@ -214,7 +215,7 @@ void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
     }
   }
   if (have_walls_changed) {
-    collect_wall_exclusions();
+    walls_ = collect_walls();
   }
   if (lacks_change(update.voters())) {
     digest_ ^= compute_voters_digest(voters_) ^ compute_voters_digest(update.voters());
@@ -233,29 +234,28 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
   if (!is_new) {
     digest_ ^= compute_key_digest(entry->second);
     const auto previous = grants_by_secret_hash_.extract(entry->second.secret_sha256());
-    have_walls_changed = previous && !previous.mapped()->wall_exclusions.empty();
+    have_walls_changed = previous && !previous.mapped()->wall.empty();
   }
   entry->second = key;
   digest_ ^= compute_key_digest(key);
   if (!key.is_revoked()) {
     const std::string filter = build_mandatory_filter(key);
     const auto grant = std::make_shared<KeyGrant>(
-        KeyGrant{key.name(), key.role(), filter, list_wall_exclusions(filter), lacks_value_rules(key)});
+        KeyGrant{key.name(), key.role(), filter, lacks_value_rules(key), parse_wall(filter)});
     grants_by_secret_hash_[key.secret_sha256()] = grant;
-    have_walls_changed |= !grant->wall_exclusions.empty();
+    have_walls_changed |= !grant->wall.empty();
   }
   return have_walls_changed;
 }
 
-void KeyTable::collect_wall_exclusions() {
-  wall_exclusions_ = std::async(std::launch::deferred, [grants = grants_by_secret_hash_] {
-    auto exclusions = std::make_shared<WallExclusions>();
+KeyTable::LazyWallSet KeyTable::collect_walls() const {
+  return std::async(std::launch::deferred, [grants = grants_by_secret_hash_] {
+    std::vector<const Wall*> walls;
+    walls.reserve(grants.size());
     for (const auto& [secret_hash, grant] : grants) {
-      for (const auto& [field, conditions] : grant->wall_exclusions) {
-        (*exclusions)[field].insert(conditions.begin(), conditions.end());
-      }
+      walls.push_back(&grant->wall);
     }
-    return std::shared_ptr<const WallExclusions>(std::move(exclusions));
+    return std::make_shared<const WallSet>(walls);
   });
 }
 

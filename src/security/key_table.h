@@ -16,6 +16,9 @@
 
 namespace driftless {
 
+class WallCondition;
+class WallSet;
+
 // A gateway uses its table for this long after it was last verified to be current.
 inline constexpr Duration kKeyLeaseDuration = std::chrono::seconds(3);
 // A change waits this long for a lease holder that does not confirm it. The excess over the lease lets a
@@ -33,8 +36,8 @@ struct KeyGrant {
   std::string name;
   proto::KeyRole role = proto::KEY_ROLE_NONE;
   std::string mandatory_filter;
-  WallExclusions wall_exclusions;
-  bool lacks_value_rules = false;  // If so, mandatory_filter may hide too much.
+  bool lacks_value_rules = false;                          // If so, mandatory_filter may hide too much.
+  std::vector<std::shared_ptr<const WallCondition>> wall;  // The parts of mandatory_filter.
 };
 
 Error make_pending_rules_error(std::string_view key_name);
@@ -54,10 +57,9 @@ class KeyTable {
   // Whether a caller that was authenticated under key_name still has access. It is empty for a request
   // without credentials, and no key has the name of a certificate.
   bool accepts_caller(const std::string& key_name) const;
-  // Those of all keys that are not revoked. Invalid until a key has a wall. The first get() computes them,
-  // and needs no access to the table.
-  using LazyWallExclusions = std::shared_future<std::shared_ptr<const WallExclusions>>;
-  LazyWallExclusions get_wall_exclusions() const { return wall_exclusions_; }
+  // Those of all keys that are not revoked. The first get() collects them, and needs no access to the table.
+  using LazyWallSet = std::shared_future<std::shared_ptr<const WallSet>>;
+  LazyWallSet get_walls() const { return walls_; }
 
   // Whether the request's change of keys would change nothing, because it has been made.
   bool has_change(const proto::KeyTableRequest& request) const;
@@ -85,14 +87,14 @@ class KeyTable {
   proto::KeyTableUpdate collect_records(uint64_t base_revision, uint64_t end_revision) const;
   // Returns whether the walls have changed.
   bool store_key(const proto::ApiKey& key);
-  void collect_wall_exclusions();
+  LazyWallSet collect_walls() const;
 
   uint64_t revision_ = 0;
   uint64_t digest_ = 0;
   std::map<std::string, proto::ApiKey> keys_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyGrant>> grants_by_secret_hash_;
   proto::KeyVoters voters_;
-  LazyWallExclusions wall_exclusions_;
+  LazyWallSet walls_ = collect_walls();
 };
 
 }  // namespace driftless

@@ -13,34 +13,25 @@ constexpr size_t kBodyBytesPerShard = size_t{128} << 10;
 constexpr size_t kMinBodyBytes = size_t{2} << 20;
 constexpr size_t kMaxBodyBytes = size_t{32} << 20;
 constexpr size_t kMaxBytesInFlight = size_t{128} << 20;
-// Every shard looks up each compared ID, and the gateway keeps a record of it. Without these limits, a load's
-// requests to a large cluster would exceed their timeout, or the gateway's memory budget.
-constexpr size_t kMaxComparedIdsPerRequest = 50'000;
-constexpr size_t kMaxComparedIdsInFlight = 200'000;
 
 }  // namespace
 
 BulkSender::BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
-                       RejectionHandler on_rejected, LineCheckHandler on_checked)
+                       RejectionHandler on_rejected)
     : client_(client),
       target_(std::move(target)),
       headers_(std::move(headers)),
       body_bytes_(std::clamp(fetch_shard_count(client).value_or(1) * kBodyBytesPerShard, kMinBodyBytes,
                              kMaxBodyBytes)),
       concurrency_(std::min(concurrency, kMaxBytesInFlight / body_bytes_)),
-      on_rejected_(std::move(on_rejected)),
-      on_checked_(std::move(on_checked)) {}
+      on_rejected_(std::move(on_rejected)) {}
 
 Status BulkSender::add_line(std::span<const std::string> ids, std::string_view line,
-                            const LineLocation& location, std::span<const std::string> compared_ids) {
+                            const LineLocation& location) {
   // The gateway refuses a whole request that has more than kMaxInvalidLineCount invalid lines.
   if (open_body_.size() + line.size() > body_bytes_ ||
-      open_request_.locations.size() == kMaxInvalidLineCount ||
-      open_request_.compared_id_count + compared_ids.size() > kMaxComparedIdsPerRequest) {
+      open_request_.locations.size() == kMaxInvalidLineCount) {
     send_open_request();
-  }
-  for (const std::string& id : compared_ids) {
-    await_writes(hash_bytes(id));
   }
   for (const std::string& id : ids) {
     const uint64_t id_hash = hash_bytes(id);
@@ -49,8 +40,6 @@ Status BulkSender::add_line(std::span<const std::string> ids, std::string_view l
     open_request_.id_hashes.push_back(id_hash);
   }
   open_request_.locations.push_back(location);
-  open_request_.compared_id_count += compared_ids.size();
-  pending_compared_id_count_ += compared_ids.size();
   open_body_.append(line) += '\n';
   return status_;
 }
@@ -95,15 +84,10 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
   for (const auto& error : errors) {
     std::string message(error.at("message").as_string());
     // Only an invalid line is rejected by every attempt.
-    if (has_unknown_outcome && !on_checked_ && error.at("status").as_int64() != 400) {
+    if (has_unknown_outcome && error.at("status").as_int64() != 400) {
       message += "; an earlier attempt may have applied this line, or a part of it";
     }
     outcome.rejections.emplace_back(outcome.line_count + error.at("line").as_int64() - 1, std::move(message));
-  }
-  if (on_checked_) {
-    for (const auto& check : response->at("lines").as_array()) {
-      outcome.line_checks.emplace_back(outcome.line_count + check.at("line").as_int64() - 1, check);
-    }
   }
   outcome.line_count += response->at("acknowledged").as_int64() + errors.size();
   outcome.passage_count +=
@@ -112,10 +96,7 @@ Status BulkSender::send_lines(std::string_view body, Outcome& outcome) {
 }
 
 void BulkSender::send_open_request() {
-  // The gateway compares a file only with stored texts, so its write follows all earlier writes.
-  const size_t concurrency = open_request_.compared_id_count != 0 && !on_checked_ ? 1 : concurrency_;
-  while (!requests_in_flight_.empty() && (requests_in_flight_.size() >= concurrency ||
-                                          pending_compared_id_count_ > kMaxComparedIdsInFlight)) {
+  while (requests_in_flight_.size() >= concurrency_) {
     await_oldest_request();
   }
   if (!status_ || open_body_.empty()) {
@@ -137,14 +118,9 @@ void BulkSender::await_oldest_request() {
     for (const auto& [line_index, message] : outcome->rejections) {
       on_rejected_(request.locations.at(line_index), message);
     }
-    for (const auto& [line_index, check] : outcome->line_checks) {
-      on_checked_(request.locations.at(line_index), check);
-    }
   } else if (status_) {
-    status_ =
-        make_error(outcome.error().code, "{}:{}: lines from here on {}: {}", request.locations[0].source,
-                   request.locations[0].number, on_checked_ ? "could not be checked" : "may not be applied",
-                   outcome.error().message);
+    status_ = make_error(outcome.error().code, "{}:{}: lines from here on may not be applied: {}",
+                         request.locations[0].source, request.locations[0].number, outcome.error().message);
   }
   for (const uint64_t id_hash : request.id_hashes) {
     const auto entry = last_request_by_id_hash_.find(id_hash);
@@ -152,7 +128,6 @@ void BulkSender::await_oldest_request() {
       last_request_by_id_hash_.erase(entry);
     }
   }
-  pending_compared_id_count_ -= request.compared_id_count;
   requests_in_flight_.pop_front();
   ++completed_count_;
 }

@@ -1,4 +1,4 @@
-// Sends lines to POST /v1/bulk, /v1/documents or /v1/documents/check, several requests at a time.
+// Sends lines to POST /v1/bulk or /v1/documents, several requests at a time.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,16 +24,14 @@ class BulkSender {
     uint64_t number = 0;
   };
   using RejectionHandler = Callback<void(const LineLocation&, std::string_view message)>;
-  using LineCheckHandler = Callback<void(const LineLocation&, const boost::json::value& check)>;
 
-  // on_checked gets each element of a reply's `lines`. Pass it only for /v1/documents/check.
   BulkSender(GatewayClient& client, std::string target, HttpHeaders headers, size_t concurrency,
-             RejectionHandler on_rejected, LineCheckHandler on_checked = nullptr);
+             RejectionHandler on_rejected);
 
-  // line is the JSON of a write that changes one of ids. It also follows the earlier writes of compared_ids.
+  // line is the JSON of a write that changes one of ids.
   // An error means that a request has failed for good.
   [[nodiscard]] Status add_line(std::span<const std::string> ids, std::string_view line,
-                                const LineLocation& location, std::span<const std::string> compared_ids = {});
+                                const LineLocation& location);
   // Sends the remaining lines, unless a request has failed, and waits for every response. More lines may
   // follow.
   [[nodiscard]] Status finish();
@@ -47,13 +45,11 @@ class BulkSender {
     uint64_t line_count = 0;
     uint64_t passage_count = 0;
     std::vector<std::pair<size_t, std::string>> rejections;  // Index of the line, and message.
-    std::vector<std::pair<size_t, boost::json::value>> line_checks;
   };
 
   struct Request {
     std::vector<LineLocation> locations;
     std::vector<uint64_t> id_hashes;
-    size_t compared_id_count = 0;
     std::future<Result<Outcome>> outcome;
   };
 
@@ -70,13 +66,11 @@ class BulkSender {
   std::atomic<size_t> body_bytes_;
   const size_t concurrency_;
   RejectionHandler on_rejected_;
-  LineCheckHandler on_checked_;
   Request open_request_;
   std::string open_body_;
   // Requests are numbered from 0; the front of this queue has the number completed_count_.
   std::deque<Request> requests_in_flight_;
   uint64_t completed_count_ = 0;
-  size_t pending_compared_id_count_ = 0;  // Of the open request and those in flight.
   // For each ID in an incomplete request, the number of the last request that has it.
   absl::flat_hash_map<uint64_t, uint64_t> last_request_by_id_hash_;
   uint64_t acknowledged_count_ = 0;

@@ -1,18 +1,17 @@
 #include <CLI/CLI.hpp>
 #include <filesystem>
 
+#include "access/wall_fields.h"
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
 #include "cli/passages/bulk_sender.h"
 #include "cli/passages/load_files.h"
 #include "cli/passages/metadata_options.h"
 #include "cli/passages/text_documents.h"
-#include "cli/passages/text_file_plan.h"
 #include "cli/standard_streams.h"
 #include "common/files/input_file.h"
 #include "common/passages/document_source.h"
 #include "common/passages/line_reader.h"
-#include "security/api_key.h"
 
 namespace driftless {
 namespace {
@@ -44,7 +43,7 @@ Status check_file_format(std::string_view file, std::string_view line, uint64_t 
 
 HttpHeaders make_request_headers(const FileLoadOptions& options) {
   HttpHeaders headers{{std::string(kDateOrderHeader), options.date_order},
-                      {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "refuse"},
+                      {std::string(kWallRemovalHeader), options.may_remove_walls ? "allow" : "strict"},
                       {std::string(kSourceChangeHeader), options.allows_source_change ? "allow" : "refuse"}};
   std::ranges::copy(options.extra_headers, std::back_inserter(headers));
   return headers;
@@ -66,8 +65,7 @@ std::string format_parsed_line(const PassageLine& line) {
 class FileLoader {
  public:
   FileLoader(GatewayClient& client, const FileLoadOptions& options)
-      : client_(client),
-        options_(options),
+      : options_(options),
         unit_(options.has_documents ? "documents" : "lines"),
         progress_(unit_),
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
@@ -78,16 +76,8 @@ class FileLoader {
   }
 
   Status load_all_files() {
-    for (std::span<const std::string> files = options_.files; !files.empty();) {
-      // The lines of JSON Lines files keep their order, so only consecutive text files are reordered.
-      const size_t text_file_count =
-          options_.has_documents ? std::ranges::find_if_not(files, is_text_document) - files.begin() : 0;
-      if (text_file_count > 1) {
-        load_text_documents(files.first(text_file_count));
-      } else {
-        load_file(files.front());
-      }
-      files = files.subspan(std::max<size_t>(text_file_count, 1));
+    for (const std::string& file : options_.files) {
+      load_file(file);
     }
     record_status(sender_.finish());
 
@@ -109,9 +99,7 @@ class FileLoader {
  private:
   void load_file(const std::string& file) {
     if (has_failed()) {
-      print_message(
-          fmt::format("{}: not loaded, because {}", file,
-                      is_stopped_ ? "earlier text files were not loaded" : "an earlier request has failed"));
+      print_message(fmt::format("{}: not loaded, because an earlier request has failed", file));
       return;
     }
     if (options_.has_documents && is_text_document(file)) {
@@ -148,59 +136,6 @@ class FileLoader {
     });
   }
 
-  // Makes the gateway's comparison of each file with the stored documents independent of the files' order.
-  void load_text_documents(std::span<const std::string> files) {
-    const TextFilePlan plan = check_text_documents(files);
-    const auto [amendments, new_documents] = plan.partition_files(files);
-    // No file is written then, because a new one may be a copy of the amendment that is left out.
-    // That includes the files of later inputs.
-    if (const Status status = plan.check_copied_documents_are_kept(); !status && !has_failed()) {
-      const size_t file_count = amendments.size() + new_documents.size();
-      submitted_count_ += file_count;
-      rejected_count_ += file_count;
-      is_stopped_ = true;
-      record_status(make_error(status.error().code, "none of {} text files was loaded, because {}",
-                               files.size(), status.error().message));
-      return;
-    }
-    for (const std::string* file : amendments) {
-      load_file(*file);
-    }
-    std::ignore = sender_.finish();  // load_all_files records its error.
-    for (const std::string* file : new_documents) {
-      load_file(*file);
-    }
-  }
-
-  // Compares files with the documents that the earlier inputs have left, and reports those that are rejected.
-  TextFilePlan check_text_documents(std::span<const std::string> files) {
-    TextFilePlan plan;
-    if (!sender_.finish() || has_failed()) {
-      return plan;
-    }
-    const auto reject_file = [&](std::string_view file) {
-      ++submitted_count_;
-      plan.add_rejection(file);
-    };
-    BulkSender checker(
-        client_, "/v1/documents/check", make_request_headers(options_), options_.concurrency,
-        [&](const BulkSender::LineLocation& location, std::string_view message) {
-          report_rejection(location, message);
-          reject_file(location.source);
-        },
-        [&](const BulkSender::LineLocation& location, const boost::json::value& check) {
-          plan.add_line_check(location.source, check);
-        });
-    for (const std::string& file : files) {
-      if (!checker.has_failed() && !send_text_document(checker, file)) {
-        reject_file(file);
-      }
-    }
-    record_status(checker.finish());
-    has_failed_check_ = checker.has_failed();
-    return plan;
-  }
-
   // Returns false if it has reported the file as rejected instead. sender keeps the error of a request.
   bool send_text_document(BulkSender& sender, const std::string& file) {
     const Result<std::string> text = read_text_document(file);
@@ -219,7 +154,7 @@ class FileLoader {
     boost::json::object metadata = parse_metadata(options_.text_document_metadata);
     metadata[kSourceField] = *source;
     std::ignore = sender.add_line(ids.same_file_ids, format_document_line(ids, *text, format_json(metadata)),
-                                  {file, 1}, ids.possible_duplicates);
+                                  {file, 1});
     return true;
   }
 
@@ -234,7 +169,7 @@ class FileLoader {
     return text;
   }
 
-  bool has_failed() const { return is_stopped_ || has_failed_check_ || sender_.has_failed(); }
+  bool has_failed() const { return sender_.has_failed(); }
 
   void count_submission(uint64_t file_offset) {
     ++submitted_count_;
@@ -266,14 +201,11 @@ class FileLoader {
     print_diagnostic("{}\n", make_printable(message));
   }
 
-  GatewayClient& client_;
   const FileLoadOptions& options_;
   const std::string unit_;
   ProgressBar progress_;
   BulkSender sender_;
   Status status_;
-  bool has_failed_check_ = false;
-  bool is_stopped_ = false;                        // By TextFilePlan::check_copied_documents_are_kept.
   std::map<std::string, std::string> pipe_texts_;  // By file name. A named pipe can be read only once.
   uint64_t total_bytes_ = 0;
   uint64_t completed_bytes_ = 0;

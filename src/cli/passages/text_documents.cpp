@@ -91,7 +91,6 @@ std::string format_document_line(const DocumentIds& ids, std::string_view text, 
     }
   };
   append_list(R"({"id":[)", ids.same_file_ids);
-  append_list(R"(],"possible_duplicates":[)", ids.possible_duplicates);
   line += R"(],"text":)";
   append_json_string(line, text);
   return line += metadata.empty() ? "}" : fmt::format(R"(,"metadata":{}}})", metadata);

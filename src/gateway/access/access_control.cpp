@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/string.hpp>
 
+#include "access/wall_guard.h"
 #include "gateway/write/write_batch.h"
 #include "security/api_key.h"
 #include "security/browser_guard.h"
@@ -54,17 +55,9 @@ Status check_key(const KeyCache& keys, const std::string& key_name) {
   return {};
 }
 
-Status check_walls(const KeyCache& keys, const std::shared_ptr<const WallExclusions>& known) {
+Status check_walls(const KeyCache& keys, const std::shared_ptr<const WallGuard>& guard) {
   DRIFTLESS_RETURN_IF_ERROR(keys.check_lease());
-  const std::shared_ptr<const WallExclusions> current = keys.get_wall_exclusions();
-  const auto is_known = [&](const auto& entry) {
-    return known && known->contains(entry.first) &&
-           std::ranges::includes(known->at(entry.first), entry.second);
-  };
-  if (current && current != known && !std::ranges::all_of(*current, is_known)) {
-    return make_error(ErrorCode::kConflict, "the API keys changed while the request ran: repeat it");
-  }
-  return {};
+  return guard->check_current_walls(*keys.get_walls());
 }
 
 }  // namespace
@@ -137,8 +130,15 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
     caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);
   }
   if (required_role == Role::kWrite) {
-    caller.wall_exclusions = keys_.get_wall_exclusions();
-    caller.check_walls = std::bind_front(check_walls, std::cref(keys_), caller.wall_exclusions);
+    // parse_write_origin refuses an invalid value.
+    const WallRemoval removal =
+        parse_wall_removal(find_header(request.headers, kWallRemovalHeader)).value_or(WallRemoval::kStrict);
+    // A certificate needs no key lease, but without one the gateway may have missed a wall.
+    const bool are_walls_known = caller.check_credentials || keys_.check_lease();
+    caller.wall_guard = std::make_shared<WallGuard>(are_walls_known ? keys_.get_walls() : nullptr, removal);
+    if (are_walls_known && removal != WallRemoval::kAllow) {
+      caller.check_walls = std::bind_front(check_walls, std::cref(keys_), caller.wall_guard);
+    }
   }
   return caller;
 }

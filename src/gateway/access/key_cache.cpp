@@ -75,9 +75,8 @@ Error KeyCache::make_lease_error() const {
                       poll_failure_.empty() ? "it has not reached the other processes" : poll_failure_)};
 }
 
-std::shared_ptr<const WallExclusions> KeyCache::get_wall_exclusions() const {
-  const auto exclusions = keys_.read_table(std::mem_fn(&KeyTable::get_wall_exclusions));
-  return exclusions.valid() ? exclusions.get() : nullptr;
+std::shared_ptr<const WallSet> KeyCache::get_walls() const {
+  return keys_.read_table(std::mem_fn(&KeyTable::get_walls)).get();
 }
 
 bool KeyCache::is_unverified_table_empty() const {

@@ -29,8 +29,8 @@ class KeyCache {
     return check_lease().map([&] { return keys_.read_table(read); });
   }
 
-  // Needs no lease, and may therefore be outdated. Null without keys.
-  std::shared_ptr<const WallExclusions> get_wall_exclusions() const;
+  // Needs no lease, and may therefore be outdated.
+  std::shared_ptr<const WallSet> get_walls() const;
 
   // Whether etcd and the reachable nodes, which may be too few for a lease, have no key.
   bool is_unverified_table_empty() const;

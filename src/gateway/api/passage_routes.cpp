@@ -120,7 +120,7 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  if (write->refusal || (request.caller.mandatory_filter.empty() && write->batch.wall_fields().empty())) {
+  if (write->refusal || (request.caller.mandatory_filter.empty() && !write->batch.has_wall_protection())) {
     send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
   } else {
     spawn_task(context.cluster_loop, check_document_and_send(context, shard, std::move(*write),

@@ -17,6 +17,7 @@ namespace driftless {
 
 struct GatewayContext;
 class RouteLimiter;
+class WallGuard;
 
 // Each role includes the ones before it.
 enum class Role { kNone, kRead, kWrite, kAdmin };
@@ -27,13 +28,13 @@ struct Caller {
   std::string mandatory_filter;
   // The request's line in the audit log, to which a handler may add fields. Null without access control.
   std::shared_ptr<AuditRecord> audit;
-  // Those of all keys. Null without access control, and unless the route has the role write.
-  std::shared_ptr<const WallExclusions> wall_exclusions;
+  // Null without access control, and unless the route has the role write.
+  std::shared_ptr<WallGuard> wall_guard;
   // The keys can change while a request runs. Both checks are thread-safe, may be null, and fail with
   // kUnavailable without a key lease. The first fails with kUnauthenticated once the caller has lost its
   // access.
   std::function<Status()> check_credentials;
-  // Fails with kConflict once a wall exists that wall_exclusions lacks.
+  // Fails as WallGuard::check_current_walls does.
   std::function<Status()> check_walls;
 
   // Versions count all writes to a shard, those of hidden passages too.

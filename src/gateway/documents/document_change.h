@@ -39,9 +39,8 @@ inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
 struct DocumentRules {
   Filter mandatory_filter;
   size_t remaining_excess_bytes = kMaxExcessBytes;
-  std::shared_ptr<const WallExclusions> wall_exclusions;  // As in Caller.
-  bool are_walls_unknown = false;                         // As in WriteOrigin.
-  bool allows_source_change = false;                      // See kSourceChangeHeader.
+  bool are_walls_unknown = false;     // As in WriteOrigin.
+  bool allows_source_change = false;  // See kSourceChangeHeader.
 };
 
 // Applies line to its document, or fails and changes nothing. ids is sorted, includes line.ids,

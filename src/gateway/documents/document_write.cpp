@@ -609,7 +609,6 @@ Task<Result<std::string>> serve_request(const GatewayContext& context, const Api
   }
   RequestState state{
       context, request, {std::move(*mandatory_filter)}, std::move(change_id), plan->groups.size()};
-  state.rules.wall_exclusions = origin->caller.wall_exclusions;
   state.rules.are_walls_unknown = origin->are_walls_unknown;
   state.rules.allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow";
   state.result.errors = std::move(plan->errors);

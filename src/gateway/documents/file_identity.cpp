@@ -32,12 +32,6 @@ bool has_half_of_texts(const DocumentChange& document, const DocumentLine& line)
   });
 }
 
-bool is_id_visible(std::string_view document_id, const Filter& wall) {
-  json::object metadata;
-  metadata[kDocumentField] = document_id;
-  return check_metadata_visible(format_json(metadata), wall).has_value();
-}
-
 // Returns the fields that a user has set, by their encoded names, except for the keys of skipped_fields.
 std::map<std::string, json::value> parse_user_fields(std::string_view metadata,
                                                      const json::object& skipped_fields = {}) {
@@ -136,7 +130,7 @@ struct IdentityCheck {
           return new_fields.contains(member.first);
         });
     for (const auto& [field, value] : stored_fields) {
-      if (!value.is_null() && !new_fields.contains(field) && (!may_lack_fields || is_wall_field(field))) {
+      if (!value.is_null() && !new_fields.contains(field) && !may_lack_fields) {
         conflicts.add_missing_field("a copy of", copy_id, field);
       }
     }
@@ -174,25 +168,6 @@ struct IdentityCheck {
           "\"{}\" may be a copy of the document \"{}\", and the gateway cannot verify that it "
           "knows every wall: load it again once the gateway is ready, or pass --allow-wall-removal",
           id, stored_id);
-    }
-    if (!rules.wall_exclusions) {
-      return {};
-    }
-    for (const auto& [field, conditions] : *rules.wall_exclusions) {
-      if (!find_equal_fields(field, TextMatch::kFolded).contains(encode_field(kDocumentField))) {
-        continue;
-      }
-      for (const std::string& condition : conditions) {
-        const Result<Filter> wall = parse_filter_text(condition);
-        DRIFTLESS_RETURN_IF_ERROR(wall);
-        if (!is_id_visible(stored_id, *wall) && is_id_visible(id, *wall)) {
-          return make_error(ErrorCode::kConflict,
-                            "\"{0}\" may be a copy of the document \"{1}\", which a wall hides by its ID: to "
-                            "amend that document, load the file as \"{1}\"; to store a second document "
-                            "outside that wall, pass --allow-wall-removal",
-                            id, stored_id);
-        }
-      }
     }
     return {};
   }
@@ -244,12 +219,6 @@ struct IdentityCheck {
       }
     }
     return {};
-  }
-
-  bool is_wall_field(const std::string& field) const {
-    return rules.wall_exclusions && std::ranges::any_of(*rules.wall_exclusions, [&](const auto& exclusion) {
-             return find_equal_fields(exclusion.first, TextMatch::kFolded).contains(field);
-           });
   }
 
   Status make_other_file_error(std::string_view reason) const {

@@ -60,7 +60,7 @@ GroupRepetition::GroupRepetition(std::span<const DocumentLine> lines, std::span<
                                  std::span<const proto::ChangeState> progress)
     : lines_(lines),
       ids_(ids),
-      walls_(caller.wall_exclusions),
+      walls_(caller.wall_guard),
       record_(std::move(record)),
       documents_(ids.size()) {
   for (const DocumentLine& line : lines) {
@@ -188,7 +188,7 @@ bool GroupRepetition::may_have_later_delete(size_t document_index, uint64_t pass
 bool GroupRepetition::has_put_outside_wall(const Document& document) {
   return std::ranges::any_of(document.later_metadata, [&](const std::string& metadata) {
     return std::ranges::any_of(document.lines, [&](const DocumentLine* line) {
-      return walls_.is_exposed(line->metadata, metadata);
+      return walls_ && !walls_->check_replacement(line->metadata, metadata);
     });
   });
 }

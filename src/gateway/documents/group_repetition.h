@@ -9,9 +9,9 @@
 // and those that a put has written since it began.
 #pragma once
 
+#include "access/wall_guard.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/document_change.h"
-#include "gateway/write/long_walls.h"
 
 namespace driftless {
 
@@ -54,7 +54,7 @@ class GroupRepetition {
 
   const std::span<const DocumentLine> lines_;
   const std::span<const std::string> ids_;
-  WholeWalls walls_;
+  std::shared_ptr<WallGuard> walls_;
   const proto::ChangeRecord record_;
   std::vector<LineResult> recorded_results_;  // Parallel to lines_.
   std::vector<Document> documents_;           // Parallel to ids_.

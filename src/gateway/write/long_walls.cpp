@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "access/wall_guard.h"
 #include "common/hash.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
@@ -12,77 +13,54 @@ namespace {
 // A reply then has at most 4 MiB of metadata.
 constexpr size_t kMaxIdsPerRequest = 256;
 
-bool omits_wall_field(const BatchFilters& filters, std::string_view stored_metadata,
-                      std::string_view metadata) {
-  proto::Mutation put;
-  put.set_metadata(std::string(metadata));
-  return find_skip_reason(put, filters, CurrentPassage{.metadata = stored_metadata}).has_value();
-}
-
-Result<BatchFilters> parse_whole_walls(const WallExclusions& exclusions) {
-  BatchFilters filters;
-  for (const auto& [field, conditions] : exclusions) {
-    for (const std::string& text : conditions) {
-      Result<Filter> wall = parse_filter_text(text);
-      DRIFTLESS_RETURN_IF_ERROR(wall);
-      std::ranges::move(wall->conditions, std::back_inserter(filters.wall_filter.conditions));
-    }
-  }
-  return filters;
-}
-
 // Checks the puts of one shard, in their order.
 class PutCheck {
  public:
-  PutCheck(const std::shared_ptr<const WallExclusions>& exclusions, const proto::WriteBatch& batch)
-      : whole_walls_(exclusions), batch_(batch) {}
+  explicit PutCheck(WallGuard& guard) : guard_(guard) {}
 
   // stored has the metadata that each of puts would replace if the request had no other. puts includes the
   // deletes, which leave no metadata.
-  Status check_puts(std::span<proto::Mutation* const> puts, const proto::DocumentResponse& stored) {
-    const Result<BatchFilters> batch_walls = parse_batch_filters(batch_);
-    DRIFTLESS_RETURN_IF_ERROR(batch_walls);
+  void check_puts(std::span<proto::Mutation* const> puts, const proto::DocumentResponse& stored) {
     for (int index = 0; index < stored.passage_metadata_size(); ++index) {
       proto::Mutation& put = *puts[index];
-      const auto earlier = earlier_puts_.find(put.id());
-      const std::string& metadata =
-          earlier == earlier_puts_.end() ? stored.passage_metadata(index) : earlier->second->metadata();
-      if (!put.is_delete() && omits_wall_field(*batch_walls, metadata, put.metadata())) {
-        if (whole_walls_.is_exposed(metadata, put.metadata())) {
+      const std::optional<std::string_view> metadata =
+          find_metadata(put.id(), stored.passage_metadata(index));
+      if (!put.is_delete() && metadata &&
+          find_wall_field_change(guard_.get_wall_fields(), guard_.get_removal(), *metadata, put.metadata())) {
+        if (!guard_.check_replacement(*metadata, put.metadata())) {
           continue;
         }
-        put.set_checked_metadata_digest(compute_sha256(metadata));
+        put.set_checked_metadata_digest(compute_sha256(*metadata));
       }
       earlier_puts_[put.id()] = &put;
     }
-    return {};
   }
 
  private:
-  WholeWalls whole_walls_;
-  const proto::WriteBatch& batch_;
+  // Returns the Passage::metadata that a put of id would replace.
+  std::optional<std::string_view> find_metadata(const std::string& id, std::string_view stored) const {
+    const auto earlier = earlier_puts_.find(id);
+    if (earlier == earlier_puts_.end() ? stored.empty() : earlier->second->is_delete()) {
+      return std::nullopt;
+    }
+    if (earlier != earlier_puts_.end()) {
+      return earlier->second->metadata();
+    }
+    return stored == "{}" ? "" : stored;
+  }
+
+  WallGuard& guard_;
   absl::flat_hash_map<std::string, const proto::Mutation*> earlier_puts_;  // The last that passes, by ID.
 };
 
 }  // namespace
 
-bool WholeWalls::is_exposed(std::string_view stored_metadata, std::string_view metadata) {
-  if (!exclusions_) {
-    return false;
-  }
-  const Result<BatchFilters>& filters =
-      filters_ ? *filters_ : filters_.emplace(parse_whole_walls(*exclusions_));
-  return !filters || omits_wall_field(*filters, stored_metadata, metadata);
-}
-
 Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller, ShardId shard,
                             std::span<proto::WriteBatch* const> batches) {
-  const proto::WriteBatch* walled_batch = nullptr;  // The batches of a request have the same walls.
   std::vector<proto::Mutation*> puts;
   for (proto::WriteBatch* batch : batches) {
     // A shard refuses reads during a restore.
-    if (!batch->wall_fields().empty() && batch->restore_attempt_id() == 0) {
-      walled_batch = batch;
+    if (!batch->wall_protection().folded_field_names().empty() && batch->restore_attempt_id() == 0) {
       auto& mutations = *batch->mutable_mutations();
       puts.insert(puts.end(), mutations.pointer_begin(), mutations.pointer_end());
     }
@@ -90,9 +68,8 @@ Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller,
   if (std::ranges::all_of(puts, &proto::Mutation::is_delete)) {
     co_return;
   }
-  PutCheck check(caller.wall_exclusions, *walled_batch);
-  Status status;
-  for (std::span<proto::Mutation* const> rest = puts; status && !rest.empty();) {
+  PutCheck check(*caller.wall_guard);
+  for (std::span<proto::Mutation* const> rest = puts; !rest.empty();) {
     const std::span page = rest.first(std::min(rest.size(), kMaxIdsPerRequest));
     rest = rest.subspan(page.size());
     proto::DocumentRequest request;
@@ -105,12 +82,15 @@ Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller,
     if (!stored) {
       co_return;
     }
-    status = co_await run_work(&context.workers, [&] { return check.check_puts(page, *stored); });
+    co_await run_work(&context.workers, [&] {
+      check.check_puts(page, *stored);
+      return true;
+    });
   }
 }
 
 Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller, BulkPlan& plan) {
-  if (!caller.wall_exclusions) {
+  if (!caller.check_walls) {
     co_return;
   }
   const ShardVisitor check_shard = [&](ShardId shard) -> Task<Status> {

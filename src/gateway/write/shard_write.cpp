@@ -292,7 +292,6 @@ class ShardWrite {
       DRIFTLESS_RETURN_IF_ERROR(client_connection_.check_credentials());
     }
     const bool may_remove_wall =
-        !request_.batch().protects_all_fields() &&
         !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete);
     return may_remove_wall && client_connection_.check_walls ? client_connection_.check_walls() : Status();
   }
@@ -322,9 +321,7 @@ ClientConnection make_client_connection(const ApiRequest& request) {
   connection.stream = request.http.connection;
   connection.check_credentials = request.caller.check_credentials;
   connection.audit = request.caller.audit;
-  if (find_header(request.http.headers, kWallRemovalHeader) != "allow") {
-    connection.check_walls = request.caller.check_walls;
-  }
+  connection.check_walls = request.caller.check_walls;
   return connection;
 }
 

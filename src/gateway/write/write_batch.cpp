@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
+#include "access/wall_guard.h"
 #include "common/json.h"
 #include "replication/write_condition.h"
 #include "rpc/stream.h"
@@ -12,17 +13,6 @@ namespace {
 
 constexpr std::string_view kCancellationHeader = "Cancel-Request";
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
-// Each replica logs and parses the conditions with every batch. Beyond this size, all values of the field
-// count as hidden.
-constexpr size_t kMaxWallBytesPerField = size_t{8} << 10;
-
-bool fits_in_batch(const std::set<std::string>& conditions) {
-  size_t size_bytes = 0;
-  return std::ranges::all_of(conditions, [&](const std::string& condition) {
-    size_bytes += condition.size();
-    return size_bytes <= kMaxWallBytesPerField;
-  });
-}
 
 }  // namespace
 
@@ -47,16 +37,9 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
                       "Cancel-Request must be true, and needs an Idempotency-Key; got \"{}\"",
                       make_printable(abbreviate_text(cancellation, 80)));
   }
+  DRIFTLESS_RETURN_IF_ERROR(parse_wall_removal(find_header(request.http.headers, kWallRemovalHeader)));
   Caller caller = request.caller;
-  bool are_walls_unknown = !caller.check_credentials && caller.check_walls && !caller.check_walls();
-  if (const std::string_view value = find_header(request.http.headers, kWallRemovalHeader);
-      value == "allow") {
-    caller.wall_exclusions.reset();
-    are_walls_unknown = false;
-  } else if (!value.empty() && value != "refuse") {
-    return make_error(ErrorCode::kInvalidArgument, "{} must be allow or refuse, got \"{}\"",
-                      kWallRemovalHeader, make_printable(abbreviate_text(value, 80)));
-  }
+  const bool are_walls_unknown = caller.wall_guard && caller.wall_guard->are_walls_unknown();
   std::vector<std::string> date_order_lines;
   for (const auto& [name, value] : request.http.headers) {
     if (absl::EqualsIgnoreCase(name, std::string(kDateOrderHeader))) {
@@ -94,23 +77,20 @@ void identify_batch(proto::WriteBatch& batch, const std::string& access_filter) 
 }
 
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
-  batch.set_protects_all_fields(origin.are_walls_unknown);
-  const std::shared_ptr<const WallExclusions>& exclusions = origin.caller.wall_exclusions;
-  if (!exclusions || origin.are_walls_unknown ||
+  const WallGuard* guard = origin.caller.wall_guard.get();
+  if (guard == nullptr || guard->get_removal() == WallRemoval::kAllow ||
       std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
     return;
   }
-  // A field that every put names is sent too, because a stored passage may have another spelling of it.
-  std::vector<std::string_view> sent_conditions;
-  for (const auto& [field, conditions] : *exclusions) {
-    if (fits_in_batch(conditions)) {
-      sent_conditions.insert(sent_conditions.end(), conditions.begin(), conditions.end());
-    } else {
-      batch.add_wall_fields(field);
-    }
+  const WallFields& fields = guard->get_wall_fields();
+  if (fields && fields->empty()) {
+    return;
   }
-  if (!sent_conditions.empty()) {
-    batch.set_wall_filter(fmt::format("[{}]", fmt::join(sent_conditions, ",")));
+  proto::WallProtection& protection = *batch.mutable_wall_protection();
+  protection.set_is_strict(guard->get_removal() == WallRemoval::kStrict);
+  protection.set_covers_all_fields(!fields);
+  if (fields) {
+    protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
   }
 }
 
@@ -147,9 +127,7 @@ Status check_mutation_applied(Version version) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the passage with this id");
   }
   if (version == kWallFieldOmittedVersion) {
-    return make_error(ErrorCode::kConflict,
-                      "metadata omits a field by which a wall may hide the stored passage: repeat the stored "
-                      "value to keep the passage hidden, or set the field to null");
+    return tl::unexpected(make_wall_removal_error());
   }
   if (version == kConditionFailedVersion) {
     return make_error(ErrorCode::kPreconditionFailed,

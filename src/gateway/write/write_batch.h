@@ -46,7 +46,7 @@ proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 // Sets the access filter, and a random request ID, under which the gateway's own retries are applied once.
 void identify_batch(proto::WriteBatch& batch, const std::string& access_filter);
 
-// Sets the wall filter, so that no put of batch exposes a hidden passage by omitting a field.
+// Sets wall_protection, so that no put of batch changes a field that a wall uses. See long_walls.h.
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin);
 
 // Sets the spaces and the digests of batch. Embeds on the calling thread.

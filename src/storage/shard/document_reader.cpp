@@ -28,7 +28,7 @@ class DocumentReader {
       const Result<std::optional<PassageRecord>> found = reader_.find_record(id);
       DRIFTLESS_RETURN_IF_ERROR(found);
       const std::optional<PassageRecord>& record = *found;
-      response_.add_passage_metadata(record ? record->metadata : "");
+      response_.add_passage_metadata(!record ? "" : record->metadata.empty() ? "{}" : record->metadata);
     }
     return std::move(response_);
   }

@@ -1,0 +1,80 @@
+#include "access/file_line.h"
+
+#include "common/json.h"
+#include "common/passages/document_source.h"
+#include "common/passages/passage.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+json::value get_field_value(const json::object& metadata, std::string_view field) {
+  const json::value* value = metadata.if_contains(field);
+  return value == nullptr ? json::value() : *value;
+}
+
+Status make_other_file_error(std::string_view id, std::string_view reason) {
+  return make_error(ErrorCode::kConflict,
+                    "the document \"{}\" {}: if this is another contract, give it another ID, such as its "
+                    "path from the parent directory; if it is the same contract, pass --amend",
+                    id, reason);
+}
+
+}  // namespace
+
+bool is_file_line(bool has_id_list, std::string_view line_metadata) {
+  return has_id_list && !find_document_source(line_metadata).empty();
+}
+
+size_t find_target_index(std::string_view line_metadata, std::span<const StoredDocument> documents) {
+  const std::string source = find_document_source(line_metadata);
+  auto target = std::ranges::find_if(documents, [&](const StoredDocument& document) {
+    return !source.empty() && document.metadata && find_document_source(*document.metadata) == source;
+  });
+  if (target == documents.end()) {
+    target =
+        std::ranges::find_if(documents, [](const auto& document) { return document.metadata.has_value(); });
+  }
+  return target == documents.end() ? documents.size() - 1 : target - documents.begin();
+}
+
+bool needs_text_comparison(const StoredDocument& target) {
+  // An absolute ID identifies the file.
+  return target.metadata && !target.id.starts_with('/') && find_document_source(*target.metadata).empty();
+}
+
+Status check_same_file(std::string_view line_metadata, size_t id_count, const StoredDocument& target,
+                       bool has_same_text) {
+  if (!target.metadata) {
+    return {};
+  }
+  const json::object written = parse_metadata(line_metadata);
+  const json::object stored = parse_metadata(*target.metadata);
+  const auto is_kept = [&](std::string_view field) {
+    return get_field_value(written, field) == get_field_value(stored, field);
+  };
+  if (!find_document_source(*target.metadata).empty()) {
+    // A manifest that declares an ID may give it another file.
+    const bool is_declared =
+        id_count == 1 && get_field_value(written, kLoadField).is_string() && is_kept(kLoadField);
+    return is_kept(kSourceField) || is_declared
+               ? Status()
+               : make_other_file_error(target.id, "was loaded from another file");
+  }
+  if (!needs_text_comparison(target)) {
+    return {};
+  }
+  for (const auto& member : written) {
+    if (!is_load_field(member.key()) && !is_kept(member.key())) {
+      return make_other_file_error(
+          target.id, fmt::format("does not record its file, and this one would change its metadata.{}",
+                                 abbreviate_text(member.key(), 80)));
+    }
+  }
+  return has_same_text ? Status()
+                       : make_other_file_error(
+                             target.id, "does not record its file, and this one would change its text");
+}
+
+}  // namespace driftless

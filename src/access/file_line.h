@@ -1,0 +1,33 @@
+// Keeps two different files from overwriting each other's document. Has no I/O.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// A stored document, or the lack of one. Metadata has the form of Passage::metadata.
+struct StoredDocument {
+  std::string_view id;
+  std::optional<std::string_view> metadata;
+};
+
+// Whether a line of POST /v1/documents stores a file.
+bool is_file_line(bool has_id_list, std::string_view line_metadata);
+
+// documents has one element for each ID of a line. Returns the index of the one that the line changes: the
+// one with the line's source, or else the first that exists, or else the last.
+size_t find_target_index(std::string_view line_metadata, std::span<const StoredDocument> documents);
+
+// Whether the result of check_same_file depends on has_same_text.
+bool needs_text_comparison(const StoredDocument& target);
+
+// Fails with kConflict if a file's line, which has id_count IDs, may replace the document of another file.
+// has_same_text says whether the line has the texts of the stored passages.
+[[nodiscard]] Status check_same_file(std::string_view line_metadata, size_t id_count,
+                                     const StoredDocument& target, bool has_same_text);
+
+}  // namespace driftless

@@ -1,0 +1,92 @@
+#include "access/wall.h"
+
+#include "common/json.h"
+#include "common/passages/passage.h"
+#include "common/passages/unicode.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+std::set<std::string> list_changed_names(const WallFieldChange& change) {
+  const json::object before = parse_metadata(change.before);
+  const json::object after = parse_metadata(change.after);
+  std::set<std::string> folded_names;
+  for (const auto& [metadata, other] : {std::pair(&before, &after), std::pair(&after, &before)}) {
+    for (const auto& [name, value] : *metadata) {
+      if (const json::value* other_value = other->if_contains(name);
+          other_value == nullptr || *other_value != value) {
+        folded_names.insert(fold_field_name(name));
+      }
+    }
+  }
+  return folded_names;
+}
+
+}  // namespace
+
+bool WallField::has_name(std::string_view other_name) const {
+  return is_folded ? fold_field_name(other_name) == fold_field_name(name)
+                   : normalize_text(other_name) == name;
+}
+
+WallCondition::WallCondition(WallField field, std::string filter_text)
+    : field_(std::move(field)),
+      folded_name_(fold_field_name(field_.name)),
+      filter_text_(std::move(filter_text)) {}
+
+bool WallCondition::is_lifted(std::span<const FieldAttributes> before,
+                              std::span<const FieldAttributes> after) const {
+  std::call_once(compile_flag_, [this] { filter_ = parse_filter_text(filter_text_); });
+  return !filter_ || (!filter_->matches(before) && filter_->matches(after));
+}
+
+Wall parse_wall(std::string_view filter_text) {
+  Wall wall;
+  const json::value filter = filter_text.empty() ? json::array() : parse_json(filter_text).value();
+  for (const json::value& element : view_elements(filter)) {
+    for (const auto& [name, operators] : element.as_object()) {
+      const bool is_folded = operators.is_object() && (operators.get_object().contains(kDenyOperator) ||
+                                                       operators.get_object().contains(kAnySpellingOperator));
+      json::object condition;
+      condition[name] = operators;
+      wall.push_back(std::make_shared<WallCondition>(WallField{normalize_text(name), is_folded},
+                                                     format_json(condition)));
+    }
+  }
+  return wall;
+}
+
+WallSet::WallSet(std::span<const Wall* const> walls) {
+  for (const Wall* wall : walls) {
+    for (const auto& condition : *wall) {
+      fields_.insert(condition->get_field());
+      folded_names_->insert(condition->get_folded_name());
+      conditions_[condition->get_folded_name()].insert(condition);
+    }
+  }
+}
+
+const WallField* WallSet::find_lifted_field(const WallFieldChange& change,
+                                            const WallSet* skipped_walls) const {
+  const std::vector<FieldAttributes> before = extract_attributes(change.before);
+  const std::vector<FieldAttributes> after = extract_attributes(change.after);
+  for (const std::string& name : list_changed_names(change)) {
+    if (!conditions_.contains(name)) {
+      continue;
+    }
+    const auto* skipped_conditions = skipped_walls != nullptr && skipped_walls->conditions_.contains(name)
+                                         ? &skipped_walls->conditions_.at(name)
+                                         : nullptr;
+    for (const auto& condition : conditions_.at(name)) {
+      if ((skipped_conditions == nullptr || !skipped_conditions->contains(condition)) &&
+          condition->is_lifted(before, after)) {
+        return &condition->get_field();
+      }
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace driftless
