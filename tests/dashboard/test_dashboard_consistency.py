@@ -187,6 +187,18 @@ def test_reads_typographic_dashes_and_quotation_marks(page):
     assert not any("Clause" in text for text in read_texts(page, ".hit-text"))
 
 
+def test_operator_in_the_search_box_is_refused(page):
+    for query, operator in [
+        ('"rent" OR "fee"', "OR"),
+        ("indemnif! loss", "indemnif!"),
+        ("rent /5 fee", "/5"),
+    ]:
+        search_until(page, query, f"“{operator}” is an operator")
+    search_until(page, 'rent "EXPRESS OR IMPLIED"', "Full answer")
+    search_until(page, "rent OR fee", "is an operator")
+    search_until(page, "NO WARRANTY, EXPRESS OR IMPLIED", "Full answer")
+
+
 def test_typographic_dash_excludes_a_word_before_a_negative_decimal(page):
     expected = {
         **{

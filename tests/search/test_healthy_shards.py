@@ -66,18 +66,14 @@ def test_overload_does_not_make_a_phrase_search_invalid(start_cluster):
     assert outcomes and 400 not in outcomes, Counter(outcomes)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the time ends before a node knows how many texts it has to read",
-)
 def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
     cluster = start_cluster(shards=1, replicas=1)
     load_leases(cluster, 50_000)
-    response = cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 1})
-    if response.status == 429:
-        pytest.fail("expected status 400, got 429")
-    response.expect_error(400)
+    for timeout_ms in (1, 50):
+        response = cluster.client.send_request(
+            "POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": timeout_ms}
+        )
+        assert "timeout_ms" in response.expect_error(400)
 
 
 @pytest.fixture

@@ -259,6 +259,28 @@ def test_invalid_margin_offsets_are_refused(cluster, offsets):
     assert "ascending byte offsets from 1 to 4" in error["message"]
 
 
+@pytest.mark.parametrize("field", ["contains", "excludes"])
+@pytest.mark.parametrize(
+    "phrase",
+    ["indemnif!", "assign*", "*ment", "wom?n", "fee~2", "résilié!", "fee OR rent", "fee AND NOT rent"]
+    + [f"indemnify {connector} negligence" for connector in ("/5", "/s", "/P", "w/25", "NEAR/3", "+s")],
+)
+def test_operator_in_a_phrase_is_refused(cluster, field, phrase):
+    for path, body in (("/v1/search", {"query": "rent"}), ("/v1/count", {}), ("/v1/list", {})):
+        assert "operator" in cluster.client.send_request("POST", path, body | {field: [phrase]}).expect_error(
+            400
+        )
+
+
+@pytest.mark.parametrize(
+    "phrase",
+    ["EXPRESS OR IMPLIED", "and/or 1/5", "By: /s/ Ann", "a fee of [***] days", "why? +1 555", "c/o w/o"],
+)
+def test_contract_wording_that_resembles_an_operator_matches(cluster, phrase):
+    write_contract(cluster.client, f"It says {phrase} here.")
+    assert count_contracts(cluster.client, phrase) == 1
+
+
 def test_phrase_of_one_symbol_is_refused(cluster):
     assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
         400

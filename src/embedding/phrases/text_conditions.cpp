@@ -6,6 +6,7 @@
 
 #include "common/json.h"
 #include "embedding/phrases/letter_symbols.h"
+#include "embedding/phrases/phrase_operators.h"
 #include "embedding/phrases/phrase_text.h"
 #include "embedding/phrases/text_columns.h"
 
@@ -59,6 +60,12 @@ Status parse_text_condition(std::string_view field, const boost::json::value& va
     if (phrase.get_string().size() > kMaxPhraseBytes) {
       return make_error(ErrorCode::kInvalidArgument, "{} has a phrase of {} bytes: the limit is {}", field,
                         phrase.get_string().size(), kMaxPhraseBytes);
+    }
+    if (const std::optional<std::string_view> part = find_phrase_operator(phrase.get_string())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has the phrase {} with an operator in {}: a phrase is plain words. To match the "
+                        "words as they are, omit the symbol, or write AND, OR and NOT in lowercase",
+                        field, abbreviate_json(phrase), abbreviate_json(boost::json::value(*part)));
     }
     const std::string_view words = normalize_words(phrase.get_string());
     if (is_blank(words)) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/json/fwd.hpp>
+#include <chrono>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,8 @@ namespace driftless {
 
 inline constexpr size_t kMaxPhraseCount = 64;  // In each of the two lists.
 inline constexpr size_t kMaxPhraseBytes = 4096;
+// A shorter search could end before a node has reported that it needs too many texts.
+inline constexpr std::chrono::milliseconds kMinTextSearchTimeout{10};
 
 // Returns the words of text without case and accents, with one space before, between and after them. Each
 // character of a script without spaces is a word, with its marks. The result is valid until this thread's

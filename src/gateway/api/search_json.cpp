@@ -151,6 +151,11 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   }
   request.filter = apply_date_order_to_filter(std::move(request.filter), date_order);
   request.filter = attach_text_conditions(text_conditions, combine_filters(request.filter, mandatory_filter));
+  if (has_text_conditions(request.filter) && request.timeout < kMinTextSearchTimeout) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "timeout_ms is {}: a search with text conditions needs at least {}",
+                      request.timeout.count(), kMinTextSearchTimeout.count());
+  }
   return request;
 }
 

@@ -17,6 +17,8 @@ const SINGLE_MARKS = "'‘’‚‛‹›＇";
 const ONLY_OPENING_MARKS = "“„«「『";
 const CLOSING_MARKS = { "«": "»", "“": "”", "「": "」", "『": "』" };
 const WORD_PATTERN = /[\p{L}\p{N}]/u;
+const CAPITALIZED_TEXT_PATTERN = /(?<!\S)(?:[^\s\p{Ll}]+\s+){3,}[^\s\p{Ll}]+(?!\S)/gu;
+const OPERATOR_PATTERN = /(?<![^\s(])(?:AND|OR|NOT|(?:[wW]|pre|PRE|near|NEAR)?\/(?:\d+|[spSP])|\+[sp]|[\p{L}\p{N}]+[!*]\p{L}*)(?![^\s)])/u;
 
 // Returns the index of the mark that closes the quotation at openIndex, or -1. Languages and word processors use most
 // marks in both directions, so a mark's position decides whether it opens an inner quotation, or is an apostrophe.
@@ -69,6 +71,13 @@ export function parseQuery(text) {
     }
   }
   return { query: query + text.slice(parsedLength), contains, excludes };
+}
+
+// Returns the first operator outside the quotations of text, or undefined. Four or more words in capitals are a contract's wording.
+export function findOperator(text) {
+  const { contains, excludes } = parseQuery(text);
+  const unquoted = [...contains, ...excludes].reduce((rest, phrase) => rest.replace(phrase, "x"), text);
+  return unquoted.replace(CAPITALIZED_TEXT_PATTERN, "").match(OPERATOR_PATTERN)?.[0];
 }
 
 export function describeTextConditions({ contains, excludes }) {

@@ -5,7 +5,7 @@ import { hideFieldValues } from "./field_values.js";
 import { createHitRow } from "./hits.js";
 import { getDocumentId } from "./neighbors.js";
 import { createWordMatcher } from "./passage_text.js";
-import { describeTextConditions } from "./query_syntax.js";
+import { describeTextConditions, findOperator } from "./query_syntax.js";
 import { buildRequest, fillForm, quoteInput, readForm } from "./search_form.js";
 import { formatSearchLink, loadSearch, saveSearch } from "./search_history.js";
 
@@ -154,6 +154,11 @@ function runSearch(parameters) {
   const request = buildRequest(parameters);
   if (request.query.trim() === "" && request.excludes.length > 0) {
     renderStatus("error", "The query only excludes words. Add one to search for.");
+    return;
+  }
+  const operator = findOperator(parameters.get("q"));
+  if (operator) {
+    renderStatus("error", `“${operator}” is an operator, which this box does not read. Omit its symbol, or write it in lowercase.`);
     return;
   }
   const isQueryWord = createWordMatcher(request.query);

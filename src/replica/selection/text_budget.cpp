@@ -1,28 +1,36 @@
 #include "replica/selection/text_budget.h"
 
-#include <fmt/format.h>
+#include "embedding/phrases/text_conditions.h"
 
 namespace driftless {
 namespace {
 
-// About what one core of an idle node takes for a cached text.
-constexpr Duration kIdleReadTime = std::chrono::microseconds(2);
+// Somewhat less than one core of an idle node reads from the page cache.
+constexpr size_t kReadsPerCoreMs = 125;
 
 }  // namespace
 
-Error make_budget_error(const TextBudget& budget, const TextProgress& progress) {
-  const Duration limit = budget.client_timeout.value_or(budget.deadline - budget.start_time);
-  // Unlike the elapsed time, the processor time hardly depends on the node's other work.
-  const Duration read_time =
-      std::max<Duration>(kIdleReadTime, progress.cpu_time / std::max<size_t>(progress.read_count, 1));
-  if (read_time * (progress.read_count + progress.remaining_count) <= limit * progress.core_count) {
-    return {ErrorCode::kOverloaded, "a node is too busy to evaluate contains and excludes in time"};
+Status TextBudget::check_read_count(size_t read_count, size_t core_count) const {
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(client_timeout.value_or(deadline - start_time));
+  const size_t max_read_count =
+      kReadsPerCoreMs * core_count * std::max(timeout, kMinTextSearchTimeout).count();
+  if (read_count <= max_read_count) {
+    return {};
   }
-  return {ErrorCode::kInvalidArgument,
-          fmt::format(
-              "contains and excludes would read more texts than a node can within the limit of {} ms: add "
-              "a filter or a rarer word, or raise the timeout_ms of a search",
-              std::chrono::ceil<std::chrono::milliseconds>(limit).count())};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the text conditions would read more texts than the {} that a node reads in {} ms: add a "
+                    "filter or a rarer word, or raise the timeout_ms of a search",
+                    max_read_count, timeout.count());
+}
+
+Status TextBudget::check_deadline() const {
+  if (is_cancelled && *is_cancelled) {
+    return make_error(ErrorCode::kTimeout, "the request was cancelled");
+  }
+  return Clock::now() <= deadline ? Status()
+                                  : make_error(ErrorCode::kOverloaded,
+                                               "a node is too busy to evaluate the text conditions in time");
 }
 
 }  // namespace driftless

@@ -1,4 +1,4 @@
-// The time that a request with text conditions may take, and the error when that is not enough.
+// The time that a request with text conditions may take, and the number of texts that it may read.
 #pragma once
 
 #include <atomic>
@@ -17,18 +17,11 @@ struct TextBudget {
   // The client's limit, if queues and other replicas may have used a part of it before start_time.
   std::optional<Duration> client_timeout;
 
-  bool has_ended(TimePoint now) const { return now > deadline || (is_cancelled && *is_cancelled); }
+  // Fails with kInvalidArgument if a request with this time limit may not read read_count texts in all. The
+  // result depends neither on the clock nor on the node's load.
+  [[nodiscard]] Status check_read_count(size_t read_count, size_t core_count) const;
+  // Fails with kTimeout after a cancellation, and with kOverloaded after the deadline.
+  [[nodiscard]] Status check_deadline() const;
 };
-
-struct TextProgress {
-  size_t read_count = 0;
-  size_t remaining_count = 0;  // The texts that certainly have to be read too.
-  size_t core_count = 1;
-  Duration cpu_time{};  // Of the read_count texts.
-};
-
-// For a request that cannot end before the deadline. Returns kInvalidArgument if it has too many texts even
-// for an idle node, and otherwise kOverloaded, because a repeat may succeed.
-Error make_budget_error(const TextBudget& budget, const TextProgress& progress);
 
 }  // namespace driftless

@@ -53,6 +53,7 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
       workers, shards, *filter,
       {start_time, std::min(deadline, query.refusal_time), query.is_cancelled, query.client_timeout});
   DRIFTLESS_RETURN_IF_ERROR(selection);
+  DRIFTLESS_RETURN_IF_ERROR(selection->check_picks_fit_budget(query.k, kReadsPerProbedRow));
   const auto search_rows = [&](IndexQuery row_query, const SegmentRows& rows) {
     row_query.accepted_rows = std::make_shared<SegmentRows>(rows);
     const auto promise = std::make_shared<std::promise<Result<IndexHits>>>();

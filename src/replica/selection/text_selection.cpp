@@ -16,8 +16,7 @@ constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
 // A pick passes over the index, which costs about as much as reading this many texts.
 constexpr size_t kReadsPerPick = 2048;
 
-// The reading rate predicts the total time once it has been measured for this share of the budget.
-constexpr int kBudgetPerRateMeasurement = 4;
+constexpr size_t kSampleSize = 256;
 
 // A row needs its text read only if it satisfies all clauses of one of the returned sets. Any other row lacks
 // a required phrase or, if there is none, has no excluded phrase.
@@ -58,7 +57,6 @@ Result<std::vector<TermClauses>> list_candidate_terms(DriftService& drift, Space
 Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<SelectedShard> shards,
                                             std::string_view filter, TextBudget budget) {
   TextSelection selection(workers, std::move(shards), std::move(budget));
-  DRIFTLESS_RETURN_IF_ERROR(selection.check_budget());
   selection.conditions_ = detach_text_conditions(filter);
   const Result<Filter> metadata_filter = parse_filter_text(filter);
   DRIFTLESS_RETURN_IF_ERROR(metadata_filter);
@@ -127,6 +125,28 @@ bool TextSelection::should_read_all(size_t match_count, size_t pick_size, size_t
          kReadsPerPick + reads_per_row * std::max(read_count_ + pick_size, expected_pick_count);
 }
 
+Status TextSelection::check_picks_fit_budget(size_t match_count, size_t reads_per_row) {
+  Status status = budget_.check_read_count(candidate_count_, workers_.get_core_count());
+  if (status) {
+    return status;
+  }
+  std::vector<RowLocation> sample;
+  const size_t step = std::max<size_t>(1, candidate_count_ / kSampleSize);
+  for (size_t index = 0, number = 0; index < segments_.size(); ++index) {
+    const SegmentView& view = *segments_[index].view;
+    candidates_[index].visit_rows([&](uint32_t row) {
+      if (is_row_visible(view, row) && number++ % step == 0) {
+        sample.push_back({view.segment.get(), row});
+      }
+    });
+  }
+  DRIFTLESS_RETURN_IF_ERROR(read_candidates(sample));
+  return match_count_ == 0
+             ? status
+             : budget_.check_read_count(reads_per_row * read_count_ * match_count / match_count_,
+                                        workers_.get_core_count());
+}
+
 Status TextSelection::read_candidates(std::span<const RowLocation> rows) {
   std::vector<std::vector<uint32_t>> rows_by_segment(segments_.size());
   for (const auto [segment, row] : rows) {
@@ -154,8 +174,7 @@ Status TextSelection::read_all_candidates() {
 
 Status TextSelection::read_rows(size_t row_count,
                                 absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows) {
-  const TimePoint start_time = Clock::now();
-  const size_t first_read_count = read_count_;
+  DRIFTLESS_RETURN_IF_ERROR(budget_.check_read_count(read_count_ + row_count, workers_.get_core_count()));
   std::vector<Batch> round;
   size_t round_row_count = 0;
   for (size_t index = 0; index < segments_.size(); ++index) {
@@ -170,18 +189,10 @@ Status TextSelection::read_rows(size_t row_count,
       }
       round_row_count = 0;
       DRIFTLESS_RETURN_IF_ERROR(read_batches(std::exchange(round, {})));
-      const Duration elapsed = Clock::now() - start_time;
-      const size_t done_count = read_count_ - first_read_count;
-      const size_t remaining_count = row_count - done_count;
-      const bool is_rate_known =
-          elapsed > (budget_.deadline - budget_.start_time) / kBudgetPerRateMeasurement;
-      DRIFTLESS_RETURN_IF_ERROR(
-          check_budget(remaining_count,
-                       is_rate_known ? Duration(elapsed / done_count * remaining_count) : Duration::zero()));
     }
   }
   DRIFTLESS_RETURN_IF_ERROR(read_batches(std::move(round)));
-  return candidate_count_ == 0 ? Status() : check_budget();
+  return Status();
 }
 
 Status TextSelection::read_batches(std::vector<Batch> batches) {
@@ -195,10 +206,7 @@ Status TextSelection::read_batches(std::vector<Batch> batches) {
   workers_.run_tasks(batches.size(), [&](size_t index) { read_batch(batches[index]); });
   DRIFTLESS_RETURN_IF_ERROR(verify_phrase_characters(characters));
   for (const Batch& batch : batches) {
-    read_cpu_time_ += batch.cpu_time;
-  }
-  for (const Batch& batch : batches) {
-    DRIFTLESS_RETURN_IF_ERROR(batch.is_interrupted ? check_budget() : Status());
+    DRIFTLESS_RETURN_IF_ERROR(batch.is_interrupted ? budget_.check_deadline() : Status());
     DRIFTLESS_RETURN_IF_ERROR(batch.status);
     match_count_ += batch.rows.size();
     for (const uint32_t row : batch.rows) {
@@ -209,7 +217,6 @@ Status TextSelection::read_batches(std::vector<Batch> batches) {
 }
 
 void TextSelection::read_batch(Batch& batch) const {
-  const Duration start_cpu_time = get_thread_cpu_time();
   const auto& [view, data] = segments_[batch.segment_index];
   const auto get_version = std::bind_front(&Segment::get_version, view->segment.get());
   std::vector<uint32_t> rows = std::exchange(batch.rows, {});
@@ -218,24 +225,11 @@ void TextSelection::read_batch(Batch& batch) const {
   std::ranges::transform(rows, versions.begin(), get_version);
   batch.status =
       visit_stored_passages(*data->store, versions, [&](size_t index, const proto::StoredPassage& passage) {
-        batch.is_interrupted = budget_.has_ended(Clock::now());
+        batch.is_interrupted = !budget_.check_deadline();
         if (!batch.is_interrupted && conditions_.matches_text(passage.text())) {
           batch.rows.push_back(rows[index]);
         }
       });
-  batch.cpu_time = get_thread_cpu_time() - start_cpu_time;
-}
-
-Status TextSelection::check_budget(size_t remaining_count, Duration remaining_work) const {
-  if (budget_.is_cancelled && *budget_.is_cancelled) {
-    return make_error(ErrorCode::kTimeout, "the request was cancelled");
-  }
-  const TimePoint now = Clock::now();
-  if (now + remaining_work <= budget_.deadline) {
-    return {};
-  }
-  return tl::unexpected(
-      make_budget_error(budget_, {read_count_, remaining_count, workers_.get_core_count(), read_cpu_time_}));
 }
 
 }  // namespace driftless

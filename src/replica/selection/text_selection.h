@@ -36,6 +36,10 @@ class TextSelection {
   // far promises no gain from picking pick_size rows or more.
   bool should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const;
 
+  // Call it before the first pick. Fails with kInvalidArgument if the budget covers neither all candidates
+  // nor the picks that give match_count matches, at the share of matches in a fixed sample of the candidates.
+  [[nodiscard]] Status check_picks_fit_budget(size_t match_count, size_t reads_per_row);
+
   // Applies the postings, unless that is done. Without required phrases, create() leaves it to the caller,
   // because the first pick usually has enough matches.
   void narrow_candidates();
@@ -54,7 +58,6 @@ class TextSelection {
     size_t segment_index = 0;
     std::vector<uint32_t> rows;  // After read_batch, only the matches.
     Status status;
-    Duration cpu_time{};
     bool is_interrupted = false;  // The budget ended before its last text.
   };
 
@@ -66,7 +69,6 @@ class TextSelection {
   Status read_rows(size_t row_count, absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows);
   Status read_batches(std::vector<Batch> batches);
   void read_batch(Batch& batch) const;
-  Status check_budget(size_t remaining_count = 0, Duration remaining_work = {}) const;
 
   TextWorkers& workers_;
   std::vector<SelectedShard> shards_;
@@ -80,7 +82,6 @@ class TextSelection {
   size_t candidate_count_ = 0;  // Including deleted rows.
   size_t read_count_ = 0;
   size_t match_count_ = 0;
-  Duration read_cpu_time_{};
 };
 
 }  // namespace driftless
