@@ -7,6 +7,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "common/passages/document_id.h"
+
 namespace driftless {
 
 uint64_t hash_bytes(std::string_view bytes, uint64_t seed) {
@@ -25,16 +27,20 @@ std::string encode_hex(std::string_view bytes) {
   return fmt::format("{:02x}", fmt::join(begin, begin + bytes.size(), ""));
 }
 
-ShardId compute_shard(std::string_view passage_id, uint32_t shard_count) {
-  uint64_t state = hash_bytes(passage_id);
-  int64_t shard = 0;
-  for (int64_t next_shard = 0; next_shard < shard_count;) {
-    shard = next_shard;
+uint32_t compute_jump_hash(uint64_t hash, uint32_t bucket_count) {
+  uint64_t state = hash;
+  int64_t bucket = 0;
+  for (int64_t next_bucket = 0; next_bucket < bucket_count;) {
+    bucket = next_bucket;
     state = state * 2862933555777941757ULL + 1;
     const double stride = static_cast<double>(int64_t{1} << 31) / static_cast<double>((state >> 33) + 1);
-    next_shard = static_cast<int64_t>(static_cast<double>(shard + 1) * stride);
+    next_bucket = static_cast<int64_t>(static_cast<double>(bucket + 1) * stride);
   }
-  return ShardId{static_cast<uint32_t>(shard)};
+  return static_cast<uint32_t>(bucket);
+}
+
+ShardId compute_shard(std::string_view passage_id, uint32_t shard_count) {
+  return ShardId{compute_jump_hash(hash_bytes(get_routing_key(passage_id)), shard_count)};
 }
 
 std::string generate_random_bytes(size_t byte_count) {

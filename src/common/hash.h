@@ -22,7 +22,10 @@ inline uint64_t compute_vector_digest(std::string_view vector) {
   return hash_bytes(vector);
 }
 
-// The jump consistent hash (Lamping and Veach, 2014) of the XXH3-64 of passage_id.
+// The jump consistent hash (Lamping and Veach, 2014).
+uint32_t compute_jump_hash(uint64_t hash, uint32_t bucket_count);
+
+// The shard of passage_id in a new cluster. A running cluster's processes ask its ShardMap instead.
 ShardId compute_shard(std::string_view passage_id, uint32_t shard_count);
 
 // Returns byte_count bytes from the cryptographic random number generator.

@@ -8,6 +8,7 @@
 #include "controller/controller_metrics.h"
 #include "controller/coordinator/state_report.h"
 #include "membership/cluster_identity.h"
+#include "placement/shard_map.h"
 
 namespace driftless {
 namespace {
@@ -107,6 +108,7 @@ Result<proto::StoredRecord> ActiveTenure::create_cluster() {
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster();
   cluster.set_cluster_id(encode_hex(generate_random_bytes(8)));
   cluster.set_shard_count(options_.shard_count);
+  *cluster.mutable_shard_map() = ShardMap(options_.shard_count).encode();
   cluster.set_replica_count(options_.replica_count);
   *cluster.mutable_spaces()->mutable_active() = initial_model_;
   cluster.mutable_spaces()->set_revision(1);

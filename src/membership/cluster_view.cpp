@@ -52,7 +52,13 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
   }
   view_version = update.view_version();
   if (update.has_settings()) {
+    proto::ShardMap known_map = settings.shard_map();
     settings = update.settings();
+    if (known_map.version() > settings.shard_map().version()) {
+      *settings.mutable_shard_map() = std::move(known_map);
+    }
+    shard_map = settings.has_shard_map() ? ShardMap::decode(settings.shard_map()).value()
+                                         : ShardMap::create_legacy(settings.shard_count());
   }
   for (const proto::Member& member : update.members()) {
     members[member.name()] = member;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "placement/shard_map.h"
 #include "proto/control.pb.h"
 #include "replication/types.h"
 
@@ -16,7 +17,7 @@ namespace driftless {
 // Returns the address of an RPC call that only this member may receive. See rpc/peer_address.h.
 std::string get_peer_address(const proto::Member& member);
 
-// A snapshot. It may be arbitrarily stale, so nothing in it but the shard count decides correctness.
+// A snapshot. It may be arbitrarily stale, so nothing in it but the shard map decides correctness.
 struct ClusterView {
   // Increases with every new view of this process. Use it to invalidate what is derived from a view.
   uint64_t generation = 0;
@@ -24,6 +25,8 @@ struct ClusterView {
   uint64_t tenure = 0;
   uint64_t view_version = 0;
   proto::ClusterSettings settings;
+  // Decoded from settings. Its version never decreases, not even after a rollback of etcd.
+  ShardMap shard_map;
   // Nodes, gateways and controllers, including this process, by name.
   std::map<std::string, proto::Member, std::less<>> members;
   // On a node: the shards that it hosts or has hosted, and those that it reports.

@@ -11,7 +11,7 @@ namespace driftless {
 namespace {
 
 // Each version only added fields, so a file of an earlier one is read as it is.
-constexpr uint32_t kStateFileFormatVersion = 3;
+constexpr uint32_t kStateFileFormatVersion = 4;
 constexpr size_t kChecksumLineBytes = 17;
 
 std::string append_checksum(std::string_view content) {

@@ -94,8 +94,8 @@ void PassageService::register_methods(RpcServer& server) {
 }
 
 void PassageService::add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts,
-                               uint32_t shard_count, Callback<void(std::vector<QueryReply>)> on_done) {
-  auto reader = std::make_unique<ReplyTextReader>(host_, std::move(replies), text_counts, shard_count);
+                               const ShardMap& shard_map, Callback<void(std::vector<QueryReply>)> on_done) {
+  auto reader = std::make_unique<ReplyTextReader>(host_, std::move(replies), text_counts, shard_map);
   // A read thread would wait for a core, and then preempt a scan thread in the middle of a task.
   const size_t max_text_count = loop_.is_current_thread() ? 0 : kMaxCallerTextCount;
   const bool has_read_cache = reader->get_text_count() <= max_text_count;

@@ -201,7 +201,7 @@ ReplicaDriver* ReplicaHost::find_replica(ShardId shard) const {
 }
 
 Status ReplicaHost::check_shard_of_id(std::string_view passage_id, ShardId shard) const {
-  const ShardId expected_shard = compute_shard(passage_id, environment_.view->settings.shard_count());
+  const ShardId expected_shard = get_shard_map().find_passage_shard(passage_id);
   if (shard != expected_shard) {
     return make_error(ErrorCode::kClusterMismatch,
                       "an ID was sent to the wrong shard: expected={}, actual={}",

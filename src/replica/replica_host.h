@@ -42,6 +42,8 @@ class ReplicaHost {
   uint32_t get_shard_count() const {
     return environment_.view ? environment_.view->settings.shard_count() : 0;
   }
+  // Has no shards before the first view.
+  ShardMap get_shard_map() const { return environment_.view ? environment_.view->shard_map : ShardMap(); }
   // Returns null unless this node hosts the shard.
   ReplicaDriver* find_replica(ShardId shard) const;
   // Fails unless passage_id belongs to shard. Requires that this node hosts the shard.

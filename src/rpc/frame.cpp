@@ -6,7 +6,7 @@ namespace driftless {
 namespace {
 
 constexpr uint16_t kMagic = 0x4C44;  // "DL"
-constexpr uint8_t kFormatVersion = 5;
+constexpr uint8_t kFormatVersion = 6;
 constexpr uint8_t kPartialReplyStatus = 255;
 
 struct [[gnu::packed]] FrameHeader {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "common/hash.h"
-
 namespace driftless {
 
 ReplicaMask ShardRoute::get_replica_bit(uint32_t node) const {
@@ -14,10 +12,6 @@ ReplicaMask ShardRoute::get_replica_bit(uint32_t node) const {
 ReplicaMask ShardRoute::get_candidates(ReplicaMask tried_replicas) const {
   const ReplicaMask untried = ((1U << replica_nodes.size()) - 1) & ~tried_replicas;
   return (untried & verified_replicas) != 0 ? untried & verified_replicas : untried;
-}
-
-ShardId RouteTable::find_shard(std::string_view passage_id) const {
-  return compute_shard(passage_id, shards.size());
 }
 
 double RouteTable::compute_share(size_t shard_count) const {
@@ -33,11 +27,10 @@ size_t RouteTable::count_aggregators() const {
 }
 
 void RouteTable::summarize_shards() {
-  std::vector<ShardId> ids(shards.size());
-  std::ranges::generate(ids, [number = 0U]() mutable { return ShardId{number++}; });
-  all_shards = std::make_shared<const std::vector<ShardId>>(std::move(ids));
+  const std::span<const ShardId> ids = shard_map.get_shards();
+  all_shards = std::make_shared<const std::vector<ShardId>>(ids.begin(), ids.end());
   searchable_shard_count = std::max<size_t>(
-      1, std::ranges::count_if(shards, [](const ShardRoute& route) { return !route.expected_exclusion; }));
+      1, std::ranges::count_if(ids, [this](ShardId shard) { return !get_route(shard).expected_exclusion; }));
 }
 
 proto::ExclusionReason select_exclusion_reason(proto::ExclusionReason left, proto::ExclusionReason right) {

@@ -10,6 +10,7 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "placement/shard_map.h"
 #include "proto/search.pb.h"
 
 namespace driftless {
@@ -52,21 +53,22 @@ struct SliceRoute {
   std::vector<NodeRoute> aggregators;
 };
 
-// Immutable once shared. Everything but the shard count is a hint.
+// Immutable once shared. Everything but the shard map is a hint.
 struct RouteTable {
+  ShardMap shard_map;
   std::vector<NodeRoute> nodes;
-  std::vector<ShardRoute> shards;
+  std::vector<ShardRoute> shards;  // By ShardId.
   std::vector<SliceRoute> slices;  // Empty without an aggregation tier.
   // These two are set by summarize_shards().
   ShardList all_shards;
   size_t searchable_shard_count = 0;
 
   const ShardRoute& get_route(ShardId shard) const { return shards[to_underlying(shard)]; }
-  ShardId find_shard(std::string_view passage_id) const;
+  ShardId find_shard(std::string_view passage_id) const { return shard_map.find_passage_shard(passage_id); }
   // Returns the share of a search's passages that shard_count shards are expected to hold.
   double compute_share(size_t shard_count) const;
   size_t count_aggregators() const;
-  // Call it once the shards are complete.
+  // Call it once shard_map and the shards are complete.
   void summarize_shards();
 };
 

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 from functools import cache
 
@@ -28,8 +29,9 @@ def list_passage_ids(document_id):
 
 
 def compute_shard(passage_id, shard_count):
-    """Return the jump consistent hash of the XXH3-64 of passage_id."""
-    key = xxhash.xxh3_64_intdigest(passage_id.encode())
+    """Return the jump consistent hash of the XXH3-64 of the passage's document, or else of passage_id."""
+    match = re.fullmatch(r"(.+)#(0|[1-9][0-9]{0,5})", passage_id, re.DOTALL)
+    key = xxhash.xxh3_64_intdigest((match[1] if match and int(match[2]) < 131072 else passage_id).encode())
     shard, next_shard = -1, 0
     while next_shard < shard_count:
         shard = next_shard

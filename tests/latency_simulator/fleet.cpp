@@ -59,6 +59,7 @@ void Fleet::publish_routes() {
       live_gateways.push_back({name, name});
     }
   }
+  routes_.shard_map = ShardMap(routes_.shards.size());
   routes_.summarize_shards();
   routes_.slices = build_slices(routes_, live_gateways, scenario_.search.aggregation);
   const auto routes = std::make_shared<const RouteTable>(routes_);

@@ -1,5 +1,7 @@
 """The expected answer of a search, by exhaustive scan."""
 
+import re
+
 import numpy as np
 import xxhash
 
@@ -7,8 +9,15 @@ from .filters import matches_filter
 
 
 def compute_shard(passage_id, shard_count):
-    """Jump consistent hash (Lamping and Veach, 2014) of the ID's XXH3-64."""
-    key = xxhash.xxh3_64_intdigest(passage_id.encode())
+    """Return the shard of passage_id: that of document X for X#0 to X#131071, and otherwise its own."""
+    match = re.fullmatch(r"(.+)#(0|[1-9][0-9]{0,5})", passage_id, re.DOTALL)
+    is_in_document = match and int(match[2]) < 131072
+    return compute_key_shard(match[1] if is_in_document else passage_id, shard_count)
+
+
+def compute_key_shard(routing_key, shard_count):
+    """Return the jump consistent hash (Lamping and Veach, 2014) of the XXH3-64 of routing_key."""
+    key = xxhash.xxh3_64_intdigest(routing_key.encode())
     shard, candidate = -1, 0
     while candidate < shard_count:
         shard = candidate

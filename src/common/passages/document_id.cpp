@@ -18,7 +18,12 @@ std::optional<PassageLocation> parse_passage_id(std::string_view passage_id) {
   const std::string_view digits = passage_id.substr(separator + 1);
   PassageLocation location{passage_id.substr(0, separator)};
   std::from_chars(digits.begin(), digits.end(), location.index);
-  return digits == std::to_string(location.index) ? std::optional(location) : std::nullopt;
+  const bool is_valid = location.index < kMaxDocumentPassageCount && digits == std::to_string(location.index);
+  return is_valid ? std::optional(location) : std::nullopt;
+}
+
+std::string_view get_routing_key(std::string_view passage_id) {
+  return parse_passage_id(passage_id).value_or(PassageLocation{passage_id}).document_id;
 }
 
 }  // namespace driftless

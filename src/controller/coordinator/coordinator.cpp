@@ -41,6 +41,9 @@ proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
   proto::ClusterSettings settings;
   settings.set_cluster_id(model_.cluster.cluster_id());
   settings.set_shard_count(model_.cluster.shard_count());
+  if (model_.cluster.has_shard_map()) {
+    *settings.mutable_shard_map() = model_.cluster.shard_map();
+  }
   settings.set_replica_count(model_.cluster.replica_count());
   *settings.mutable_spaces() = select_spaces(model_.cluster, role);
   settings.set_is_fault_injection_enabled(options_.is_fault_injection_enabled);

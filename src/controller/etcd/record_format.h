@@ -10,7 +10,7 @@
 namespace driftless {
 
 // Each version only added fields and keys, so records of an earlier one are read as they are.
-inline constexpr uint32_t kRecordFormatVersion = 3;
+inline constexpr uint32_t kRecordFormatVersion = 4;
 inline constexpr std::string_view kLeaderKey = "/driftless/leader";
 // Of every other key.
 inline constexpr std::string_view kStatePrefix = "/driftless/state/";

@@ -97,6 +97,7 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   }
   auto topology = std::make_shared<Topology>();
   topology->view = view;
+  topology->shard_map = view->shard_map;
   topology->is_controller_connected = is_controller_connected;
   const proto::SpaceSettings& spaces = view->settings.spaces();
   topology->search_space = SpaceId{spaces.active().space()};

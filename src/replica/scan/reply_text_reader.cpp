@@ -1,12 +1,11 @@
 #include "replica/scan/reply_text_reader.h"
 
-#include "common/hash.h"
 #include "search/scan_codec.h"
 
 namespace driftless {
 
 ReplyTextReader::ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply> replies,
-                                 std::span<const uint32_t> text_counts, uint32_t shard_count)
+                                 std::span<const uint32_t> text_counts, const ShardMap& shard_map)
     : reader_(host), replies_(std::move(replies)), buffers_(replies_.size()) {
   for (size_t index = 0; index < replies_.size(); ++index) {
     std::vector<SearchHit>& hits = replies_[index].hits;
@@ -16,7 +15,7 @@ ReplyTextReader::ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply
       continue;
     }
     for (SearchHit& hit : std::span(hits).first(text_count)) {
-      reader_.add_passage(compute_shard(hit.id, shard_count), hit.version);
+      reader_.add_passage(shard_map.find_passage_shard(hit.id), hit.version);
       targets_.push_back({&hit, index});
     }
     buffers_[index] = {std::make_shared<std::string>(), get_max_inline_text_bytes(max_text_count)};

@@ -11,7 +11,7 @@ class ReplyTextReader {
  public:
   // text_counts is indexed by QueryReply::query_index.
   ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply> replies,
-                  std::span<const uint32_t> text_counts, uint32_t shard_count);
+                  std::span<const uint32_t> text_counts, const ShardMap& shard_map);
 
   size_t get_text_count() const { return targets_.size(); }
 

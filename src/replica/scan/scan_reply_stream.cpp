@@ -14,12 +14,12 @@ constexpr Duration kMinQuietTime = std::chrono::milliseconds(1);
 
 }  // namespace
 
-ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
+ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, ShardMap shard_map,
                                  const proto::ScanRequest& request, ReplyStream stream,
                                  std::span<const DecodedScanQuery> queries, std::vector<bool> confirmations)
     : loop_(loop),
       passages_(passages),
-      shard_count_(shard_count),
+      shard_map_(std::move(shard_map)),
       space_{request.space()},
       may_compress_(request.accepts_compression()),
       stream_(std::move(stream)),
@@ -96,7 +96,7 @@ void ScanReplyStream::flush_replies() {
   std::vector<QueryReply> replies = std::exchange(waiting_replies_, {});
   lock.unlock();
   if (!replies.empty()) {
-    passages_.add_texts(std::move(replies), text_counts_, shard_count_,
+    passages_.add_texts(std::move(replies), text_counts_, shard_map_,
                         std::bind_front(&ScanReplyStream::send_replies, shared_from_this()));
   }
 }

@@ -17,7 +17,7 @@ namespace driftless {
 class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
  public:
   // confirmations has the QueryReply::is_confirmed of each query.
-  ScanReplyStream(EventLoop& loop, PassageService& passages, uint32_t shard_count,
+  ScanReplyStream(EventLoop& loop, PassageService& passages, ShardMap shard_map,
                   const proto::ScanRequest& request, ReplyStream stream,
                   std::span<const DecodedScanQuery> queries, std::vector<bool> confirmations);
 
@@ -36,7 +36,7 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
 
   EventLoop& loop_;
   PassageService& passages_;
-  const uint32_t shard_count_;  // Of the cluster.
+  const ShardMap shard_map_;
   const SpaceId space_;
   const bool may_compress_;
   const ReplyStream stream_;

@@ -44,7 +44,7 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
   Result<std::vector<DecodedScanQuery>> queries = decode_scan_request(request);
   DRIFTLESS_RETURN_IF_ERROR(queries);
   const auto replies = std::make_shared<ScanReplyStream>(
-      service.loop, service.passages, service.host.get_shard_count(), request, stream, *queries,
+      service.loop, service.passages, service.host.get_shard_map(), request, stream, *queries,
       confirm_vectors(service.drift, SpaceId{request.space()}, *queries));
   ScanContext context{service.engine,
                       service.text_workers,

@@ -344,6 +344,7 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
   proto::ClusterSettings& settings = *update.mutable_settings();
   settings.set_cluster_id("test");
   settings.set_shard_count(shard_count_);
+  *settings.mutable_shard_map() = ShardMap(shard_count_).encode();
   settings.set_replica_count(kReplicaCount - (state_.are_shards_moving ? 1 : 0));
   settings.set_is_fault_injection_enabled(true);
   *settings.mutable_spaces() = spaces_;

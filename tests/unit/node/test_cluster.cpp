@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "embedding/model/model_builder.h"
+#include "placement/shard_map.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -34,6 +35,7 @@ TestCluster::TestCluster(uint32_t shard_count, int node_count, const ReplicaOpti
   settings_.set_cluster_id("test");
   credentials_.membership.set_cluster_id("test");
   settings_.set_shard_count(shard_count);
+  *settings_.mutable_shard_map() = ShardMap(shard_count).encode();
   settings_.set_replica_count(3);
   *settings_.mutable_spaces()->mutable_active() = drift_.add_model(*get_default_model()).value();
   drift_.set_spaces(settings_.spaces());

@@ -385,6 +385,7 @@ TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
     routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;
   }
+  routes->shard_map = ShardMap(routes->shards.size());
   routes->summarize_shards();
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
     QueryBehavior behavior{*scan.shards == std::vector{ShardId{0}} ? 15ms : 1ms};

@@ -13,6 +13,7 @@ inline RouteTable make_grouped_routes(uint32_t group_count) {
     routes.nodes.push_back({std::to_string(index), std::to_string(index)});
     routes.shards.push_back({{first_node, first_node + 1, first_node + 2}, 0b111, index});
   }
+  routes.shard_map = ShardMap(routes.shards.size());
   routes.summarize_shards();
   return routes;
 }
