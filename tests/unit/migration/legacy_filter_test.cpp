@@ -1,12 +1,11 @@
-#include "common/passages/released_filter.h"
+#include "migration/value_rules/legacy_filter.h"
 
 #include <gmock/gmock.h>
 
 #include "common/files/file.h"
 #include "common/json.h"
-#include "common/passages/filter.h"
 
-namespace driftless {
+namespace driftless::legacy {
 namespace {
 
 namespace json = boost::json;
@@ -17,10 +16,10 @@ std::string format_wall(const json::value& wall, ValueRules rules) {
     return format_json(mark_wall_conditions(*allow, rules));
   }
   const json::object deny{{"value", json::object{{kDenyOperator, wall.at("deny").at("value")}}}};
-  return format_json(mark_wall_conditions(deny, ValueRules::kCurrent));
+  return format_json(mark_wall_conditions(deny, ValueRules::kVersion4));
 }
 
-TEST(ReleasedFilterTest, has_the_outcomes_that_each_released_binary_recorded) {
+TEST(LegacyFilterTest, has_the_outcomes_that_each_released_binary_recorded) {
   for (const auto& [release, rules] : {std::pair{"41f7d39", ValueRules::kVersion1},
                                        {"5c69bda", ValueRules::kVersion2},
                                        {"183e2a3", ValueRules::kVersion3}}) {
@@ -30,21 +29,25 @@ TEST(ReleasedFilterTest, has_the_outcomes_that_each_released_binary_recorded) {
     ASSERT_GT(outcomes.at("walls").as_array().size(), 50);
     for (const json::value& outcome : outcomes.at("walls").as_array()) {
       const std::string wall = format_wall(outcome.at(0), rules);
-      const ReleasedFilter filter = parse_released_filter(wall, rules).value();
+      const LegacyFilter filter = LegacyFilter::parse_logged_filter(wall, rules).value();
       for (size_t index = 0; index < metadata.size(); ++index) {
         const bool was_hidden = std::ranges::count(outcome.at(1).as_array(), json::value(index)) != 0;
         const std::string text = format_json(metadata[index]);
-        EXPECT_NE(filter.matches(text), was_hidden) << release << wall << text;
+        EXPECT_NE(filter.matches("", text), was_hidden) << release << wall << text;
       }
     }
   }
 }
 
-TEST(ReleasedFilterTest, a_wall_of_version_1_hides_the_values_that_it_rounded) {
+TEST(LegacyFilterTest, a_wall_of_version_1_hides_the_values_that_it_rounded) {
   const auto is_visible = [](std::string_view wall, std::string_view value) {
-    return parse_filter_text(format_wall(parse_json(wall).value(), ValueRules::kVersion1))
+    json::object members = parse_json(wall).value().as_object();
+    const auto format_member = [&](std::string_view name) {
+      return members.contains(name) ? format_json(members.at(name)) : "";
+    };
+    return LegacyFilter::parse_wall(format_member("allow"), format_member("deny"), /*value_rules=*/0)
         .value()
-        .matches(extract_attributes(fmt::format(R"({{"value":{}}})", value)));
+        .matches("", fmt::format(R"({{"value":{}}})", value));
   };
   for (const auto& [wall, hidden_value, visible_value] :
        {std::tuple{R"({"allow":{"value":{"gt":9007199254740992}}})", "9007199254740993", "9007199254740994"},
@@ -58,4 +61,4 @@ TEST(ReleasedFilterTest, a_wall_of_version_1_hides_the_values_that_it_rounded) {
 }
 
 }  // namespace
-}  // namespace driftless
+}  // namespace driftless::legacy

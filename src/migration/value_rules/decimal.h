@@ -1,0 +1,26 @@
+// Decimal numbers of any precision, for exact comparison.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace driftless::legacy {
+
+struct Decimal {
+  enum class Syntax {
+    kCanonical,  // JSON without an exponent or redundant zeros. A value has one such spelling.
+    kJson,       // Such as 7.0 and 7e0.
+    kOther,      // Such as 007 and .5.
+  };
+
+  // Compares, by unsigned bytes, as the values do. No key is a prefix of another.
+  std::string sort_key;
+  Syntax syntax = Syntax::kCanonical;
+};
+
+// Parses an optional minus sign, digits with an optional point, and an optional exponent. Returns nothing for
+// other text, and for magnitudes far outside the range of a double.
+std::optional<Decimal> parse_decimal(std::string_view text);
+
+}  // namespace driftless::legacy
