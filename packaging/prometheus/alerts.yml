@@ -26,6 +26,12 @@ groups:
         annotations:
           summary: "No controller is active, so a failed primary is not replaced."
           action: "Check etcd's quorum and the controllers' logs. For 'database space exceeded', run `etcdctl compact` with the current revision, `etcdctl defrag` and `etcdctl alarm disarm`."
+      - alert: DriftlessEtcdCompactionFailing
+        expr: increase(driftless_controller_compaction_failures_total[30m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller cannot compact etcd's history, so etcd grows until no controller can be active."
+          action: "Read the controller's log. If etcd denies the permission, grant the controller's user the role root."
       - alert: DriftlessSearchesNotFull
         expr: sum(rate(driftless_searches_total{outcome!="full"}[5m])) / sum(rate(driftless_searches_total[5m])) > 0.001
         for: 5m

@@ -9,6 +9,14 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertname="DriftlessDriftDetected"}[2h])', eval_time: 89m, exp_samples: []}
 
+  - name: only repeated compaction failures fire
+    interval: 5m
+    input_series:
+      - {series: 'driftless_controller_compaction_failures_total', values: 0x5 1x12 1+1x12}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="DriftlessEtcdCompactionFailing"})', eval_time: 40m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="DriftlessEtcdCompactionFailing"})', eval_time: 140m, exp_samples: [{value: 1}]}
+
   - name: a drift during an outage fires after the takeover, and then resolves
     interval: 1m
     input_series:

@@ -81,7 +81,9 @@ Status merge_search_logs(std::deque<SearchRecord>& searches) {
 Status run_load(const Corpus& corpus, const BenchArguments& arguments) {
   const Result<ModelBundlePointer> bundle = load_model_or_default(arguments.model);
   DRIFTLESS_RETURN_IF_ERROR(bundle);
-  const Result<ClientCredentials> credentials = load_credentials(arguments.client);
+  ClientOptions client = arguments.client;
+  client.url = std::ranges::max(arguments.load.urls);  // An https URL, if there is one.
+  const Result<ClientCredentials> credentials = load_credentials(client);
   DRIFTLESS_RETURN_IF_ERROR(credentials);
   LoadOptions load = arguments.load;
   load.tls = credentials->tls;

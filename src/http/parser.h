@@ -1,6 +1,7 @@
 // Incremental parsing of one HTTP message, on Boost.Beast. Private to this module.
 #pragma once
 
+#include <boost/beast/core/string.hpp>
 #include <boost/beast/http/basic_parser.hpp>
 #include <string>
 
@@ -86,13 +87,18 @@ class HttpParser final : public boost::beast::http::basic_parser<std::is_same_v<
       message_.status = status;
     }
   }
-  void on_field_impl(boost::beast::http::field, Text name, Text value, SystemError& error) override {
+  void on_field_impl(boost::beast::http::field field, Text name, Text value, SystemError& error) override {
     // Trailers are discarded (RFC 9110, section 6.5.1): neither a proxy nor the head's check has seen them.
     if (this->is_header_done()) {
       return;
     }
     if (message_.headers.size() == kMaxFieldCount) {
       error = boost::beast::http::error::header_limit;
+      return;
+    }
+    // Beast ignores other codings, so it would parse such a body as the next message (RFC 9112, section 6.3).
+    if (field == boost::beast::http::field::transfer_encoding && !boost::beast::iequals(value, "chunked")) {
+      error = boost::beast::http::error::bad_transfer_encoding;
       return;
     }
     message_.headers.emplace_back(name, value);

@@ -131,6 +131,11 @@ std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
   request.connection = stream_;
   request.disconnect = disconnect_.get_token();
   request.response_memory = response_memory_;
+  // RFC 9110, section 14.5: the part would otherwise be stored as the whole.
+  if (!find_header(request.headers, "Content-Range").empty()) {
+    return make_error_response(
+        {ErrorCode::kInvalidArgument, "Content-Range is not supported: send the whole body"});
+  }
   const auto service = service_.lock();
   if (!service || !service->check_head || parser.is_done()) {
     return std::nullopt;

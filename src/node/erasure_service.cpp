@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "common/random_id.h"
+#include "common/text.h"
 #include "replica/io/link_targets.h"
 
 namespace driftless {
@@ -27,7 +28,7 @@ constexpr size_t kMaxRememberedRequestCount = 1024;
 
 proto::ErasureWait make_wait(const std::string& reason, const std::set<ShardId>& shards = {}) {
   proto::ErasureWait wait;
-  wait.set_reason(reason);
+  wait.set_reason(make_printable(reason));  // It may name a file, and a proto3 string must be UTF-8.
   for (const ShardId shard : shards) {
     wait.add_shards(to_underlying(shard));
   }

@@ -75,8 +75,7 @@ Result<TlsContextPointer> load_tls_context(const TlsOptions& options) {
   std::filesystem::path current_file = options.authority_file;
   try {
     if (current_file.empty()) {
-      // The hashed directory is read on demand, whereas parsing the bundle file delays every command.
-      SSL_CTX_set_default_verify_dir(context.native_handle());
+      context.set_default_verify_paths();
     } else {
       context.load_verify_file(current_file);
       // Without this list, a browser would ask its user to choose among unrelated client certificates.

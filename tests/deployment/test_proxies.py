@@ -96,6 +96,8 @@ def test_haproxy_finds_the_gateways_healthy(
     replacements = {
         "listen driftless": f"listen stats\n bind {stats_address}\n mode http\n stats uri /\nlisten driftless",
         "bind :443": f"bind {get_proxy_address(secured)}",
+        " port 7702": "",
+        " crt /etc/haproxy/driftless/metrics.pem": "",
         "/etc/haproxy/driftless": secured.tls_directory,
         "option httpchk GET /readyz": check,
     }
@@ -104,6 +106,50 @@ def test_haproxy_finds_the_gateways_healthy(
     stats = Client(f"http://{stats_address}")
     wait_until(lambda: stats.send_request("GET", "/;csv").body.count(b"L7OK,200") == 2, "both checks pass")
     check_writes_are_not_repeated(secured, gateway_links, tmp_path.name)
+
+
+def test_haproxy_checks_readiness_on_the_metrics_port(start_cluster, start_program, adapt_example, tmp_path):
+    cluster = start_cluster(tls=True, shards=1, gateways=1)
+    stats_port, proxy_port, metrics_port, closed_port = (
+        cluster.base_port + offset for offset in range(90, 94)
+    )
+    cluster.kill_processes("gateway-0")
+    argv = cluster.get_process("gateway-0")["argv"]
+    cluster.update_process("gateway-0", argv=[*argv, f"--metrics-listen=127.0.0.1:{metrics_port}"])
+    cluster.start_processes("gateway-0")
+    tls_directory = tmp_path / "tls"
+    authority_directory = next(cluster.directory.rglob("ca.key")).parent
+    run_driftless(
+        "certificates",
+        "create",
+        "--metrics-only",
+        "--authority",
+        authority_directory,
+        "--output",
+        tls_directory,
+    )
+    (tls_directory / "metrics.pem").write_bytes(
+        b"".join((tls_directory / name).read_bytes() for name in ("metrics.crt", "metrics.key"))
+    )
+    # The API's port accepts nothing, as during a burst of handshakes.
+    replacements = {
+        "listen driftless": f"listen stats\n bind 127.0.0.1:{stats_port}\n mode http\n stats uri /\nlisten driftless",
+        "bind :443": f"bind 127.0.0.1:{proxy_port}",
+        "/etc/haproxy/driftless": tls_directory,
+        "port 7702": f"port {metrics_port}",
+        "search0:7700": f"127.0.0.1:{closed_port}",
+        "server search1 search1:7700": "",
+    }
+    start_program("haproxy", "-f", adapt_example("haproxy.cfg", replacements))
+
+    def has_check_result(result):
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            return result in Client(f"http://127.0.0.1:{stats_port}").send_request("GET", "/;csv").body
+
+    wait_until(lambda: has_check_result(b"L7OK,200"), "the check passes")
+    names = [process["name"] for process in cluster.read_manifest()["processes"]]
+    cluster.kill_processes(*(name for name in names if name != "gateway-0"))
+    wait_until(lambda: has_check_result(b"L7STS,503"), "the check fails without the cluster")
 
 
 @pytest.fixture

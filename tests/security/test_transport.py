@@ -1,5 +1,6 @@
 """TLS, listening beyond loopback, and requests from foreign web pages."""
 
+import os
 import socket
 import ssl
 
@@ -49,6 +50,12 @@ def test_internal_ports_refuse_clients_without_member_certificate(
     for process in secured.cluster.read_manifest()["processes"]:
         for port in process["ports"][1 if process["role"] == "gateway" else 0 :]:
             check_handshake_is_refused(context, port)
+
+
+def test_commands_trust_the_bundle_file_of_the_system(secured):
+    arguments = ("status", "--url", secured.cluster.urls[0], "--api-key", secured.admin_secret)
+    assert "TLS handshake failed" in run_driftless(*arguments, check=False).stderr
+    run_driftless(*arguments, env=os.environ | {"SSL_CERT_FILE": str(secured.tls_directory / "ca.crt")})
 
 
 def create_metrics_context(secured, authority_directory, output_directory):

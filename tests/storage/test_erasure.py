@@ -1,6 +1,7 @@
 """Deleted and replaced passages leave the files of every node. The unit tests look inside compressed files."""
 
 import errno
+import os
 import secrets
 import shutil
 import threading
@@ -387,6 +388,12 @@ def test_erasure_waits_for_a_foreign_file_and_keeps_it(start_cluster, relative_p
     assert path.read_text() == "original"
     path.unlink()
     cluster.run_command("erase", "--wait")
+
+
+def test_erasure_names_a_foreign_file_whose_name_is_not_utf8(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
+    create_files(cluster.get_data_directory("node-0"), os.fsdecode(b"database/texts/Vertr\xe4ge.txt"))
+    assert is_erasure_blocked(cluster, "texts/Vertr")
 
 
 def create_files(directory, *names):

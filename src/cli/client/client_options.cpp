@@ -64,6 +64,10 @@ Result<ClientCredentials> load_credentials(const ClientOptions& options) {
   if (!options.api_key.empty()) {
     credentials.headers.emplace_back("Authorization", "Bearer " + options.api_key);
   }
+  // Parsing the system's bundle of authorities would delay every command.
+  if (tls_options.authority_file.empty() && !options.url.starts_with("https:")) {
+    return credentials;
+  }
   return load_tls_context(tls_options).map([&](TlsContextPointer tls) {
     credentials.tls = std::move(tls);
     return credentials;

@@ -148,6 +148,7 @@ Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& proc
                  "--initial-cluster=" + join_list(peers),
                  fmt::format("--initial-cluster-token={:x}", hash_bytes(manifest.options.directory)),
                  "--pre-vote",
+                 "--snapshot-count=1000",  // etcd keeps this many log entries in memory.
                  "--logger=zap"};
   append_arguments(argv, make_tls_arguments(manifest.options, process));
   return argv;

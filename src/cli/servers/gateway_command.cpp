@@ -107,7 +107,7 @@ Status run_gateway(GatewayArguments& arguments) {
                    .worker_count = arguments.worker_count,
                    .search = arguments.search});
   DRIFTLESS_RETURN_IF_ERROR(gateway.start());
-  return serve_until_terminated(server);
+  return serve_until_terminated(server, std::bind_front(&Router::dispatch_request, &gateway.get_router()));
 }
 
 }  // namespace

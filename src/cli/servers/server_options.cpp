@@ -22,7 +22,7 @@ Task<HttpResponse> serve_metrics(HttpRequest request) {
   if (request.target == "/healthz") {
     co_return HttpResponse{.body = R"({"status":"ok"})"};
   }
-  co_return make_error_response({ErrorCode::kNotFound, "this address serves only /metrics and /healthz"});
+  co_return make_error_response({ErrorCode::kNotFound, "this address serves only metrics and health checks"});
 }
 
 // The name becomes part of etcd keys and of URL paths.
@@ -146,7 +146,7 @@ Status prepare_server(ServerOptions& options) {
   return restrict_directory(options.data_directory);
 }
 
-Status serve_until_terminated(const ServerOptions& options) {
+Status serve_until_terminated(const ServerOptions& options, const HttpHandler& readiness_handler) {
   Result<TlsContextPointer> tls;
   if (!options.tls_directory.empty() && !options.uses_plain_http) {
     TlsOptions tls_options = make_member_tls_options(options.tls_directory);
@@ -158,7 +158,11 @@ Status serve_until_terminated(const ServerOptions& options) {
   EventLoop loop("metrics");
   options.certificates.log_expiry();
   loop.post_periodically(std::chrono::hours(1), [&options] { options.certificates.log_expiry(); });
-  HttpServer server({&loop}, serve_metrics, *tls);
+  const auto dispatch_request = [&](HttpRequest request) {
+    return readiness_handler && request.target == "/readyz" ? readiness_handler(std::move(request))
+                                                            : serve_metrics(std::move(request));
+  };
+  HttpServer server({&loop}, dispatch_request, *tls);
   Status status;
   if (!options.metrics_address.empty()) {
     status = server.listen(options.metrics_address, HttpListenerKind::kMetrics)

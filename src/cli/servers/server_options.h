@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "http/server.h"
 #include "rpc/transport_security.h"
 #include "security/certificate_monitor.h"
 
@@ -52,7 +53,8 @@ void add_member_options(CLI::App& command, ServerOptions& options);
                                          const std::string& address);
 
 // Serves /metrics and /healthz on options.metrics_address, if set, and returns when SIGINT or SIGTERM
-// arrives.
-[[nodiscard]] Status serve_until_terminated(const ServerOptions& options);
+// arrives. If readiness_handler is set, it serves /readyz there.
+[[nodiscard]] Status serve_until_terminated(const ServerOptions& options,
+                                            const HttpHandler& readiness_handler = nullptr);
 
 }  // namespace driftless

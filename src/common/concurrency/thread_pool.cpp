@@ -10,6 +10,8 @@
 #include <future>
 #include <utility>
 
+#include "common/concurrency/core_quota.h"
+
 namespace driftless {
 namespace {
 
@@ -94,7 +96,8 @@ void ThreadPool::run_tasks() {
 size_t get_core_count() {
   cpu_set_t cores;
   DRIFTLESS_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
-  return CPU_COUNT(&cores);
+  static const size_t quota = read_core_quota("/proc/self/cgroup", "/sys/fs/cgroup");
+  return std::min<size_t>(CPU_COUNT(&cores), quota);
 }
 
 Duration get_thread_cpu_time() {

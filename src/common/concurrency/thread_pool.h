@@ -36,7 +36,7 @@ class ThreadPool {
   std::vector<std::jthread> threads_;
 };
 
-// Returns the number of cores in this process's affinity mask.
+// Returns the number of cores in this process's affinity mask, or its control group's quota if that is lower.
 size_t get_core_count();
 
 // Returns the processor time that the calling thread has used.

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <memory>
 
+#include "common/files/file.h"
 #include "common/hash.h"
 
 namespace driftless {
@@ -56,8 +57,12 @@ Status write_output_file(const fs::path& path, absl::FunctionRef<Status(OutputWr
     return check_call(std::fwrite(bytes.data(), 1, bytes.size(), file.get()) == bytes.size());
   }));
   DRIFTLESS_RETURN_IF_ERROR(check_call(std::fflush(file.get()) == 0));
-  return check_call(
-      is_direct || (fsync(descriptor) == 0 && std::rename(temporary_path.c_str(), target_path.c_str()) == 0));
+  if (is_direct) {
+    return {};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(
+      check_call(fsync(descriptor) == 0 && std::rename(temporary_path.c_str(), target_path.c_str()) == 0));
+  return sync_directory(fs::absolute(target_path).parent_path());
 }
 
 }  // namespace driftless

@@ -24,7 +24,7 @@ Result<std::vector<proto::StoredRecord>> RecordStore::load_records() {
 }
 
 Status RecordStore::commit(const Decision& decision) {
-  DRIFTLESS_CHECK(decision.has_capacity(0));
+  DRIFTLESS_CHECK(decision.get_record_count() <= Decision::kMaxRecordCount);
   EtcdTransaction transaction;
   for (const proto::StoredRecord& record : decision.written) {
     transaction.writes.push_back({make_record_key(record), serialize_record(record)});
@@ -55,11 +55,15 @@ Status RecordStore::commit(const Decision& decision) {
 }
 
 Status RecordStore::compact_history() {
+  prometheus::Counter& failure_counter =
+      get_counter("controller_compaction_failures_total", "Failed compactions of etcd's history");
   const EtcdRevision revision = std::exchange(compactable_revision_, last_revision_);
   if (revision == compacted_revision_) {
     return {};
   }
-  return etcd_.compact_history(revision).map([&] { compacted_revision_ = revision; });
+  Status status = etcd_.compact_history(revision).map([&] { compacted_revision_ = revision; });
+  failure_counter.Increment(status ? 0 : 1);
+  return status;
 }
 
 }  // namespace driftless

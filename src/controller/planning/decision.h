@@ -13,6 +13,8 @@ namespace driftless {
 struct Decision {
   // Each record is a condition and a write, and the leader key's revision and lease are two conditions.
   static constexpr size_t kMaxRecordCount = kMaxEtcdOperationCount - 2;
+  // etcd refuses a request above 1.5 MiB. The rest is left for the records that are added last, and for keys.
+  static constexpr size_t kMaxWrittenBytes = size_t{1280} << 10;
 
   std::vector<proto::StoredRecord> written;
   std::vector<proto::StoredRecord> deleted;
@@ -22,7 +24,14 @@ struct Decision {
 
   size_t get_record_count() const { return written.size() + deleted.size(); }
   bool has_capacity(size_t record_count = 1) const {
-    return get_record_count() + record_count <= kMaxRecordCount;
+    return get_record_count() + record_count <= kMaxRecordCount && get_written_bytes() < kMaxWrittenBytes;
+  }
+  size_t get_written_bytes() const {
+    size_t byte_count = 0;
+    for (const proto::StoredRecord& record : written) {
+      byte_count += record.ByteSizeLong();
+    }
+    return byte_count;
   }
 };
 

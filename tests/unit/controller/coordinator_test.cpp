@@ -39,6 +39,19 @@ TEST(CoordinatorStartTest, places_shards_only_after_initial_nodes_register) {
   EXPECT_EQ(cluster.get_state().at("passage_count"), 40);
 }
 
+TEST(DecisionTest, is_full_before_its_records_exceed_the_request_limit_of_etcd) {
+  proto::StoredRecord record;
+  for (uint32_t shard = 0; shard < 4096; ++shard) {
+    (*record.mutable_node()->mutable_lost_epochs())[shard] = uint64_t{1} << 40;
+  }
+  Decision decision;
+  while (decision.has_capacity()) {
+    decision.written.push_back(record);
+  }
+  EXPECT_GT(decision.written.size(), 1);
+  EXPECT_LT(decision.written.size() * record.ByteSizeLong(), 1400 << 10);
+}
+
 TEST(CoordinatorStartTest, starts_1200_replicas_in_few_transactions_and_then_stays_idle) {
   CoordinatorHarness cluster(400, 3, 400);
   cluster.run_for(1s);

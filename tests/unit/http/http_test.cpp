@@ -50,6 +50,12 @@ TEST_F(HttpTest, refuses_a_body_above_the_limit) {
   EXPECT_EQ(client_->send_blocking({.target = "/a"}, 60s).value().status, 200);
 }
 
+TEST_F(HttpTest, refuses_a_partial_body) {
+  const HttpRequest request{
+      .method = "PUT", .target = "/a", .body = "ab", .headers = {{"Content-Range", "bytes 0-1/4"}}};
+  EXPECT_EQ(client_->send_blocking(request, 60s).value().status, 400);
+}
+
 TEST_F(HttpTest, carries_errors_to_the_client) {
   const HttpResponse response = client_->send_blocking({.target = "/overloaded"}, 60s).value();
   EXPECT_EQ(response.status, 429);
@@ -78,6 +84,18 @@ TEST(HttpParserTest, discards_trailers) {
     EXPECT_EQ(parser.get_message().body, "abc");
     EXPECT_EQ(parser.get_message().headers, (HttpHeaders{{"Transfer-Encoding", "chunked"}}));
     EXPECT_TRUE(parser.is_persistent());
+  }
+}
+
+TEST(HttpParserTest, refuses_a_transfer_coding_other_than_chunked) {
+  for (const char* coding : {"identity", "gzip", "chunked, gzip", "gzip, chunked", ""}) {
+    const std::string input =
+        fmt::format("POST /a HTTP/1.1\r\nTransfer-Encoding: {}\r\n\r\nDELETE /b HTTP/1.1\r\n\r\n", coding);
+    HttpParser<HttpRequest> parser(100);
+    ReceiveBuffer buffer;
+    buffer.commit_read(input.copy(buffer.prepare_read().data(), input.size()));
+    EXPECT_FALSE(parser.consume_head(buffer)) << coding;
+    EXPECT_FALSE(parser.is_done()) << coding;
   }
 }
 

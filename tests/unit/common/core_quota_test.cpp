@@ -1,0 +1,28 @@
+#include "common/concurrency/core_quota.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <limits>
+
+#include "support/temporary_directory.h"
+
+namespace driftless {
+namespace {
+
+TEST(CoreQuotaTest, takes_the_lowest_quota_of_a_group_and_its_ancestors) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.get_path();
+  const auto read_quota = [&] { return read_core_quota(root / "membership", root); };
+  std::filesystem::create_directories(root / "slice/unit");
+  std::ofstream(root / "membership") << "1:cpu:/other\n0::/slice/unit\n";
+  std::ofstream(root / "slice/unit/cpu.max") << "max 100000\n";
+  EXPECT_EQ(read_quota(), std::numeric_limits<size_t>::max());
+  std::ofstream(root / "slice/cpu.max") << "250000 100000\n";
+  EXPECT_EQ(read_quota(), 3);
+  std::ofstream(root / "cpu.max") << "50000 100000\n";  // A container sees its own group as the root.
+  EXPECT_EQ(read_quota(), 1);
+}
+
+}  // namespace
+}  // namespace driftless
