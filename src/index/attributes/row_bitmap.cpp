@@ -44,6 +44,23 @@ void RowBitmap::insert_shifted(const RowBitmap& other, size_t offset) {
   }
 }
 
+void RowBitmap::insert_slice(size_t first_row, const RowBitmap& other, size_t other_first_row,
+                             size_t row_count) {
+  for (size_t offset = 0; offset < row_count; offset += kWordBits) {
+    const uint64_t* source = &other.words_[(other_first_row + offset) / kWordBits];
+    const size_t source_shift = other_first_row % kWordBits;
+    uint64_t bits = source[0] >> source_shift | source[1] << 1 << (kWordBits - 1 - source_shift);
+    bits &= ~uint64_t{0} >> (kWordBits - std::min(kWordBits, row_count - offset));
+    uint64_t* target = &words_[(first_row + offset) / kWordBits];
+    target[0] |= bits << (first_row % kWordBits);
+    target[1] |= bits >> 1 >> (kWordBits - 1 - first_row % kWordBits);
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void RowBitmap::unite(const RowBitmap& other) {
+  std::transform(words_.begin(), words_.end(), other.words_.begin(), words_.begin(), std::bit_or());
+}
+
 [[DRIFTLESS_MULTIVERSIONED]] void RowBitmap::intersect(const RowBitmap& other, bool is_negated) {
   const uint64_t inversion = is_negated ? ~uint64_t{0} : 0;
   std::transform(words_.begin(), words_.end(), other.words_.begin(), words_.begin(),
@@ -54,6 +71,14 @@ void RowBitmap::insert_shifted(const RowBitmap& other, size_t offset) {
   size_t row_count = 0;
   for (const uint64_t bits : words_) {
     row_count += std::popcount(bits);
+  }
+  return row_count;
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] size_t RowBitmap::count_common_rows(const RowBitmap& other) const {
+  size_t row_count = 0;
+  for (size_t index = 0; index < words_.size(); ++index) {
+    row_count += std::popcount(words_[index] & other.words_[index]);
   }
   return row_count;
 }

@@ -27,10 +27,16 @@ class RowBitmap {
   void insert_bits(std::span<const std::byte> bits);
   // Inserts each row of other, plus offset. This bitmap must be large enough.
   void insert_shifted(const RowBitmap& other, size_t offset);
+  // Inserts first_row + i for each i below row_count for which other has other_first_row + i.
+  void insert_slice(size_t first_row, const RowBitmap& other, size_t other_first_row, size_t row_count);
+  // Inserts the rows of other, which has the same size.
+  void unite(const RowBitmap& other);
   // Keeps the rows whose membership in other, which has the same size, differs from is_negated.
   void intersect(const RowBitmap& other, bool is_negated);
 
   size_t count_rows() const;
+  // other has the same size.
+  size_t count_common_rows(const RowBitmap& other) const;
   // Bit i of word j is row 64 j + i.
   std::span<const uint64_t> get_words() const { return words_; }
 

@@ -22,7 +22,8 @@ Segment::Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn>
       id_group_offsets_(capacity / kIdGroupRowCount + 2),
       id_ends_(capacity),
       id_bytes_(capacity * kMaxIdBytes),
-      row_checksums_(capacity) {
+      row_checksums_(capacity),
+      sequence_(capacity) {
   DRIFTLESS_CHECK(capacity > 0 && capacity <= kMaxCapacity);
 }
 
@@ -47,6 +48,7 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
     has_high_versions_.store(true, std::memory_order_relaxed);
   }
   row_checksums_[row] = compute_row_checksum(row);
+  sequence_.append_row(row, id, values.version, row == 0 ? "" : get_id(row - 1));
   if (attributes) {
     attributes_.append_row(std::move(attributes));
   }

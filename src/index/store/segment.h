@@ -10,6 +10,7 @@
 #include "index/attributes/attribute_index.h"
 #include "index/row.h"
 #include "index/store/mapped_array.h"
+#include "index/store/row_sequence.h"
 #include "index/store/segment_view.h"
 #include "index/store/vector_column.h"
 
@@ -65,6 +66,8 @@ class Segment {
   }
   RowValues get_values(uint32_t row) const { return {get_version(row), get_text_digest(row)}; }
 
+  const RowSequence& get_sequence() const { return sequence_; }
+
   // These compare the row's ID and values, or the deletion marks, with their checks. After a mismatch,
   // is_damaged() is true for good, because no repair can find such a row by its ID.
   bool verify_row(uint32_t row) const;
@@ -111,6 +114,7 @@ class Segment {
   MappedArray<uint16_t> id_ends_;           // Relative to the row's group.
   MappedArray<char> id_bytes_;
   MappedArray<uint32_t> row_checksums_;
+  RowSequence sequence_;
   mutable std::atomic<bool> is_damaged_ = false;
   AttributeIndexWriter attributes_;
   uint32_t row_count_ = 0;
