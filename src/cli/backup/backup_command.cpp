@@ -45,7 +45,7 @@ double estimate_passage_count(GatewayClient& client) {
 
 // Takes pages from several shards in rotation, so that a restore also writes to several shards at a time.
 Result<std::vector<PageRange>> export_pages(const ExportClient& client, uint32_t concurrency,
-                                            size_t shard_count, PassageWriter& writer,
+                                            size_t shard_count, PassageFileWriter& writer,
                                             Callback<void(uint64_t line_count)> on_page) {
   std::vector<PageRange> ranges;
   std::deque<std::future<Result<ExportPage>>> pages;
@@ -78,7 +78,7 @@ Status save_passages(const ExportClient& client, const BackupOptions& options, d
                      ProgressBar& progress, BackupManifest& manifest) {
   Result<ClusterWriteState> start = client.fetch_write_state();
   DRIFTLESS_RETURN_IF_ERROR(start);
-  PassageWriter writer(options.directory);
+  PassageFileWriter writer(options.directory);
   auto pages = export_pages(
       client, options.concurrency, start->last_versions.size(), writer, [&](uint64_t line_count) {
         manifest.line_count += line_count;

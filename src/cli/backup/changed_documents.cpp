@@ -123,7 +123,7 @@ IdVisitor make_index_collector(ExportedIndexes& documents) {
   };
 }
 
-Status write_lines(std::string lines, PassageWriter& writer, BackupManifest& manifest) {
+Status write_lines(std::string lines, PassageFileWriter& writer, BackupManifest& manifest) {
   manifest.line_count += std::ranges::count(lines, '\n');
   return writer.add_page(std::move(lines));
 }
@@ -154,14 +154,15 @@ bool remove_duplicates(std::vector<uint64_t>& indexes) {
 
 // Exports and removes some of the first documents.
 Status export_leading_documents(const ExportClient& client, const ClusterWriteState& start,
-                                ExportedIndexes& documents, PassageWriter& writer, BackupManifest& manifest) {
+                                ExportedIndexes& documents, PassageFileWriter& writer,
+                                BackupManifest& manifest) {
   std::vector<std::string> document_ids;
   for (auto entry = documents.begin();
        entry != documents.end() && document_ids.size() < kMaxRequestedDocumentCount; ++entry) {
     document_ids.push_back(entry->first);
   }
   size_t max_bytes = kMinDocumentExportBytes;
-  Result<DocumentPage> page = client.fetch_documents(document_ids, start.last_versions, max_bytes);
+  Result<ExportedDocumentPage> page = client.fetch_documents(document_ids, start.last_versions, max_bytes);
   while (page && page->passage_indexes.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(
         visit_buffer_lines(page->lines, make_line_visitor(make_index_collector(documents))));
@@ -184,7 +185,7 @@ Status export_leading_documents(const ExportClient& client, const ClusterWriteSt
 }  // namespace
 
 Status export_changed_documents(const ExportClient& client, const PassageExport& exported,
-                                PassageWriter& writer, BackupManifest& manifest) {
+                                PassageFileWriter& writer, BackupManifest& manifest) {
   if (exported.start.last_versions == exported.end.last_versions && !exported.start.has_open_writes() &&
       !exported.end.has_open_writes()) {
     return {};

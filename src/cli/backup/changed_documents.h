@@ -25,6 +25,6 @@ struct PassageExport {
 // Adds one whole version of each such document to writer, and a delete line for each other passage that was
 // exported of it. Updates manifest.line_count and manifest.unfinished_documents.
 [[nodiscard]] Status export_changed_documents(const ExportClient& client, const PassageExport& exported,
-                                              PassageWriter& writer, BackupManifest& manifest);
+                                              PassageFileWriter& writer, BackupManifest& manifest);
 
 }  // namespace driftless

@@ -116,19 +116,20 @@ Result<std::set<std::string>> ExportClient::fetch_live_ids(ShardId shard, Versio
   return ids;
 }
 
-Result<DocumentPage> ExportClient::fetch_documents(std::span<const std::string> document_ids,
-                                                   const std::vector<Version>& exported_versions,
-                                                   size_t max_bytes) const {
+Result<ExportedDocumentPage> ExportClient::fetch_documents(std::span<const std::string> document_ids,
+                                                           const std::vector<Version>& exported_versions,
+                                                           size_t max_bytes) const {
   const json::object body{{"ids", json::array(document_ids.begin(), document_ids.end())},
                           {"exported_versions", json::value_from(exported_versions)},
                           {"max_bytes", max_bytes}};
   return send_request({"POST", "/v1/export/documents", format_json(body)})
       .and_then(parse_body)
       .map([](const json::value& page) {
-        return DocumentPage{json::value_to<std::vector<std::vector<uint64_t>>>(page.at("passage_indexes")),
-                            json::value_to<std::vector<Version>>(page.at("exported_versions")),
-                            json::value_to<std::string>(page.at("lines")),
-                            json::value_to<std::vector<std::string>>(page.at("unfinished_documents"))};
+        return ExportedDocumentPage{
+            json::value_to<std::vector<std::vector<uint64_t>>>(page.at("passage_indexes")),
+            json::value_to<std::vector<Version>>(page.at("exported_versions")),
+            json::value_to<std::string>(page.at("lines")),
+            json::value_to<std::vector<std::string>>(page.at("unfinished_documents"))};
       });
 }
 

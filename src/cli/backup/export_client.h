@@ -39,7 +39,7 @@ struct ClusterWriteState {
 };
 
 // The reply of POST /v1/export/documents.
-struct DocumentPage {
+struct ExportedDocumentPage {
   std::vector<std::vector<uint64_t>> passage_indexes;  // By document.
   std::vector<Version> exported_versions;
   std::string lines;
@@ -66,9 +66,9 @@ class ExportClient {
   // Returns the passages after exported_versions of one whole version of each document in a prefix of
   // document_ids. If that is empty, it returns a part of the first document, and the versions that continue
   // it.
-  [[nodiscard]] Result<DocumentPage> fetch_documents(std::span<const std::string> document_ids,
-                                                     const std::vector<Version>& exported_versions,
-                                                     size_t max_bytes) const;
+  [[nodiscard]] Result<ExportedDocumentPage> fetch_documents(std::span<const std::string> document_ids,
+                                                             const std::vector<Version>& exported_versions,
+                                                             size_t max_bytes) const;
 
  private:
   ExportClient(GatewayClient& client, std::string_view cluster_id)

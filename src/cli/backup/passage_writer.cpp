@@ -28,23 +28,23 @@ std::string compress_page(std::string lines) {
 
 }  // namespace
 
-PassageWriter::PassageWriter(std::filesystem::path directory, size_t file_size_bytes)
+PassageFileWriter::PassageFileWriter(std::filesystem::path directory, size_t file_size_bytes)
     : directory_(std::move(directory)), file_size_bytes_(file_size_bytes) {}
 
-Status PassageWriter::add_page(std::string lines) {
+Status PassageFileWriter::add_page(std::string lines) {
   if (!lines.empty()) {
     compressed_pages_.push_back(std::async(std::launch::async, compress_page, std::move(lines)));
   }
   return compressed_pages_.size() > get_core_count() ? append_oldest_page() : Status();
 }
 
-Status PassageWriter::append_oldest_page() {
+Status PassageFileWriter::append_oldest_page() {
   open_file_content_ += compressed_pages_.front().get();
   compressed_pages_.pop_front();
   return open_file_content_.size() >= file_size_bytes_ ? write_open_file() : Status();
 }
 
-Status PassageWriter::write_open_file() {
+Status PassageFileWriter::write_open_file() {
   Result<BackupFile> file = write_backup_file(
       directory_, fmt::format("passages-{:06}.jsonl.gz", files_.size()), open_file_content_);
   DRIFTLESS_RETURN_IF_ERROR(file);
@@ -53,7 +53,7 @@ Status PassageWriter::write_open_file() {
   return {};
 }
 
-Result<std::vector<BackupFile>> PassageWriter::finish() {
+Result<std::vector<BackupFile>> PassageFileWriter::finish() {
   while (!compressed_pages_.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(append_oldest_page());
   }

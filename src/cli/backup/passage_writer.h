@@ -12,12 +12,12 @@
 namespace driftless {
 
 // Not thread-safe.
-class PassageWriter {
+class PassageFileWriter {
  public:
   static constexpr size_t kDefaultFileSizeBytes = size_t{32} << 20;
 
   // A file ends with the first page that brings it to file_size_bytes.
-  explicit PassageWriter(std::filesystem::path directory, size_t file_size_bytes = kDefaultFileSizeBytes);
+  explicit PassageFileWriter(std::filesystem::path directory, size_t file_size_bytes = kDefaultFileSizeBytes);
 
   // lines must end with a line terminator, or be empty.
   [[nodiscard]] Status add_page(std::string lines);
