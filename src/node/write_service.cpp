@@ -2,8 +2,10 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
+#include "common/passages/document_id.h"
 #include "replication/batch_compression.h"
-#include "replication/deduplication.h"
+#include "replication/batch_passages.h"
+#include "replication/line_outcomes.h"
 
 namespace driftless {
 namespace {
@@ -23,9 +25,10 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
   DRIFTLESS_RETURN_IF_ERROR(expand_batch(expanded));
   DRIFTLESS_RETURN_IF_ERROR(data.vectors->check_digests(expanded));
   // After an error the store is discarded or has failed, which the proposal reports.
-  const Result<bool> is_duplicate =
-      data.access_store([&](const ShardStore& store) { return store.is_duplicate_write(expanded); });
-  return encode_write_payload(is_duplicate.value_or(false) ? redact_duplicate(batch) : std::move(batch));
+  const Result<proto::LineOutcomes> outcomes = data.access_store(
+      [&](const ShardStore& store) { return store.find_line_outcomes(batch.request_id()); });
+  const bool is_redacted = outcomes && redact_decided_lines(expanded, *outcomes);
+  return encode_write_payload(std::move(is_redacted ? expanded : batch));
 }
 
 uint64_t get_epoch(const ReplicaDriver& driver) {
@@ -107,6 +110,9 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   for (const proto::Mutation& mutation : request.batch().mutations()) {
     DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(mutation.id(), shard));
   }
+  for (const proto::DocumentMutation& document : request.batch().documents()) {
+    DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(format_passage_id({document.id()}), shard));
+  }
   const size_t shard_bytes = shards_.at(shard).pending_bytes;
   if (shard_bytes >= kMaxShardPendingBytes || (shard_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
     return make_error(ErrorCode::kOverloaded,
@@ -143,14 +149,16 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   }
 
   auto on_applied = [this, shard, size_bytes, start,
-                     respond = std::move(respond)](Result<std::vector<Version>> outcome) mutable {
+                     mutation_count = list_batch_passages(request.batch()).size(),
+                     respond = std::move(respond)](const WriteOutcome& outcome) mutable {
     pending_bytes_ -= size_bytes;
     shards_.at(shard).pending_bytes -= size_bytes;
     latency.Observe(get_elapsed_seconds(start));
-    respond(outcome.map([&](const std::vector<Version>& versions) {
-      mutation_counter.Increment(static_cast<double>(versions.size()));
+    respond(outcome.map([&](const AppliedWrite& applied) {
+      mutation_counter.Increment(static_cast<double>(mutation_count));
       proto::WriteResponse response;
-      response.mutable_versions()->Add(versions.begin(), versions.end());
+      response.mutable_versions()->Add(applied.versions.begin(), applied.versions.end());
+      response.mutable_refusals()->Add(applied.refusals.begin(), applied.refusals.end());
       const proto::ReplicaReport report = host_.find_replica(shard)->get_replica()->get_report();
       response.set_committed_epoch(report.applied().epoch());
       response.set_committed_position(report.applied().position());

@@ -83,6 +83,9 @@ void PassageService::register_methods(RpcServer& server) {
       });
   server.register_method<proto::DocumentRequest, proto::DocumentResponse>(
       std::bind_front(&PassageService::handle_document_request, this));
+  register_store_read(server, &ShardStore::find_document_states);
+  register_store_read(server, &ShardStore::find_document_page);
+  register_store_read(server, &ShardStore::find_passage_metadata);
   server.register_serialized(get_method_id<proto::FencedFetchRequest>(),
                              std::bind_front(&PassageService::handle_fenced_fetch, this));
   server.register_serialized(
@@ -143,6 +146,17 @@ void PassageService::submit_fenced_read(ShardId shard, Responder<Response> respo
     submit_read<Response>(std::move(respond), [data = std::move(*data), read = std::move(read)]() mutable {
       return data->check_restore_finished().and_then([&] { return data->access_store(read); });
     });
+  });
+}
+
+template <typename Request, typename Response>
+void PassageService::register_store_read(RpcServer& server,
+                                         Result<Response> (ShardStore::*read)(const Request&) const) {
+  server.register_method<Request, Response>([this, read](Request request, Responder<Response> respond) {
+    const ShardId shard{request.shard()};
+    submit_fenced_read<Response>(
+        shard, std::move(respond),
+        [read, request = std::move(request)](const ShardStore& store) { return (store.*read)(request); });
   });
 }
 

@@ -24,6 +24,8 @@ class PassageService {
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
   void handle_fenced_fetch(std::string_view payload, Responder<std::string> respond);
   void handle_document_request(proto::DocumentRequest request, Responder<proto::DocumentResponse> respond);
+  template <typename Request, typename Response>
+  void register_store_read(RpcServer& server, Result<Response> (ShardStore::*read)(const Request&) const);
   // Runs a linearizable read on a read thread.
   template <typename Response>
   void submit_fenced_read(ShardId shard, Responder<Response> respond,

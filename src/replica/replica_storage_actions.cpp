@@ -66,8 +66,8 @@ VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
         return;
       }
       self->propose(std::move(payload), TimePoint::max(),
-                    [on_done = std::move(on_done)](Result<std::vector<Version>> outcome) mutable {
-                      on_done(outcome.map([](const std::vector<Version>& /*versions*/) {}));
+                    [on_done = std::move(on_done)](const WriteOutcome& outcome) mutable {
+                      on_done(outcome.map([](const AppliedWrite& /*write*/) {}));
                     });
     });
   };
@@ -200,7 +200,9 @@ void ReplicaDriver::index_stored_batch() {
       for (size_t index = 0; index < batch.entries.size(); ++index) {
         AppliedEntry& entry = batch.entries[index];
         writes_.record_outcome({Epoch{batch.slice.entries[index]->epoch()}, LogPosition{entry.position}},
-                               std::move(entry.versions));
+                               std::move(entry.versions).map([&](std::vector<Version> versions) {
+                                 return AppliedWrite{std::move(versions), std::move(entry.refusals)};
+                               }));
       }
       replica_->on_entries_indexed();
       index_stored_batch();

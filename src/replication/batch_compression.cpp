@@ -7,6 +7,7 @@
 #include "common/compression.h"
 #include "common/passages/value_rules.h"
 #include "proto/storage.pb.h"
+#include "replication/batch_passages.h"
 
 namespace driftless {
 namespace {
@@ -19,10 +20,12 @@ size_t compute_content_size(const proto::CompressedContent& compressed) {
 }
 
 std::vector<std::string*> list_content_fields(proto::WriteBatch& batch) {
-  std::vector<std::string*> fields(size_t{2} * batch.mutations_size());
-  for (int index = 0; index < batch.mutations_size(); ++index) {
-    fields[index] = batch.mutable_mutations(index)->mutable_text();
-    fields[batch.mutations_size() + index] = batch.mutable_mutations(index)->mutable_metadata();
+  std::vector<std::string*> fields;
+  for (proto::Mutation* passage : list_batch_passages(batch)) {
+    fields.push_back(passage->mutable_text());
+  }
+  for (proto::Mutation& mutation : *batch.mutable_mutations()) {
+    fields.push_back(mutation.mutable_metadata());
   }
   return fields;
 }
@@ -53,21 +56,32 @@ Status expand_batch(proto::WriteBatch& batch) {
   const std::string& frame = compressed->frame();
   const size_t content_bytes = compute_content_size(*compressed);
   const Result<std::string> content = decompress_bytes(frame);
-  if (sizes.size() != 2 * batch.mutations_size() || !content || content->size() != content_bytes) {
+  const std::vector<std::string*> fields = list_content_fields(batch);
+  if (std::cmp_not_equal(sizes.size(), fields.size()) || !content || content->size() != content_bytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot expand a write: frame_bytes={}, content_bytes={}, field_count={}", frame.size(),
                       content_bytes, sizes.size());
   }
   size_t offset = 0;
   auto size = sizes.begin();
-  for (std::string* field : list_content_fields(batch)) {
+  for (std::string* field : fields) {
     offset += field->assign(*content, offset, *size++).size();
   }
   return {};
 }
 
 size_t compute_expanded_size(const proto::WriteBatch& batch) {
-  return batch.ByteSizeLong() - batch.compressed().frame().size() + compute_content_size(batch.compressed());
+  size_t size_bytes =
+      batch.ByteSizeLong() - batch.compressed().frame().size() + compute_content_size(batch.compressed());
+  for (const proto::DocumentMutation& document : batch.documents()) {
+    size_bytes += compute_repeated_size(document);
+  }
+  return size_bytes;
+}
+
+size_t compute_repeated_size(const proto::DocumentMutation& document) {
+  return document.replacement().passages_size() *
+         (document.id().size() + document.replacement().metadata().size());
 }
 
 size_t get_expanded_payload_size(std::string_view payload) {
@@ -79,12 +93,13 @@ size_t get_expanded_payload_size(std::string_view payload) {
 std::string encode_write_payload(proto::WriteBatch batch) {
   batch.set_value_rules(static_cast<uint32_t>(ValueRules::kCurrent));
   proto::LogRecord header;
-  if (batch.has_compressed()) {
+  if (batch.has_compressed() || !batch.documents().empty()) {
     header.set_expanded_size_bytes(compute_expanded_size(batch));
   }
   std::string payload = header.SerializeAsString();
   proto::LogRecord record;
-  *record.mutable_write() = std::move(batch);
+  const bool uses_lock = batch.has_lock_change() || batch.has_fencing_token() || !batch.progress_id().empty();
+  *(uses_lock ? record.mutable_legacy_write() : record.mutable_write()) = std::move(batch);
   record.AppendToString(&payload);
   return payload;
 }

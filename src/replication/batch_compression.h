@@ -15,6 +15,8 @@ void compress_batch(proto::WriteBatch& batch);
 // Every limit in bytes counts these sizes, because applying a write takes memory and time in proportion to
 // them.
 size_t compute_expanded_size(const proto::WriteBatch& batch);
+// What the document's passages take for their copies of its ID and metadata.
+size_t compute_repeated_size(const proto::DocumentMutation& document);
 size_t get_expanded_payload_size(std::string_view payload);
 
 // Returns the payload of the batch's log entry.

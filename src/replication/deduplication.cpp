@@ -32,19 +32,4 @@ Result<std::string> apply_once(RequestStore& store, std::string_view request_id,
   return result;
 }
 
-proto::WriteBatch redact_duplicate(const proto::WriteBatch& duplicate) {
-  proto::WriteBatch redacted;
-  redacted.set_request_id(duplicate.request_id());
-  redacted.set_request_id_covers_content(true);
-  // The tokens of a duplicate still revoke earlier ones.
-  if (duplicate.has_fencing_token()) {
-    *redacted.mutable_fencing_token() = duplicate.fencing_token();
-  }
-  if (duplicate.has_outer_fencing_token()) {
-    *redacted.mutable_outer_fencing_token() = duplicate.outer_fencing_token();
-  }
-  redacted.add_mutations();  // A put without digests, which every release rejects as a first attempt.
-  return redacted;
-}
-
 }  // namespace driftless

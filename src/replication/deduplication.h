@@ -43,9 +43,4 @@ bool is_request_expired(const proto::RequestRecord& record, LogPosition applied_
                                              LogPosition position,
                                              absl::FunctionRef<Result<std::string>()> apply_write);
 
-// Returns the batch to log for a duplicate of an applied write. It has the same outcome, but no ID, text,
-// metadata or filter, which an erasure may already have removed. If the request record expires before the
-// batch is applied, it fails with kSpaceMismatch and is not recorded, so the gateway sends the write again.
-proto::WriteBatch redact_duplicate(const proto::WriteBatch& duplicate);
-
 }  // namespace driftless

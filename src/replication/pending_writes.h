@@ -6,11 +6,17 @@
 #include <vector>
 
 #include "common/types.h"
+#include "proto/write.pb.h"
 #include "replication/replica_actions.h"
 
 namespace driftless {
 
-using WriteOutcome = Result<std::vector<Version>>;
+// As in a proto::WriteResponse.
+struct AppliedWrite {
+  std::vector<Version> versions;
+  std::vector<proto::MetadataRefusal> refusals;
+};
+using WriteOutcome = Result<AppliedWrite>;
 using WriteCallback = Callback<void(WriteOutcome)>;
 
 // Has no I/O or clock. Not thread-safe.

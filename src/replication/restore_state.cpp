@@ -49,7 +49,8 @@ Status apply_restore_rules(const proto::WriteBatch& write, proto::ShardState& st
   if (write.has_restore_change()) {
     return change_restore_state(write.restore_change(), state);
   }
-  if (write.mutations().empty() || write.restore_attempt_id() == get_active_attempt_id(state)) {
+  if ((write.mutations().empty() && write.documents().empty()) ||
+      write.restore_attempt_id() == get_active_attempt_id(state)) {
     return {};
   }
   if (write.restore_attempt_id() != 0) {

@@ -19,9 +19,11 @@ namespace driftless {
 inline constexpr Version kHiddenPassageVersion = 0;
 inline constexpr Version kConditionFailedVersion = std::numeric_limits<Version>::max();
 inline constexpr Version kWallFieldOmittedVersion = kConditionFailedVersion - 1;
+// The metadata does not fit the schema. No record stores it, since a retry may succeed.
+inline constexpr Version kRefusedVersion = kConditionFailedVersion - 2;
 
 inline bool is_skip_reason(Version version) {
-  return version == kHiddenPassageVersion || version >= kWallFieldOmittedVersion;
+  return version == kHiddenPassageVersion || version >= kRefusedVersion;
 }
 
 // These two identify a passage's content to a caller that may not see versions. See PassageRecord for

@@ -71,8 +71,10 @@ struct PassageChange {
 struct AppliedEntry {
   LogPosition position{};
   std::string request_id;  // Of a write, also if it was rejected or was a duplicate.
-  // A write's versions, one per mutation. Duplicates get those of the first attempt and make no changes.
+  // A write's versions, one per mutation or document. Duplicates get those of the first attempt and make no
+  // changes.
   Result<std::vector<Version>> versions;
+  std::vector<proto::MetadataRefusal> refusals;
   std::vector<PassageChange> changes;  // In order. One ID may occur several times.
   std::optional<proto::SpaceState> opened_space;
   std::optional<SpaceId> retired_space;

@@ -1,7 +1,9 @@
 #include "storage/shard_log.h"
 
 #include "replication/batch_compression.h"
+#include "replication/batch_passages.h"
 #include "storage/published_points.h"
+#include "storage/shard/decoded_entry.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
 
@@ -126,14 +128,11 @@ Status ShardLog::visit_mutations(LogPosition position, Callback<void(const proto
         if (LogPosition{decode_trailing_number(key)} <= position) {
           return {};
         }
-        auto record =
-            tables_.parse_row<proto::LogEntry>(value).and_then([this](const proto::LogEntry& entry) {
-              return tables_.parse_row<proto::LogRecord>(entry.payload());
-            });
-        DRIFTLESS_RETURN_IF_ERROR(record);
-        DRIFTLESS_RETURN_IF_ERROR(record->has_write() ? expand_batch(*record->mutable_write()) : Status());
-        for (const proto::Mutation& mutation : record->write().mutations()) {
-          visitor(mutation);
+        const Result<DecodedEntry> decoded = tables_.parse_row<proto::LogEntry>(value).and_then(
+            [this](const proto::LogEntry& entry) { return decode_entry(tables_, entry.payload()); });
+        DRIFTLESS_RETURN_IF_ERROR(decoded);
+        for (const proto::Mutation* mutation : list_batch_passages(decoded->get_write())) {
+          visitor(*mutation);
         }
         return {};
       });

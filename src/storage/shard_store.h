@@ -13,6 +13,7 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "proto/document.pb.h"
 #include "proto/storage.pb.h"
 #include "storage/passage_record.h"
 
@@ -103,8 +104,14 @@ class ShardStore {
   // The response is truncated at about max_bytes.
   [[nodiscard]] virtual Result<proto::DocumentResponse> find_document_passages(
       const proto::DocumentRequest& request, size_t max_bytes) const = 0;
-  // Whether applying write now would only return the versions of an earlier attempt. write must be expanded.
-  [[nodiscard]] virtual Result<bool> is_duplicate_write(const proto::WriteBatch& write) const = 0;
+  [[nodiscard]] virtual Result<proto::DocumentStateResponse> find_document_states(
+      const proto::DocumentStateRequest& request) const = 0;
+  [[nodiscard]] virtual Result<proto::DocumentPageResponse> find_document_page(
+      const proto::DocumentPageRequest& request) const = 0;
+  [[nodiscard]] virtual Result<proto::PassageMetadataResponse> find_passage_metadata(
+      const proto::PassageMetadataRequest& request) const = 0;
+  // The lines of the request that the next entry would find decided.
+  [[nodiscard]] virtual Result<proto::LineOutcomes> find_line_outcomes(std::string_view request_id) const = 0;
 
   // Stores or replaces vectors under the open space that they are meant for. Those of superseded
   // versions and of retired spaces are deleted automatically.

@@ -425,7 +425,7 @@ void Node::apply_entries(const LogSlice& slice) {
       cluster_.check_durability(state.point);
     }
     cluster_.get_checker().check_applied_entry(name_, state, entry->payload(), *version);
-    process_->writes.record_outcome(state.point, std::vector{*version});
+    process_->writes.record_outcome(state.point, AppliedWrite{{*version}});
   }
   process_->has_stored_batch = true;
   index_stored_batch();

@@ -4,7 +4,6 @@
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
-#include "gateway/documents/hidden_documents.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
@@ -53,7 +52,7 @@ Result<BulkPlan> plan_request(const GatewayContext& context, const ApiRequest& r
   DRIFTLESS_RETURN_IF_ERROR(refuse_write_condition(request));
   return parse_write_origin(request)
       .and_then([&](const WriteOrigin& origin) {
-        return plan_bulk(request.http.body, (*topology)->shards.size(), origin,
+        return plan_bulk(request.http.body, (*topology)->shard_map, origin,
                          /*is_restore=*/!find_header(request.http.headers, kRestoreAttemptHeader).empty());
       })
       .and_then(std::bind_front(add_restore_attempt, std::cref(request)));
@@ -63,9 +62,6 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
   Result<BulkPlan> plan = co_await run_work(&context.workers, [&] { return plan_request(context, request); });
   if (!plan) {
     co_return make_error_response(plan.error());
-  }
-  if (const Status status = co_await refuse_hidden_documents(context, request.caller, *plan); !status) {
-    co_return make_error_response(status.error());
   }
   co_await exempt_harmless_puts(context, request.caller, *plan);
   std::string().swap(request.http.body);

@@ -1,4 +1,5 @@
-// The routes that read documents, or write under their lock.
+// The routes that read and write whole documents.
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/filter_cost.h"
@@ -7,14 +8,16 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/selection_request.h"
-#include "gateway/documents/document_read.h"
 #include "gateway/documents/document_write.h"
 #include "gateway/documents/metadata_update.h"
+#include "gateway/routing/replica_call.h"
+#include "gateway/selection/shard_selection.h"
+#include "proto/document.pb.h"
 
 namespace driftless {
 namespace {
 
-Result<DocumentRange> parse_document_range(const ApiRequest& request) {
+Result<proto::DocumentPageRequest> parse_page_request(const ApiRequest& request) {
   Result<QueryParameters> parameters = parse_query_parameters(request.query_string, {"id", "start", "limit"});
   DRIFTLESS_RETURN_IF_ERROR(parameters);
   parameters->emplace("start", "0");
@@ -30,27 +33,46 @@ Result<DocumentRange> parse_document_range(const ApiRequest& request) {
   if (request.caller.audit) {
     request.caller.audit->add_json("documents", format_json(boost::json::array{id}));
   }
-  return DocumentRange{id, *start_index, static_cast<uint32_t>(*limit)};
+  proto::DocumentPageRequest page_request;
+  page_request.set_document_id(id);
+  page_request.set_start_index(*start_index);
+  page_request.set_limit(*limit);
+  page_request.set_access_filter(request.caller.mandatory_filter);
+  return page_request;
+}
+
+std::string format_document_page(proto::DocumentPageResponse reply, const Caller& caller) {
+  PassagePage page;
+  std::ranges::move(*reply.mutable_passages(), std::back_inserter(page.passages));
+  const std::string next_start =
+      reply.has_more() ? std::to_string(parse_passage_id(page.passages.back().id()).value().index + 1)
+                       : "null";
+  return format_passage_page(
+      page, caller, fmt::format(R"("next_start":{},"digest":"{}")", next_start, encode_hex(reply.digest())));
 }
 
 Task<Result<std::string>> serve_document(const GatewayContext& context, const ApiRequest& request) {
-  const Result<DocumentRange> range = parse_document_range(request);
-  const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
-  if (!range || !mandatory_filter) {
-    co_return tl::unexpected(range ? mandatory_filter.error() : range.error());
+  Result<proto::DocumentPageRequest> page_request = parse_page_request(request);
+  if (!page_request) {
+    co_return tl::unexpected(page_request.error());
   }
-  MemoryReservation& memory = *request.http.response_memory;
-  const Result<DocumentPage> page =
-      co_await read_document(context, request, *range, *mandatory_filter, memory);
-  if (!page) {
-    co_return tl::unexpected(page.error());
+  const ShardId shard =
+      context.topology_source.get_shard_map().find_document_shard(page_request->document_id());
+  page_request->set_shard(to_underlying(shard));
+  Result<proto::DocumentPageResponse> reply = co_await call_any_replica<proto::DocumentPageResponse>(
+      context, shard, *page_request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+  if (!reply) {
+    co_return tl::unexpected(reply.error());
   }
-  const std::string next_start =
-      page->is_last ? "null" : std::to_string(parse_passage_id(page->passages.back().id()).value().index + 1);
-  co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return format_passage_page(*page, request.caller,
-                               fmt::format(R"("next_start":{},"digest":"{}")", next_start, page->digest));
-  });
+  if (reply->digest().empty()) {
+    co_return make_error(ErrorCode::kNotFound, "no document has the id \"{}\"", page_request->document_id());
+  }
+  const size_t size_bytes = reply->ByteSizeLong();
+  if (const Status status = request.http.response_memory->try_grow(size_bytes); !status) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return co_await run_sized_work(context, size_bytes,
+                                    [&] { return format_document_page(std::move(*reply), request.caller); });
 }
 
 Result<MetadataChange> parse_metadata_change(const ApiRequest& request, const Selection& selection) {
@@ -93,9 +115,6 @@ void add_document_routes(Router& router, const GatewayContext& context) {
                  serve_document, "document");
   add_json_route(router, context, {"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes},
                  write_documents);
-  // It has its own path, because an earlier release would ignore a header or a parameter, and write.
-  add_json_route(router, context, {"POST", "/v1/documents/check", Role::kWrite, {}, kMaxRequestBodyBytes},
-                 check_documents);
   add_json_route(router, context, {"POST", "/v1/update", Role::kWrite}, serve_update);
 }
 

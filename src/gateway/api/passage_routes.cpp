@@ -5,7 +5,6 @@
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
-#include "gateway/documents/hidden_documents.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/write/long_walls.h"
 #include "gateway/write/request_identity.h"
@@ -18,10 +17,14 @@ namespace {
 constexpr std::chrono::seconds kGetTimeout{3};
 constexpr std::chrono::milliseconds kGetHedgeDelay{15};
 
-HttpResponse make_write_response(const ApiRequest& request, Version version, std::string_view content_tag) {
-  if (const Status status = check_mutation_applied(version); !status) {
+HttpResponse make_write_response(const ApiRequest& request, const Result<proto::WriteResponse>& reply,
+                                 std::string_view content_tag) {
+  const Status status =
+      reply.and_then([](const proto::WriteResponse& applied) { return check_mutation_applied(applied, 0); });
+  if (!status) {
     return make_error_response(status.error());
   }
+  const Version version = reply->versions(0);
   HttpResponse response{.body = R"({"id":)"};
   append_json_string(response.body, request.path_parameter);
   append_version(response.body, version, request.caller.may_see_versions());
@@ -31,12 +34,6 @@ HttpResponse make_write_response(const ApiRequest& request, Version version, std
   }
   return response;
 }
-
-struct PassageWrite {
-  proto::WriteBatch batch;
-  // If set, the batch has a placeholder, and this is the reply unless an earlier release applied the request.
-  std::optional<Error> refusal;
-};
 
 Result<PassageLine> parse_request_line(const ApiRequest& request, const WriteOrigin& origin) {
   if (request.http.method == "DELETE") {
@@ -51,80 +48,61 @@ Result<PassageLine> parse_request_line(const ApiRequest& request, const WriteOri
   return PassageLine{.passage = std::move(*passage)};
 }
 
-Result<PassageWrite> build_batch(const ApiRequest& request) {
+Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
   const Result<WriteOrigin> origin = parse_write_origin(request);
   DRIFTLESS_RETURN_IF_ERROR(origin);
   DRIFTLESS_RETURN_IF_ERROR(validate_id(request.path_parameter));
   const Result<proto::WriteCondition> condition = parse_write_condition(request);
   DRIFTLESS_RETURN_IF_ERROR(condition);
-  PassageWrite write;
-  if (Result<PassageLine> line = parse_request_line(request, *origin)) {
-    proto::Mutation& mutation = add_mutation(write.batch, std::move(*line));
-    if (condition->ByteSizeLong() != 0) {
-      *mutation.mutable_condition() = *condition;
-    }
-  } else {
-    add_placeholder(write.batch, request.path_parameter);
-    write.refusal = std::move(line.error());
+  Result<PassageLine> line = parse_request_line(request, *origin);
+  DRIFTLESS_RETURN_IF_ERROR(line);
+  const std::string& id = request.path_parameter;
+  RequestIdentity identity(
+      *origin, fmt::format("{} {} {}{}", request.http.method, id.size(), id, condition->SerializeAsString()));
+  if (!line->is_delete) {
+    identity.add_line(request.http.body, {}, id);
   }
-  protect_walls(write.batch, *origin);
-  identify_batch(write.batch, request.caller.mandatory_filter);
-  if (!origin->idempotency_key.empty()) {
-    Result<RequestIdentity> identity = RequestIdentity::create(*origin, /*shard_count=*/1);
-    DRIFTLESS_RETURN_IF_ERROR(identity);
-    identity->add_passage_request(request, *condition);
-    identity->set_request_ids(write.batch, /*batch_index=*/0, std::array<uint64_t, 1>{});
+  proto::WriteBatch batch;
+  proto::Mutation& mutation = add_mutation(batch, std::move(*line));
+  if (condition->ByteSizeLong() != 0) {
+    *mutation.mutable_condition() = *condition;
   }
-  if (write.refusal && !needs_shard(write.batch)) {
-    return tl::unexpected(*write.refusal);
-  }
-  return write;
+  complete_batch(batch, identity.compute_request_id(/*part_index=*/0), *origin);
+  return batch;
 }
 
-void send_write(const GatewayContext& context, ShardId shard, PassageWrite write, ApiRequest request,
+void send_write(const GatewayContext& context, ShardId shard, proto::WriteBatch batch, ApiRequest request,
                 HttpResponder respond) {
-  const proto::Mutation& mutation = write.batch.mutations(0);
+  const proto::Mutation& mutation = batch.mutations(0);
   const std::string content_tag = compute_content_tag(mutation.text(), mutation.metadata());
   const ClientConnection connection = make_client_connection(request);
-  write_to_shard(context, shard, std::move(write.batch), connection, OverloadPolicy::kRefuse,
-                 [request = std::move(request), content_tag, refusal = std::move(write.refusal),
-                  respond = std::move(respond)](const Result<proto::WriteResponse>& result) mutable {
-                   if (!result) {
-                     respond(make_error_response(result.error()));
-                   } else if (refusal && !check_mutation_applied(result->versions(0))) {
-                     respond(make_error_response(*refusal));
-                   } else {
-                     respond(make_write_response(request, result->versions(0), content_tag));
-                   }
+  write_to_shard(context, shard, std::move(batch), connection, OverloadPolicy::kRefuse,
+                 [request = std::move(request), content_tag,
+                  respond = std::move(respond)](const Result<proto::WriteResponse>& reply) mutable {
+                   respond(make_write_response(request, reply, content_tag));
                  });
 }
 
-Task<> check_document_and_send(const GatewayContext& context, ShardId shard, PassageWrite write,
-                               ApiRequest request, HttpResponder respond) {
-  proto::Mutation* const mutation = write.batch.mutable_mutations(0);
-  const Status status = co_await refuse_hidden_documents(context, request.caller, std::span(&mutation, 1));
-  if (!status) {
-    respond(make_error_response(status.error()));
-    co_return;
-  }
-  proto::WriteBatch* const batch = &write.batch;
-  co_await exempt_harmless_puts(context, request.caller, shard, std::span(&batch, 1));
-  send_write(context, shard, std::move(write), std::move(request), std::move(respond));
+Task<> check_walls_and_send(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
+                            ApiRequest request, HttpResponder respond) {
+  proto::WriteBatch* const checked_batch = &batch;
+  co_await exempt_harmless_puts(context, request.caller, shard, std::span(&checked_batch, 1));
+  send_write(context, shard, std::move(batch), std::move(request), std::move(respond));
 }
 
 void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
-  Result<PassageWrite> write = build_batch(request);
+  Result<proto::WriteBatch> batch = build_batch(request);
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
-  if (!write || !topology) {
-    respond(make_error_response(write ? topology.error() : write.error()));
+  if (!batch || !topology) {
+    respond(make_error_response(batch ? topology.error() : batch.error()));
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  if (write->refusal || (request.caller.mandatory_filter.empty() && !write->batch.has_wall_protection())) {
-    send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
+  if (batch->has_wall_protection()) {
+    spawn_task(context.cluster_loop, check_walls_and_send(context, shard, std::move(*batch),
+                                                          std::move(request), std::move(respond)));
   } else {
-    spawn_task(context.cluster_loop, check_document_and_send(context, shard, std::move(*write),
-                                                             std::move(request), std::move(respond)));
+    send_write(context, shard, std::move(*batch), std::move(request), std::move(respond));
   }
 }
 

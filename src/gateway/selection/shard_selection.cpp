@@ -13,16 +13,16 @@ constexpr std::chrono::milliseconds kExpensiveReadTimeout = kExpensiveReadLimit 
 constexpr std::chrono::milliseconds kExpensiveReadHedgeDelay{2000};
 
 struct ShardQueue {
-  uint32_t shard_count = 0;
-  uint32_t next_shard = 0;
+  std::vector<ShardId> shards;
+  size_t next_index = 0;
   size_t running_count = 0;
   Status status;
   Callback<void(Status)> on_done;
 };
 
 Task<> drain_queue(std::shared_ptr<ShardQueue> queue, const ShardVisitor& visit_shard) {
-  while (queue->status && queue->next_shard < queue->shard_count) {
-    const ShardId shard{queue->next_shard++};
+  while (queue->status && queue->next_index < queue->shards.size()) {
+    const ShardId shard = queue->shards[queue->next_index++];
     const Status status = co_await visit_shard(shard);
     if (queue->status) {
       queue->status = status;
@@ -67,14 +67,24 @@ Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& contex
 
 Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
                           const ShardVisitor& visit_shard) {
+  const ShardMap shard_map = context.topology_source.get_shard_map();
+  return visit_shards({shard_map.get_shards().begin(), shard_map.get_shards().end()}, max_concurrency,
+                      visit_shard);
+}
+
+Task<Status> visit_shards(std::vector<ShardId> shards, size_t max_concurrency,
+                          const ShardVisitor& visit_shard) {
+  if (shards.empty()) {
+    co_return Status();
+  }
   const auto executor = co_await boost::asio::this_coro::executor;
   if (const RequestScope* scope = find_request_scope(executor)) {
     max_concurrency = std::min(max_concurrency, scope->max_shard_concurrency);
   }
   co_return co_await await_callback<Status>([&](Callback<void(Status)> on_done) {
     const auto queue = std::make_shared<ShardQueue>();
-    queue->shard_count = context.topology_source.get_shard_count();
-    queue->running_count = std::min<size_t>(max_concurrency, queue->shard_count);
+    queue->shards = std::move(shards);
+    queue->running_count = std::min(max_concurrency, queue->shards.size());
     queue->on_done = std::move(on_done);
     for (size_t remaining_count = queue->running_count; remaining_count > 0; --remaining_count) {
       spawn_task(executor, drain_queue(queue, visit_shard));

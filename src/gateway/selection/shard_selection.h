@@ -29,5 +29,8 @@ using ShardVisitor = std::function<Task<Status>(ShardId)>;
 // that error once the running ones have ended.
 Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
                           const ShardVisitor& visit_shard);
+// The same for some of the shards.
+Task<Status> visit_shards(std::vector<ShardId> shards, size_t max_concurrency,
+                          const ShardVisitor& visit_shard);
 
 }  // namespace driftless

@@ -1,64 +1,73 @@
 #include "gateway/write/bulk_plan.h"
 
-#include "common/hash.h"
 #include "common/passages/line_reader.h"
 #include "gateway/write/request_identity.h"
+#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
 
-// Returns the batch to which the line's mutation has to be appended.
-proto::WriteBatch& reserve_mutation(BulkPlan& plan, uint64_t line_number, std::string_view id,
-                                    size_t payload_bytes) {
-  std::vector<BulkBatch>& batches = plan.batches[to_underlying(compute_shard(id, plan.batches.size()))];
-  if (batches.empty() || is_batch_full(batches.back().line_numbers.size(), batches.back().payload_bytes)) {
-    batches.emplace_back();
+// It decides the request IDs: gateways with different values would apply a retry twice.
+constexpr size_t kPartLineCount = 32768;
+// A batch is one log entry, and a read waits until the entries before it are applied.
+constexpr size_t kFullBatchPassageCount = 1024;
+constexpr size_t kFullBatchBytes = size_t{512} << 10;
+
+// What a mutation or a document adds to a batch.
+struct BatchElement {
+  uint64_t line_number = 0;
+  size_t part_index = 0;
+  size_t passage_count = 0;
+  size_t payload_bytes = 0;
+};
+
+// Returns the batch to which the element has to be appended.
+proto::WriteBatch& reserve_element(BulkPlan& plan, ShardId shard, const BatchElement& element) {
+  std::vector<BulkBatch>& batches = plan.batches[to_underlying(shard)];
+  if (batches.empty() || batches.back().part_index != element.part_index ||
+      batches.back().passage_count >= kFullBatchPassageCount ||
+      batches.back().payload_bytes >= kFullBatchBytes) {
+    batches.push_back({.part_index = element.part_index});
   }
-  batches.back().line_numbers.push_back(line_number);
-  batches.back().payload_bytes += payload_bytes;
-  return batches.back().batch;
+  BulkBatch& batch = batches.back();
+  batch.line_numbers.push_back(element.line_number);
+  batch.passage_count += element.passage_count;
+  batch.payload_bytes += element.payload_bytes;
+  return batch.batch;
 }
 
-size_t get_payload_bytes(const Passage& passage) {
-  return passage.id.size() + passage.text.size() + passage.metadata.size();
-}
-
-Status plan_line(BulkPlan& plan, const InputLine& input, const WriteOrigin& origin, bool is_restore,
-                 const Filter& mandatory_filter, const std::optional<IdentifiedLine>& identified) {
-  Result<PassageLine> line =
-      parse_passage_line(input.text, {.date_order = origin.date_order, .is_restore = is_restore});
-  if (line && origin.caller.audit) {
-    plan.audited_lines.push_back({input.number, line->passage.id, line->is_delete});
+Status plan_line(BulkPlan& plan, const InputLine& input, size_t line_index, const PassageSyntax& syntax,
+                 const Caller& caller, const Filter& mandatory_filter) {
+  Result<PassageLine> line = parse_passage_line(input.text, syntax);
+  DRIFTLESS_RETURN_IF_ERROR(line);
+  const Passage& passage = line->passage;
+  if (caller.audit) {
+    plan.audited_lines.push_back({input.number, passage.id, line->is_delete});
   }
-  Status status = line.and_then([&](const PassageLine& valid) {
-    return valid.is_delete ? Status() : check_metadata_visible(valid.passage.metadata, mandatory_filter);
-  });
-  if (status) {
-    proto::WriteBatch& batch =
-        reserve_mutation(plan, input.number, line->passage.id,
-                         identified ? identified->payload_bytes : get_payload_bytes(line->passage));
-    add_mutation(batch, std::move(*line));
-  } else if (identified) {
-    add_placeholder(reserve_mutation(plan, input.number, identified->id, identified->payload_bytes),
-                    identified->id);
-  }
-  return status;
+  DRIFTLESS_RETURN_IF_ERROR(line->is_delete ? Status()
+                                            : check_metadata_visible(passage.metadata, mandatory_filter));
+  proto::WriteBatch& batch =
+      reserve_element(plan, plan.shard_map.find_passage_shard(passage.id),
+                      {input.number, line_index / kPartLineCount, 1,
+                       passage.id.size() + passage.text.size() + passage.metadata.size()});
+  batch.add_line_indexes(line_index % kPartLineCount);
+  add_mutation(batch, std::move(*line));
+  return {};
 }
 
 }  // namespace
 
-proto::Mutation& add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line) {
+proto::WriteBatch& add_bulk_document(BulkPlan& plan, uint64_t line_number, proto::DocumentMutation document) {
+  // A removal counts like a typical document, since the shard visits each stored passage.
+  constexpr size_t kRemovalPassageCount = 16;
   proto::WriteBatch& batch =
-      reserve_mutation(plan, line_number, line.passage.id, get_payload_bytes(line.passage));
-  return add_mutation(batch, std::move(line));
-}
-
-void identify_batches(BulkPlan& plan, const std::string& access_filter) {
-  for (std::vector<BulkBatch>& batches : plan.batches) {
-    for (BulkBatch& batch : batches) {
-      identify_batch(batch.batch, access_filter);
-    }
-  }
+      reserve_element(plan, plan.shard_map.find_document_shard(document.id()),
+                      {.line_number = line_number,
+                       .passage_count = document.has_replacement() ? document.replacement().passages_size()
+                                                                   : kRemovalPassageCount,
+                       .payload_bytes = document.ByteSizeLong() + compute_repeated_size(document)});
+  *batch.add_documents() = std::move(document);
+  return batch;
 }
 
 Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVisitor visitor) {
@@ -77,29 +86,23 @@ Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVi
   return errors;
 }
 
-Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count, const WriteOrigin& origin,
+Result<BulkPlan> plan_bulk(std::string_view body, const ShardMap& shard_map, const WriteOrigin& origin,
                            bool is_restore) {
   const Result<Filter> mandatory_filter = parse_filter_text(origin.caller.mandatory_filter);
   DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
-  BulkPlan plan;
-  plan.batches.resize(shard_count);
-  Result<RequestIdentity> identity = RequestIdentity::create(origin, shard_count);
-  DRIFTLESS_RETURN_IF_ERROR(identity);
-  const bool has_key = !origin.idempotency_key.empty();
+  BulkPlan plan(shard_map);
+  const PassageSyntax syntax{.date_order = origin.date_order, .is_restore = is_restore};
+  RequestIdentity identity(origin, "bulk");
+  size_t line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
-    return plan_line(plan, input, origin, is_restore, *mandatory_filter,
-                     has_key ? identity->add_bulk_line(input) : std::nullopt);
+    identity.add_line(input.text, syntax);
+    return plan_line(plan, input, line_count++, syntax, origin.caller, *mandatory_filter);
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   plan.errors = std::move(*errors);
-  identify_batches(plan, origin.caller.mandatory_filter);
   for (std::vector<BulkBatch>& batches : plan.batches) {
-    for (size_t index = 0; has_key && index < batches.size(); ++index) {
-      identity->set_request_ids(batches[index].batch, index, batches[index].line_numbers);
-    }
-    std::erase_if(batches, [](const BulkBatch& batch) { return !needs_shard(batch.batch); });
-    for (BulkBatch& batch : batches) {
-      protect_walls(batch.batch, origin);
+    for (BulkBatch& planned : batches) {
+      complete_batch(planned.batch, identity.compute_request_id(planned.part_index), origin);
     }
   }
   return plan;

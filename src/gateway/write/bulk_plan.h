@@ -6,6 +6,7 @@
 
 #include "common/passages/line_reader.h"
 #include "gateway/write/write_batch.h"
+#include "placement/shard_map.h"
 
 namespace driftless {
 
@@ -16,7 +17,9 @@ struct LineError {
 
 struct BulkBatch {
   proto::WriteBatch batch;
-  std::vector<uint64_t> line_numbers;  // One per mutation.
+  std::vector<uint64_t> line_numbers;  // One per mutation or document.
+  size_t part_index = 0;               // See RequestIdentity::compute_request_id.
+  size_t passage_count = 0;
   size_t payload_bytes = 0;
 };
 
@@ -27,25 +30,26 @@ struct AuditedLine {
 };
 
 struct BulkPlan {
+  BulkPlan() = default;
+  explicit BulkPlan(ShardMap map) : shard_map(std::move(map)), batches(shard_map.get_shard_id_limit()) {}
+
+  ShardMap shard_map;
   // Indexed by shard. A shard's batches have to be applied in order.
   std::vector<std::vector<BulkBatch>> batches;
-  std::vector<LineError> errors;           // Such a line may also have a placeholder in a batch.
+  std::vector<LineError> errors;
   std::vector<AuditedLine> audited_lines;  // The lines that could be parsed, if the request is audited.
 };
 
-// Appends line to the batches of its shard, and returns its mutation.
-proto::Mutation& add_bulk_line(BulkPlan& plan, uint64_t line_number, PassageLine line);
-// Calls identify_batch for each batch, once all lines are added.
-void identify_batches(BulkPlan& plan, const std::string& access_filter);
+// Appends document, whole, to the batches of its shard. Returns its batch.
+proto::WriteBatch& add_bulk_document(BulkPlan& plan, uint64_t line_number, proto::DocumentMutation document);
 
 inline constexpr size_t kMaxInvalidLineCount = 100000;
 
 // Visits each line, and returns the visitor's errors. Fails if there are more than kMaxInvalidLineCount.
 [[nodiscard]] Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVisitor visitor);
 
-// The batches depend on the arguments alone, so a repeated request has the same request IDs on any gateway.
 // Fails if more than kMaxInvalidLineCount lines are invalid.
-[[nodiscard]] Result<BulkPlan> plan_bulk(std::string_view body, uint32_t shard_count,
+[[nodiscard]] Result<BulkPlan> plan_bulk(std::string_view body, const ShardMap& shard_map,
                                          const WriteOrigin& origin, bool is_restore = false);
 
 }  // namespace driftless

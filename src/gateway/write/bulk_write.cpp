@@ -112,10 +112,10 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
     const std::vector<uint64_t>& line_numbers = stream.batches[stream.completed_count++].line_numbers;
     for (size_t index = 0; index < line_numbers.size(); ++index) {
       const Version version = result->versions(static_cast<int>(index));
-      if (const Status status = check_mutation_applied(version)) {
+      if (const Status status = check_mutation_applied(*result, static_cast<int>(index))) {
         versions_.emplace_back(line_numbers[index], version);
       } else {
-        const Error& error = rejections_.try_emplace(version, status.error()).first->second;
+        const Error& error = rejections_.try_emplace(status.error().message, status.error()).first->second;
         failed_lines_.push_back({line_numbers[index], &error});
       }
     }
@@ -129,17 +129,12 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
         }
       }
     }
-    // A line with a placeholder keeps the plan's error, unless an earlier attempt has applied it.
-    std::ranges::stable_sort(failed_lines_, {}, &FailedLine::line_number);
-    failed_lines_.erase(std::ranges::unique(failed_lines_, {}, &FailedLine::line_number).begin(),
-                        failed_lines_.end());
+    std::ranges::sort(failed_lines_, {}, &FailedLine::line_number);
     std::ranges::sort(versions_);
     std::vector<LineError> errors;
     errors.reserve(failed_lines_.size());
     for (const auto& [line_number, error] : failed_lines_) {
-      if (!std::ranges::binary_search(versions_, line_number, {}, &std::pair<uint64_t, Version>::first)) {
-        append_line_error(errors, line_number, *error);
-      }
+      append_line_error(errors, line_number, *error);
     }
     on_result_({versions_.size(), std::move(errors), std::move(versions_)});
   }
@@ -147,7 +142,7 @@ class BulkWrite : public std::enable_shared_from_this<BulkWrite> {
   const GatewayContext& context_;
   const ClientConnection connection_;
   const std::vector<LineError> plan_errors_;
-  std::map<Version, Error> rejections_;  // By the version with which a shard reports each.
+  std::map<std::string, Error> rejections_;  // By their messages.
   std::vector<FailedLine> failed_lines_;
   std::vector<ShardStream> streams_;  // Indexed by shard.
   Callback<void(BulkResult)> on_result_;

@@ -6,6 +6,7 @@
 #include "common/hash.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
+#include "proto/document.pb.h"
 
 namespace driftless {
 namespace {
@@ -20,11 +21,10 @@ class PutCheck {
 
   // stored has the metadata that each of puts would replace if the request had no other. puts includes the
   // deletes, which leave no metadata.
-  void check_puts(std::span<proto::Mutation* const> puts, const proto::DocumentResponse& stored) {
-    for (int index = 0; index < stored.passage_metadata_size(); ++index) {
+  void check_puts(std::span<proto::Mutation* const> puts, const proto::PassageMetadataResponse& stored) {
+    for (int index = 0; index < stored.metadata_size(); ++index) {
       proto::Mutation& put = *puts[index];
-      const std::optional<std::string_view> metadata =
-          find_metadata(put.id(), stored.passage_metadata(index));
+      const std::optional<std::string_view> metadata = find_metadata(put.id(), stored.metadata(index));
       if (!put.is_delete() && metadata &&
           find_wall_field_change(guard_.get_wall_fields(), guard_.get_removal(), *metadata, put.metadata())) {
         if (!guard_.check_replacement(*metadata, put.metadata())) {
@@ -72,12 +72,12 @@ Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller,
   for (std::span<proto::Mutation* const> rest = puts; !rest.empty();) {
     const std::span page = rest.first(std::min(rest.size(), kMaxIdsPerRequest));
     rest = rest.subspan(page.size());
-    proto::DocumentRequest request;
+    proto::PassageMetadataRequest request;
     request.set_shard(to_underlying(shard));
     for (const proto::Mutation* put : page) {
       request.add_passage_ids(put->id());
     }
-    const auto stored = co_await call_any_replica<proto::DocumentResponse>(
+    const auto stored = co_await call_any_replica<proto::PassageMetadataResponse>(
         context, shard, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
     if (!stored) {
       co_return;

@@ -7,6 +7,7 @@
 #include "gateway/routing/replica_call.h"
 #include "membership/view_store.h"
 #include "replication/batch_compression.h"
+#include "replication/batch_passages.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -27,8 +28,8 @@ constexpr milliseconds kCandidateTimeout{1000};
 
 std::vector<uint64_t> list_digests(const proto::WriteBatch& batch) {
   std::vector<uint64_t> digests;
-  for (const proto::Mutation& mutation : batch.mutations()) {
-    digests.insert(digests.end(), mutation.code_digests().begin(), mutation.code_digests().end());
+  for (const proto::Mutation* passage : list_batch_passages(batch)) {
+    digests.insert(digests.end(), passage->code_digests().begin(), passage->code_digests().end());
   }
   return digests;
 }
@@ -48,25 +49,31 @@ Status refresh_digests(const GatewayContext& context, proto::WriteBatch& batch,
   return witness_batch(context, batch);
 }
 
-// False for the placeholder of a refused line, and for a cancellation.
+// False for a cancellation.
 bool can_change_passage(const proto::Mutation& mutation) {
-  const proto::WriteCondition& condition = mutation.condition();
-  return !condition.has_if_match() ||
-         (condition.if_match().ByteSizeLong() != 0 && !condition.if_none_match().matches_any());
+  return !mutation.condition().has_if_match() || mutation.condition().if_match().ByteSizeLong() != 0;
+}
+
+void append_id(std::string& ids, std::string_view id) {
+  ids += ids.empty() ? "" : ",";
+  append_json_string(ids, id);
 }
 
 std::string format_intent_fields(const proto::WriteBatch& batch) {
   std::string put_ids;
   std::string delete_ids;
   for (const proto::Mutation& mutation : batch.mutations()) {
-    if (!can_change_passage(mutation)) {
-      continue;
+    if (can_change_passage(mutation)) {
+      append_id(mutation.is_delete() ? delete_ids : put_ids, mutation.id());
     }
-    std::string& ids = mutation.is_delete() ? delete_ids : put_ids;
-    ids += ids.empty() ? "" : ",";
-    append_json_string(ids, mutation.id());
   }
-  return fmt::format(R"(,"intended_puts":[{}],"intended_deletes":[{}])", put_ids, delete_ids);
+  for (const proto::DocumentMutation& document : batch.documents()) {
+    if (document.change_case() != proto::DocumentMutation::CHANGE_NOT_SET) {
+      append_id(document.has_removal() ? delete_ids : put_ids, document.id());
+    }
+  }
+  return fmt::format(R"(,"intended_{0}puts":[{1}],"intended_{0}deletes":[{2}])",
+                     batch.documents().empty() ? "" : "document_", put_ids, delete_ids);
 }
 
 // Returns the addresses of the nodes that may act as the primary, starting with the one that the route names.
@@ -125,7 +132,7 @@ class ShardWrite {
 
   Task<Result<proto::WriteResponse>> commit_batch() {
     // Once the batch is sent, it may be applied without this process ever learning of it.
-    if (client_connection_.audit && !request_.batch().mutations().empty()) {
+    if (client_connection_.audit && get_element_count() != 0) {
       const Status status = co_await await_callback<Status>([&](auto on_done) {
         client_connection_.audit->record_intent(format_intent_fields(request_.batch()), std::move(on_done));
       });
@@ -165,6 +172,10 @@ class ShardWrite {
   }
 
  private:
+  int get_element_count() const {
+    return request_.batch().mutations_size() + request_.batch().documents_size();
+  }
+
   Task<Result<proto::WriteResponse>> run_attempt(ErrorCode previous_error) {
     if (previous_error == ErrorCode::kSpaceMismatch || previous_error == ErrorCode::kDrifted) {
       const Status status = co_await compute_digests(previous_error == ErrorCode::kDrifted);
@@ -191,10 +202,9 @@ class ShardWrite {
     *request_.mutable_ticket() = *ticket;
     request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
     Result<proto::WriteResponse> reply = co_await call_primary<proto::WriteResponse>(request_, deadline_);
-    if (reply && !request_.batch().has_lock_change() &&
-        reply->versions_size() != request_.batch().mutations_size()) {
+    if (reply && !request_.batch().has_lock_change() && reply->versions_size() != get_element_count()) {
       reply = make_error(ErrorCode::kInternal, "version count mismatch: expected={}, actual={}",
-                         request_.batch().mutations_size(), reply->versions_size());
+                         get_element_count(), reply->versions_size());
     }
     if (!reply) {
       record_failure(reply.error().code);
@@ -292,7 +302,8 @@ class ShardWrite {
       DRIFTLESS_RETURN_IF_ERROR(client_connection_.check_credentials());
     }
     const bool may_remove_wall =
-        !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete);
+        !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete) ||
+        std::ranges::any_of(request_.batch().documents(), &proto::DocumentMutation::has_replacement);
     return may_remove_wall && client_connection_.check_walls ? client_connection_.check_walls() : Status();
   }
 
@@ -343,9 +354,6 @@ void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch) {
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
                     ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result) {
-  // A delete under a document lock is recorded in the document's proto::UnfinishedDocument instead.
-  batch.set_records_deletes(!batch.has_fencing_token() &&
-                            std::ranges::any_of(batch.mutations(), &proto::Mutation::is_delete));
   spawn_task(context.cluster_loop,
              run_write({context, shard, std::move(batch), std::move(client_connection), overload_policy},
                        std::move(on_result)));

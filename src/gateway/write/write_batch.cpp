@@ -5,6 +5,7 @@
 
 #include "access/wall_guard.h"
 #include "common/json.h"
+#include "replication/batch_passages.h"
 #include "replication/write_condition.h"
 #include "rpc/stream.h"
 
@@ -38,8 +39,6 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
                       make_printable(abbreviate_text(cancellation, 80)));
   }
   DRIFTLESS_RETURN_IF_ERROR(parse_wall_removal(find_header(request.http.headers, kWallRemovalHeader)));
-  Caller caller = request.caller;
-  const bool are_walls_unknown = caller.wall_guard && caller.wall_guard->are_walls_unknown();
   std::vector<std::string> date_order_lines;
   for (const auto& [name, value] : request.http.headers) {
     if (absl::EqualsIgnoreCase(name, std::string(kDateOrderHeader))) {
@@ -48,8 +47,7 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
   }
   return parse_date_order(fmt::to_string(fmt::join(date_order_lines, ",")))
       .map([&](const DateOrderRules& date_order) {
-        return WriteOrigin{std::move(caller),           std::string(key),         date_order,
-                           std::move(date_order_lines), is_cancellation(request), are_walls_unknown};
+        return WriteOrigin{request.caller, std::string(key), date_order, is_cancellation(request)};
       });
 }
 
@@ -94,16 +92,30 @@ void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
   }
 }
 
+void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin) {
+  if (origin.is_cancellation) {
+    for (proto::Mutation& mutation : *batch.mutable_mutations()) {
+      mutation.clear_text();
+      mutation.clear_metadata();
+      mutation.set_is_delete(true);
+      mutation.mutable_condition()->mutable_if_match()->Clear();  // No passage satisfies an empty matcher.
+    }
+  }
+  batch.set_request_id(std::move(request_id));
+  batch.set_access_filter(origin.caller.mandatory_filter);
+  protect_walls(batch, origin);
+}
+
 Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   DRIFTLESS_RETURN_IF_ERROR(topology);
   std::vector<proto::Mutation*> puts;
   std::vector<std::string_view> texts;
-  for (proto::Mutation& mutation : *batch.mutable_mutations()) {
-    mutation.clear_code_digests();
-    if (!mutation.is_delete()) {
-      puts.push_back(&mutation);
-      texts.emplace_back(mutation.text());
+  for (proto::Mutation* passage : list_batch_passages(batch)) {
+    passage->clear_code_digests();
+    if (!passage->is_delete()) {
+      puts.push_back(passage);
+      texts.emplace_back(passage->text());
     }
   }
   batch.clear_spaces();
@@ -129,11 +141,21 @@ Status check_mutation_applied(Version version) {
   if (version == kWallFieldOmittedVersion) {
     return tl::unexpected(make_wall_removal_error());
   }
+  if (version == kRefusedVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "metadata does not fit the schema");
+  }
   if (version == kConditionFailedVersion) {
     return make_error(ErrorCode::kPreconditionFailed,
                       "the stored passage does not satisfy If-Match or If-None-Match");
   }
   return {};
+}
+
+Status check_mutation_applied(const proto::WriteResponse& response, int index) {
+  const auto& refusals = response.refusals();
+  const auto refusal = std::ranges::find(refusals, index, &proto::MetadataRefusal::index);
+  return refusal != refusals.end() ? make_error(ErrorCode::kInvalidArgument, "{}", refusal->message())
+                                   : check_mutation_applied(response.versions(index));
 }
 
 }  // namespace driftless

@@ -22,11 +22,7 @@ struct WriteOrigin {
   Caller caller;
   std::string idempotency_key;  // Empty if the client sent none.
   DateOrderRules date_order;
-  std::vector<std::string> date_order_lines;  // The values of that header, as they were sent.
   bool is_cancellation = false;
-  // A certificate needs no key lease, but without one the gateway may have missed a wall. The request then
-  // does without Caller::check_walls, and writes only what is safe under every wall.
-  bool are_walls_unknown = false;
 };
 
 // Whether the request only records its identity, so that a delayed original is a duplicate and changes
@@ -49,10 +45,16 @@ void identify_batch(proto::WriteBatch& batch, const std::string& access_filter);
 // Sets wall_protection, so that no put of batch changes a field that a wall uses. See long_walls.h.
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin);
 
+// For the mutations of a client's puts and deletes. Sets the request ID, the access filter and the wall
+// protection. For a cancellation, it makes each mutation fail its condition.
+void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin);
+
 // Sets the spaces and the digests of batch. Embeds on the calling thread.
 [[nodiscard]] Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch);
 
 // Fails if version, from a WriteResponse, stands for a skipped mutation.
 [[nodiscard]] Status check_mutation_applied(Version version);
+// The same for response.versions(index), with the message of a refusal.
+[[nodiscard]] Status check_mutation_applied(const proto::WriteResponse& response, int index);
 
 }  // namespace driftless

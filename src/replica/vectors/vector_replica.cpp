@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replica/vectors/digest_check.h"
+#include "replication/batch_passages.h"
 
 namespace driftless {
 
@@ -48,16 +49,16 @@ Status VectorReplica::check_digests(const proto::WriteBatch& batch) {
         std::ranges::find(batch.spaces(), to_underlying(space_id)) - batch.spaces().begin();
     std::vector<std::string_view> texts;
     std::vector<uint64_t> digests;
-    for (const proto::Mutation& mutation : batch.mutations()) {
-      if (mutation.is_delete()) {
+    for (const proto::Mutation* mutation : list_batch_passages(batch)) {
+      if (mutation->is_delete()) {
         continue;
       }
-      if (space_index >= std::min(batch.spaces_size(), mutation.code_digests_size())) {
+      if (space_index >= std::min(batch.spaces_size(), mutation->code_digests_size())) {
         return make_error(ErrorCode::kSpaceMismatch, "the write has no digest for open space {} of shard {}",
                           format_space_id(space_id), to_underlying(context_->shard));
       }
-      texts.push_back(mutation.text());
-      digests.push_back(mutation.code_digests(space_index));
+      texts.push_back(mutation->text());
+      digests.push_back(mutation->code_digests(space_index));
     }
     if (!texts.empty()) {
       Result<std::vector<EncodedVector>> vectors = verify_digests(*space, texts, digests);

@@ -209,6 +209,19 @@ Status visit_document_metadata(const StoreReader& reader, std::string_view docum
       [&](uint32_t /*index*/, const PassageRecord& record) { return visit_metadata(record.metadata); });
 }
 
+Result<std::string> find_document_metadata(const StoreReader& reader, std::string_view document_id,
+                                           const proto::DocumentRow& row) {
+  std::string found;
+  if (row.named_passage_count() != 0) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        visit_document_metadata(reader, document_id, row, [&](const std::string& metadata) {
+          found = has_document_field(document_id, metadata) ? metadata : "";
+          return found.empty();
+        }));
+  }
+  return found;
+}
+
 std::string compute_metadata_digest(const proto::DocumentRow& row) {
   if (row.index_bounds().empty()) {
     return "";

@@ -30,6 +30,12 @@ std::vector<uint32_t> list_passage_indexes(const proto::DocumentRow& row, uint64
                                              const proto::DocumentRow& row,
                                              absl::FunctionRef<bool(const std::string&)> visit_metadata);
 
+// Returns the first metadata that has the document's ID in the field `document`. Returns an empty string if
+// none has: IDs such as invoice#1041 may name unrelated passages.
+[[nodiscard]] Result<std::string> find_document_metadata(const StoreReader& reader,
+                                                         std::string_view document_id,
+                                                         const proto::DocumentRow& row);
+
 // Differs for rows whose passages have different sets of metadata. Empty for an absent document.
 std::string compute_metadata_digest(const proto::DocumentRow& row);
 

@@ -11,6 +11,7 @@
 #include "replication/restore_state.h"
 #include "storage/shard/change_rows.h"
 #include "storage/shard/passage_writer.h"
+#include "storage/shard/write_applier.h"
 
 namespace driftless {
 namespace {
@@ -87,38 +88,6 @@ void record_delete(proto::DocumentLockTable& table, const proto::WriteBatch& wri
 
 }  // namespace
 
-Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload) {
-  Result<proto::LogRecord> record = tables.parse_row<proto::LogRecord>(payload);
-  DRIFTLESS_RETURN_IF_ERROR(record);
-  DecodedEntry decoded{.record = std::move(*record)};
-  if (decoded.record.has_write()) {
-    DRIFTLESS_RETURN_IF_ERROR(expand_batch(*decoded.record.mutable_write()));
-  }
-  for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
-    decoded.text_hashes.push_back(hash_bytes(mutation.text()));
-    decoded.text_digests.push_back(compute_value_digest(remove_margins(mutation.text())));
-  }
-  return decoded;
-}
-
-Result<bool> is_duplicate_write(const Tables& tables, ShardId shard, const proto::WriteBatch& write,
-                                LogPosition position) {
-  const auto found = read_request(tables, shard, write.request_id());
-  DRIFTLESS_RETURN_IF_ERROR(found);
-  const std::optional<proto::RequestRecord>& record = *found;
-  if (!record || is_request_expired(*record, position)) {
-    return false;
-  }
-  std::vector<uint64_t> text_hashes;
-  for (const proto::Mutation& mutation : write.mutations()) {
-    text_hashes.push_back(hash_bytes(mutation.text()));
-  }
-  return tables.parse_row<proto::RequestOutcome>(record->result())
-      .map([&](const proto::RequestOutcome& outcome) {
-        return matches_outcome(write, hash_content(write, text_hashes), outcome);
-      });
-}
-
 EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch)
     : tables_(tables), shard_(shard), reader_(tables, shard), state_(state), batch_(batch) {}
 
@@ -129,9 +98,12 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
   DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
   switch (record.kind_case()) {
     case proto::LogRecord::kWrite:
-      DRIFTLESS_RETURN_IF_ERROR(record.write().has_lock_change()
-                                    ? change_document_lock(record.write().lock_change(), entry.epoch)
-                                    : apply_write(decoded, entry.payload));
+      DRIFTLESS_RETURN_IF_ERROR(apply_write(decoded, entry.payload));
+      break;
+    case proto::LogRecord::kLegacyWrite:
+      DRIFTLESS_RETURN_IF_ERROR(record.legacy_write().has_lock_change()
+                                    ? change_document_lock(record.legacy_write().lock_change(), entry.epoch)
+                                    : apply_legacy_write(decoded, entry.payload));
       break;
     case proto::LogRecord::kOpenSpace:
       if (accept_settings_revision(record.open_space().settings_revision())) {
@@ -146,6 +118,7 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
     case proto::LogRecord::kDigestUpdate:
       DRIFTLESS_RETURN_IF_ERROR(update_digests(record.digest_update()));
       break;
+    case proto::LogRecord::kFilterChange:
     case proto::LogRecord::KIND_NOT_SET:
       if (!entry.payload.empty()) {
         return make_error(ErrorCode::kInternal, "log entry {} is of a kind that this release does not know",
@@ -160,7 +133,15 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
 }
 
 Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload) {
-  const proto::WriteBatch& write = decoded.record.write();
+  WriteApplier write(tables_, shard_, state_, *this, decoded, applied_);
+  DRIFTLESS_RETURN_IF_ERROR(write.apply_write());
+  block_row_.mutable_versions()->Assign(write.get_text_versions().begin(), write.get_text_versions().end());
+  write_texts(payload);
+  return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
+}
+
+Status EntryApplier::apply_legacy_write(DecodedEntry& decoded, std::string_view payload) {
+  const proto::WriteBatch& write = decoded.record.legacy_write();
   applied_.request_id = write.request_id();
   const uint64_t content_hash = hash_content(write, decoded.text_hashes);
 
@@ -247,7 +228,7 @@ Status EntryApplier::change_document_lock(proto::DocumentLockChange change, Epoc
 
 Status EntryApplier::apply_mutations(DecodedEntry& decoded, const BatchFilters& filters,
                                      proto::DocumentLockTable& lock_table) {
-  proto::WriteBatch& write = *decoded.record.mutable_write();
+  proto::WriteBatch& write = *decoded.record.mutable_legacy_write();
   const auto earlier_versions = find_earlier_versions(write);
   DRIFTLESS_RETURN_IF_ERROR(earlier_versions);
   block_row_.mutable_versions()->Resize(write.mutations_size(), 0);

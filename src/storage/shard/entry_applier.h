@@ -5,24 +5,11 @@
 
 #include "replication/deduplication.h"
 #include "replication/write_condition.h"
+#include "storage/shard/decoded_entry.h"
 #include "storage/shard/store_rows.h"
 #include "storage/texts/text_block.h"
 
 namespace driftless {
-
-// The part of applying an entry that can run in parallel with that of other entries.
-struct DecodedEntry {
-  proto::LogRecord record;
-  // One for each mutation of a write. The caller sets stored_versions, to 0 for an ID that is not live.
-  std::vector<uint64_t> text_hashes;
-  std::vector<ValueDigest> text_digests;
-  std::vector<Version> stored_versions;
-};
-[[nodiscard]] Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload);
-
-// Whether the expanded write, applied at position, would only return the versions of an earlier attempt.
-[[nodiscard]] Result<bool> is_duplicate_write(const Tables& tables, ShardId shard,
-                                              const proto::WriteBatch& write, LogPosition position);
 
 // Computes the rows that one entry changes. The result depends only on the entry and on the applied
 // state, so all replicas agree, also on rejecting it.
@@ -42,6 +29,7 @@ class EntryApplier final : private RequestStore {
   [[nodiscard]] Status remove_expired_request();
 
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
+  [[nodiscard]] Status apply_legacy_write(DecodedEntry& decoded, std::string_view payload);
   [[nodiscard]] Result<proto::DocumentLockTable> read_lock_table() const;
   [[nodiscard]] Status change_document_lock(proto::DocumentLockChange change, Epoch epoch);
   [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters,

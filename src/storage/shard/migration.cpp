@@ -118,7 +118,7 @@ Status add_row_summaries(const Tables& tables) {
 Status add_value_rules_to_log(const Tables& tables, ShardLog& log, ShardId shard, ValueRules rules) {
   // Parsing merges this into the record before it, whose bytes stay as they are.
   proto::LogRecord suffix;
-  suffix.mutable_write()->set_value_rules(to_underlying(rules));
+  suffix.mutable_legacy_write()->set_value_rules(to_underlying(rules));
   const Result<proto::ShardState> state = StoreReader(tables, shard).read_state();
   DRIFTLESS_RETURN_IF_ERROR(state);
   std::optional<LogPoint> last_trimmed;
@@ -128,7 +128,7 @@ Status add_value_rules_to_log(const Tables& tables, ShardLog& log, ShardId shard
         DRIFTLESS_RETURN_IF_ERROR(entry);
         const Result<proto::LogRecord> record = tables.parse_row<proto::LogRecord>(entry->payload());
         DRIFTLESS_RETURN_IF_ERROR(record);
-        const proto::WriteBatch& write = record->write();
+        const proto::WriteBatch& write = record->legacy_write();
         if (write.value_rules() != 0 ||
             (write.access_filter().empty() && write.wall_filter().empty() && write.wall_fields().empty())) {
           return {};

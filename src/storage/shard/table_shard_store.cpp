@@ -3,10 +3,12 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/parallel.h"
 #include "common/gradual_release.h"
+#include "storage/shard/document_queries.h"
 #include "storage/shard/document_reader.h"
 #include "storage/shard/entry_applier.h"
 #include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
+#include "storage/shard/write_applier.h"
 #include "storage/tables/row_cursor.h"
 
 namespace driftless {
@@ -27,8 +29,8 @@ void update_stored_versions(const AppliedEntry& previous_entry,
   for (const auto& [previous, current, text] : previous_entry.changes) {
     changed_versions[current ? current->id : previous->id] = current ? current->version : 0;
   }
-  for (int index = 0; index < next.record.write().mutations_size(); ++index) {
-    if (const auto changed = changed_versions.find(next.record.write().mutations(index).id());
+  for (int index = 0; index < next.get_write().mutations_size(); ++index) {
+    if (const auto changed = changed_versions.find(next.get_write().mutations(index).id());
         changed != changed_versions.end()) {
       next.stored_versions[index] = changed->second;
     }
@@ -107,9 +109,26 @@ class TableShardStore final : public ShardStore {
     return read_document_passages(tables_, shard_, request, max_bytes);
   }
 
-  Result<bool> is_duplicate_write(const proto::WriteBatch& write) const override {
-    return driftless::is_duplicate_write(tables_, shard_, write,
-                                         LogPosition{get_state().applied_position()} + 1);
+  Result<proto::DocumentStateResponse> find_document_states(
+      const proto::DocumentStateRequest& request) const override {
+    return read_document_states(tables_, shard_, request, LogPosition{get_state().applied_position()});
+  }
+
+  Result<proto::DocumentPageResponse> find_document_page(
+      const proto::DocumentPageRequest& request) const override {
+    return read_document_page(tables_, *this, request);
+  }
+
+  Result<proto::PassageMetadataResponse> find_passage_metadata(
+      const proto::PassageMetadataRequest& request) const override {
+    return read_passage_metadata(tables_, shard_, request);
+  }
+
+  Result<proto::LineOutcomes> find_line_outcomes(std::string_view request_id) const override {
+    return read_line_outcomes(tables_, shard_, request_id, LogPosition{get_state().applied_position()} + 1)
+        .map([](std::optional<proto::LineOutcomes> outcomes) {
+          return std::move(outcomes).value_or(proto::LineOutcomes());
+        });
   }
 
   Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {
@@ -263,7 +282,7 @@ class TableShardStore final : public ShardStore {
   std::vector<Result<DecodedEntry>> decode_entries(std::span<const CommittedEntry> entries) const {
     const auto look_up_ids = [this](DecodedEntry decoded) {
       std::vector<std::string_view> ids;
-      for (const proto::Mutation& mutation : decoded.record.write().mutations()) {
+      for (const proto::Mutation& mutation : decoded.get_write().mutations()) {
         ids.emplace_back(mutation.id());
       }
       return StoreReader(tables_, shard_).find_versions(ids).map([&](std::vector<Version> versions) {

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "storage/shard/entry_applier.h"
+#include "replication/batch_passages.h"
+#include "storage/shard/decoded_entry.h"
 
 namespace driftless {
 namespace {
@@ -37,10 +38,10 @@ Result<std::shared_ptr<const TextBlock>> TextBlock::load(const Tables& tables, L
   DRIFTLESS_RETURN_IF_ERROR(row);
   const Result<DecodedEntry> entry = decode_entry(tables, row->payload());
   DRIFTLESS_RETURN_IF_ERROR(entry);
-  const auto& mutations = entry->record.write().mutations();
+  const std::vector<const proto::Mutation*> passages = list_batch_passages(entry->get_write());
   auto block = std::make_shared<TextBlock>(position);
-  for (int index = 0; index < std::min(mutations.size(), row->versions_size()); ++index) {
-    if (const proto::Mutation& mutation = mutations[index]; row->versions(index) != 0) {
+  for (int index = 0; index < std::min(static_cast<int>(passages.size()), row->versions_size()); ++index) {
+    if (const proto::Mutation& mutation = *passages[index]; row->versions(index) != 0) {
       block->append_text({row->versions(index), mutation.id(), mutation.metadata()}, mutation.text());
     }
   }

@@ -4,6 +4,12 @@
 namespace driftless {
 namespace {
 
+proto::LogRecord make_legacy_record(const proto::LogRecord& record) {
+  proto::LogRecord legacy;
+  *legacy.mutable_legacy_write() = record.write();
+  return legacy;
+}
+
 class LogMigrationTest : public testing::TestWithParam<uint32_t>, public TestStorage {
  protected:
   LogMigrationTest() {
@@ -39,7 +45,7 @@ class LogMigrationTest : public testing::TestWithParam<uint32_t>, public TestSto
     constexpr LogPosition kPosition{3};
     auto entry = std::make_shared<proto::LogEntry>();
     entry->set_epoch(1);
-    entry->set_payload(record.SerializeAsString());
+    entry->set_payload(make_legacy_record(record).SerializeAsString());
     ASSERT_TRUE(log->write_entries({kPosition, {entry}}));
     reopen_from_earlier_format();
     reopen_from_earlier_format();  // As after a crash before the end of the migration.
@@ -69,7 +75,7 @@ TEST_P(LogMigrationTest, an_unapplied_put_may_not_omit_a_wall_field) {
 }
 
 TEST_P(LogMigrationTest, an_applied_entry_with_a_filter_is_trimmed) {
-  commit(make_walled_delete());
+  commit(make_legacy_record(make_walled_delete()));
   commit(make_write("later", {{"other", "text"}}));
   reopen_from_earlier_format();
   EXPECT_EQ(stored_state.trimmed.position, LogPosition{3});

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "replication/deduplication.h"
+#include "replication/line_outcomes.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -82,43 +83,36 @@ TEST_F(ShardStoreTest, applies_retried_write_once) {
 
 TEST_F(ShardStoreTest, redacted_duplicate_returns_the_recorded_versions) {
   proto::LogRecord record = make_write("key", {{"a", "one"}, {"b", "two"}});
-  EXPECT_FALSE(store->is_duplicate_write(record.write()).value());
+  EXPECT_FALSE(redact_decided_lines(*record.mutable_write(), store->find_line_outcomes("key").value()));
   commit(record);
-  EXPECT_TRUE(store->is_duplicate_write(record.write()).value());
-  EXPECT_FALSE(store->is_duplicate_write(make_write("key", {{"a", "other"}}).write()).value());
-  *record.mutable_write() = redact_duplicate(record.write());
+  EXPECT_TRUE(redact_decided_lines(*record.mutable_write(), store->find_line_outcomes("key").value()));
+  EXPECT_THAT(record.SerializeAsString(), testing::Not(testing::HasSubstr("one")));
   const AppliedEntry duplicate = commit(record);
   EXPECT_THAT(duplicate.versions.value(), ElementsAre(1, 2));
   EXPECT_THAT(duplicate.changes, IsEmpty());
 }
 
 TEST_F(ShardStoreTest, redacted_duplicate_without_a_request_record_is_rejected_and_not_recorded) {
+  commit(make_write("other", {{"b", "two"}}));
   const proto::LogRecord record = make_write("key", {{"a", "one"}});
-  proto::LogRecord redacted;
-  *redacted.mutable_write() = redact_duplicate(record.write());
+  proto::LogRecord redacted = record;
+  ASSERT_TRUE(redact_decided_lines(*redacted.mutable_write(), store->find_line_outcomes("other").value()));
   EXPECT_EQ(commit(redacted).versions.error().code, ErrorCode::kSpaceMismatch);
-  EXPECT_FALSE(store->is_duplicate_write(record.write()).value());
   commit(record);
-  EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("a", "one")));
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("a", "one"), Pair("b", "two")));
 }
 
-// Expected to fail: see the README's known issues.
-TEST_F(ShardStoreTest, write_that_a_release_applied_is_a_duplicate) {
-  commit(make_write("released", {{"a", "one"}}));
-  proto::LogRecord record = make_write("current", {{"a", "one"}});
-  proto::EarlierBatch& earlier = *record.mutable_write()->add_earlier_batches();
-  earlier.set_request_id("released");
-  earlier.add_mutation_indexes(0);
-  earlier.add_earlier_indexes(0);
-  const bool is_duplicate = store->is_duplicate_write(record.write()).value();
-  EXPECT_THAT(commit(record).changes, IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_duplicate), "is_duplicate");
-}
-
-TEST_F(ShardStoreTest, rejects_request_id_reused_for_other_content) {
-  commit(make_write("key", {{"a", "one"}}));
-  EXPECT_EQ(commit(make_write("key", {{"a", "two"}})).versions.error().code, ErrorCode::kConflict);
-  EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("a", "one")));
+TEST_F(ShardStoreTest, retry_in_other_batches_applies_exactly_the_undecided_lines) {
+  const auto commit_lines = [&](const Edits& edits, std::initializer_list<uint32_t> line_indexes) {
+    proto::LogRecord record = make_write("key", edits);
+    record.mutable_write()->mutable_line_indexes()->Assign(line_indexes.begin(), line_indexes.end());
+    return commit(record).versions.value();
+  };
+  EXPECT_THAT(commit_lines({{"b", "two"}, {"d", "four"}}, {1, 3}), ElementsAre(1, 2));
+  commit(make_write("later", {{"b", ""}}));
+  EXPECT_THAT(commit_lines({{"a", "one"}, {"b", "two"}}, {0, 1}), ElementsAre(4, 1));
+  EXPECT_THAT(commit_lines({{"a", "one"}, {"c", "three"}, {"d", "four"}}, {0, 2, 3}), ElementsAre(4, 5, 2));
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("a", "one"), Pair("c", "three"), Pair("d", "four")));
 }
 
 TEST_F(ShardStoreTest, rejects_write_without_digests_in_an_open_space_but_allows_its_retry) {

@@ -1,0 +1,271 @@
+#include "gateway/documents/document_decision.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "access/file_line.h"
+#include "access/wall_guard.h"
+#include "common/json.h"
+#include "common/passages/document_hash.h"
+#include "common/passages/document_id.h"
+#include "common/passages/document_source.h"
+#include "common/passages/passage.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// About what a passage's vector and rows take on a disk.
+constexpr size_t kPassageOverheadBytes = 256;
+
+bool is_visible(std::string_view metadata, const Filter& mandatory_filter) {
+  return mandatory_filter.conditions.empty() || mandatory_filter.matches(extract_attributes(metadata));
+}
+
+// Puts may have left several sources, or removed one from some passages.
+StoredDocument describe_source(std::string_view id, std::span<const std::string> metadata,
+                               std::string_view line_metadata) {
+  if (metadata.size() <= 1) {
+    return {id, metadata.empty() ? std::nullopt : std::optional<std::string_view>(metadata.front())};
+  }
+  const std::string line_source = find_document_source(line_metadata);
+  return {id, *std::ranges::max_element(metadata, {}, [&](const std::string& candidate) {
+            const std::string source = find_document_source(candidate);
+            return std::pair(!source.empty(), source == line_source);
+          })};
+}
+
+// Returns the stored fields that named_metadata lacks. Fails unless each has one value throughout. A field
+// that is absent has the value null.
+Result<json::object> find_kept_fields(const json::object& named_metadata,
+                                      std::span<const std::string> stored) {
+  absl::flat_hash_set<std::string> named_fields;
+  for (const json::key_value_pair& member : named_metadata) {
+    named_fields.insert(encode_field(member.key()));
+  }
+  json::object kept_fields;
+  for (const std::string& metadata : stored) {
+    json::object fields = parse_metadata(metadata);
+    for (const auto& [field, value] : fields) {
+      if (!named_fields.contains(encode_field(field))) {
+        kept_fields.emplace(field, &metadata == stored.data() ? value : json::value());
+      }
+    }
+    for (const auto& [field, value] : kept_fields) {
+      if (fields[field] != value) {
+        return make_error(
+            ErrorCode::kConflict,
+            "the stored passages of the document differ in metadata.{}, which is {} and {}: give "
+            "that field its new value, or null",
+            abbreviate_text(field, 80), abbreviate_json(value), abbreviate_json(fields[field]));
+      }
+    }
+  }
+  return kept_fields;
+}
+
+Result<std::string> build_metadata(const DocumentLine& line, std::string_view id,
+                                   std::span<const std::string> stored) {
+  json::object metadata = parse_metadata(line.metadata);
+  if (const auto [member, is_added] = metadata.emplace(kDocumentField, id);
+      !is_added && !has_document_field(id, line.metadata)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata.document is {}, but that field holds the document's id: rename it",
+                      abbreviate_json(member->value()));
+  }
+  if (!stored.empty()) {
+    const Result<json::object> kept_fields = find_kept_fields(metadata, stored);
+    DRIFTLESS_RETURN_IF_ERROR(kept_fields);
+    metadata.insert(kept_fields->begin(), kept_fields->end());
+  }
+  std::string text = format_json(std::move(metadata));
+  if (text.size() > kMaxMetadataBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "metadata has {} bytes with the field document and the stored fields, the limit is {}",
+                      text.size(), kMaxMetadataBytes);
+  }
+  return text;
+}
+
+Status make_unrelated_passages_error(std::string_view id, const proto::DocumentState& stored) {
+  uint32_t passage_count = 0;
+  for (int bound = 0; bound + 1 < stored.index_bounds_size(); bound += 2) {
+    passage_count += stored.index_bounds(bound + 1) - stored.index_bounds(bound);
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "the document \"{0}\" would replace {1} passages that were not written as a document, such as "
+      "\"{0}#{2}\": choose another id, or delete them first",
+      id, passage_count, stored.index_bounds(0));
+}
+
+uint64_t hash_replacement_texts(const proto::DocumentMutation& mutation) {
+  std::vector<std::string> texts;
+  for (const proto::Mutation& passage : mutation.replacement().passages()) {
+    texts.push_back(passage.text());
+  }
+  return hash_document_texts(texts);
+}
+
+}  // namespace
+
+void DocumentDecider::add_stored_document(std::string id, proto::DocumentState state) {
+  Document& document = documents_[std::move(id)];
+  document.metadata.assign(std::make_move_iterator(state.mutable_metadata()->begin()),
+                           std::make_move_iterator(state.mutable_metadata()->end()));
+  state.clear_metadata();
+  document.stored = std::move(state);
+}
+
+LineDecision DocumentDecider::decide_line(DocumentLine line) {
+  const std::string& id = find_target_id(line);
+  Document& document = documents_.at(id);
+  Result<std::string> metadata = validate_line(line, id);
+  const Result<size_t> excess_bytes = metadata.and_then(
+      [&](const std::string& text) { return reserve_excess(line, id.size() + text.size(), text.size()); });
+  proto::DocumentMutation& mutation = prepare_mutation(line, id);
+  proto::DocumentLineOutcome& outcome = *mutation.add_lines();
+  outcome.set_line_index(line.line_index);
+  if (!excess_bytes) {
+    outcome.set_error_code(static_cast<uint32_t>(excess_bytes.error().code));
+    return {tl::unexpected(excess_bytes.error())};
+  }
+  outcome.set_passage_count(line.texts.size());
+  document.is_changed = true;
+  document.metadata.clear();
+  mutation.mutable_removal();
+  if (!line.texts.empty()) {
+    proto::DocumentMutation::Replacement& replacement = *mutation.mutable_replacement();
+    replacement.set_metadata(document.metadata.emplace_back(std::move(*metadata)));
+    for (std::string& text : line.texts) {
+      replacement.add_passages()->set_text(std::move(text));
+    }
+  }
+  return {Status(), *excess_bytes};
+}
+
+Status DocumentDecider::check_line(const DocumentLine& line) const {
+  return validate_line(line, find_target_id(line)).map([](const std::string& /*metadata*/) {});
+}
+
+const std::string& DocumentDecider::find_target_id(const DocumentLine& line) const {
+  if (line.ids.size() == 1) {
+    return line.ids.front();
+  }
+  std::vector<StoredDocument> candidates;
+  candidates.reserve(line.ids.size());
+  for (const std::string& id : line.ids) {
+    candidates.push_back(describe_source(id, documents_.at(id).metadata, line.metadata));
+  }
+  return line.ids[find_target_index(line.metadata, candidates)];
+}
+
+Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, const std::string& id) const {
+  if (rules_.is_cancellation) {
+    return make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled");
+  }
+  const Document& document = documents_.at(id);
+  const Filter& wall = rules_.mandatory_filter;
+  if (!std::ranges::all_of(document.metadata,
+                           [&](const std::string& stored) { return is_visible(stored, wall); })) {
+    return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
+  }
+  if (line.texts.empty() && wall.conditions.empty()) {
+    return std::string();
+  }
+  if (!line.texts.empty() && !document.metadata.empty() &&
+      std::ranges::none_of(document.metadata,
+                           [&](const std::string& stored) { return has_document_field(id, stored); })) {
+    DRIFTLESS_RETURN_IF_ERROR(make_unrelated_passages_error(id, document.stored));
+  }
+  if (document.stored.has_more_metadata() && !document.is_changed) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the stored passages of the document have too many different metadata to compare: delete "
+        "them with the filter document=ID first");
+  }
+  if (line.texts.empty()) {
+    return std::string();
+  }
+  if (const size_t id_bytes = format_passage_id({id, line.texts.size() - 1}).size(); id_bytes > kMaxIdBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "id has {} bytes with the suffix #{}, the limit is {}",
+                      id_bytes, line.texts.size() - 1, kMaxIdBytes);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check_file(line, id));
+  Result<std::string> metadata = build_metadata(line, id, document.metadata);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  if (!is_visible(*metadata, wall)) {
+    return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
+  }
+  for (const std::string& stored :
+       rules_.wall_guard != nullptr ? document.metadata : std::span<const std::string>()) {
+    DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(stored, *metadata));
+  }
+  return metadata;
+}
+
+bool DocumentDecider::compares_text(const DocumentLine& line, const std::string& id) const {
+  return !rules_.allows_source_change &&
+         needs_text_comparison(describe_source(id, documents_.at(id).metadata, line.metadata)) &&
+         is_file_line(line.has_id_list, line.metadata);
+}
+
+Status DocumentDecider::check_file(const DocumentLine& line, const std::string& id) const {
+  if (!is_file_line(line.has_id_list, line.metadata)) {
+    return {};
+  }
+  const Document& document = documents_.at(id);
+  if (!rules_.allows_source_change) {
+    const bool has_same_text =
+        compares_text(line, id) &&
+        hash_document_texts(line.texts) ==
+            (document.is_changed ? hash_replacement_texts(mutations_[document.mutation_index.value()])
+                                 : document.stored.text_hash());
+    DRIFTLESS_RETURN_IF_ERROR(check_same_file(line.metadata, line.ids.size(),
+                                              describe_source(id, document.metadata, line.metadata),
+                                              has_same_text));
+  }
+  return rules_.wall_guard != nullptr ? rules_.wall_guard->check_file_fields(line.metadata) : Status();
+}
+
+Result<size_t> DocumentDecider::reserve_excess(const DocumentLine& line, size_t repeated_bytes,
+                                               size_t metadata_bytes) {
+  size_t input_bytes = metadata_bytes;
+  for (const std::string& text : line.texts) {
+    input_bytes += text.size();
+  }
+  const size_t stored_bytes = line.texts.size() * (repeated_bytes + kPassageOverheadBytes);
+  const size_t excess_bytes = stored_bytes - std::min(stored_bytes, kMaxExpansionFactor * input_bytes);
+  if (excess_bytes > remaining_excess_bytes_) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "metadata has {} bytes and is stored with each of {} passages, which takes {} bytes; the limit "
+        "is {} times the document's {} bytes, plus 16 MiB for each request: shorten the metadata{}",
+        metadata_bytes, line.texts.size(), stored_bytes, kMaxExpansionFactor, input_bytes,
+        excess_bytes > kMaxExcessBytes ? "" : ", or send the document alone");
+  }
+  remaining_excess_bytes_ -= excess_bytes;
+  return excess_bytes;
+}
+
+proto::DocumentMutation& DocumentDecider::prepare_mutation(const DocumentLine& line, const std::string& id) {
+  Document& document = documents_.at(id);
+  if (!document.mutation_index) {
+    document.mutation_index = mutations_.size();
+    mutations_.emplace_back().set_id(id);
+  }
+  proto::DocumentMutation& mutation = mutations_[*document.mutation_index];
+  const bool is_plain_delete =
+      line.texts.empty() && line.ids.size() == 1 && rules_.mandatory_filter.conditions.empty();
+  if (!document.is_changed && !is_plain_delete && !rules_.is_cancellation) {
+    mutation.set_expected_metadata_digest(document.stored.metadata_digest());
+    if (compares_text(line, id)) {
+      mutation.set_expected_text_hash(document.stored.text_hash());
+    }
+  }
+  return mutation;
+}
+
+}  // namespace driftless

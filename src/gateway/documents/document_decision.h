@@ -1,0 +1,97 @@
+// Decides what the lines of a request do to the stored documents. Has no I/O.
+//
+// The decision for a document is one proto::DocumentMutation, which holds only for the state from which it
+// was made. If its shard skips it, the caller reads the state again and decides those lines again.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/passages/filter.h"
+#include "proto/document.pb.h"
+
+namespace driftless {
+
+class WallGuard;
+
+struct DocumentLine {
+  uint32_t line_index = 0;  // Under its request ID.
+  bool has_id_list = false;
+  std::vector<std::string> ids;    // See find_target_index().
+  std::string metadata;            // As the line gives it.
+  std::vector<std::string> texts;  // Of the passages, as stored. Empty for a delete.
+};
+
+// Each passage is indexed with its document's metadata. So that a small request cannot exhaust a node, the
+// passages of a document may be this many times as large as its text and metadata.
+inline constexpr size_t kMaxExpansionFactor = 40;
+// What the documents of one request may have beyond that, together.
+inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
+
+// What the lines of one request are checked against.
+struct DocumentRules {
+  Filter mandatory_filter;
+  WallGuard* wall_guard = nullptr;    // Null without access control.
+  bool allows_source_change = false;  // See kSourceChangeHeader.
+  bool is_cancellation = false;
+};
+
+struct LineDecision {
+  Status status;
+  size_t excess_bytes = 0;  // Its share of kMaxExcessBytes.
+};
+
+class DocumentDecider {
+ public:
+  // rules must outlive it.
+  DocumentDecider(const DocumentRules& rules, size_t remaining_excess_bytes)
+      : rules_(rules), remaining_excess_bytes_(remaining_excess_bytes) {}
+
+  // Call it for each ID of a line before that line is decided.
+  void add_stored_document(std::string id, proto::DocumentState state);
+  const proto::DocumentState& get_stored_document(const std::string& id) const {
+    return documents_.at(id).stored;
+  }
+
+  // Call it for the lines in their order. Each sees the effects of those before it.
+  //
+  // The new passages keep each stored metadata field that the line does not name, because any field may place
+  // the document behind a wall. The line is refused with kConflict if the stored passages differ in such a
+  // field, and with kForbidden if one of them, or the new metadata, fails the mandatory filter.
+  LineDecision decide_line(DocumentLine line);
+
+  // Returns the refusal that decide_line would give now, apart from that by kMaxExcessBytes.
+  [[nodiscard]] Status check_line(const DocumentLine& line) const;
+
+  // One for each document, with the combined effect of its lines.
+  std::vector<proto::DocumentMutation> take_mutations() { return std::move(mutations_); }
+
+ private:
+  struct Document {
+    proto::DocumentState stored;
+    // Distinct, after the lines so far. Empty for an absent document.
+    std::vector<std::string> metadata;
+    std::optional<size_t> mutation_index;
+    bool is_changed = false;  // By one of those lines.
+  };
+
+  const std::string& find_target_id(const DocumentLine& line) const;
+  // Returns the metadata of the new passages, or an empty string for a delete.
+  [[nodiscard]] Result<std::string> validate_line(const DocumentLine& line, const std::string& id) const;
+  bool compares_text(const DocumentLine& line, const std::string& id) const;
+  [[nodiscard]] Status check_file(const DocumentLine& line, const std::string& id) const;
+  [[nodiscard]] Result<size_t> reserve_excess(const DocumentLine& line, size_t repeated_bytes,
+                                              size_t metadata_bytes);
+  // Makes the document's mutation conditional on what the decision of line has read.
+  proto::DocumentMutation& prepare_mutation(const DocumentLine& line, const std::string& id);
+
+  const DocumentRules& rules_;
+  size_t remaining_excess_bytes_;
+  absl::node_hash_map<std::string, Document> documents_;
+  std::vector<proto::DocumentMutation> mutations_;
+};
+
+}  // namespace driftless

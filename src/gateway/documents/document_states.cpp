@@ -1,0 +1,61 @@
+#include "gateway/documents/document_states.h"
+
+#include <map>
+
+#include "gateway/routing/replica_call.h"
+#include "gateway/selection/shard_selection.h"
+#include "replication/line_outcomes.h"
+
+namespace driftless {
+namespace {
+
+Task<Status> read_shard_states(const GatewayContext& context, proto::DocumentStateRequest& request,
+                               DocumentStates& states, proto::LineOutcomes& outcomes) {
+  auto& ids = *request.mutable_document_ids();
+  while (!ids.empty()) {
+    auto reply = co_await call_any_replica<proto::DocumentStateResponse>(
+        context, ShardId{request.shard()}, request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+    if (!reply) {
+      co_return tl::unexpected(reply.error());
+    }
+    for (int index = 0; index < reply->documents_size(); ++index) {
+      states.documents[std::move(ids[index])] = std::move(*reply->mutable_documents(index));
+    }
+    ids.DeleteSubrange(0, reply->documents_size());
+    if (ids.empty()) {
+      outcomes.MergeFrom(reply->outcomes());
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
+                                          const std::string& request_id) {
+  const ShardMap shard_map = context.topology_source.get_shard_map();
+  std::map<ShardId, proto::DocumentStateRequest> requests;
+  for (std::string& id : ids) {
+    proto::DocumentStateRequest& request = requests[shard_map.find_document_shard(id)];
+    request.add_document_ids(std::move(id));
+  }
+  std::vector<ShardId> shards;
+  for (auto& [shard, request] : requests) {
+    shards.push_back(shard);
+    request.set_shard(to_underlying(shard));
+    request.set_request_id(request_id);
+  }
+  DocumentStates states;
+  proto::LineOutcomes outcomes;
+  const ShardVisitor read_shard = [&](ShardId shard) -> Task<Status> {
+    if (Status status = co_await read_shard_states(context, requests.at(shard), states, outcomes); !status) {
+      states.status = std::move(status);
+    }
+    co_return Status();
+  };
+  std::ignore = co_await visit_shards(std::move(shards), kMaxConcurrentReadCount, read_shard);
+  merge_line_outcomes(states.outcomes, outcomes);
+  co_return states;
+}
+
+}  // namespace driftless

@@ -1,0 +1,289 @@
+#include "storage/shard/write_applier.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "common/passages/document_id.h"
+#include "replication/batch_passages.h"
+#include "replication/line_outcomes.h"
+#include "replication/restore_state.h"
+#include "storage/shard/document_rows.h"
+
+namespace driftless {
+namespace {
+
+Status validate_digests(const proto::WriteBatch& write, const proto::ShardState& state) {
+  bool has_put = false;
+  for (const proto::Mutation* passage : list_batch_passages(write)) {
+    has_put |= !passage->is_delete();
+    if (!passage->is_delete() && passage->code_digests_size() != write.spaces_size()) {
+      return make_error(ErrorCode::kInvalidArgument, "digest count mismatch: expected={}, actual={}",
+                        write.spaces_size(), passage->code_digests_size());
+    }
+  }
+  if (has_put && state.open_spaces().empty()) {
+    return make_error(ErrorCode::kSpaceMismatch, "the shard has no open space yet");
+  }
+  for (const proto::SpaceState& space : state.open_spaces()) {
+    if (has_put && std::ranges::count(write.spaces(), space.space()) == 0) {
+      return make_error(ErrorCode::kSpaceMismatch, "the write has no digests in open space {}",
+                        format_space_id(SpaceId{space.space()}));
+    }
+  }
+  return {};
+}
+
+// Each document is compared with the state before the entry.
+Status validate_documents(const proto::WriteBatch& write) {
+  absl::flat_hash_set<std::string_view> ids;
+  for (const proto::DocumentMutation& document : write.documents()) {
+    const size_t passage_count = document.replacement().passages_size();
+    if (!document.is_redacted() && (!write.mutations().empty() || !ids.insert(document.id()).second ||
+                                    document.id().empty() || passage_count > kMaxDocumentPassageCount)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a document needs an ID that nothing else in its batch changes, and at most {} "
+                        "passages: passage_count={}",
+                        kMaxDocumentPassageCount, passage_count);
+    }
+  }
+  return {};
+}
+
+bool has_expected_state(const proto::DocumentMutation& document, const proto::DocumentRow& row) {
+  return (!document.has_expected_metadata_digest() ||
+          document.expected_metadata_digest() == compute_metadata_digest(row)) &&
+         (!document.has_expected_text_hash() || document.expected_text_hash() == row.text_hash());
+}
+
+// Replicas delete expired records at different times, so no decision may depend on their presence.
+Result<std::optional<proto::LineOutcomes>> parse_line_outcomes(
+    const Tables& tables, const std::optional<proto::RequestRecord>& record, LogPosition position) {
+  if (!record || is_request_expired(*record, position)) {
+    return std::nullopt;
+  }
+  return tables.parse_row<proto::LineOutcomes>(record->result());
+}
+
+}  // namespace
+
+Result<std::optional<proto::LineOutcomes>> read_line_outcomes(const Tables& tables, ShardId shard,
+                                                              std::string_view request_id,
+                                                              LogPosition position) {
+  return tables
+      .read_message<proto::RequestRecord>(Table::kState,
+                                          Key(shard, StateRow::kRequestRecord).append(request_id))
+      .and_then([&](const std::optional<proto::RequestRecord>& record) {
+        return parse_line_outcomes(tables, record, position);
+      });
+}
+
+WriteApplier::WriteApplier(const Tables& tables, ShardId shard, proto::ShardState& state,
+                           RequestStore& requests, DecodedEntry& decoded, AppliedEntry& applied)
+    : tables_(tables),
+      shard_(shard),
+      reader_(tables, shard),
+      state_(state),
+      requests_(requests),
+      decoded_(decoded),
+      write_(*decoded.record.mutable_write()),
+      applied_(applied),
+      text_versions_(decoded.text_hashes.size()) {}
+
+Status WriteApplier::apply_write() {
+  applied_.request_id = write_.request_id();
+  Result<std::optional<proto::RequestRecord>> found = requests_.find_request(write_.request_id());
+  DRIFTLESS_RETURN_IF_ERROR(found);
+  Result<std::optional<proto::LineOutcomes>> outcomes =
+      parse_line_outcomes(tables_, *found, applied_.position);
+  DRIFTLESS_RETURN_IF_ERROR(outcomes);
+  const bool has_record = outcomes->has_value();
+  recorded_ = std::move(*outcomes).value_or(proto::LineOutcomes());
+
+  // A duplicate gets its outcome although the spaces or the restore have changed since.
+  Result<BatchFilters> filters = BatchFilters();
+  if (!has_record || !is_duplicate()) {
+    filters = validate_write().and_then([&] { return apply_restore_rules(write_, state_); }).and_then([&] {
+      return parse_batch_filters(write_);
+    });
+  }
+  if (!filters) {
+    applied_.versions = tl::unexpected(filters.error());
+    return {};
+  }
+
+  applied_.changes.reserve(text_versions_.size());
+  last_changes_.reserve(write_.mutations_size());
+  for (int index = 0; index < write_.mutations_size(); ++index) {
+    const Result<Version> version = apply_mutation(index, *filters);
+    DRIFTLESS_RETURN_IF_ERROR(version);
+    applied_.versions->push_back(*version);
+  }
+  size_t first_passage = write_.mutations_size();
+  for (proto::DocumentMutation& document : *write_.mutable_documents()) {
+    const Result<Version> version = apply_document(document, first_passage);
+    DRIFTLESS_RETURN_IF_ERROR(version);
+    applied_.versions->push_back(*version);
+    first_passage += document.replacement().passages_size();
+  }
+
+  if (!write_.request_id().empty() && (!has_record || decided_.ByteSizeLong() != 0)) {
+    merge_line_outcomes(recorded_, decided_);
+    proto::RequestRecord record;
+    record.set_position(has_record ? found->value().position() : to_underlying(applied_.position));
+    record.set_result(recorded_.SerializeAsString());
+    requests_.put_request(write_.request_id(), record);
+  }
+  return {};
+}
+
+bool WriteApplier::is_duplicate() const {
+  for (int index = 0; index < write_.mutations_size(); ++index) {
+    if (!find_line_version(recorded_, get_line_index(write_, index))) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(write_.documents(), [&](const proto::DocumentMutation& document) {
+    return document.is_redacted() || has_decided_line(recorded_, document);
+  });
+}
+
+Status WriteApplier::validate_write() const {
+  for (int index = 0; index < write_.mutations_size(); ++index) {
+    if (write_.mutations(index).is_redacted() &&
+        !find_line_version(recorded_, get_line_index(write_, index))) {
+      return make_error(ErrorCode::kSpaceMismatch, "the record of a redacted duplicate has expired");
+    }
+  }
+  return validate_digests(write_, state_).and_then([&] { return validate_documents(write_); });
+}
+
+Result<Version> WriteApplier::apply_mutation(int index, const BatchFilters& filters) {
+  const uint32_t line_index = get_line_index(write_, index);
+  if (const std::optional<Version> version = find_line_version(recorded_, line_index)) {
+    return *version;
+  }
+  const auto record_line = [&](Version version) {
+    decided_.add_line_indexes(line_index);
+    decided_.add_versions(version);
+    return version;
+  };
+  proto::Mutation& mutation = *write_.mutable_mutations(index);
+  const Result<const DocumentWalls*> document = inspect_document(mutation.id(), filters.access_filter);
+  DRIFTLESS_RETURN_IF_ERROR(document);
+  if ((*document)->is_hidden) {
+    return record_line(kHiddenPassageVersion);
+  }
+  Result<std::optional<PassageRecord>> previous = find_current_record(index);
+  DRIFTLESS_RETURN_IF_ERROR(previous);
+  std::optional<CurrentPassage> current;
+  if (const std::optional<PassageRecord>& record = *previous) {
+    current = {record->version, record->text_hash, record->metadata, record->text_digest};
+  }
+  if (const std::optional<Version> skip_reason = find_skip_reason(mutation, filters, current)) {
+    return record_line(*skip_reason);
+  }
+  // A passage that is added to a document stays behind the document's walls.
+  if (const std::string& metadata = (*document)->metadata;
+      !current && !mutation.is_delete() && !metadata.empty() && write_.restore_attempt_id() == 0 &&
+      find_wall_field_change(filters.wall_fields, filters.wall_removal, metadata, mutation.metadata()) &&
+      mutation.checked_metadata_digest() != compute_sha256(metadata)) {
+    return record_line(kWallFieldOmittedVersion);
+  }
+  if (mutation.is_delete() && !current) {
+    return record_line(allocate_version());
+  }
+  last_changes_[mutation.id()] = applied_.changes.size();
+  PassageChange& change = applied_.changes.emplace_back(PassageChange{.previous = std::move(*previous)});
+  if (mutation.is_delete()) {
+    return record_line(allocate_version());
+  }
+  add_put(change, mutation, index);
+  return record_line(state_.last_version());
+}
+
+Result<std::optional<PassageRecord>> WriteApplier::find_current_record(int mutation_index) const {
+  if (const auto last = last_changes_.find(write_.mutations(mutation_index).id());
+      last != last_changes_.end()) {
+    return applied_.changes[last->second].current;
+  }
+  const Version stored_version = decoded_.stored_versions[mutation_index];
+  if (stored_version == 0) {
+    return std::nullopt;
+  }
+  return reader_.read_record(stored_version);
+}
+
+Result<const WriteApplier::DocumentWalls*> WriteApplier::inspect_document(std::string_view passage_id,
+                                                                          const Filter& access_filter) {
+  const bool has_walls = !access_filter.conditions.empty() || write_.has_wall_protection();
+  const std::string_view id =
+      has_walls ? parse_passage_id(passage_id).value_or(PassageLocation()).document_id : "";
+  const auto [entry, is_new] = documents_.try_emplace(std::string(id));
+  DocumentWalls& document = entry->second;
+  if (!is_new || id.empty()) {
+    return &document;
+  }
+  const Result<proto::DocumentRow> row = read_document_row(tables_, shard_, id);
+  DRIFTLESS_RETURN_IF_ERROR(row);
+  Result<std::string> metadata = find_document_metadata(reader_, id, *row);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  document.metadata = std::move(*metadata);
+  if (!document.metadata.empty() && !access_filter.conditions.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(visit_document_metadata(reader_, id, *row, [&](const std::string& stored) {
+      document.is_hidden = !access_filter.matches(extract_attributes(stored));
+      return !document.is_hidden;
+    }));
+  }
+  return &document;
+}
+
+Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, size_t first_passage) {
+  if (document.is_redacted() || has_decided_line(recorded_, document)) {
+    return kConditionFailedVersion;
+  }
+  const Result<proto::DocumentRow> row = read_document_row(tables_, shard_, document.id());
+  DRIFTLESS_RETURN_IF_ERROR(row);
+  if (!has_expected_state(document, *row)) {
+    return kConditionFailedVersion;
+  }
+  decided_.mutable_document_lines()->MergeFrom(document.lines());
+  if (document.change_case() == proto::DocumentMutation::CHANGE_NOT_SET) {
+    return allocate_version();
+  }
+  const size_t first_change = applied_.changes.size();
+  const size_t passage_count = document.replacement().passages_size();
+  for (size_t index = 0; index < passage_count; ++index) {
+    add_put(applied_.changes.emplace_back(),
+            *document.mutable_replacement()->mutable_passages(static_cast<int>(index)),
+            first_passage + index);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(visit_document_records(
+      reader_, document.id(), list_passage_indexes(*row), [&](uint32_t index, PassageRecord& record) {
+        (index < passage_count ? applied_.changes[first_change + index] : applied_.changes.emplace_back())
+            .previous = std::move(record);
+        return true;
+      }));
+  return passage_count == 0 ? allocate_version() : state_.last_version();
+}
+
+Version WriteApplier::allocate_version() {
+  state_.set_last_version(state_.last_version() + 1);
+  return state_.last_version();
+}
+
+void WriteApplier::add_put(PassageChange& change, proto::Mutation& put, size_t passage_index) {
+  change.text = std::move(*put.mutable_text());
+  PassageRecord& record = change.current.emplace();
+  record.version = text_versions_[passage_index] = allocate_version();
+  record.id = std::move(*put.mutable_id());
+  record.metadata = std::move(*put.mutable_metadata());
+  record.text_hash = decoded_.text_hashes[passage_index];
+  record.text_digest = decoded_.text_digests[passage_index];
+  for (const proto::SpaceState& space : state_.open_spaces()) {
+    const auto space_index = std::ranges::find(write_.spaces(), space.space()) - write_.spaces().begin();
+    record.digests.push_back({SpaceId{space.space()}, put.code_digests(static_cast<int>(space_index))});
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,71 @@
+// What the log entry of a WriteBatch means. Private to this module.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replication/deduplication.h"
+#include "replication/write_condition.h"
+#include "storage/shard/decoded_entry.h"
+#include "storage/shard/store_rows.h"
+
+namespace driftless {
+
+// Returns nothing unless the shard has a record of the request that is valid at position.
+[[nodiscard]] Result<std::optional<proto::LineOutcomes>> read_line_outcomes(const Tables& tables,
+                                                                            ShardId shard,
+                                                                            std::string_view request_id,
+                                                                            LogPosition position);
+
+// Decides the passage changes of one write, and records its lines. The result depends only on the entry and
+// on the applied state. The arguments must outlive it.
+class WriteApplier {
+ public:
+  WriteApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RequestStore& requests,
+               DecodedEntry& decoded, AppliedEntry& applied);
+
+  // Call it once. It sets the outcome and the changes in applied, and writes no row of a passage. An error is
+  // a storage failure; a rejection of the whole batch is in AppliedEntry::versions.
+  [[nodiscard]] Status apply_write();
+
+  // For each element of list_batch_passages(), the version under which its text is stored, or zero.
+  const std::vector<Version>& get_text_versions() const { return text_versions_; }
+
+ private:
+  // What the put or delete of a single passage has to know about its document, as it was before the entry.
+  struct DocumentWalls {
+    std::string metadata;    // See find_document_metadata().
+    bool is_hidden = false;  // Wholly or in part.
+  };
+
+  bool is_duplicate() const;
+  [[nodiscard]] Status validate_write() const;
+
+  [[nodiscard]] Result<Version> apply_mutation(int index, const BatchFilters& filters);
+  [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(int mutation_index) const;
+  [[nodiscard]] Result<const DocumentWalls*> inspect_document(std::string_view passage_id,
+                                                              const Filter& access_filter);
+
+  // first_passage is the index of its first passage in list_batch_passages().
+  [[nodiscard]] Result<Version> apply_document(proto::DocumentMutation& document, size_t first_passage);
+
+  Version allocate_version();
+  // Moves the ID, text and metadata of put, which is that element of list_batch_passages(), into change.
+  void add_put(PassageChange& change, proto::Mutation& put, size_t passage_index);
+
+  const Tables& tables_;
+  const ShardId shard_;
+  const StoreReader reader_;
+  proto::ShardState& state_;
+  RequestStore& requests_;
+  const DecodedEntry& decoded_;
+  proto::WriteBatch& write_;
+  AppliedEntry& applied_;
+  proto::LineOutcomes recorded_;  // By earlier entries.
+  proto::LineOutcomes decided_;   // By this one.
+  std::vector<Version> text_versions_;
+  // For each ID that a mutation has changed, the index of its last change in applied_.changes.
+  absl::flat_hash_map<std::string, size_t> last_changes_;
+  absl::flat_hash_map<std::string, DocumentWalls> documents_;
+};
+
+}  // namespace driftless
