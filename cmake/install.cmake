@@ -22,7 +22,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers | systemd-sysusers")
-# Only `cluster up` and the controllers' machines need etcd.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
+# Only `cluster up` and the controllers' machines need etcd, and only a load of PDF files needs Poppler.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, poppler-data, poppler-utils")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging_directory}/debian/postinst ${packaging_directory}/debian/prerm)
 include(CPack)

@@ -4,10 +4,11 @@ set -euo pipefail
 
 packages=(
   ca-certificates ccache cmake curl etcd-server g++ jq mold ninja-build patchelf pkg-config
-  protobuf-compiler python3
+  poppler-data poppler-utils protobuf-compiler python3
   libabsl-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev libeigen3-dev
   libexpected-dev libfmt-dev libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev
   libutf8proc-dev libxxhash-dev libzstd-dev prometheus-cpp-dev zlib1g-dev
+  libgmime-3.0-dev libpugixml-dev libxml2-dev libzip-dev
 )
 if [[ "${1:-build}" == test ]]; then
   packages+=(
@@ -15,7 +16,7 @@ if [[ "${1:-build}" == test ]]; then
     python3-numpy python3-pytest python3-pytest-xdist python3-xxhash python3-venv util-linux
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
     python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
-    etcd-client haproxy nginx pandoc poppler-utils prometheus python3-zstandard
+    etcd-client haproxy nginx pandoc prometheus python3-zstandard
   )
 fi
 

@@ -1,7 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/commands.h"
-#include "cli/passages/text_documents.h"
+#include "cli/model_documents.h"
 #include "cli/standard_streams.h"
 #include "common/concurrency/parallel.h"
 #include "common/files/output_file.h"
@@ -14,6 +14,7 @@
 #include "embedding/model/model_builder.h"
 #include "embedding/model/model_contents.h"
 #include "embedding/vector_encoder.h"
+#include "ingest/document_file.h"
 #include "scoring/distance_matrix.h"
 
 namespace driftless {
@@ -84,9 +85,9 @@ Result<std::vector<std::string>> sample_files(const ModelOptions& options,
              options.fit.seed, print_progress)
       .map_error([&](Error error) {
         if (!options.has_documents && std::ranges::any_of(paths, [](const std::filesystem::path& path) {
-              return is_text_document(path) || is_directory(path);
+              return is_document_file(path) || is_directory(path);
             })) {
-          error.message += "; text files and directories need --documents";
+          error.message += "; document files and directories need --documents";
         }
         return error;
       });
@@ -201,8 +202,8 @@ void add_model_commands(CLI::App& app) {
                   "Fit the cells on this file instead, to evaluate them on other documents")
       ->allow_extra_args(false);
   fit->add_flag("--documents", options->has_documents,
-                "Read and split whole documents, as `load --documents` does: JSON Lines, .txt and .md files, "
-                "and directories");
+                "Read and split whole documents, as `load --documents` does: JSON Lines, .pdf, .docx, .eml, "
+                ".txt and .md files, and directories");
   fit->callback([options] { exit_on_error(fit_files(*options)); });
   CLI::App* create =
       model->add_subcommand("create", "Write an unfitted model; seed 0 gives the default model");

@@ -2,26 +2,151 @@
 
 #include <absl/strings/ascii.h>
 
+#include <optional>
+#include <span>
+
+#include "common/files/file.h"
 #include "common/files/input_file.h"
 #include "common/limits.h"
+#include "common/text.h"
+#include "ingest/docx/docx_reader.h"
+#include "ingest/email/email_reader.h"
+#include "ingest/file_limits.h"
+#include "ingest/pdf/pdf_reader.h"
+#include "ingest/plain_text.h"
 #include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
+namespace {
 
-bool is_document_file(const std::filesystem::path& path) {
-  const std::filesystem::path name = absl::AsciiStrToLower(path.native());
-  const std::filesystem::path extension = (name.extension() == ".gz" ? name.stem() : name).extension();
-  return extension == ".txt" || extension == ".md";
+namespace fs = std::filesystem;
+
+enum class FileType : uint8_t { kText, kPdf, kDocx, kEmail };
+
+std::optional<FileType> find_file_type(const fs::path& path) {
+  const fs::path name = absl::AsciiStrToLower(path.filename().native());
+  const fs::path extension = name.extension();
+  if (extension == ".pdf" || extension == ".docx" || extension == ".eml") {
+    return extension == ".pdf" ? FileType::kPdf : extension == ".docx" ? FileType::kDocx : FileType::kEmail;
+  }
+  const fs::path text_extension = extension == ".gz" ? name.stem().extension() : extension;
+  return text_extension == ".txt" || text_extension == ".md" ? std::optional(FileType::kText) : std::nullopt;
 }
 
-Result<FileContents> read_document_file(const std::filesystem::path& path) {
-  const Result<std::string> text = read_text_file(path, kMaxDocumentBytes);
-  DRIFTLESS_RETURN_IF_ERROR(text);
-  std::vector<std::string> passages = split_document_for_storage(*text);
-  if (passages.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "{}: the file has no text", path.native());
+Result<FileText> read_text_bytes(std::string_view bytes) {
+  if (bytes.size() > kMaxDocumentBytes) {
+    return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
+                      kMaxDocumentBytes, kMaxDocumentBytes >> 20);
   }
-  return FileContents{.documents = {{.passages = std::move(passages)}}};
+  if (!is_valid_utf8(bytes) || bytes.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "the text is not valid UTF-8");
+  }
+  return FileText{read_plain_text(bytes)};
+}
+
+Result<std::string> read_binary_file(const fs::path& path) {
+  std::error_code error;
+  if (const uintmax_t size = fs::file_size(path, error); error || size > kMaxFileBytes) {
+    return error ? make_error(ErrorCode::kIoError, "cannot open {}: {}", path.native(), error.message())
+                 : make_error(ErrorCode::kTooLarge, "{}: the file has {} bytes, the limit is {} ({} MiB)",
+                              path.native(), size, kMaxFileBytes, kMaxFileBytes >> 20);
+  }
+  return read_file(path);
+}
+
+// Collects the documents of one file.
+class ContentReader {
+ public:
+  explicit ContentReader(const fs::path& path) : file_name_(make_printable(path.native())) {}
+
+  Result<FileContents> read_contents(FileType type, std::string_view bytes) && {
+    add_documents(type, bytes, "", 0);
+    DRIFTLESS_RETURN_IF_ERROR(limit_status_);
+    DRIFTLESS_RETURN_IF_ERROR(contents_.documents.front().passages);
+    return std::move(contents_);
+  }
+
+ private:
+  std::string format_message(std::string_view attachment_name, std::string_view message) const {
+    return attachment_name.empty()
+               ? fmt::format("{}: {}", file_name_, message)
+               : fmt::format("{}, attachment {}: {}", file_name_, attachment_name, message);
+  }
+
+  void add_document(const std::string& attachment_name, const Result<FileText>& text) {
+    Result<std::vector<std::string>> passages =
+        text.map([](const FileText& file) { return split_structured_text(file.document); });
+    if (passages && passages->empty()) {
+      passages = make_error(ErrorCode::kInvalidArgument, "the file has no text");
+    }
+    if (!passages) {
+      passages.error().message = format_message(attachment_name, passages.error().message);
+    } else {
+      std::ranges::for_each(*passages, [&](const std::string& passage) { text_bytes_ += passage.size(); });
+      for (const std::string& warning : text->warnings) {
+        contents_.warnings.push_back(format_message(attachment_name, warning));
+      }
+    }
+    contents_.documents.push_back({attachment_name, std::move(passages)});
+  }
+
+  void add_documents(FileType type, std::string_view bytes, const std::string& attachment_name,
+                     size_t depth) {
+    if (type != FileType::kEmail) {
+      add_document(attachment_name, type == FileType::kPdf    ? read_pdf(bytes)
+                                    : type == FileType::kDocx ? read_docx(bytes)
+                                                              : read_text_bytes(bytes));
+      return;
+    }
+    Result<Email> email = read_email(bytes);
+    add_document(attachment_name, email.map([](Email& parsed) { return std::move(parsed.text); }));
+    for (const EmailAttachment& attachment :
+         email ? std::span<const EmailAttachment>(email->attachments) : std::span<const EmailAttachment>()) {
+      limit_status_ = limit_status_.and_then([&] { return check_email_limits(depth); });
+      if (!limit_status_) {
+        return;
+      }
+      const std::string name =
+          attachment_name.empty() ? attachment.name : attachment_name + "/" + attachment.name;
+      if (const std::optional<FileType> attachment_type = find_file_type(attachment.name)) {
+        add_documents(*attachment_type, attachment.bytes, name, depth + 1);
+      } else {
+        contents_.warnings.push_back(
+            format_message(name, fmt::format("skipped, because it is not {}", kDocumentExtensions)));
+      }
+    }
+  }
+
+  Status check_email_limits(size_t depth) {
+    if (++attachment_count_ > kMaxAttachmentCount || depth == kMaxEmailDepth ||
+        text_bytes_ > kMaxEmailTextBytes) {
+      return make_error(
+          ErrorCode::kTooLarge,
+          "{}: the e-mail exceeds a limit: {} attachments, {} levels of attached e-mails, or {} MiB of text",
+          file_name_, kMaxAttachmentCount, kMaxEmailDepth, kMaxEmailTextBytes >> 20);
+    }
+    return {};
+  }
+
+  const std::string file_name_;
+  FileContents contents_;
+  size_t attachment_count_ = 0;
+  size_t text_bytes_ = 0;
+  Status limit_status_;
+};
+
+}  // namespace
+
+bool is_document_file(const fs::path& path) {
+  return find_file_type(path).has_value();
+}
+
+Result<FileContents> read_document_file(const fs::path& path) {
+  const FileType type = find_file_type(path).value_or(FileType::kText);
+  const Result<std::string> bytes =
+      type == FileType::kText ? read_text_file(path, kMaxDocumentBytes) : read_binary_file(path);
+  DRIFTLESS_RETURN_IF_ERROR(bytes);
+  return ContentReader(path).read_contents(type, *bytes);
 }
 
 }  // namespace driftless

@@ -1,7 +1,6 @@
 // Documents of any valid UTF-8: the passages must be valid, within the limit, and lose only white space.
 #include "common/json.h"
 #include "common/passages/stored_text.h"
-#include "embedding/phrases/phrase_characters.h"
 #include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
@@ -20,25 +19,6 @@ std::string select_characters(std::string_view text, Predicate is_selected) {
   return selected;
 }
 
-// Removes and returns text up to and including its first soft hyphen, or else all of it.
-std::string_view consume_segment(std::string_view& text) {
-  const char* begin = text.data();
-  while (!text.empty() && !ends_with_soft_hyphen({begin, text.data()})) {
-    consume_code_point(text);
-  }
-  return {begin, text.data()};
-}
-
-// actual must equal expected, except that one "-" may be added directly after a soft hyphen.
-void check_characters(std::string_view actual, std::string_view expected) {
-  DRIFTLESS_CHECK(consume_segment(actual) == consume_segment(expected));
-  while (!actual.empty() || !expected.empty()) {
-    const std::string_view actual_segment = consume_segment(actual);
-    const std::string expected_segment(consume_segment(expected));
-    DRIFTLESS_CHECK(actual_segment == expected_segment || actual_segment == "-" + expected_segment);
-  }
-}
-
 void check_document(std::string_view document) {
   std::string joined;
   for (const std::string& stored_text : split_document_for_storage(document)) {
@@ -46,8 +26,8 @@ void check_document(std::string_view document) {
     DRIFTLESS_CHECK(is_valid_utf8(passage) && !is_blank(passage) && passage.size() <= kMaxSplitPassageBytes);
     joined += passage;
   }
-  check_characters(select_characters(joined, std::not_fn(is_blank)),
-                   select_characters(remove_byte_order_mark(document), std::not_fn(is_blank)));
+  DRIFTLESS_CHECK(select_characters(joined, std::not_fn(is_blank)) ==
+                  select_characters(remove_byte_order_mark(document), std::not_fn(is_blank)));
 }
 
 }  // namespace

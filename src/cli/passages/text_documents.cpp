@@ -8,7 +8,6 @@
 #include "cli/standard_streams.h"
 #include "common/files/input_file.h"
 #include "common/json.h"
-#include "ingest/splitting/document_splitter.h"
 
 namespace driftless {
 
@@ -53,33 +52,6 @@ Result<std::vector<std::string>> expand_directories(const std::vector<std::strin
     std::sort(files.begin() + first_index, files.end());
   }
   return files;
-}
-
-Status visit_document_passages(std::span<const fs::path> paths, Callback<Status(Passage)> visitor) {
-  const auto visit_document = [&](std::string_view document) -> Status {
-    for (std::string& text : split_document(document)) {
-      DRIFTLESS_RETURN_IF_ERROR(visitor({.text = std::move(text)}));
-    }
-    return {};
-  };
-  const Result<std::vector<std::string>> files = expand_directories({paths.begin(), paths.end()});
-  DRIFTLESS_RETURN_IF_ERROR(files);
-  for (const std::string& file : *files) {
-    const auto visit_line = [&](const InputLine& line) -> Status {
-      const Result<PassageLine> parsed = parse_passage_line(
-          line.text,
-          {.ignores_all_extra_fields = true, .max_text_bytes = kMaxDocumentBytes, .allows_id_list = true});
-      if (!parsed) {
-        return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", file, line.number,
-                          parsed.error().message);
-      }
-      return visit_document(parsed->passage.text);
-    };
-    DRIFTLESS_RETURN_IF_ERROR(is_text_document(file)
-                                  ? read_text_file(file, kMaxDocumentBytes).and_then(visit_document)
-                                  : visit_file_lines(file, visit_line));
-  }
-  return {};
 }
 
 std::string format_document_line(const DocumentIds& ids, std::string_view text, std::string_view metadata) {

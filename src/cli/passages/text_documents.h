@@ -15,11 +15,6 @@ bool is_text_document(const std::string& path);
 // Replaces each directory by the text documents below it, in sorted order, and reports the other files there.
 [[nodiscard]] Result<std::vector<std::string>> expand_directories(const std::vector<std::string>& paths);
 
-// Visits the passages into which `load --documents` would split the inputs. They have only texts. An invalid
-// input is an error that names it.
-[[nodiscard]] Status visit_document_passages(std::span<const std::filesystem::path> paths,
-                                             Callback<Status(Passage)> visitor);
-
 // Returns a line of POST /v1/documents. metadata has the form of Passage::metadata.
 std::string format_document_line(const DocumentIds& ids, std::string_view text, std::string_view metadata);
 

@@ -1,15 +1,16 @@
-// Finds the positions at which a document may be cut, and ranks them.
+// Finds the positions at which a document may be cut, ranks them, and finds where its clauses start.
 #pragma once
 
 #include <cstdint>
-#include <span>
-#include <string_view>
+#include <string>
 #include <vector>
 
-#include "common/passages/stored_text.h"
-#include "ingest/splitting/document_splitter.h"
+#include "ingest/structured_text.h"
 
 namespace driftless {
+
+// A passage ends at the next clause, or else at the first new paragraph after this size.
+inline constexpr size_t kMinParagraphBytes = 200;
 
 // In ascending order of preference.
 enum class BoundaryKind : uint8_t {
@@ -18,7 +19,6 @@ enum class BoundaryKind : uint8_t {
   kPhrase,
   kSentence,
   kTableRow,
-  kSeparatedTableRow,  // After a rule or a blank line, so the row above has no further line.
   kParagraph,
   kClause,
 };
@@ -29,9 +29,18 @@ struct Boundary {
   BoundaryKind kind : 4 = BoundaryKind::kLine;
 };
 
-// The lines of document end with LF or a form feed. margins are those that are already known. The
-// offsets ascend.
-std::vector<Boundary> find_boundaries(std::string_view document, SplitRules rules,
-                                      std::span<const MarginRange> margins);
+struct ClauseStart {
+  // Of the clause's number, or of the headings that directly precede it.
+  uint32_t offset = 0;
+  std::string clause;  // Empty where a heading without a number ends the clause before it.
+};
+
+// The offsets ascend in both lists.
+struct Outline {
+  std::vector<Boundary> boundaries;
+  std::vector<ClauseStart> clause_starts;
+};
+
+Outline find_outline(const StructuredText& document);
 
 }  // namespace driftless

@@ -70,16 +70,17 @@ std::optional<ClauseMarker> parse_numbered_clause(std::string_view text) {
   if (marker.number.size() == 1 && !has_suffix) {
     return std::nullopt;
   }
-  marker.depth = kDepthPerLevel * static_cast<int>(marker.number.size()) + 1;
+  marker.depth = get_clause_depth(marker.number.size());
+  marker.label = start.substr(0, number_length);
   marker.is_doubtful =
       title.empty() || resembles_price || !is_separated || absl::ascii_isdigit(title.front());
-  // Chinese sets a space between a number and its particle too. Japanese does not, and many titles start with
-  // "の".
-  marker.is_reference =
+  // A particle follows a reference, as in "3.2.2的期限" (the term of 3.2.2). Chinese may set a space before
+  // it. Japanese does not, and many titles start with "の".
+  const bool is_reference =
       !has_suffix && (starts_with_any(title, {"的", "中的", "所述", "项下", "項下", "条的", "條的", "款的",
                                               "条规定", "條規定", "条约定", "條約定", "に定め", "に規定"}) ||
                       text.starts_with("の"));
-  return marker;
+  return is_reference ? std::nullopt : std::optional(marker);
 }
 
 // True for "Limitation of Liability. The ..." and for a line that is no sentence.
@@ -97,8 +98,25 @@ bool starts_with_title(std::string_view text) {
          });
 }
 
+// Returns an empty number unless numeral is Roman.
+ClauseNumber parse_roman_number(std::string_view numeral) {
+  constexpr std::string_view kLetters = "IVXL";
+  constexpr std::array kValues{1, 5, 10, 50};
+  if (numeral.empty() || numeral.find_first_not_of(kLetters) != std::string_view::npos) {
+    return {};
+  }
+  int number = 0;
+  for (size_t index = 0; index < numeral.size(); ++index) {
+    const size_t rank = kLetters.find(numeral[index]);
+    number += index + 1 < numeral.size() && kLetters.find(numeral[index + 1]) > rank ? -kValues[rank]
+                                                                                     : kValues[rank];
+  }
+  return {number};
+}
+
 // Parses "Section 4.2 Notices" and "ARTICLE IV", but not "Section 4.2 applies".
 std::optional<ClauseMarker> parse_named_clause(std::string_view text) {
+  constexpr size_t kArticleKeywordCount = 3;  // The other parts are attachments.
   const Words parts{"Article ", "Artikel ", "Art. ",     "Schedule ",
                     "Exhibit ", "Annex ",   "Appendix ", "Anlage "};
   const Words sections{"Section ", "Clause ", "§"};
@@ -112,15 +130,29 @@ std::optional<ClauseMarker> parse_named_clause(std::string_view text) {
     return std::nullopt;
   }
   text = trim_white_space(text.substr(keyword->size()));
+  const char* label_begin = text.data();
   const size_t label_length = std::min(text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ"), text.size());
   ClauseMarker marker{label_length == 0 ? consume_number(text) : ClauseNumber()};
   if (label_length == 0 && marker.number.empty()) {
     return std::nullopt;
   }
+  // "SCHEDULE OF FEES" has a word where the label would be.
+  const ClauseNumber roman_number = parse_roman_number(text.substr(0, label_length));
+  if (label_length > 1 && roman_number.empty() && text[0] != text[1]) {
+    return is_part && starts_with_title(text) ? std::optional(ClauseMarker{.depth = kArticleDepth})
+                                              : std::nullopt;
+  }
   text.remove_prefix(label_length);
   if (!marker.number.empty() && text.size() >= 2 && absl::ascii_islower(text[0]) && text[1] == ' ') {
     text.remove_prefix(1);  // "§ 312a"
   }
+  if (marker.number.empty() && text.size() >= 2 && text[0] == '-' && absl::ascii_isdigit(text[1])) {
+    text.remove_prefix(1);  // "Exhibit A-1"
+    consume_digits(text);
+  }
+  const bool is_attachment = is_part && keyword >= parts.begin() + kArticleKeywordCount;
+  marker.number = is_attachment || roman_number.empty() ? marker.number : roman_number;
+  marker.label = std::string(is_attachment ? *keyword : "").append(label_begin, text.data());
   const bool has_suffix = consume_number_suffix(text) || consume_any_of(text, ":");
   const std::string_view title = skip_emphasis(text);
   if (starts_with_lowercase(title) || starts_with_any(title, {",", ";", "("})) {
@@ -135,6 +167,7 @@ std::optional<ClauseMarker> parse_named_clause(std::string_view text) {
 // Parses "第十二条", but neither "第三方" (third party) nor "第十二条的规定" (the provisions of article 12).
 std::optional<ClauseMarker> parse_chinese_clause(std::string_view text) {
   constexpr std::u32string_view kNumerals = U"0123456789０１２３４５６７８９〇零一二三四五六七八九十百千";
+  const char* label_begin = text.data();
   consume_code_point(text);
   size_t numeral_count = 0;
   auto unit = U'0';
@@ -146,7 +179,7 @@ std::optional<ClauseMarker> parse_chinese_clause(std::string_view text) {
       starts_with_any(text, {"的", "规定", "規定", "所", "第", "に", "の規定", "、", "，"})) {
     return std::nullopt;
   }
-  return ClauseMarker{.depth = static_cast<int>(level) + 1};
+  return ClauseMarker{.depth = static_cast<int>(level) + 1, .label = {label_begin, text.data()}};
 }
 
 bool follows_number(const ClauseNumber& previous, const ClauseNumber& number) {
@@ -166,7 +199,8 @@ std::optional<ClauseMarker> parse_clause_marker(std::string_view text) {
   const size_t hash_count = std::min(text.find_first_not_of('#'), text.size());
   if (hash_count != 0 && hash_count <= kMaxLevelCount && text.substr(hash_count).starts_with(' ')) {
     text = skip_emphasis(text.substr(hash_count));
-    return ClauseMarker{consume_number(text), static_cast<int>(hash_count)};
+    ClauseMarker marker = parse_clause_marker(text).value_or(ClauseMarker());
+    return ClauseMarker{consume_number(text), static_cast<int>(hash_count), false, std::move(marker.label)};
   }
   text = skip_emphasis(text);
   if (text.starts_with("第")) {
@@ -174,6 +208,10 @@ std::optional<ClauseMarker> parse_clause_marker(std::string_view text) {
   }
   return !text.empty() && absl::ascii_isdigit(text.front()) ? parse_numbered_clause(text)
                                                             : parse_named_clause(text);
+}
+
+int get_clause_depth(size_t level) {
+  return kDepthPerLevel * static_cast<int>(level) + 1;
 }
 
 bool ends_with_reference_word(std::string_view text) {

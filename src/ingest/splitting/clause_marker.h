@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,12 +17,15 @@ struct ClauseMarker {
   int depth = 0;        // Positive, and greater for a subordinate clause.
   // It may be an amount or a cross-reference, unless it continues the numbering.
   bool is_doubtful = false;
-  bool is_reference = false;  // A particle follows the number, as in "3.2.2的期限" (the term of 3.2.2).
+  std::string label;  // As the clause is cited: "14.2", "IV", "Schedule A" or "第十二条". It may be empty.
 };
 
 // Parses the start of text, which ends at the end of its line. Returns nothing for an evident amount, date or
 // cross-reference.
 std::optional<ClauseMarker> parse_clause_marker(std::string_view text);
+
+// The depth of a clause such as "7" at level 1, or "7.2" at level 2.
+int get_clause_depth(size_t level);
 
 // True if a number after text is a cross-reference, as after "under clause".
 bool ends_with_reference_word(std::string_view text);

@@ -1,28 +1,24 @@
 #include "ingest/splitting/document_splitter.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
+#include <optional>
 #include <span>
+#include <tuple>
 
-#include "common/json.h"
+#include "common/passages/stored_text.h"
 #include "common/text.h"
-#include "embedding/phrases/phrase_characters.h"
-#include "embedding/phrases/text_gaps.h"
+#include "ingest/plain_text.h"
 #include "ingest/splitting/boundaries.h"
-#include "ingest/splitting/page_layout.h"
 #include "ingest/splitting/punctuation.h"
-#include "ingest/splitting/running_margins.h"
 
 namespace driftless {
 namespace {
 
-// A passage ends at the next clause, or else at the first new paragraph after this size.
-constexpr size_t kMinParagraphBytes = 200;
+// Leaves room for a phrase barrier before a note.
+constexpr size_t kMaxCutBytes = kMaxSplitPassageBytes - kPhraseBarrier.size();
 // A shorter last paragraph of a clause stays with the one before it.
 constexpr size_t kMinLastParagraphBytes = 80;
-// A paragraph that exceeds kMaxSplitPassageBytes is rather cut before this size, so that no tiny rest
-// remains.
+// A paragraph that exceeds kMaxCutBytes is rather cut before this size, so that no tiny rest remains.
 constexpr size_t kPreferredForcedCutBytes = 1500;
 
 // For a text that exceeds the limit and has no boundary: the last space, or else the last whole character.
@@ -53,7 +49,7 @@ size_t find_passage_end(std::string_view document, size_t begin, std::span<const
     const BoundaryKind kind = is_end ? BoundaryKind::kClause : boundaries[index].kind;
     const size_t text_end = is_end ? offset : offset - boundaries[index].white_space_bytes;
     const size_t size_bytes = text_end - begin;
-    if (size_bytes > kMaxSplitPassageBytes ||
+    if (size_bytes > kMaxCutBytes ||
         (paragraph_offset && text_end - *paragraph_offset >= kMinLastParagraphBytes)) {
       break;
     }
@@ -71,90 +67,119 @@ size_t find_passage_end(std::string_view document, size_t begin, std::span<const
   return end != 0 ? end : begin + find_cut_within_sentence(document.substr(begin));
 }
 
-std::string normalize_line_ends(std::string_view document) {
-  std::string normalized(remove_byte_order_mark(document));
-  absl::StrReplaceAll({{"\r\n", "\n"}, {"\r", "\n"}}, &normalized);
-  return normalized;
-}
-
-// Adds "-" after each soft hyphen that precedes a margin or a page label. Models and phrases would otherwise
-// join its word to the margin's first one. Returns nothing if there is none.
-std::optional<std::string> add_hyphens_before_margins(std::string_view document,
-                                                      std::span<const MarginRange> margins) {
-  std::string output;
-  const char* copied_end = document.data();
-  const std::vector<LayoutLine> lines = split_lines(document);
-  for (size_t index = 1; index < lines.size(); ++index) {
-    const std::string_view previous = lines[index - 1].text;
-    const auto offset = static_cast<uint32_t>(lines[index].text.begin() - document.begin());
-    if (ends_with_soft_hyphen(previous) &&
-        (std::ranges::binary_search(margins, offset, {}, &MarginRange::begin) ||
-         (is_whole_paragraph(lines, index) && is_page_label(lines[index].text)))) {
-      output.append(copied_end, previous.end()).push_back('-');
-      copied_end = previous.end();
-    }
-  }
-  if (output.empty()) {
-    return std::nullopt;
-  }
-  output.append(copied_end, document.end());
-  return output;
-}
-
-// Removes the margins that end before the offset end, and returns those that interrupt the passage, with
-// offsets relative to begin.
-std::vector<MarginRange> consume_margins(std::span<const MarginRange>& margins, uint32_t begin,
-                                         uint32_t end) {
-  std::vector<MarginRange> inner_margins;
-  for (; !margins.empty() && margins.front().end < end; margins = margins.subspan(1)) {
-    if (margins.front().begin > begin) {
-      inner_margins.push_back({margins.front().begin - begin, margins.front().end - begin});
-    }
-  }
-  return inner_margins;
-}
-
-std::vector<std::string> cut_passages(std::string_view normalized, SplitRules rules,
-                                      std::span<const MarginRange> margins) {
-  const std::vector<Boundary> boundaries = find_boundaries(normalized, rules, margins);
-  std::vector<std::string> passages;
-  auto next_boundary = boundaries.begin();
-  std::string_view rest = trim_white_space(normalized);
-  const std::string_view text(normalized.data(), rest.data() + rest.size());
+// Returns the passages as views of document.
+std::vector<std::string_view> cut_text(std::string_view document, std::span<const Boundary> boundaries) {
+  std::vector<std::string_view> passages;
+  std::string_view rest = trim_white_space(document);
+  const std::string_view text(document.data(), rest.data() + rest.size());
   while (!rest.empty()) {
     const size_t begin = rest.data() - text.data();
-    next_boundary = std::find_if(next_boundary, boundaries.end(),
-                                 [&](Boundary boundary) { return boundary.offset > begin; });
-    const size_t length = find_passage_end(text, begin, {next_boundary, boundaries.end()}) - begin;
-    std::string& passage = passages.emplace_back(trim_white_space(rest.substr(0, length)));
-    std::ranges::replace(passage, '\f', '\n');
-    append_layout(passage, {.margins = consume_margins(margins, begin, begin + passage.size())});
+    while (!boundaries.empty() && boundaries.front().offset <= begin) {
+      boundaries = boundaries.subspan(1);
+    }
+    const size_t length = find_passage_end(text, begin, boundaries) - begin;
+    passages.push_back(trim_white_space(rest.substr(0, length)));
     rest = trim_white_space(rest.substr(length));
   }
   return passages;
 }
 
+// Returns the last of the ascending entries at or before offset, or else null.
+template <typename Entry>
+const Entry* find_entry(const std::vector<Entry>& entries, size_t offset) {
+  const auto next = std::ranges::upper_bound(entries, offset, {}, &Entry::offset);
+  return next == entries.begin() ? nullptr : &*std::prev(next);
+}
+
+class PassageWriter {
+ public:
+  explicit PassageWriter(const StructuredText& document)
+      : document_(document), outline_(find_outline(document)) {}
+
+  std::vector<std::string> write_passages() && {
+    std::span notes(document_.notes);
+    for (const std::string_view text : cut_text(document_.text, outline_.boundaries)) {
+      const size_t begin = text.data() - document_.text.data();
+      add_passage(text, get_layout(begin));
+      if (!notes.empty() && classify_ending(text) == Ending::kSentence) {
+        const auto later_note = std::ranges::upper_bound(notes, begin + text.size(), {}, &Note::offset);
+        add_notes({notes.begin(), later_note});
+        notes = {later_note, notes.end()};
+      }
+    }
+    add_notes(notes);
+    if (!document_.margins.empty()) {
+      add_separate_texts(document_.margins, {.page = get_layout(document_.margins.front().offset).page});
+    }
+    return std::move(passages_);
+  }
+
+ private:
+  using Note = StructuredText::Note;
+
+  PassageLayout get_layout(size_t offset) const {
+    const auto* page_start = find_entry(document_.page_starts, offset);
+    const ClauseStart* clause_start = find_entry(outline_.clause_starts, offset);
+    const bool has_clause = clause_start != nullptr && clause_start->clause.size() <= kMaxClauseBytes;
+    return {.page = page_start == nullptr ? 0 : page_start->page,
+            .clause = has_clause ? clause_start->clause : ""};
+  }
+
+  void add_passage(std::string_view text, const PassageLayout& layout) {
+    std::string& passage = passages_.emplace_back(text);
+    std::ranges::replace(passage, '\f', '\n');
+    append_layout(passage, layout);
+  }
+
+  void end_with_barrier() {
+    if (!passages_.empty()) {
+      const std::string_view text = remove_margins(passages_.back());
+      passages_.back().insert(text.size(), text.ends_with(kPhraseBarrier) ? "" : kPhraseBarrier);
+    }
+  }
+
+  // A note has the page and the clause of its reference.
+  void add_notes(std::span<const Note> notes) {
+    const auto get_note_layout = [&](const Note& note) { return get_layout(std::max(note.offset, 1U) - 1); };
+    while (!notes.empty()) {
+      const PassageLayout layout = get_note_layout(notes.front());
+      const auto end = std::ranges::find_if(notes, [&](const Note& note) {
+        const PassageLayout other = get_note_layout(note);
+        return other.page != layout.page || other.clause != layout.clause;
+      });
+      add_separate_texts({notes.begin(), end}, layout);
+      notes = {end, notes.end()};
+    }
+  }
+
+  // Each note is cut like a table row, so that short ones share a passage.
+  void add_separate_texts(std::span<const Note> notes, const PassageLayout& layout) {
+    StructuredText joined;
+    for (const Note& note : notes) {
+      const auto begin = static_cast<uint32_t>(joined.text.size());
+      joined.text.append(note.text).append(note.text.ends_with(kPhraseBarrier) ? "" : kPhraseBarrier);
+      joined.table_rows.push_back({begin, static_cast<uint32_t>(joined.text.size())});
+      joined.text += "\n\n";
+    }
+    end_with_barrier();
+    for (const std::string_view text : cut_text(joined.text, find_outline(joined).boundaries)) {
+      add_passage(text, layout);
+    }
+  }
+
+  const StructuredText& document_;
+  const Outline outline_;
+  std::vector<std::string> passages_;
+};
+
 }  // namespace
 
-std::vector<std::string> split_document(std::string_view document, SplitRules rules) {
-  if (rules != SplitRules::kCurrent) {
-    return cut_passages(normalize_line_ends(document), rules, /*margins=*/{});
-  }
-  std::vector<std::string> passages = split_document_for_storage(document);
-  for (std::string& passage : passages) {
-    passage.resize(remove_margins(passage).size());
-  }
-  return passages;
+std::vector<std::string> split_structured_text(const StructuredText& document) {
+  return PassageWriter(document).write_passages();
 }
 
 std::vector<std::string> split_document_for_storage(std::string_view document) {
-  std::string normalized = normalize_line_ends(document);
-  std::vector<MarginRange> margins = find_page_margins(normalized);
-  if (std::optional<std::string> hyphenated = add_hyphens_before_margins(normalized, margins)) {
-    normalized = std::move(*hyphenated);
-    margins = find_page_margins(normalized);
-  }
-  return cut_passages(normalized, SplitRules::kCurrent, margins);
+  return split_structured_text(read_plain_text(document));
 }
 
 }  // namespace driftless

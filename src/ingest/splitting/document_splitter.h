@@ -5,22 +5,20 @@
 #include <string_view>
 #include <vector>
 
+#include "ingest/structured_text.h"
+
 namespace driftless {
 
+// Of a passage's text, without its layout.
 inline constexpr size_t kMaxSplitPassageBytes = 2000;
 
-enum class SplitRules {
-  // Finds the passages as which release 183e2a3 stored a file, so its results must never change.
-  kRelease183e2a3,
-  kCurrent,
-};
+// Returns stored texts (stored_text.h), each with its page and clause if those are known. They hold all of
+// document.text in order, except for the white space between them, and form feeds become LF. A note follows
+// the first passage that ends a sentence after its reference, and the margins come last. Phrase barriers
+// enclose both.
+std::vector<std::string> split_structured_text(const StructuredText& document);
 
-// document is UTF-8: plain text as pdftotext writes it, or Markdown. The passages hold all its text in order,
-// except for the white space between them. CRLF, CR and form feeds become LF. A soft hyphen before a margin
-// gets a visible one.
-std::vector<std::string> split_document(std::string_view document, SplitRules rules = SplitRules::kCurrent);
-
-// Like split_document, and appends to each passage the page margins within it, as in stored_text.h.
+// The same for UTF-8 plain text or Markdown, as read_plain_text() reads it.
 std::vector<std::string> split_document_for_storage(std::string_view document);
 
 }  // namespace driftless

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/passages/stored_text.h"
 #include "common/text.h"
 
 namespace driftless {
@@ -103,6 +104,9 @@ size_t measure_punctuation(std::string_view text, size_t offset) {
                : 0;
   }
   std::string_view rest = text.substr(offset);
+  if (rest.starts_with(kPhraseBarrier)) {
+    return kPhraseBarrier.size();
+  }
   if (utf8proc_category(consume_code_point(rest)) != UTF8PROC_CATEGORY_PO) {
     return 0;
   }
@@ -133,7 +137,8 @@ Ending classify_ending(std::string_view text) {
   if (text.ends_with('.')) {
     return ends_with_abbreviation(text) ? Ending::kOpen : Ending::kSentence;
   }
-  if (ends_with_any(text, {"!", "?", "。", "．", "｡", "！", "？", "।", "؟", "۔", "።", "။", "។"})) {
+  if (ends_with_any(text,
+                    {kPhraseBarrier, "!", "?", "。", "．", "｡", "！", "？", "।", "؟", "۔", "።", "။", "។"})) {
     return Ending::kSentence;
   }
   if (ends_with_any(text, {";", "; and", "; or", "；", "؛"})) {
@@ -148,6 +153,9 @@ bool is_character_boundary(std::string_view text, size_t offset) {
   }
   std::string_view before = text.substr(0, offset);
   std::string_view after = text.substr(offset);
+  if (after.starts_with(kPhraseBarrier)) {
+    return false;
+  }
   const int32_t previous = consume_last_code_point(before);
   const int32_t next = consume_code_point(after);
   // Thai and Lao write these vowels before their consonant.

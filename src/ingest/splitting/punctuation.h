@@ -33,7 +33,8 @@ enum class Ending {
   kSentence,
 };
 
-// Classifies the end of text, disregarding closing marks. The point of an abbreviation ends no sentence.
+// Classifies the end of text, disregarding closing marks. The point of an abbreviation ends no sentence,
+// and a phrase barrier does.
 Ending classify_ending(std::string_view text);
 
 // Whether a cut at offset, which is inside text, keeps each letter with its marks, and closing marks with

@@ -6,8 +6,8 @@
 
 #include <random>
 
+#include "common/passages/stored_text.h"
 #include "common/text.h"
-#include "ingest/splitting/running_margins.h"
 
 namespace driftless {
 namespace {
@@ -16,6 +16,22 @@ using testing::ElementsAre;
 
 std::string repeat_text(std::string_view text, size_t count) {
   return absl::StrJoin(std::vector(count, std::string(text)), "");
+}
+
+std::vector<std::string> split_document(std::string_view document) {
+  std::vector<std::string> passages = split_document_for_storage(document);
+  for (std::string& passage : passages) {
+    passage.resize(remove_margins(passage).size());
+  }
+  return passages;
+}
+
+std::vector<std::string> list_clauses(std::string_view document) {
+  std::vector<std::string> clauses;
+  for (const std::string& passage : split_document_for_storage(document)) {
+    clauses.push_back(decode_layout(passage).clause);
+  }
+  return clauses;
 }
 
 const std::string kSentence = "The Supplier" + repeat_text(" shall deliver and", 12) + " report.";
@@ -36,7 +52,7 @@ TEST(DocumentSplitterTest, cuts_at_paragraphs_and_at_clause_numbers_within_a_lin
 
 TEST(DocumentSplitterTest, continues_a_sentence_across_a_page_break_and_a_wrapped_reference) {
   const std::string start = kSentence + " It is liable under";
-  EXPECT_EQ(split_document(start + "\n\n7\n\n\fEnglish law.").size(), 1);
+  EXPECT_EQ(split_document(start + "\n\n\fEnglish law.").size(), 1);
   EXPECT_EQ(split_document(start + "\nSection 7 of the Act.").size(), 1);
 }
 
@@ -49,27 +65,29 @@ TEST(DocumentSplitterTest, cuts_a_long_paragraph_at_sentences) {
   }
 }
 
-TEST(DocumentSplitterTest, continues_a_sentence_across_page_headers_and_footers) {
-  for (const char* page_break :
-       {"\n\nPage 3 of 12\n\n\f", "\n\n- 3 -\n\n", "\n3\n\f",
-        "\n\nAcme Inc. All rights reserved.\n\niv\n\n\f",
-        "\n\nPrivate and confidential\n\nPage 3\n\n\fSUPPLY AGREEMENT\nExecution Version\n\n"}) {
-    for (const char* rest : {"thirty days.", "Thirty Days.", "30 days.", "14.2. That applies."}) {
-      const std::string text =
-          fmt::format("1. {0} It is\nliable as the law sets out in{1}{2} {0}", kSentence, page_break, rest);
-      EXPECT_EQ(split_document(text).size(), 1) << page_break << rest;
-    }
-  }
+TEST(DocumentSplitterTest, names_the_clause_in_which_each_passage_starts) {
+  const std::string text = fmt::format(
+      "{0}\n\nARTICLE IV\n\nFEES\n\nSection 4.01 {0}\n\n{0}\n\n## 5. Term\n\n{0}\n\nSIGNATURES\n\n{0}\n\n"
+      "EXHIBIT A-1\n\n{0}\n\nSCHEDULE OF FEES\n\n{0}\n\n第十二条 甲方付款。",
+      kSentence);
+  EXPECT_THAT(list_clauses(text), ElementsAre("", "4.01", "4.01", "5", "", "Exhibit A-1", "", "第十二条"));
 }
 
-TEST(DocumentSplitterTest, cuts_before_a_clause_that_follows_a_recurring_header) {
-  std::string text;
-  for (int page = 1; page <= 4; ++page) {
-    text += fmt::format("Acme Lease\n{0}. {1}\nSigned copy {0}/4\n\f", page, kSentence);
-  }
-  const std::vector<std::string> passages = split_document(text);
-  ASSERT_EQ(passages.size(), 4);
-  EXPECT_THAT(passages[2], testing::StartsWith("3. The Supplier"));
+TEST(DocumentSplitterTest, keeps_a_heading_with_the_indented_list_below_it) {
+  const std::string text =
+      fmt::format("1.  Services\n\n    1.  {0}\n\n    2.  {0}\n\n2.  Payment\n\n    1.  {0}", kSentence);
+  EXPECT_THAT(split_document(text),
+              ElementsAre(testing::StartsWith("1.  Services\n\n    1.  The"), "2.  " + kSentence,
+                          testing::StartsWith("2.  Payment\n\n    1.  The")));
+  EXPECT_THAT(list_clauses(text), ElementsAre("1.1", "1.2", "2.1"));
+}
+
+TEST(DocumentSplitterTest, counts_pages_only_in_a_text_with_form_feeds) {
+  const std::vector<std::string> passages = split_document_for_storage("1. It pays.\n\f\f2. It ends.");
+  ASSERT_EQ(passages.size(), 2);
+  EXPECT_EQ(decode_layout(passages[0]).page, 1);
+  EXPECT_EQ(decode_layout(passages[1]).page, 3);
+  EXPECT_EQ(split_document_for_storage(kSentence), std::vector{kSentence});
 }
 
 TEST(DocumentSplitterTest, takes_no_amount_date_or_cross_reference_for_a_clause) {
@@ -105,9 +123,7 @@ TEST(DocumentSplitterTest, keeps_a_table_of_contents_together) {
 
 TEST(DocumentSplitterTest, cuts_a_table_only_between_rows) {
   for (const char* row :
-       {"| {0}. First. | 4.2 Blue. Sold in boxes. | Last |\n", "  {0}.    First. 4.2 Blue.      12.50 Last\n",
-        "  {0}.    First. Sold in      12.50\n         boxes. Blue. Last\n\n", "{0}.\tFirst. Blue.\tLast\n",
-        "| {0}. | First. |\n|    | Last |\n+----+--------+\n"}) {
+       {"| {0}. First. | 4.2 Blue. Sold in boxes. | Last |\n", "{0}.\tFirst. Blue.\tLast\n"}) {
     std::string table;
     for (int number = 1; number <= 200; ++number) {
       table += fmt::format(fmt::runtime(row), number);
@@ -161,17 +177,6 @@ TEST(DocumentSplitterTest, keeps_all_text_within_the_size_limit) {
       ASSERT_LE(passage.size(), kMaxSplitPassageBytes);
     }
     ASSERT_EQ(remove_white_space(absl::StrJoin(passages, "")), remove_white_space(document));
-  }
-}
-
-TEST(RunningMarginsTest, last_line_of_a_short_page_does_not_repeat_a_lone_combining_mark) {
-  const std::string pages =
-      "Acme Lease\n\u064D\n\nThe rent is due.\n\fAcme Lease\n\u064D\n\nThe term is one year.\n"
-      "\fAcme Lease\nSigned by both parties.\n";
-  for (const std::string& document : {pages + "\fThe rooms are listed here.\n", pages}) {
-    for (const auto& [begin, end] : find_page_margins(document)) {
-      EXPECT_THAT(document.substr(begin, end - begin), testing::Not(testing::HasSubstr("Signed")));
-    }
   }
 }
 

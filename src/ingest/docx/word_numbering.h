@@ -1,0 +1,61 @@
+// Computes the numbers that Word shows before the paragraphs of lists (ECMA-376, part 1, 17.9). The file
+// stores only the lists' definitions.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <optional>
+#include <pugixml.hpp>
+#include <string>
+
+#include "ingest/docx/word_styles.h"
+#include "ingest/structured_text.h"
+
+namespace driftless {
+
+struct ListLabel {
+  std::string text;  // As Word shows it, such as "Section 8.1" or "(a)".
+  // Without a clause for an item: a bullet, a lowercase letter or numeral, or a label with a parenthesis.
+  ParagraphStyle style;
+};
+
+// The elements must outlive this object.
+class WordNumbering {
+ public:
+  // numbering is the root of that part, or null.
+  WordNumbering(pugi::xml_node numbering, const WordStyles& styles);
+
+  // Counts the paragraph in its list, and returns its label, which is empty if it is in none. Call it for
+  // each paragraph, in order.
+  ListLabel count_paragraph(const WordProperties& properties);
+
+ private:
+  static constexpr size_t kLevelCount = 9;
+
+  struct Level {
+    std::string_view format;
+    std::string_view pattern;  // "%1" stands for the number of the first level.
+    std::string_view style_id;
+    int start = 0;
+    size_t restarting_level_count = kLevelCount;  // The first levels, each of which restarts this one.
+    bool is_legal = false;                        // All its numbers are decimal.
+  };
+  using Levels = std::array<Level, kLevelCount>;
+  // The lists with one definition continue each other's numbers.
+  struct List {
+    int definition_id = 0;
+    Levels levels;
+    std::array<std::optional<int>, kLevelCount> start_overrides;  // Each is cleared by its first use.
+  };
+  using Counters = std::array<std::optional<int>, kLevelCount>;
+
+  static void read_level(pugi::xml_node element, Levels& levels);
+  static std::string format_label(const List& list, const Counters& counters, size_t level_index);
+  static std::string format_citation(const List& list, const Counters& counters, size_t level_index);
+
+  absl::flat_hash_map<int, List> lists_;
+  absl::flat_hash_map<int, Counters> counters_;  // By definition.
+};
+
+}  // namespace driftless

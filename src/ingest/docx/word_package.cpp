@@ -1,0 +1,226 @@
+#include "ingest/docx/word_package.h"
+
+#include <zip.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+
+#include "common/text.h"
+#include "ingest/file_limits.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Word encrypts a file by wrapping it in the container of its old binary format.
+constexpr std::string_view kCompoundFileSignature = "\xD0\xCF\x11\xE0";
+constexpr size_t kMaxPartCount = 10'000;
+
+using Archive = std::unique_ptr<zip_t, decltype(&zip_discard)>;
+
+struct Relationship {
+  std::string type;  // The last segment of its URI, such as "styles".
+  std::string part_name;
+};
+
+template <typename Node>
+void remove_prefix(Node node) {
+  if (const char* colon = std::strchr(node.name(), ':')) {
+    std::array<char, 64> name{};  // The source must not overlap the name. No longer name is ever read.
+    std::strncpy(name.data(), colon + 1, name.size() - 1);
+    node.set_name(name.data());
+  }
+}
+
+struct PrefixRemover : pugi::xml_tree_walker {
+  bool for_each(pugi::xml_node& node) override {
+    remove_prefix(node);
+    std::ranges::for_each(node.attributes(), remove_prefix<pugi::xml_attribute>);
+    return std::cmp_less(depth(), kMaxElementDepth);
+  }
+};
+
+Result<Archive> open_archive(std::string_view bytes) {
+  if (bytes.starts_with(kCompoundFileSignature)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the file is encrypted, or has Word's old .doc format: save it as .docx without a password");
+  }
+  zip_error_t error;
+  zip_error_init(&error);
+  zip_source_t* source = zip_source_buffer_create(bytes.data(), bytes.size(), /*freep=*/0, &error);
+  Archive archive(source == nullptr ? nullptr : zip_open_from_source(source, ZIP_RDONLY, &error),
+                  zip_discard);
+  const std::string cause = zip_error_strerror(&error);
+  zip_error_fini(&error);
+  if (!archive) {
+    zip_source_free(source);
+    return make_error(ErrorCode::kInvalidArgument, "the file is damaged, or is no Word file: {}", cause);
+  }
+  return archive;
+}
+
+class PackageReader {
+ public:
+  explicit PackageReader(Archive archive) : archive_(std::move(archive)) {}
+
+  Result<WordParts> read_parts() && {
+    const auto relationships = read_relationships("");
+    DRIFTLESS_RETURN_IF_ERROR(relationships);
+    const auto main = std::ranges::find(*relationships, "officeDocument", &Relationship::type);
+    if (main == relationships->end()) {
+      return make_error(ErrorCode::kInvalidArgument, "the file is a ZIP archive, but no Word file");
+    }
+    DRIFTLESS_RETURN_IF_ERROR(read_related_parts(*relationships));
+    DRIFTLESS_RETURN_IF_ERROR(read_relationships(main->part_name).and_then([&](const auto& related) {
+      return read_related_parts(related);
+    }));
+    return std::move(parts_);
+  }
+
+ private:
+  zip_int64_t locate_part(const std::string& name) const {
+    const zip_int64_t index = zip_name_locate(archive_.get(), name.c_str(), 0);
+    return index >= 0 ? index : zip_name_locate(archive_.get(), name.c_str(), ZIP_FL_NOCASE);
+  }
+
+  Result<std::string> unpack_part(const std::string& name) {
+    zip_stat_t entry{};
+    const zip_int64_t index = locate_part(name);
+    if (index < 0 || zip_stat_index(archive_.get(), index, 0, &entry) != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "is missing, so the file is damaged");
+    }
+    if (entry.size > kMaxUnpackedBytes - unpacked_bytes_) {
+      return make_error(ErrorCode::kTooLarge,
+                        "unpacks to {} bytes, the limit for all XML parts is {} ({} MiB)", entry.size,
+                        kMaxUnpackedBytes, kMaxUnpackedBytes >> 20);
+    }
+    unpacked_bytes_ += entry.size;
+    const std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file(zip_fopen_index(archive_.get(), index, 0),
+                                                                  zip_fclose);
+    if (!file) {
+      return make_error(ErrorCode::kInvalidArgument, "is encrypted or damaged: {}",
+                        zip_strerror(archive_.get()));
+    }
+    // Only a read at the end verifies the checksum, and shows that the stated size is true.
+    std::string content(entry.size, '\0');
+    char extra_byte = 0;
+    if (std::cmp_not_equal(zip_fread(file.get(), content.data(), content.size()), content.size()) ||
+        zip_fread(file.get(), &extra_byte, 1) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "is damaged: it does not match its checksum or its size");
+    }
+    tag_count_ += std::ranges::count(content, '<');
+    if (tag_count_ > kMaxXmlTagCount) {
+      return make_error(ErrorCode::kTooLarge, "brings the file to {} XML tags, the limit is {}", tag_count_,
+                        kMaxXmlTagCount);
+    }
+    return content;
+  }
+
+  Result<pugi::xml_node> read_part(const std::string& name) {
+    if (parts_.trees.size() == kMaxPartCount) {
+      return make_error(ErrorCode::kTooLarge, "the file has over {} XML parts", kMaxPartCount);
+    }
+    return unpack_part(name)
+        .and_then([&](const std::string& xml) { return parse_word_part(xml, parts_); })
+        .map_error([&](const Error& error) {
+          return Error{error.code, fmt::format("its part {} {}", make_printable(abbreviate_text(name, 80)),
+                                               error.message)};
+        });
+  }
+
+  // source_name is empty for the package itself.
+  Result<std::vector<Relationship>> read_relationships(const fs::path& source_name) {
+    const std::string name =
+        source_name.parent_path() / "_rels" / (source_name.filename().native() + ".rels");
+    std::vector<Relationship> relationships;
+    if (locate_part(name) < 0) {
+      return relationships;
+    }
+    const Result<pugi::xml_node> root = read_part(name);
+    DRIFTLESS_RETURN_IF_ERROR(root);
+    for (const pugi::xml_node element : root->children("Relationship")) {
+      const std::string_view type = element.attribute("Type").value();
+      const fs::path target = "/" / source_name.parent_path() / element.attribute("Target").value();
+      if (std::string_view(element.attribute("TargetMode").value()) != "External") {
+        relationships.push_back(
+            {std::string(type.substr(type.rfind('/') + 1)), target.lexically_normal().relative_path()});
+      }
+    }
+    return relationships;
+  }
+
+  // Returns null for a part that holds nothing to read.
+  pugi::xml_node* select_destination(const Relationship& relationship) {
+    static constexpr auto kMembers = std::to_array<std::pair<std::string_view, pugi::xml_node WordParts::*>>({
+        {"officeDocument", &WordParts::document},
+        {"styles", &WordParts::styles},
+        {"numbering", &WordParts::numbering},
+        {"footnotes", &WordParts::footnotes},
+        {"endnotes", &WordParts::endnotes},
+        {"extended-properties", &WordParts::properties},
+        {"extendedProperties", &WordParts::properties},
+    });
+    for (const auto& [type, member] : kMembers) {
+      if (type == relationship.type) {
+        const bool is_absent_metadata =
+            member == &WordParts::properties && locate_part(relationship.part_name) < 0;
+        return is_absent_metadata ? nullptr : &(parts_.*member);
+      }
+    }
+    return relationship.type == "header" || relationship.type == "footer" ? &parts_.margins.emplace_back()
+                                                                          : nullptr;
+  }
+
+  Status read_related_parts(const std::vector<Relationship>& relationships) {
+    for (const Relationship& relationship : relationships) {
+      if (pugi::xml_node* destination = select_destination(relationship)) {
+        const Result<pugi::xml_node> root = read_part(relationship.part_name);
+        DRIFTLESS_RETURN_IF_ERROR(root);
+        *destination = *root;
+      }
+    }
+    return {};
+  }
+
+  const Archive archive_;
+  WordParts parts_;
+  size_t unpacked_bytes_ = 0;
+  size_t tag_count_ = 0;
+};
+
+}  // namespace
+
+Result<WordParts> read_word_parts(std::string_view file_bytes) {
+  return open_archive(file_bytes).and_then([](Archive archive) {
+    return PackageReader(std::move(archive)).read_parts();
+  });
+}
+
+Result<pugi::xml_node> parse_word_part(std::string_view xml, WordParts& parts) {
+  pugi::xml_document& tree = *parts.trees.emplace_back(std::make_unique<pugi::xml_document>());
+  const pugi::xml_parse_result result =
+      tree.load_buffer(xml.data(), xml.size(), pugi::parse_default | pugi::parse_ws_pcdata_single);
+  if (!result) {
+    return make_error(ErrorCode::kInvalidArgument, "is damaged: {} at offset {}", result.description(),
+                      result.offset);
+  }
+  if (PrefixRemover remover; !tree.traverse(remover)) {
+    return make_error(ErrorCode::kTooLarge, "nests elements deeper than the limit of {}", kMaxElementDepth);
+  }
+  return tree.document_element();
+}
+
+std::string_view get_child_value(pugi::xml_node parent, const char* child_name) {
+  return parent.child(child_name).attribute("val").value();
+}
+
+bool is_switched_on(pugi::xml_node element) {
+  const std::string_view value = element.attribute("val").value();
+  return !element.empty() && value != "0" && value != "false" && value != "off";
+}
+
+}  // namespace driftless

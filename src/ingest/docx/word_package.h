@@ -1,0 +1,38 @@
+// The XML parts of a Word file, which is a ZIP archive (ECMA-376, part 2).
+#pragma once
+
+#include <memory>
+#include <pugixml.hpp>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// The root element of each part, which is null if the file lacks that part.
+struct WordParts {
+  pugi::xml_node document;
+  pugi::xml_node styles;
+  pugi::xml_node numbering;
+  pugi::xml_node footnotes;
+  pugi::xml_node endnotes;
+  pugi::xml_node properties;                               // The application's, with the page count.
+  std::vector<pugi::xml_node> margins;                     // Headers and footers.
+  std::vector<std::unique_ptr<pugi::xml_document>> trees;  // They own the elements.
+};
+
+// Enforces the limits of file_limits.h before it unpacks or parses a part.
+[[nodiscard]] Result<WordParts> read_word_parts(std::string_view file_bytes);
+
+// Parses one part into parts.trees, and returns its root element. Removes the namespace prefix from all
+// names, because files differ in their prefixes, and the elements that hold text have unique local names.
+[[nodiscard]] Result<pugi::xml_node> parse_word_part(std::string_view xml, WordParts& parts);
+
+// Returns the attribute "val" of a child, or else "".
+std::string_view get_child_value(pugi::xml_node parent, const char* child_name);
+
+// Whether an element such as <w:vanish/> is present, and is not switched off.
+bool is_switched_on(pugi::xml_node element);
+
+}  // namespace driftless

@@ -1,0 +1,30 @@
+// Reads an e-mail in the format of RFC 5322 and MIME, as .eml files have it.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "ingest/file_text.h"
+
+namespace driftless {
+
+struct EmailAttachment {
+  // Valid UTF-8 without "/" and control characters, and unique within its e-mail. If the sender gave no name,
+  // it is "attachment-N" with the extension of its media type.
+  std::string name;
+  std::string bytes;  // Decoded. A text attachment is converted from its charset to UTF-8.
+};
+
+struct Email {
+  // The subject, the senders, the recipients and the date, and then the body. Plain text is preferred to
+  // HTML.
+  FileText text;
+  std::vector<EmailAttachment> attachments;  // Without the images that the body shows.
+};
+
+// Fails if the e-mail is encrypted or truncated. May be called from several threads.
+[[nodiscard]] Result<Email> read_email(std::string_view file_bytes);
+
+}  // namespace driftless

@@ -1,0 +1,5 @@
+find_package(LibXml2 REQUIRED)
+find_package(pugixml REQUIRED)
+pkg_check_modules(gmime REQUIRED IMPORTED_TARGET gmime-3.0)
+pkg_check_modules(libzip REQUIRED IMPORTED_TARGET libzip)
+target_link_libraries(driftless_ingest PUBLIC pugixml::pugixml PkgConfig::libzip PRIVATE PkgConfig::gmime LibXml2::LibXml2)

@@ -1,0 +1,196 @@
+#include "ingest/pdf/page_blocks.h"
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+using Lines = std::span<const PdfLine* const>;
+
+// In points. Fonts and rounding move an edge by this much.
+constexpr float kEdgeTolerance = 1.5F;
+// What a gap exceeds the line pitch by, as a fraction of the text's height, if it ends a paragraph.
+constexpr float kMinParagraphGap = 0.25F;
+constexpr size_t kMinWrappedWordCount = 4;
+constexpr size_t kMaxCellCount = 64;
+
+// Whether the drawing moves to the right, and does not move down.
+bool starts_next_cell(const PdfLine& previous, const PdfLine& line) {
+  return line.box.left > previous.box.right - kEdgeTolerance &&
+         line.box.top < previous.box.bottom - previous.box.get_height() / 4;
+}
+
+bool is_directly_below(const PageBox& upper, const PageBox& lower, float height, float line_pitch) {
+  const float gap = lower.top - upper.bottom;
+  return gap > -height / 2 && gap < (line_pitch - 1 + kMinParagraphGap) * height;
+}
+
+class BlockFinder {
+ public:
+  BlockFinder(Lines lines, float line_pitch) : lines_(lines), line_pitch_(line_pitch) {}
+
+  std::vector<PageBlock> find_all_blocks() && {
+    for (size_t index = 0; index < lines_.size();) {
+      if (index != 0 && starts_next_cell(*lines_[index - 1], *lines_[index])) {
+        index = add_row(index);
+      } else {
+        spans_.push_back({{index, index + 1}, lines_[index]->box});
+        ++index;
+      }
+    }
+    std::vector<PageBlock> blocks;
+    for (const BlockSpan& span : spans_) {
+      PageBlock& block = blocks.emplace_back(PageBlock{.box = span.box});
+      for (size_t index = 1; index < span.edges.size(); ++index) {
+        const Lines lines = lines_.subspan(span.edges[index - 1], span.edges[index] - span.edges[index - 1]);
+        BlockCell& cell =
+            block.cells.emplace_back(BlockCell{{lines.begin(), lines.end()}, lines.front()->box});
+        std::ranges::for_each(lines,
+                              [&](const PdfLine* line) { cell.box = unite_boxes(cell.box, line->box); });
+      }
+    }
+    return blocks;
+  }
+
+ private:
+  struct BlockSpan {
+    std::vector<size_t> edges;  // The index of each cell's first line, and the end of the last cell.
+    PageBox box;
+  };
+
+  // Removes the blocks that stand to the left of line, and returns them as one cell.
+  BlockSpan take_first_cell(const PdfLine& line) {
+    BlockSpan cell = std::move(spans_.back());
+    cell.edges = {cell.edges.front(), cell.edges.back()};
+    for (spans_.pop_back(); !spans_.empty(); spans_.pop_back()) {
+      const PageBox& box = spans_.back().box;
+      const bool is_beside = box.bottom > line.box.top + line.box.get_height() / 4;
+      if (box.right > line.box.left + kEdgeTolerance ||
+          !(is_beside || is_directly_below(box, cell.box, line.box.get_height(), line_pitch_))) {
+        break;
+      }
+      cell.edges.front() = spans_.back().edges.front();
+      cell.box = unite_boxes(cell.box, box);
+    }
+    return cell;
+  }
+
+  // lines_[begin] starts the second cell. Returns the end of the row.
+  size_t add_row(size_t begin) {
+    BlockSpan row = take_first_cell(*lines_[begin]);
+    size_t end = begin;
+    for (bool has_next_cell = true; has_next_cell;) {
+      const PageBox& first = lines_[end]->box;
+      const float left_edge = std::min(row.box.right, first.left) - kEdgeTolerance;
+      PageBox box = first;
+      has_next_cell = false;
+      for (++end; end < lines_.size() && lines_[end]->box.left > left_edge; ++end) {
+        const PageBox& next = lines_[end]->box;
+        // A cell that starts further down belongs to a table within this one.
+        if (next.left > box.right - kEdgeTolerance && next.top < first.bottom &&
+            starts_next_cell(*lines_[end - 1], *lines_[end])) {
+          has_next_cell = row.edges.size() < kMaxCellCount;
+          break;
+        }
+        if (next.bottom < first.top) {
+          break;
+        }
+        box = unite_boxes(box, next);
+      }
+      row.edges.push_back(end);
+      row.box = unite_boxes(row.box, box);
+    }
+    spans_.push_back(std::move(row));
+    return end;
+  }
+
+  const Lines lines_;
+  const float line_pitch_;
+  std::vector<BlockSpan> spans_;
+};
+
+bool has_wrapped_sentence(const PageBlock& row, const PageBlock& next) {
+  return std::ranges::any_of(next.cells, [&](const BlockCell& cell) {
+    const PdfLine& last = *row.cells[find_cell_index(row, cell.box)].lines.back();
+    return is_unfinished(last) && continues_sentence(*cell.lines.front()) &&
+           std::cmp_greater_equal(std::ranges::count(last.text, ' ') + 1, kMinWrappedWordCount);
+  });
+}
+
+bool has_single_lines(const PageBlock& block) {
+  return block.has_several_cells() &&
+         std::ranges::all_of(block.cells, [](const BlockCell& cell) { return cell.lines.size() == 1; });
+}
+
+// Merges each run of rows without a gap, if most have single lines, and sentences wrap through a third of
+// them.
+std::vector<PageBlock> merge_interleaved_rows(std::vector<PageBlock> blocks, float line_pitch) {
+  std::vector<PageBlock> merged;
+  for (size_t begin = 0; begin < blocks.size();) {
+    size_t end = begin + 1;
+    size_t wrapped_count = 0;
+    PageBlock row = blocks[begin].has_several_cells() ? blocks[begin] : std::move(blocks[begin]);
+    for (; end < blocks.size() && row.has_several_cells() && is_aligned(row, blocks[end]) &&
+           is_directly_below(row.box, blocks[end].box, row.cells.front().lines.back()->box.get_height(),
+                             line_pitch);
+         ++end) {
+      wrapped_count += has_wrapped_sentence(row, blocks[end]) ? 1 : 0;
+      append_cells(row, blocks[end]);
+    }
+    const std::span run = std::span(blocks).subspan(begin, end - begin);
+    const size_t row_count = std::ranges::count_if(run, &PageBlock::has_several_cells);
+    if (run.size() == 1 ||
+        (wrapped_count * 3 >= run.size() - 1 &&
+         std::cmp_greater_equal(std::ranges::count_if(run, has_single_lines) * 2, row_count))) {
+      merged.push_back(std::move(row));
+    } else {
+      std::ranges::move(run, std::back_inserter(merged));
+    }
+    begin = end;
+  }
+  return merged;
+}
+
+}  // namespace
+
+std::vector<PageBlock> find_blocks(Lines lines, float line_pitch) {
+  return merge_interleaved_rows(BlockFinder(lines, line_pitch).find_all_blocks(), line_pitch);
+}
+
+size_t find_cell_index(const PageBlock& row, const PageBox& box) {
+  for (size_t index = row.cells.size(); index-- > 0;) {
+    const bool is_right_of_previous =
+        index == 0 ||
+        box.left > std::min(row.cells[index - 1].box.right, row.cells[index].box.left) - kEdgeTolerance;
+    const bool is_left_of_next =
+        index + 1 == row.cells.size() || box.right < row.cells[index + 1].box.left + kEdgeTolerance;
+    if (is_right_of_previous && is_left_of_next && box.left < row.cells[index].box.right &&
+        box.right > row.cells[index].box.left) {
+      return index;
+    }
+  }
+  return row.cells.size();
+}
+
+bool is_aligned(const PageBlock& row, const PageBlock& next) {
+  size_t min_index = 0;
+  return std::ranges::all_of(next.cells, [&](const BlockCell& cell) {
+    const size_t index = find_cell_index(row, cell.box);
+    return index >= std::exchange(min_index, index + 1) && index < row.cells.size();
+  });
+}
+
+void append_cells(PageBlock& row, const PageBlock& next) {
+  std::vector<size_t> indexes;
+  for (const BlockCell& cell : next.cells) {
+    indexes.push_back(find_cell_index(row, cell.box));
+  }
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    BlockCell& cell = row.cells[indexes[index]];
+    cell.lines.insert(cell.lines.end(), next.cells[index].lines.begin(), next.cells[index].lines.end());
+    cell.box = unite_boxes(cell.box, next.cells[index].box);
+  }
+  row.box = unite_boxes(row.box, next.box);
+}
+
+}  // namespace driftless

@@ -1,0 +1,160 @@
+#include "ingest/pdf/page_direction.h"
+
+#include <absl/strings/ascii.h>
+#include <utf8proc.h>
+
+#include <cmath>
+
+#include "common/text.h"
+
+namespace driftless {
+namespace {
+
+enum class Direction : uint8_t { kNeutral, kLeftToRight, kRightToLeft };
+
+int get_bidi_class(int32_t code_point) {
+  return utf8proc_get_property(code_point)->bidi_class;
+}
+
+// By the word's first letter.
+Direction find_direction(std::string_view text) {
+  while (!text.empty()) {
+    const int bidi_class = get_bidi_class(consume_code_point(text));
+    if (bidi_class == UTF8PROC_BIDI_CLASS_L) {
+      return Direction::kLeftToRight;
+    }
+    if (bidi_class == UTF8PROC_BIDI_CLASS_R || bidi_class == UTF8PROC_BIDI_CLASS_AL) {
+      return Direction::kRightToLeft;
+    }
+  }
+  return Direction::kNeutral;
+}
+
+// Numbers and Latin letters keep their order.
+std::string reverse_characters(std::string_view text) {
+  std::vector<std::string_view> pieces;
+  for (bool was_kept = false; !text.empty();) {
+    const char* begin = text.data();
+    const int bidi_class = get_bidi_class(consume_code_point(text));
+    const bool is_kept = bidi_class == UTF8PROC_BIDI_CLASS_L || bidi_class == UTF8PROC_BIDI_CLASS_EN ||
+                         bidi_class == UTF8PROC_BIDI_CLASS_AN;
+    if (std::exchange(was_kept, is_kept) && is_kept) {
+      pieces.back() = {pieces.back().data(), text.data()};
+    } else {
+      pieces.emplace_back(begin, text.data());
+    }
+  }
+  std::string reversed;
+  std::for_each(pieces.rbegin(), pieces.rend(), [&](std::string_view piece) { reversed += piece; });
+  return reversed;
+}
+
+size_t count_characters(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; });
+}
+
+// The box of a shorter word does not show its direction.
+constexpr size_t kMinDirectedCharacterCount = 4;
+
+bool is_vertical(const WordBox& word) {
+  return word.box.get_height() > 1.7F * word.box.get_width() &&
+         count_characters(word.text) >= kMinDirectedCharacterCount &&
+         std::ranges::any_of(word.text, absl::ascii_isalnum);
+}
+
+bool is_in_same_vertical_line(const PageBox& first, const PageBox& second) {
+  const float gap = std::max(first.top, second.top) - std::min(first.bottom, second.bottom);
+  return std::abs(first.left - second.left) < 0.5F && std::abs(first.right - second.right) < 0.5F &&
+         gap < 2 * first.get_width();
+}
+
+void rotate_page(PageWords& page) {
+  ptrdiff_t downward_balance = 0;
+  for (size_t index = 1; index < page.words.size(); ++index) {
+    const PageBox& previous = page.words[index - 1].box;
+    const PageBox& box = page.words[index].box;
+    downward_balance += is_in_same_vertical_line(previous, box) ? (box.top > previous.top ? 1 : -1) : 0;
+  }
+  // pdftotext states the size of a page before its rotation, so either side may be the longer one.
+  const float size = std::max(page.width, page.height);
+  for (WordBox& word : page.words) {
+    const PageBox box = word.box;
+    word.box = downward_balance > 0
+                   ? PageBox{box.top, page.width - box.right, box.bottom, page.width - box.left}
+                   : PageBox{size - box.bottom, box.left, size - box.top, box.right};
+    word.box.bottom = std::max(word.box.bottom, word.box.top + 1);
+  }
+  std::swap(page.width, page.height);
+}
+
+}  // namespace
+
+std::vector<std::string> make_page_upright(PageWords& page) {
+  const auto is_horizontal = [](const WordBox& word) {
+    return word.box.get_width() > word.box.get_height() &&
+           count_characters(word.text) >= kMinDirectedCharacterCount;
+  };
+  if (std::ranges::count_if(page.words, is_vertical) > std::ranges::count_if(page.words, is_horizontal)) {
+    rotate_page(page);
+  }
+  std::vector<std::string> vertical_texts;
+  std::vector<WordBox> upright_words;
+  upright_words.reserve(page.words.size());
+  for (auto begin = page.words.begin(); begin != page.words.end();) {
+    auto end = std::next(begin);
+    while (end != page.words.end() && is_in_same_vertical_line(std::prev(end)->box, end->box)) {
+      ++end;
+    }
+    if (std::any_of(begin, end, is_vertical)) {
+      std::string& text = vertical_texts.emplace_back();
+      std::for_each(begin, end, [&](const WordBox& word) { text += word.text + " "; });
+    } else {
+      std::move(begin, end, std::back_inserter(upright_words));
+    }
+    begin = end;
+  }
+  page.words = std::move(upright_words);
+  return vertical_texts;
+}
+
+bool mirror_right_to_left_page(PageWords& page) {
+  ptrdiff_t right_to_left_balance = 0;
+  for (WordBox& word : page.words) {
+    const Direction direction = find_direction(word.text);
+    if (direction == Direction::kRightToLeft) {
+      word.text = reverse_characters(word.text);
+    }
+    right_to_left_balance += static_cast<int>(direction == Direction::kRightToLeft) -
+                             static_cast<int>(direction == Direction::kLeftToRight);
+  }
+  if (right_to_left_balance <= 0) {
+    return false;
+  }
+  for (WordBox& word : page.words) {
+    word.box = {page.width - word.box.right, word.box.top, page.width - word.box.left, word.box.bottom};
+  }
+  return true;
+}
+
+void reorder_opposite_runs(std::span<WordBox> words, bool is_page_mirrored) {
+  const Direction page_direction = is_page_mirrored ? Direction::kRightToLeft : Direction::kLeftToRight;
+  const auto is_opposite = [&](const WordBox& word) {
+    const Direction direction = find_direction(word.text);
+    return direction != page_direction && direction != Direction::kNeutral;
+  };
+  for (auto begin = std::ranges::find_if(words, is_opposite); begin != words.end();) {
+    auto end = std::find_if(begin, words.end(),
+                            [&](const WordBox& word) { return find_direction(word.text) == page_direction; });
+    while (!is_opposite(*std::prev(end))) {
+      --end;
+    }
+    const float edge_sum = begin->box.left + std::prev(end)->box.right;
+    std::reverse(begin, end);
+    for (WordBox& word : std::span(begin, end)) {
+      word.box = {edge_sum - word.box.right, word.box.top, edge_sum - word.box.left, word.box.bottom};
+    }
+    begin = std::find_if(end, words.end(), is_opposite);
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,234 @@
+#include "ingest/pdf/page_lines.h"
+
+#include <absl/strings/ascii.h>
+#include <utf8proc.h>
+
+#include <cmath>
+#include <span>
+
+#include "common/text.h"
+#include "ingest/pdf/page_direction.h"
+#include "ingest/splitting/punctuation.h"
+
+namespace driftless {
+namespace {
+
+// Distances are fractions of the text's height, which is about 1.15 times its font size.
+constexpr float kMaxLetterGap = 0.08F;
+constexpr float kMinCellGap = 0.65F;
+constexpr float kMinIsolatedCellGap = 3;
+constexpr float kMinSuperscriptRise = 0.17F;
+constexpr float kMaxSuperscriptHeight = 0.9F;
+
+// Words that are drawn in succession at one height, ordered by their left edges.
+struct Row {
+  std::span<const WordBox> words;
+  PageBox box;  // As in PdfLine.
+};
+
+// Returns the top and bottom of the word with the median height, counting bytes.
+PageBox measure_words(std::span<const WordBox> words) {
+  std::vector<const WordBox*> by_height;
+  size_t byte_count = 0;
+  PageBox extent = words.front().box;
+  for (const WordBox& word : words) {
+    by_height.push_back(&word);
+    byte_count += word.text.size();
+    extent = unite_boxes(extent, word.box);
+  }
+  std::ranges::stable_sort(by_height, std::greater(),
+                           [](const WordBox* word) { return word->box.get_height(); });
+  size_t taller_byte_count = 0;
+  const WordBox* median = *std::ranges::find_if(by_height, [&](const WordBox* word) {
+    return (taller_byte_count += word->text.size()) * 2 >= byte_count;
+  });
+  return {extent.left, median->box.top, extent.right, median->box.bottom};
+}
+
+// Bold text is sometimes drawn twice, with a small offset.
+bool is_overprinted(const WordBox& first, const WordBox& second) {
+  return first.text == second.text && second.box.left - first.box.left < first.box.get_width() / 3 &&
+         std::abs(second.box.top - first.box.top) < first.box.get_height() / 4;
+}
+
+std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
+  std::vector<Row> rows;
+  for (auto begin = words.begin(); begin != words.end();) {
+    auto end = std::next(begin);
+    // A superscript may be above the word after it, and a large initial beside several rows.
+    for (PageBox reference = begin->box; end != words.end() && is_on_same_row(reference, end->box); ++end) {
+      const bool is_raised = end->box.get_height() < reference.get_height() &&
+                             end->box.bottom < reference.bottom && end->text.size() < 4;
+      reference = is_raised ? reference : end->box;
+    }
+    std::stable_sort(begin, end, [](const WordBox& first, const WordBox& second) {
+      return first.box.left < second.box.left;
+    });
+    const std::span row_words(begin, std::unique(begin, end, is_overprinted));
+    reorder_opposite_runs(row_words, is_mirrored);
+    rows.push_back({row_words, measure_words(row_words)});
+    begin = end;
+  }
+  return rows;
+}
+
+enum class GapRelation : uint8_t { kNone, kCrosses, kAligns };
+
+// How another row relates to the gap between left and right.
+GapRelation relate_to_gap(const Row& other, float left, float right) {
+  const float tolerance = other.box.get_height() / 10;
+  const auto after = std::ranges::lower_bound(other.words, right - tolerance, {},
+                                              [](const WordBox& word) { return word.box.left; });
+  const float free_begin = after == other.words.begin() ? left : std::max(left, std::prev(after)->box.right);
+  if (right - free_begin < kMinCellGap * other.box.get_height() * 0.8F) {
+    return GapRelation::kCrosses;
+  }
+  return after != other.words.end() && after->box.left < right + tolerance ? GapRelation::kAligns
+                                                                           : GapRelation::kNone;
+}
+
+// A wide gap also occurs in justified text, after a label, and as a blank in a form. Unlike those, the gap
+// between two cells or columns continues in the row above or below.
+bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index, size_t cell_begin,
+                 float space_width) {
+  const Row& row = rows[row_index];
+  const float left = row.words[word_index - 1].box.right;
+  const float right = row.words[word_index].box.left;
+  const float height = row.box.get_height();
+  if (right - left < std::max(kMinCellGap * height, 1.5F * space_width) ||
+      (word_index - cell_begin == 1 && is_list_label(row.words[cell_begin].text) &&
+       right - left < 8 * height)) {
+    return false;
+  }
+  bool is_crossed = false;
+  bool has_open_neighbor = false;
+  for (const size_t index : {row_index - 1, row_index + 1}) {
+    if (index >= rows.size()) {
+      continue;
+    }
+    const GapRelation relation = relate_to_gap(rows[index], left, right);
+    if (relation == GapRelation::kAligns) {
+      return true;
+    }
+    const bool is_near = std::abs(rows[index].box.top - row.box.top) < 3 * height;
+    is_crossed |= is_near && relation == GapRelation::kCrosses;
+    has_open_neighbor |= is_near && relation == GapRelation::kNone;
+  }
+  return right - left >= kMinIsolatedCellGap * height ? !is_crossed || has_open_neighbor
+                                                      : !is_crossed && has_open_neighbor;
+}
+
+// Returns the gap that a quarter of the gaps between words do not exceed, or 0 if there are too few to tell.
+float measure_space_width(const Row& row) {
+  std::vector<float> gaps;
+  for (size_t index = 1; index < row.words.size(); ++index) {
+    if (const float gap = row.words[index].box.left - row.words[index - 1].box.right;
+        gap > kMaxLetterGap * row.box.get_height()) {
+      gaps.push_back(gap);
+    }
+  }
+  if (gaps.size() < 2) {
+    return 0;
+  }
+  std::ranges::nth_element(gaps, gaps.begin() + std::ssize(gaps) / 4);
+  return gaps[gaps.size() / 4];
+}
+
+bool is_single_character(const WordBox& word) {
+  std::string_view text = word.text;
+  consume_code_point(text);
+  return text.empty();
+}
+
+// Poppler ends a word at a space, and also where the size or the baseline changes, or letters are set apart.
+float measure_letter_gap(std::span<const WordBox> words, float height) {
+  constexpr size_t kMinSpacedLetterCount = 4;
+  const size_t letter_count = std::ranges::count_if(words, is_single_character);
+  if (letter_count < kMinSpacedLetterCount || letter_count * 3 < words.size() * 2) {
+    return kMaxLetterGap * height;
+  }
+  const float gap = measure_space_width({.words = words});
+  return std::max(kMaxLetterGap * height, std::min(gap + height / 10, height / 2));
+}
+
+PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
+  PdfLine line{
+      .box = measure_words(words), .first_word_width = words.front().box.get_width(), .page = page_number};
+  const float height = line.box.get_height();
+  const float letter_gap = measure_letter_gap(words, height);
+  bool follows_superscript = false;
+  for (const WordBox& word : words) {
+    const bool is_joined = &word != words.data() && word.box.left - (&word - 1)->box.right < letter_gap;
+    const bool is_superscript = word.box.get_height() < kMaxSuperscriptHeight * height &&
+                                word.box.bottom < line.box.bottom - kMinSuperscriptRise * height &&
+                                word.box.top < line.box.top + kMinSuperscriptRise * height / 2;
+    if (!is_superscript) {
+      line.text.append(line.text.empty() || is_joined ? "" : " ").append(word.text);
+    } else if (follows_superscript) {
+      line.superscripts.back().text.append(is_joined ? "" : " ").append(word.text);
+    } else {
+      line.superscripts.push_back({static_cast<uint32_t>(line.text.size()), word.text});
+    }
+    follows_superscript = is_superscript;
+  }
+  return line;
+}
+
+}  // namespace
+
+PdfPage group_page_lines(PageWords words, uint32_t page_number) {
+  PdfPage page{.margins = make_page_upright(words)};
+  page.height = words.height;
+  const bool is_mirrored = mirror_right_to_left_page(words);
+  const std::vector<Row> rows = group_rows(words.words, is_mirrored);
+  for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
+    const Row& row = rows[row_index];
+    const float space_width = measure_space_width(row);
+    for (size_t begin = 0, end = 1; begin < row.words.size(); ++end) {
+      if (end == row.words.size() ||
+          starts_cell(rows, row_index, end, begin, std::min(space_width, 2 * row.box.get_height()))) {
+        page.lines.push_back(make_line(row.words.subspan(begin, end - begin), page_number));
+        begin = end;
+      }
+    }
+  }
+  return page;
+}
+
+bool is_list_label(std::string_view word) {
+  constexpr size_t kMaxLabelBytes = 12;
+  if (word.empty() || word.size() > kMaxLabelBytes) {
+    return false;
+  }
+  std::string_view rest = word;
+  const utf8proc_category_t category = utf8proc_category(consume_code_point(rest));
+  if (rest.empty() && (category > UTF8PROC_CATEGORY_LO || word == "o")) {
+    return true;
+  }
+  const bool has_parenthesis = word.ends_with(')') || word.ends_with(']');
+  const std::string_view core = word.substr(std::min(word.find_first_not_of("(["), word.size()));
+  const std::string_view number = core.substr(0, core.find_last_not_of(").]") + 1);
+  if (std::ranges::any_of(number, absl::ascii_isdigit)) {
+    return std::ranges::count_if(number, absl::ascii_isalpha) <= 1 &&
+           std::ranges::all_of(number, [](char byte) { return absl::ascii_isalnum(byte) || byte == '.'; });
+  }
+  const bool is_letter = !number.empty() && absl::ascii_isalpha(number.front()) &&
+                         number.find_first_not_of(number.front()) == std::string_view::npos;
+  const bool is_roman = !number.empty() && number.find_first_not_of("ivxIVX") == std::string_view::npos;
+  return (has_parenthesis || word.ends_with('.')) && (is_letter || is_roman);
+}
+
+bool continues_sentence(const PdfLine& line) {
+  return starts_with_lowercase(line.text) && !is_list_label(line.text.substr(0, line.text.find(' ')));
+}
+
+bool is_unfinished(const PdfLine& line) {
+  const Ending ending = classify_ending(line.text);
+  return ending == Ending::kOpen || (ending == Ending::kContinued && !line.text.ends_with(':'));
+}
+
+bool is_full(const PdfLine& line, const PdfLine& next, float right_edge) {
+  return line.box.right + line.box.get_height() + next.first_word_width > right_edge;
+}
+
+}  // namespace driftless

@@ -1,0 +1,254 @@
+#include "ingest/pdf/page_margins.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <numeric>
+
+#include "common/text.h"
+#include "ingest/splitting/clause_marker.h"
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxMarginRowCount = 8;
+// Odd and even pages may differ.
+constexpr size_t kMaxPageDistance = 2;
+// About an inch, as a fraction of the page's height.
+constexpr float kEdgeZone = 0.095F;
+// What a gap exceeds the line pitch by, as a fraction of the text's height.
+constexpr float kMinRecurringMarginGap = 0.25F;
+constexpr float kMinUniqueMarginGap = 0.6F;
+
+enum Edge : uint8_t { kTop, kBottom };
+
+// The lines at one height near an edge of a page.
+struct EdgeRow {
+  std::vector<size_t> line_indexes;
+  std::string text;
+  std::string pattern;  // text without spaces, and with "#" for each number.
+  std::vector<int64_t> numbers;
+  float distance = 0;  // Of its middle from the edge.
+  float height = 0;
+  float gap = INFINITY;  // To the next row inward, in the unit of kMinRecurringMarginGap.
+  bool is_in_edge_zone = false;
+  bool is_recurring = false;
+};
+// From the edge inward.
+using EdgeRows = std::vector<EdgeRow>;
+
+void parse_pattern(EdgeRow& row) {
+  if (row.text.size() < 10 && row.text.find_first_not_of("ivx-–() ") == std::string::npos) {
+    row.pattern = "#";  // A Roman page number.
+    return;
+  }
+  for (std::string_view rest = row.text; !rest.empty();) {
+    if (const std::string_view digits = consume_digits(rest); !digits.empty()) {
+      std::from_chars(digits.data(), digits.data() + digits.size(), row.numbers.emplace_back());
+      row.pattern += '#';
+    } else {
+      row.pattern.append(rest.front() == ' ' ? 0 : 1, rest.front());
+      rest.remove_prefix(1);
+    }
+  }
+}
+
+bool is_bare_number(const EdgeRow& row) {
+  return std::ranges::count(row.pattern, '#') == 1 &&
+         row.pattern.find_first_not_of("#-–—[]|") == std::string::npos &&
+         (row.numbers.empty() || row.numbers.front() < 1000);
+}
+
+EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
+  const auto get_distance = [&](size_t index) {
+    const float middle = page.lines[index].box.get_middle();
+    return edge == kTop ? middle : page.height - middle;
+  };
+  std::vector<size_t> order(page.lines.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, get_distance);
+  EdgeRows rows;
+  for (const size_t index : order) {
+    const PageBox& box = page.lines[index].box;
+    if (rows.empty() || !is_on_same_row(page.lines[rows.back().line_indexes.front()].box, box)) {
+      if (!rows.empty()) {
+        rows.back().gap =
+            (get_distance(index) - rows.back().distance) / ((box.get_height() + rows.back().height) / 2) -
+            line_pitch;
+      }
+      if (rows.size() == kMaxMarginRowCount) {
+        break;
+      }
+      rows.push_back({.distance = get_distance(index),
+                      .height = box.get_height(),
+                      .is_in_edge_zone = get_distance(index) < kEdgeZone * page.height});
+    }
+    rows.back().line_indexes.push_back(index);
+  }
+  for (EdgeRow& row : rows) {
+    std::ranges::stable_sort(row.line_indexes, {}, [&](size_t index) { return page.lines[index].box.left; });
+    for (const size_t index : row.line_indexes) {
+      row.text.append(row.text.empty() ? "" : " ").append(page.lines[index].text);
+    }
+    parse_pattern(row);
+  }
+  return rows;
+}
+
+// Outside the edge zone, rows such as "Schedule 1" and "Schedule 2" or those of a price list are text.
+bool is_same_margin(const EdgeRow& row, const EdgeRow& later_row, int64_t page_distance, Edge edge) {
+  if (row.pattern != later_row.pattern || row.numbers.size() != later_row.numbers.size()) {
+    return row.pattern == "#" && later_row.pattern == "#";
+  }
+  if (row.is_in_edge_zone && later_row.is_in_edge_zone &&
+      std::abs(row.distance - later_row.distance) < row.height) {
+    return true;
+  }
+  const bool is_heading = edge == kTop && row.numbers != later_row.numbers && parse_clause_marker(row.text);
+  return !is_heading &&
+         std::ranges::equal(row.numbers, later_row.numbers, [&](int64_t number, int64_t later) {
+           return later == number || later - number == page_distance;
+         });
+}
+
+class EdgeAnalysis {
+ public:
+  EdgeAnalysis(std::span<const PdfPage> pages, Edge edge, float line_pitch) : edge_(edge) {
+    for (const PdfPage& page : pages) {
+      pages_.push_back(find_edge_rows(page, edge, line_pitch));
+    }
+    mark_recurring_rows();
+    for (const EdgeRows& rows : pages_) {
+      const std::span<const EdgeRow> margin = find_separated_rows(rows);
+      for (const EdgeRow& row : margin) {
+        separated_patterns_.insert(row.pattern);
+      }
+    }
+    measure_text_distance();
+  }
+
+  std::span<const EdgeRow> get_margin_rows(size_t page_index) const {
+    const EdgeRows& rows = pages_[page_index];
+    size_t count = 0;
+    // On a full page, a known margin may be as close to the text as the next line would be.
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const EdgeRow& row = rows[index];
+      const bool is_known = row.is_recurring && separated_patterns_.contains(row.pattern);
+      const bool is_beyond_text = row.is_in_edge_zone && row.distance + row.height / 2 < text_distance_;
+      if (!is_known && !is_beyond_text && !is_bare_number(row)) {
+        break;
+      }
+      count = is_known || row.gap > kMinUniqueMarginGap ? index + 1 : count;
+    }
+    // A heading that later pages repeat, such as "Exhibit A", stays where it first occurs.
+    while (count != 0 && edge_ == kTop && !rows[count - 1].is_in_edge_zone &&
+           parse_clause_marker(rows[count - 1].text) &&
+           (page_index == 0 ||
+            std::ranges::count(pages_[page_index - 1], rows[count - 1].text, &EdgeRow::text) == 0)) {
+      --count;
+    }
+    return std::span(rows).first(count);
+  }
+
+ private:
+  void mark_recurring_rows() {
+    for (size_t index = 0; index < pages_.size(); ++index) {
+      for (size_t distance = 1; distance <= kMaxPageDistance && index + distance < pages_.size();
+           ++distance) {
+        for (EdgeRow& row : pages_[index]) {
+          for (EdgeRow& later_row : pages_[index + distance]) {
+            if (is_same_margin(row, later_row, static_cast<int64_t>(distance), edge_)) {
+              row.is_recurring = later_row.is_recurring = true;
+            }
+          }
+        }
+      }
+    }
+  }
+
+  // Returns the outermost rows up to the last gap, as long as they could be margins.
+  static std::span<const EdgeRow> find_separated_rows(const EdgeRows& rows) {
+    size_t count = 0;
+    for (size_t index = 0; index < rows.size() && (rows[index].is_recurring || rows[index].is_in_edge_zone ||
+                                                   is_bare_number(rows[index]));
+         ++index) {
+      const bool is_last = index + 1 == rows.size() && rows.size() < kMaxMarginRowCount;
+      const float min_gap = rows[index].is_recurring ? kMinRecurringMarginGap : kMinUniqueMarginGap;
+      count = rows[index].gap > min_gap && (!is_last || rows[index].is_in_edge_zone) ? index + 1 : count;
+    }
+    return std::span(rows).first(count);
+  }
+
+  // Ignores the page whose text comes closest if there are others, because a first page may have a
+  // letterhead.
+  void measure_text_distance() {
+    std::vector<float> distances;
+    for (const EdgeRows& rows : pages_) {
+      if (const size_t count = find_separated_rows(rows).size(); count < rows.size()) {
+        distances.push_back(rows[count].distance);
+      }
+    }
+    std::ranges::sort(distances);
+    text_distance_ = distances.empty() ? 0 : distances[distances.size() > 3 ? 1 : 0];
+  }
+
+  const Edge edge_;
+  std::vector<EdgeRows> pages_;
+  absl::flat_hash_set<std::string> separated_patterns_;
+  float text_distance_ = 0;  // From the edge to the nearest row of text on any page.
+};
+
+}  // namespace
+
+void extract_margins(std::span<PdfPage> pages) {
+  const float line_pitch = measure_line_pitch(pages);
+  const std::array analyses{EdgeAnalysis(pages, kTop, line_pitch), EdgeAnalysis(pages, kBottom, line_pitch)};
+  absl::flat_hash_set<std::string> kept_patterns;
+  for (size_t page_index = 0; page_index < pages.size(); ++page_index) {
+    PdfPage& page = pages[page_index];
+    for (const Edge edge : {kTop, kBottom}) {
+      std::string margin;
+      const std::span<const EdgeRow> rows = analyses[edge].get_margin_rows(page_index);
+      for (size_t index = 0; index < rows.size(); ++index) {
+        const EdgeRow& row = rows[edge == kTop ? index : rows.size() - 1 - index];
+        const bool is_new =
+            !row.is_recurring ||
+            (!is_bare_number(row) &&
+             kept_patterns.insert(parse_clause_marker(row.text) ? row.text : row.pattern).second);
+        margin += is_new ? row.text + " " : "";
+        for (const size_t line_index : row.line_indexes) {
+          page.lines[line_index].text.clear();
+        }
+      }
+      page.margins.push_back(std::move(margin));
+    }
+    std::erase_if(page.lines, [](const PdfLine& line) { return line.text.empty(); });
+  }
+}
+
+float measure_line_pitch(std::span<const PdfPage> pages) {
+  constexpr float kUsualPitch = 1.1F;
+  constexpr float kMaxPitch = 3;
+  constexpr size_t kMinWrappedLineBytes = 30;
+  std::vector<float> pitches;
+  for (const PdfPage& page : pages) {
+    for (size_t index = 1; index < page.lines.size(); ++index) {
+      const PdfLine& previous = page.lines[index - 1];
+      const float pitch = (page.lines[index].box.top - previous.box.top) / previous.box.get_height();
+      if (pitch > 0.5F && pitch < kMaxPitch && previous.text.size() >= kMinWrappedLineBytes &&
+          is_unfinished(previous) && is_full(previous, page.lines[index], page.lines[index].box.right)) {
+        pitches.push_back(pitch);
+      }
+    }
+  }
+  if (pitches.empty()) {
+    return kUsualPitch;
+  }
+  std::ranges::nth_element(pitches, pitches.begin() + std::ssize(pitches) / 2);
+  return pitches[pitches.size() / 2];
+}
+
+}  // namespace driftless

@@ -1,0 +1,19 @@
+// Separates headers and footers from the text of the pages.
+#pragma once
+
+#include <span>
+
+#include "ingest/pdf/page_lines.h"
+
+namespace driftless {
+
+// Moves the outermost rows of each page from its lines to its margins, if they stand apart from the text, and
+// either recur on a nearby page or lie where no page has text. Of those that differ only in a page number,
+// one is kept.
+void extract_margins(std::span<PdfPage> pages);
+
+// Returns the median distance between the top of a line and that of the next line of its sentence, as a
+// multiple of the line's height.
+float measure_line_pitch(std::span<const PdfPage> pages);
+
+}  // namespace driftless

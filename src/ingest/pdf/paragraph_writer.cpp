@@ -1,0 +1,73 @@
+#include "ingest/pdf/paragraph_writer.h"
+
+#include <utf8proc.h>
+
+#include "common/text.h"
+#include "ingest/splitting/clause_marker.h"
+#include "ingest/splitting/punctuation.h"
+
+namespace driftless {
+namespace {
+
+// What the distance between two paragraphs exceeds the line pitch by, as a fraction of the text's height.
+constexpr float kMinParagraphGap = 0.25F;
+constexpr float kMinHeadingHeightRatio = 1.25F;
+
+// Chinese and Japanese have wide characters, and no spaces. Korean has both.
+bool starts_unspaced(std::string_view text) {
+  const int32_t code_point = consume_code_point(text);
+  return utf8proc_charwidth(code_point) == 2 && (code_point < 0xAC00 || code_point > 0xD7FF);
+}
+
+}  // namespace
+
+void ParagraphWriter::write_line(const PdfLine& line, float right_edge) {
+  write_separator(line);
+  builder_.set_page(line.page);
+  size_t offset = 0;
+  for (const PdfLine::Superscript& superscript : line.superscripts) {
+    builder_.append_text(std::string_view(line.text).substr(offset, superscript.offset - offset));
+    builder_.append_superscript(superscript.text);
+    offset = superscript.offset;
+  }
+  builder_.append_text(std::string_view(line.text).substr(offset));
+  for (const std::string& note : line.notes) {
+    builder_.add_note(note);
+  }
+  previous_ = &line;
+  previous_right_edge_ = right_edge;
+}
+
+bool ParagraphWriter::starts_paragraph(const PdfLine& line) {
+  const PdfLine& previous = *previous_;
+  const float height = previous.box.get_height();
+  const float pitch = (line.box.top - previous.box.top) / height;
+  const bool is_in_same_column = line.page == previous.page && pitch > 0;
+  const bool is_previous_full = is_full(previous, line, previous_right_edge_);
+  if (is_unfinished(previous) && continues_sentence(line)) {
+    line_pitch_ = is_in_same_column && is_previous_full && pitch < 3 ? pitch : line_pitch_;
+    return false;
+  }
+  return !is_previous_full || (is_in_same_column && pitch > line_pitch_ + kMinParagraphGap) ||
+         height > kMinHeadingHeightRatio * line.box.get_height() ||
+         line.box.get_height() > kMinHeadingHeightRatio * height;
+}
+
+void ParagraphWriter::write_separator(const PdfLine& line) {
+  if (previous_ == nullptr || starts_paragraph(line)) {
+    builder_.start_paragraph();
+    return;
+  }
+  const std::string_view previous_text = previous_->text;
+  if (previous_text.ends_with("\u00AD")) {
+    builder_.append_text("-");  // Some writers draw a real hyphen as a soft one.
+  }
+  // The splitter decides whether a number at the start of a line is a clause or a reference.
+  if (ends_with_any(previous_text, {"-", "\u00AD", "\u2010"}) || parse_clause_marker(line.text)) {
+    builder_.start_line();
+  } else if (!starts_unspaced(line.text)) {
+    builder_.append_text(" ");
+  }
+}
+
+}  // namespace driftless

@@ -1,0 +1,17 @@
+// Reads the text of a PDF in reading order.
+#pragma once
+
+#include <string_view>
+
+#include "common/result.h"
+#include "ingest/file_text.h"
+
+namespace driftless {
+
+// Fails if most pages have no text outside their margins, as in a scan. A warning lists other such pages.
+[[nodiscard]] Result<FileText> read_pdf(std::string_view file_bytes);
+
+// The same for the result of convert_to_word_boxes().
+[[nodiscard]] Result<FileText> read_word_boxes(std::string_view xhtml);
+
+}  // namespace driftless

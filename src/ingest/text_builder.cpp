@@ -1,0 +1,195 @@
+#include "ingest/text_builder.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "common/passages/stored_text.h"
+#include "common/text.h"
+#include "ingest/splitting/punctuation.h"
+
+namespace driftless {
+namespace {
+
+constexpr int32_t kSoftHyphen = 0xAD;
+constexpr int32_t kByteOrderMark = 0xFEFF;
+// The bullets of the fonts Symbol and Wingdings, which Word writes as private characters.
+constexpr std::u32string_view kPrivateBullets = U"\uF0B7\uF0A7";
+
+bool is_ordinal_suffix(std::string_view text) {
+  const Words suffixes{"st", "nd", "rd", "th", "e", "er", "re", "ème", "o", "a"};
+  return std::ranges::count(suffixes, absl::AsciiStrToLower(std::string(text))) != 0;
+}
+
+// True if a number after text would be an exponent, as in "10" or "m".
+bool ends_with_base(std::string_view text) {
+  const size_t word_begin =
+      text.size() - (std::find_if_not(text.rbegin(), text.rbegin() + std::min<size_t>(text.size(), 4),
+                                      absl::ascii_isalnum) -
+                     text.rbegin());
+  const Words bases{"10", "2", "m", "cm", "mm", "km", "ft"};
+  return std::ranges::count(bases, text.substr(word_begin)) != 0 &&
+         !text.substr(0, word_begin).ends_with('.');
+}
+
+}  // namespace
+
+bool is_note_mark(std::string_view text) {
+  constexpr size_t kMaxMarkBytes = 12;
+  if (text.size() > kMaxMarkBytes) {
+    return false;
+  }
+  bool has_mark = false;
+  while (!text.empty()) {
+    const auto character = static_cast<char32_t>(consume_code_point(text));
+    if (std::u32string_view(U"0123456789*∗†‡").find(character) != std::u32string_view::npos) {
+      has_mark = true;
+    } else if (std::u32string_view(U",()[]").find(character) == std::u32string_view::npos) {
+      return false;
+    }
+  }
+  return has_mark;
+}
+
+void TextBuilder::append_text(std::string_view text) {
+  while (!text.empty() && !is_too_large()) {
+    const auto is_visible_ascii = [](char byte) { return byte > ' ' && byte < '\x7F'; };
+    if (const size_t length = std::ranges::find_if_not(text, is_visible_ascii) - text.begin(); length != 0) {
+      apply_pending_events();
+      result_.text += text.substr(0, length);
+      text.remove_prefix(length);
+      continue;
+    }
+    const char* begin = text.data();
+    const int32_t code_point = consume_code_point(text);
+    const std::string_view character(begin, text.data());
+    if (code_point == kInvalidCodePoint || code_point == kSoftHyphen || code_point == kByteOrderMark) {
+      continue;
+    }
+    if (code_point < 0xA0 || is_blank(character)) {
+      request_separator(Separator::kSpace);
+      continue;
+    }
+    apply_pending_events();
+    const bool is_bullet =
+        kPrivateBullets.find(static_cast<char32_t>(code_point)) != std::u32string_view::npos;
+    result_.text += is_bullet ? "•" : character;
+  }
+}
+
+void TextBuilder::append_superscript(std::string_view text) {
+  const std::string_view word = trim_white_space(text);
+  const bool follows_text = !result_.text.empty() && pending_separator_ <= Separator::kSpace;
+  if (follows_text && absl::ascii_isdigit(result_.text.back()) && is_ordinal_suffix(word)) {
+    pending_separator_ = Separator::kNone;
+    append_text(text);
+    return;
+  }
+  const bool is_punctuation = word.size() == 1 && measure_punctuation(word, 0) != 0;
+  request_separator(is_punctuation ? Separator::kNone : Separator::kSpace);
+  if (!follows_text || !is_note_mark(word) || ends_with_base(result_.text)) {
+    append_text(word);
+    request_separator(Separator::kSpace);
+  }
+}
+
+void TextBuilder::start_line() {
+  // Two line breaks leave a blank line.
+  request_separator(pending_separator_ == Separator::kLine ? Separator::kParagraph : Separator::kLine);
+}
+
+void TextBuilder::start_paragraph(ParagraphStyle style) {
+  request_separator(Separator::kParagraph);
+  pending_style_ =
+      style.is_heading || style.clause_level != 0 ? std::optional(std::move(style)) : std::nullopt;
+}
+
+void TextBuilder::set_page(uint32_t page) {
+  pending_page_ = std::min(page, kMaxPageNumber);
+}
+
+void TextBuilder::start_row() {
+  add_barrier();
+  ++row_depth_;
+}
+
+void TextBuilder::end_cell() {
+  append_barrier();
+  request_separator(Separator::kCell);
+}
+
+void TextBuilder::end_row() {
+  add_barrier();
+  if (--row_depth_ == 0 && row_begin_) {
+    result_.table_rows.push_back({*std::exchange(row_begin_, std::nullopt), get_offset()});
+  }
+}
+
+void TextBuilder::add_barrier() {
+  append_barrier();
+  request_separator(Separator::kRow);
+}
+
+void TextBuilder::add_note(std::string text) {
+  if (!text.empty() && !is_too_large()) {
+    note_bytes_ += text.size();
+    result_.notes.push_back({get_offset(), std::move(text)});
+  }
+}
+
+void TextBuilder::add_margin(std::string text) {
+  if (!text.empty() && !is_too_large() && margin_texts_.insert(text).second) {
+    note_bytes_ += text.size();
+    result_.margins.push_back({get_offset(), std::move(text)});
+  }
+}
+
+bool TextBuilder::is_too_large() const {
+  return result_.text.size() + note_bytes_ > kMaxDocumentBytes;
+}
+
+Result<StructuredText> TextBuilder::finish_text() && {
+  if (is_too_large()) {
+    return make_error(ErrorCode::kTooLarge, "the text exceeds the limit of {} bytes ({} MiB)",
+                      kMaxDocumentBytes, kMaxDocumentBytes >> 20);
+  }
+  return std::move(result_);
+}
+
+std::string TextBuilder::flatten_text() && {
+  for (const StructuredText::Note& note : result_.notes) {
+    append_barrier();
+    result_.text += (result_.text.empty() ? "" : "\n\n") + note.text;
+  }
+  return std::move(result_.text);
+}
+
+void TextBuilder::request_separator(Separator separator) {
+  pending_separator_ = std::max(pending_separator_, separator);
+}
+
+void TextBuilder::append_barrier() {
+  if (!result_.text.empty() && !result_.text.ends_with(kPhraseBarrier)) {
+    result_.text += kPhraseBarrier;
+  }
+}
+
+void TextBuilder::apply_pending_events() {
+  static constexpr std::array<std::string_view, 6> kSeparatorTexts{"", " ", "\n", "\n\n", "\t", "\n\n"};
+  if (pending_separator_ != Separator::kNone && !result_.text.empty()) {
+    result_.text += kSeparatorTexts[static_cast<size_t>(pending_separator_)];
+  }
+  pending_separator_ = Separator::kNone;
+  if (pending_style_) {
+    result_.styled_paragraphs.push_back({get_offset(), *std::exchange(pending_style_, std::nullopt)});
+  }
+  if (pending_page_ != (result_.page_starts.empty() ? 0 : result_.page_starts.back().page)) {
+    result_.page_starts.push_back({get_offset(), pending_page_});
+  }
+  if (row_depth_ != 0 && !row_begin_) {
+    row_begin_ = get_offset();
+  }
+}
+
+}  // namespace driftless
