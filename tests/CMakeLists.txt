@@ -27,5 +27,6 @@ endforeach()
 
 # As in src/embedding/module.cmake: every function that passes a register is inlined into its kernel.
 set_source_files_properties(unit/embedding/sorting_network_test.cpp PROPERTIES COMPILE_OPTIONS -Wno-psabi)
-set_source_files_properties(unit/migration/legacy_filter_test.cpp PROPERTIES COMPILE_DEFINITIONS
+set_source_files_properties(unit/migration/legacy_filter_test.cpp unit/migration/wall_conversion_test.cpp
+                            PROPERTIES COMPILE_DEFINITIONS
                             RELEASED_WALLS_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/compatibility/walls")

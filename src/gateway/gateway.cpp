@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include "gateway/access/wall_converter.h"
 #include "gateway/api/routes.h"
 #include "membership/initial_model.h"
 #include "rpc/stream.h"
@@ -145,6 +146,7 @@ Result<std::string> Gateway::start() {
   DRIFTLESS_RETURN_IF_ERROR(control_client_.start(
       options_.advertised_address.empty() ? *rpc_address : options_.advertised_address));
   node_prober_.start();
+  spawn_task(cluster_loop_, run_wall_conversions(context_, key_cache_));
   return http_address;
 }
 

@@ -66,6 +66,7 @@ NodeInstance::~NodeInstance() {
   passage_service_.stop();
   selection_service_.stop();
   export_service_.stop();
+  field_value_service_.stop();
   scan_engine_.stop();
   text_workers_.stop();
   loop_.stop();
@@ -87,6 +88,7 @@ Result<std::string> NodeInstance::start() {
   selection_service_.register_methods(server_);
   erasure_service_.register_methods(server_);
   export_service_.register_methods(server_);
+  field_value_service_.register_methods(server_);
   server_.register_method<proto::NodeProbeRequest, proto::NodeProbeResponse>(
       [](const proto::NodeProbeRequest&, Responder<proto::NodeProbeResponse> respond) {
         respond(proto::NodeProbeResponse());

@@ -3,6 +3,7 @@
 
 #include "drift/drift_service.h"
 #include "membership/control_client.h"
+#include "migration/walls/field_value_service.h"
 #include "node/erasure_service.h"
 #include "node/export_service.h"
 #include "node/loop_monitor.h"
@@ -43,6 +44,7 @@ class NodeInstance {
   TextWorkers text_workers_;
   SelectionService selection_service_;
   ExportService export_service_;
+  FieldValueService field_value_service_{host_};
   ErasureService erasure_service_{options_, loop_, host_};
 };
 

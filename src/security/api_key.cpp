@@ -51,15 +51,15 @@ json::object make_deny_filter(json::object deny) {
   return deny;
 }
 
-using FilterParser = Result<Filter> (*)(const json::value&);
+using WallCheck = Status (*)(const json::value&);
 
-// Also accepts the bounds that only earlier value rules read. value is an object or a list of objects.
-Result<Filter> parse_filter_without_limits(const json::value& value) {
-  return parse_filter_text(format_json(mark_wall_conditions(value, ValueRules::kVersion3)));
+Status check_new_wall(const json::value& filter) {
+  DRIFTLESS_RETURN_IF_ERROR(parse_filter(filter));
+  return {};
 }
 
 // Refuses whatever would hide nothing.
-Status parse_deny(const json::value& value, FilterParser parse_wall, proto::ApiKey& key) {
+Status parse_deny(const json::value& value, WallCheck check_wall, proto::ApiKey& key) {
   if (!is_json_object(value)) {
     return make_error(ErrorCode::kInvalidArgument, "deny must be an object, got {}", abbreviate_json(value));
   }
@@ -70,25 +70,25 @@ Status parse_deny(const json::value& value, FilterParser parse_wall, proto::ApiK
                         abbreviate_text(field, 80), abbreviate_json(values));
     }
   }
-  DRIFTLESS_RETURN_IF_ERROR(parse_wall(make_deny_filter(value.get_object())));
+  DRIFTLESS_RETURN_IF_ERROR(check_wall(make_deny_filter(value.get_object())));
   key.set_deny_filter(value.get_object().empty() ? "" : format_json(value));
   return {};
 }
 
-Status parse_allow(const json::value& value, FilterParser parse_wall, proto::ApiKey& key) {
+Status parse_allow(const json::value& value, WallCheck check_wall, proto::ApiKey& key) {
   if (view_elements(value).empty() || !std::ranges::all_of(view_elements(value), is_json_object)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "allow must be an object or a non-empty list of objects, got {}",
                       abbreviate_json(value));
   }
-  return parse_wall(value).map([&](const Filter& filter) {
-    const std::string text = filter.conditions.empty() ? "" : format_json(value);
-    key.set_allow_filter(text);
-    key.set_value_rules(text.empty() ? 0 : to_underlying(ValueRules::kCurrent));
-  });
+  DRIFTLESS_RETURN_IF_ERROR(check_wall(value));
+  const bool has_condition = std::ranges::any_of(
+      view_elements(value), [](const json::value& element) { return !element.get_object().empty(); });
+  key.set_allow_filter(has_condition ? format_json(value) : "");
+  return {};
 }
 
-Status parse_field(std::string_view field, const json::value& value, FilterParser parse_wall,
+Status parse_field(std::string_view field, const json::value& value, WallCheck check_wall,
                    proto::ApiKey& key) {
   if (field == "name") {
     return parse_name(value, key);
@@ -97,7 +97,7 @@ Status parse_field(std::string_view field, const json::value& value, FilterParse
     return parse_role(value, key);
   }
   if (field == "allow" || field == "deny") {
-    return value.is_null() ? Status() : (field == "allow" ? parse_allow : parse_deny)(value, parse_wall, key);
+    return value.is_null() ? Status() : (field == "allow" ? parse_allow : parse_deny)(value, check_wall, key);
   }
   // Ignoring a misspelled "deny" would create a key without its wall.
   return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected name, role, allow or deny",
@@ -108,7 +108,7 @@ json::value parse_optional_filter(const std::string& text) {
   return text.empty() ? json::value() : parse_json(text).value();
 }
 
-Result<proto::ApiKey> parse_key(const json::value& document, FilterParser parse_wall) {
+Result<proto::ApiKey> parse_key(const json::value& document, WallCheck check_wall) {
   const json::object* fields = document.if_object();
   if (fields == nullptr || !fields->contains("name") || !fields->contains("role")) {
     return make_error(ErrorCode::kInvalidArgument, "a key must be an object with name and role, got {}",
@@ -117,9 +117,10 @@ Result<proto::ApiKey> parse_key(const json::value& document, FilterParser parse_
   proto::ApiKey key;
   key.set_format_version(kApiKeyFormatVersion);
   for (const auto& [field, value] : *fields) {
-    DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, parse_wall, key));
+    DRIFTLESS_RETURN_IF_ERROR(parse_field(field, value, check_wall, key));
   }
-  if (key.role() == proto::KEY_ROLE_ADMIN && !build_mandatory_filter(key).empty()) {
+  key.set_value_rules(has_wall(key) ? kCurrentValueRules : 0);
+  if (key.role() == proto::KEY_ROLE_ADMIN && has_wall(key)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an admin key cannot have allow or deny, since it can create other keys");
   }
@@ -139,11 +140,11 @@ Result<proto::ApiKey> parse_key_definition(std::string_view body) {
   }
   const auto document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
-  return parse_key(*document, parse_filter);
+  return parse_key(*document, check_new_wall);
 }
 
 Result<proto::ApiKey> parse_exported_key(const json::value& definition) {
-  return parse_key(definition, parse_filter_without_limits);
+  return parse_key(definition, [](const json::value&) { return Status(); });
 }
 
 std::string generate_temporary_key_name() {
@@ -158,19 +159,30 @@ bool is_temporary_key(const proto::ApiKey& key) {
 }
 
 json::object format_key(const proto::ApiKey& key) {
-  return {{"name", key.name()},
-          {"role", get_role_name(key.role())},
-          {"allow", parse_optional_filter(key.allow_filter())},
-          {"deny", parse_optional_filter(key.deny_filter())},
-          {"revoked", key.is_revoked()}};
+  json::object fields{{"name", key.name()},
+                      {"role", get_role_name(key.role())},
+                      {"allow", parse_optional_filter(key.allow_filter())},
+                      {"deny", parse_optional_filter(key.deny_filter())},
+                      {"revoked", key.is_revoked()}};
+  if (needs_wall_conversion(key)) {
+    fields["converting"] = true;
+  }
+  if (!key.disabled_reason().empty()) {
+    fields["disabled_reason"] = key.disabled_reason();
+  }
+  return fields;
 }
 
 std::string_view get_role_name(proto::KeyRole role) {
   return kRoleNames.at(role);
 }
 
-ValueRules get_value_rules(const proto::ApiKey& key) {
-  return std::max(ValueRules{key.value_rules()}, ValueRules::kVersion1);
+bool has_wall(const proto::ApiKey& key) {
+  return !key.allow_filter().empty() || !key.deny_filter().empty();
+}
+
+bool needs_wall_conversion(const proto::ApiKey& key) {
+  return has_wall(key) && key.value_rules() < kCurrentValueRules && !key.is_revoked();
 }
 
 bool lacks_value_rules(const proto::ApiKey& key) {
@@ -180,9 +192,8 @@ bool lacks_value_rules(const proto::ApiKey& key) {
 std::string build_mandatory_filter(const proto::ApiKey& key) {
   const json::value deny = parse_optional_filter(key.deny_filter());
   const json::value allow = parse_optional_filter(key.allow_filter());
-  // A deny hides under the current rules whatever it hid under earlier ones.
   return combine_filters(
-      allow.is_null() ? "" : format_json(mark_wall_conditions(allow, get_value_rules(key))),
+      allow.is_null() ? "" : format_json(mark_wall_conditions(allow, ValueRules::kCurrent)),
       deny.is_null()
           ? ""
           : format_json(mark_wall_conditions(make_deny_filter(deny.as_object()), ValueRules::kCurrent)));

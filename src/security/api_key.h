@@ -5,34 +5,37 @@
 #include <string>
 #include <string_view>
 
-#include "common/passages/value_rules.h"
 #include "common/result.h"
 #include "proto/access.pb.h"
 
 namespace driftless {
 
-inline constexpr uint32_t kApiKeyFormatVersion = 2;
+inline constexpr uint32_t kApiKeyFormatVersion = 3;
+// See ApiKey.value_rules. Only src/migration knows the versions before it.
+inline constexpr uint32_t kCurrentValueRules = 5;
 
 // Returns a new secret with 256 random bits. A hash without salt or stretching protects such a secret.
 std::string generate_key_secret();
 
 // Parses {"name", "role", "allow", "deny"}. The result has no secret and no revision.
 [[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body);
-// The same without the limits on size, values and conditions, for a key that some release has accepted.
+// The same for a key that some release has accepted. It checks only the structure of the wall.
 [[nodiscard]] Result<proto::ApiKey> parse_exported_key(const boost::json::value& definition);
 
 // `restore` creates such an admin key for itself. Its secret is lost when that process ends.
 std::string generate_temporary_key_name();
 bool is_temporary_key(const proto::ApiKey& key);
 
-// Returns the same fields and "revoked", but nothing about the secret.
+// Returns the same fields and "revoked", and where they apply "converting" and "disabled_reason", but nothing
+// about the secret.
 boost::json::object format_key(const proto::ApiKey& key);
 
 std::string_view get_role_name(proto::KeyRole role);
 
-// Returns the rules of the key's allow filter. While they are unknown, that is version 1, which shows the
-// least.
-ValueRules get_value_rules(const proto::ApiKey& key);
+bool has_wall(const proto::ApiKey& key);
+// Whether key is an active one with the wall of an earlier release. It grants nothing until that is
+// converted.
+bool needs_wall_conversion(const proto::ApiKey& key);
 // Whether key is an active one of an earlier release, whose allow filter has no recorded value rules yet.
 bool lacks_value_rules(const proto::ApiKey& key);
 

@@ -17,7 +17,7 @@ namespace {
 
 namespace json = boost::json;
 
-Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_rules) {
+Result<proto::ApiKey> parse_key_line(std::string_view line, uint32_t default_rules) {
   Result<json::value> document = parse_json(line);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!is_json_object(*document)) {
@@ -36,13 +36,19 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_r
     return make_error(ErrorCode::kInvalidArgument, "revoked must be a boolean, got {}",
                       abbreviate_json(is_revoked));
   }
-  const json::value value_rules = fields.emplace("value_rules", to_underlying(default_rules)).first->value();
+  const json::value value_rules = fields.emplace("value_rules", default_rules).first->value();
   json::error_code error;
-  const ValueRules rules{value_rules.to_number<uint32_t>(error)};
-  if (error || (rules != ValueRules::kCurrent && !is_earlier_version(rules))) {
-    return make_error(ErrorCode::kInvalidArgument, "value_rules must be 1 to {}, got {}",
-                      to_underlying(ValueRules::kCurrent), abbreviate_json(value_rules));
+  const auto rules = value_rules.to_number<uint32_t>(error);
+  if (error || rules == 0 || rules > kCurrentValueRules) {
+    return make_error(ErrorCode::kInvalidArgument, "value_rules must be 1 to {}, got {}", kCurrentValueRules,
+                      abbreviate_json(value_rules));
   }
+  const json::value disabled_reason = fields["disabled_reason"];
+  if (!disabled_reason.is_null() && (!disabled_reason.is_string() || disabled_reason.get_string().empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "disabled_reason must be a non-empty string, got {}",
+                      abbreviate_json(disabled_reason));
+  }
+  fields.erase("disabled_reason");
   fields.erase("value_rules");
   fields.erase("secret_sha256");
   fields.erase("revoked");
@@ -56,8 +62,13 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_r
   return definition.and_then([&](proto::ApiKey key) {
     key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
     key.set_is_revoked(is_revoked.get_bool());
-    key.set_value_rules(key.allow_filter().empty() ? 0 : to_underlying(rules));
-    return parse_filter_text(build_mandatory_filter(key)).map([&](const Filter&) { return key; });
+    key.set_value_rules(has_wall(key) ? rules : 0);
+    key.set_disabled_reason(disabled_reason.is_null() ? "" : std::string(disabled_reason.get_string()));
+    // The conversion disables a legacy key whose wall is invalid.
+    const bool is_in_use = rules == kCurrentValueRules && !key.is_revoked() && disabled_reason.is_null();
+    return parse_filter_text(is_in_use ? build_mandatory_filter(key) : "").map([&](const Filter&) {
+      return key;
+    });
   });
 }
 
@@ -66,17 +77,18 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, ValueRules default_r
 std::string format_key_line(const proto::ApiKey& key) {
   json::object fields = format_key(key);
   fields["secret_sha256"] = encode_hex(key.secret_sha256());
-  if (!key.allow_filter().empty()) {
-    fields["value_rules"] = to_underlying(get_value_rules(key));
+  fields.erase("converting");
+  if (key.value_rules() != 0) {
+    fields["value_rules"] = key.value_rules();
   }
   return format_json(fields) + '\n';
 }
 
 ParsedKeys parse_key_lines(std::string_view lines) {
-  return parse_key_lines_with_rules(lines, ValueRules::kVersion2);
+  return parse_key_lines_with_rules(lines, 2);
 }
 
-ParsedKeys parse_key_lines_with_rules(std::string_view lines, ValueRules default_rules) {
+ParsedKeys parse_key_lines_with_rules(std::string_view lines, uint32_t default_rules) {
   ParsedKeys parsed;
   std::set<std::string> names;
   for (const auto line :

@@ -1,8 +1,7 @@
-// API keys as the JSON lines of a backup: the fields of GET /v1/keys, "secret_sha256", and with an allow
-// filter "value_rules".
+// API keys as the JSON lines of a backup: the fields of GET /v1/keys, "secret_sha256", and with a wall
+// "value_rules".
 #pragma once
 
-#include "common/passages/value_rules.h"
 #include "common/result.h"
 #include "proto/access.pb.h"
 
@@ -18,6 +17,6 @@ struct ParsedKeys {
 
 // A line without "value_rules" gets version 2, the first that wrote keys to backups.
 ParsedKeys parse_key_lines(std::string_view lines);
-ParsedKeys parse_key_lines_with_rules(std::string_view lines, ValueRules default_rules);
+ParsedKeys parse_key_lines_with_rules(std::string_view lines, uint32_t default_rules);
 
 }  // namespace driftless

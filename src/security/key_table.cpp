@@ -9,6 +9,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxSmallPageBytes = size_t{32} << 10;
+constexpr uint32_t kLastUnrecordedValueRules = 3;  // Later releases record the rules in each key.
 constexpr size_t kPageBytes = size_t{256} << 10;
 
 uint64_t compute_voters_digest(const proto::KeyVoters& voters) {
@@ -16,12 +17,13 @@ uint64_t compute_voters_digest(const proto::KeyVoters& voters) {
 }
 
 uint64_t compute_key_digest(const proto::ApiKey& key) {
-  return hash_bytes(key.name() + key.secret_sha256(), 2 * key.value_rules() + (key.is_revoked() ? 1 : 0));
+  return hash_bytes(key.name() + key.secret_sha256() + (key.disabled_reason().empty() ? "" : "disabled"),
+                    2 * key.value_rules() + (key.is_revoked() ? 1 : 0));
 }
 
 // Of two records of one key, the one with the greater rank replaces the other.
-std::pair<bool, uint32_t> get_change_rank(const proto::ApiKey& key) {
-  return {key.is_revoked(), key.value_rules()};
+std::tuple<bool, uint32_t, bool> get_change_rank(const proto::ApiKey& key) {
+  return {key.is_revoked(), key.value_rules(), !key.disabled_reason().empty()};
 }
 
 // Only a revocation changes a known key, so its other fields may differ from the imported ones.
@@ -31,13 +33,43 @@ bool lacks_imported_change(const std::map<std::string, proto::ApiKey>& keys, con
                                  imported.is_revoked() && !known->second.is_revoked());
 }
 
+bool lacks_conversion(const std::map<std::string, proto::ApiKey>& keys, const proto::ApiKey& converted) {
+  const auto known = keys.find(converted.name());
+  return known != keys.end() && known->second.secret_sha256() == converted.secret_sha256() &&
+         needs_wall_conversion(known->second);
+}
+
+Status check_usability(const proto::ApiKey& key) {
+  if (!key.disabled_reason().empty()) {
+    return make_error(
+        ErrorCode::kUnauthenticated,
+        "the API key \"{}\" is disabled, because its wall would show more in this release than in "
+        "its own: ask an administrator for a new key",
+        key.name());
+  }
+  return needs_wall_conversion(key) ? tl::unexpected(make_pending_rules_error(key.name())) : Status();
+}
+
 }  // namespace
 
 Error make_pending_rules_error(std::string_view key_name) {
   return {
       ErrorCode::kUnavailable,
-      fmt::format("the API key \"{}\" is from an earlier release, and is migrated once a shard has a primary",
+      fmt::format("the API key \"{}\" is from an earlier release, and its wall is converted once every shard "
+                  "can be read",
                   key_name)};
+}
+
+size_t count_keys_of_next_import(std::span<const proto::ApiKey> keys) {
+  size_t count = 1;
+  for (size_t size_bytes = keys.front().ByteSizeLong(); count < std::min(keys.size(), kMaxImportedKeyCount);
+       ++count) {
+    size_bytes += keys[count].ByteSizeLong();
+    if (size_bytes > kMaxKeyImportBytes) {
+      break;
+    }
+  }
+  return count;
 }
 
 std::shared_ptr<const KeyGrant> KeyTable::find_grant(std::string_view secret) const {
@@ -51,6 +83,10 @@ bool KeyTable::accepts_caller(const std::string& key_name) const {
 }
 
 bool KeyTable::has_change(const proto::KeyTableRequest& request) const {
+  if (request.has_converted_keys()) {
+    return std::ranges::none_of(request.converted_keys().keys(),
+                                std::bind_front(lacks_conversion, std::cref(keys_)));
+  }
   if (request.has_imported_keys()) {
     return !keys_.empty() && std::ranges::none_of(request.imported_keys().keys(),
                                                   std::bind_front(lacks_imported_change, std::cref(keys_)));
@@ -63,6 +99,12 @@ bool KeyTable::has_change(const proto::KeyTableRequest& request) const {
 }
 
 Result<std::vector<proto::ApiKey>> KeyTable::list_changed_keys(const proto::KeyTableRequest& request) const {
+  if (request.has_converted_keys()) {
+    std::vector<proto::ApiKey> keys;
+    std::ranges::copy_if(request.converted_keys().keys(), std::back_inserter(keys),
+                         std::bind_front(lacks_conversion, std::cref(keys_)));
+    return keys;
+  }
   if (request.has_imported_keys()) {
     std::vector<proto::ApiKey> keys;
     for (const proto::ApiKey& imported : request.imported_keys().keys()) {
@@ -133,22 +175,18 @@ std::vector<proto::ApiKey> KeyTable::plan_value_rules(uint32_t value_rules) cons
   }
   // An interrupted migration keeps its rules, because a node that missed a release may have caught up since.
   for (const auto& [name, key] : keys_) {
-    if (is_earlier_version(ValueRules{key.value_rules()})) {
+    if (key.value_rules() <= kLastUnrecordedValueRules) {
       value_rules = std::max(value_rules, key.value_rules());
     }
   }
   std::vector<proto::ApiKey> keys;
-  size_t size_bytes = 0;
   for (const auto& [name, key] : keys_) {
-    if (lacks_value_rules(key)) {
-      size_bytes += key.ByteSizeLong();
-      if (keys.size() == kMaxImportedKeyCount || (!keys.empty() && size_bytes > kMaxKeyImportBytes)) {
-        break;
-      }
+    if (lacks_value_rules(key) && keys.size() < kMaxImportedKeyCount) {
       keys.emplace_back(key).set_value_rules(value_rules);
       keys.back().set_format_version(kApiKeyFormatVersion);
     }
   }
+  keys.resize(keys.empty() ? 0 : count_keys_of_next_import(keys));
   return keys;
 }
 
@@ -233,15 +271,17 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
   const auto [entry, is_new] = keys_.try_emplace(key.name());
   if (!is_new) {
     digest_ ^= compute_key_digest(entry->second);
+    legacy_wall_count_ -= needs_wall_conversion(entry->second) ? 1 : 0;
     const auto previous = grants_by_secret_hash_.extract(entry->second.secret_sha256());
     have_walls_changed = previous && !previous.mapped()->wall.empty();
   }
   entry->second = key;
   digest_ ^= compute_key_digest(key);
+  legacy_wall_count_ += needs_wall_conversion(key) ? 1 : 0;
   if (!key.is_revoked()) {
     const std::string filter = build_mandatory_filter(key);
     const auto grant = std::make_shared<KeyGrant>(
-        KeyGrant{key.name(), key.role(), filter, lacks_value_rules(key), parse_wall(filter)});
+        KeyGrant{key.name(), key.role(), filter, check_usability(key), parse_wall(filter)});
     grants_by_secret_hash_[key.secret_sha256()] = grant;
     have_walls_changed |= !grant->wall.empty();
   }

@@ -6,6 +6,7 @@
 #include <future>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,12 +32,15 @@ inline constexpr Duration kKeyChangeTimeout = std::chrono::seconds(5);
 inline constexpr size_t kMaxImportedKeyCount = 100;
 inline constexpr size_t kMaxKeyImportBytes = size_t{1} << 20;
 
+// Returns how many of the first keys one import may hold. It is at least one.
+size_t count_keys_of_next_import(std::span<const proto::ApiKey> keys);
+
 // What a valid secret entitles its holder to.
 struct KeyGrant {
   std::string name;
   proto::KeyRole role = proto::KEY_ROLE_NONE;
   std::string mandatory_filter;
-  bool lacks_value_rules = false;                          // If so, mandatory_filter may hide too much.
+  Status usability;  // The error for its holder, while the key's wall is not converted, or if it is disabled.
   std::vector<std::shared_ptr<const WallCondition>> wall;  // The parts of mandatory_filter.
 };
 
@@ -50,6 +54,8 @@ class KeyTable {
   uint64_t get_digest() const { return digest_; }
   // By name, revoked keys included.
   const std::map<std::string, proto::ApiKey>& get_keys() const { return keys_; }
+  // Whether some key has needs_wall_conversion().
+  bool has_legacy_walls() const { return legacy_wall_count_ != 0; }
   const proto::KeyVoters& get_voters() const { return voters_; }
 
   // Returns null for an unknown or revoked secret.
@@ -70,7 +76,8 @@ class KeyTable {
   // import. Zero gives none.
   std::vector<proto::ApiKey> plan_value_rules(uint32_t value_rules) const;
 
-  // Whether key is a creation, a revocation or a result of plan_value_rules that this table does not have.
+  // Whether key is a creation, a revocation, a conversion or a result of plan_value_rules that this table
+  // does not have.
   bool lacks_change(const proto::ApiKey& key) const;
   bool lacks_change(const proto::KeyVoters& voters) const;
 
@@ -91,6 +98,7 @@ class KeyTable {
 
   uint64_t revision_ = 0;
   uint64_t digest_ = 0;
+  size_t legacy_wall_count_ = 0;
   std::map<std::string, proto::ApiKey> keys_;
   absl::flat_hash_map<std::string, std::shared_ptr<const KeyGrant>> grants_by_secret_hash_;
   proto::KeyVoters voters_;

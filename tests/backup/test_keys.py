@@ -12,6 +12,7 @@ from support.binary import run_driftless
 from support.client import Client, encode_json_lines
 from support.format1_model import write_format1_model
 from support.http_proxy import run_http_proxy
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("backup_keys")
 
@@ -152,71 +153,40 @@ def test_revoked_key_with_a_wall_that_only_its_release_accepts_is_restored(sourc
     assert [key["revoked"] for key in list_keys(target) if key["name"] == "former"] == [True]
 
 
-@pytest.mark.parametrize(
-    "flags",
-    [
-        ("--written-by", "183e2a3"),
-        pytest.param(
-            (),
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the backups of two releases are equal"
-            ),
-        ),
-    ],
-    ids=str,
-)
-def test_released_backup_with_an_old_model_keeps_its_walls(start_cluster, tmp_path, flags):
+@pytest.mark.parametrize("flags", [("--written-by", "183e2a3"), ()], ids=str)
+def test_legacy_backup_with_an_old_model_keeps_a_wall_only_if_its_release_is_known(
+    start_cluster, tmp_path, flags
+):
     model = write_format1_model(tmp_path / "model")
     cluster, target = start_cluster(shards=1, model=model), start_cluster(shards=1, model=model)
-    cluster.client.put_passage("lease", "Rent.", {"signed": "2024-03-01"})
+    cluster.client.put_passage("lease", "Rent.", {"signed": "1st March 2024"})
     cluster.run_command("backup", tmp_path / "new")
-    keys = [make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": 2020}})]
+    keys = [make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": "2020-01-01"}})]
     directory = copy_backup_with_keys(tmp_path / "new", tmp_path / "old", keys, format_version=2)
-    assert ("--written-by" in target.run_command("restore", directory, *flags).stderr) == (not flags)
-    if connect(target, "ann").get_passage("lease") is None:
-        pytest.fail("the key does not see what it saw in 183e2a3")
+    messages = target.run_command("restore", directory, *flags).stderr
+    if flags:
+        assert messages == "" and connect(target, "ann").get_passage("lease")
+    else:
+        assert "--written-by" in messages and "ann is disabled" in messages and "1st March 2024" in messages
+        assert "March" not in connect(target, "ann").send_request("GET", "/v1/passages/lease").expect_error(
+            401
+        )
+    # A resumed restore keeps the outcome.
+    target.run_command("restore", directory, "--merge", "--api-key", "root", "--written-by", "183e2a3")
+    assert connect(target, "ann").send_request("GET", "/v1/passages/lease").status == (200 if flags else 401)
 
 
-def test_resumed_restore_refuses_other_value_rules(start_cluster, tmp_path):
-    model = write_format1_model(tmp_path / "model")
-    cluster, target = start_cluster(shards=1, model=model), start_cluster(shards=1, model=model)
-    cluster.run_command("backup", tmp_path / "new")
-    keys = [make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": 2020}})]
-    directory = copy_backup_with_keys(tmp_path / "new", tmp_path / "old", keys, format_version=2)
-    target.run_command("restore", directory)
-    arguments = ["restore", directory, "--merge", "--api-key", "root"]
-    result = target.run_command(*arguments, "--written-by", "183e2a3", check=False)
-    assert result.returncode == 1 and "same --written-by" in result.stderr
-    target.run_command(*arguments)
-
-
-def test_restore_checks_value_rules_alike_with_and_without_merge(start_cluster, tmp_path):
-    cluster = start_cluster(shards=1, model=write_format1_model(tmp_path / "model"))
-    cluster.run_command("backup", tmp_path / "empty")
-    root, ann = make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": 2020}})
-    old = copy_backup_with_keys(tmp_path / "empty", tmp_path / "old", [root, ann], format_version=2)
-    new = copy_backup_with_keys(tmp_path / "empty", tmp_path / "new", [root, ann | {"value_rules": 2}])
-    import_keys(cluster.client, [root, ann | {"value_rules": 3}]).expect_json()
-    for flags in (["--api-key", "root"], ["--api-key", "root", "--merge"]):
-        for arguments in ([new], [old], [old, "--written-by", "5c69bda"]):
-            result = cluster.run_command("restore", *arguments, *flags, check=False)
-            assert result.returncode == 1 and "value_rules 3, not 2" in result.stderr
-            assert connect(cluster, "root").count_passages() == 0
-        cluster.run_command("restore", old, "--written-by", "183e2a3", *flags)
-
-
-def test_released_key_keeps_a_bound_that_only_its_release_reads(start_cluster):
+def test_imported_legacy_key_with_an_invalid_wall_is_disabled(start_cluster):
     cluster = start_cluster(shards=1)
-    # The release read the bound as 2024-03-02 05:00 in UTC.
-    for passage_id, signed in (("earlier", "2024-03-02 04:59"), ("later", "2024-03-02 05:00")):
-        cluster.client.put_passage(passage_id, "merger terms", {"signed": signed})
-    allow = {"signed": {"gte": "2024-03-01 14:00-15:00"}}
     import_keys(cluster.client, [make_key("root", "admin")]).expect_json()
     admin = connect(cluster, "root")
-    import_keys(admin, [make_key("released", allow=allow, value_rules=3)]).expect_json()
-    assert [passage["id"] for passage in connect(cluster, "released").list_passages()] == ["later"]
-    import_keys(admin, [make_key("current", allow=allow, value_rules=4)]).expect_error(400)
-    import_keys(admin, [make_key("empty", allow={"signed": {}}, value_rules=3)]).expect_error(400)
+    allow = {"signed": {"gte": "2024-03-01 14:00-15:00"}}
+    import_keys(admin, [make_key("current", allow=allow, value_rules=5)]).expect_error(400)
+    import_keys(admin, [make_key("legacy", allow=allow, value_rules=3)]).expect_json()
+    reason = wait_until(lambda: list_keys(cluster)[0].get("disabled_reason"), "the key is disabled")
+    assert '"signed" is invalid' in reason
+    assert reason in cluster.run_command("key", "list", "--api-key", "root").stdout
+    connect(cluster, "legacy").send_request("POST", "/v1/count", {}).expect_error(401)
 
 
 def test_restore_ignores_the_value_rules_of_a_known_revoked_key(source, start_cluster, tmp_path):

@@ -19,9 +19,6 @@ from support.waiting import wait_until
 # All archives use the same ports.
 pytestmark = pytest.mark.xdist_group("released_walls")
 
-# Every release reads these as the current rules do.
-ORDINARY_VALUES = ["O'Brien", "M\u00fcller", "7", True, "2024-03-01", "2024-03-01T07:00:00Z"]
-
 
 @pytest.fixture(params=["41f7d39", "5c69bda", "183e2a3"])
 def expected(request, tmp_path):
@@ -75,38 +72,42 @@ def test_a_lagging_replica_applies_entries_as_their_release_did(cluster, expecte
 
 
 def check_walls(cluster, expected):
-    all_indexes = set(range(len(expected["metadata"])))
-    ordinary_indexes = {expected["metadata"].index({"value": value}) for value in ORDINARY_VALUES}
+    """Return the visible passages of each key that is not disabled."""
+    admin = connect(cluster, expected["admin_secret"])
+    listed_keys = {key["name"]: key for key in admin.send_request("GET", "/v1/keys").expect_json()["keys"]}
     visible_indexes_by_key = {}
     for key in expected["keys"]:
-        visible_indexes = list_indexes(connect(cluster, key["secret"]), "kept")
+        client = connect(cluster, key["secret"])
+        if "disabled_reason" in listed_keys[key["name"]]:
+            assert "disabled" in client.send_request("POST", "/v1/list", {}).expect_error(401)
+            continue
+        visible_indexes = list_indexes(client, "kept")
         exposed = [expected["metadata"][index] for index in visible_indexes & set(key["hidden_indexes"])]
         assert exposed == [], key["wall"]
-        if is_positive_wall(key["wall"]):
-            lost_indexes = all_indexes - set(key["hidden_indexes"]) - visible_indexes
-            assert [expected["metadata"][index] for index in lost_indexes & ordinary_indexes] == [], key[
-                "wall"
-            ]
         visible_indexes_by_key[key["name"]] = visible_indexes
+    assert 0 < len(visible_indexes_by_key) < len(expected["keys"])
+    for wall, value in (
+        ({"allow": {"value": {"any_of": "O'Brien"}}}, "O'Brien"),
+        ({"deny": {"value": "O'Brien"}}, 7),
+    ):
+        name = next(key["name"] for key in expected["keys"] if key["wall"] == wall)
+        assert expected["metadata"].index({"value": value}) in visible_indexes_by_key[name]
     return visible_indexes_by_key
-
-
-def is_positive_wall(wall):
-    """Whether the wall only requires values, none of which a release misread."""
-    return not any(part in json.dumps(wall) for part in ("deny", "none_of", "GMT +8"))
 
 
 def find_dated_key(expected):
     return next(key for key in expected["keys"] if key["wall"] == {"allow": {"value": {"gte": "2024-03-01"}}})
 
 
-def wait_for_value_rules(cluster, expected):
-    """Wait until the keys are migrated. The first answer must have the dates that their release read."""
-    key = find_dated_key(expected)
+def wait_for_conversion(cluster, expected):
     admin = connect(cluster, expected["admin_secret"])
-    wait_until(lambda: admin.send_request("GET", "/v1/export/keys").status == 200, "the keys are migrated")
-    indexes = {expected["metadata"].index({"value": date}) for date in ("1 March 2024", "1st March 2024")}
-    assert indexes - set(key["hidden_indexes"]) <= list_indexes(connect(cluster, key["secret"]), "kept")
+
+    def are_walls_converted():
+        return not any(
+            "converting" in key for key in admin.send_request("GET", "/v1/keys").expect_json()["keys"]
+        )
+
+    wait_until(are_walls_converted, "the walls are converted")
 
 
 @pytest.mark.parametrize("expected", ["183e2a3"], indirect=True)
@@ -145,11 +146,11 @@ def test_key_is_refused_until_a_primary_has_reported_its_release(expected, tmp_p
         finally:
             (tmp_path / "rule").unlink(missing_ok=True)
         start.result()
-        wait_for_value_rules(cluster, expected)
+        wait_for_conversion(cluster, expected)
 
 
 def test_no_key_sees_more_after_the_upgrade_or_a_later_restore(cluster, expected, start_cluster, tmp_path):
-    wait_for_value_rules(cluster, expected)
+    wait_for_conversion(cluster, expected)
     visible_indexes_by_key = check_walls(cluster, expected)
     cluster.run_command("backup", tmp_path / "backup", "--api-key", expected["admin_secret"])
     restored = start_cluster(shards=1, gateways=1, model=tmp_path / "model")

@@ -128,18 +128,6 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
   *update.mutable_keys() = installed->list.keys();
   KeyTable table;
   table.merge_update(update);
-  for (const proto::ApiKey& key : list.keys()) {
-    const auto known = table.get_keys().find(key.name());
-    if (known != table.get_keys().end() && !known->second.is_revoked() &&
-        known->second.secret_sha256() == key.secret_sha256() &&
-        known->second.value_rules() != key.value_rules()) {
-      return make_error(ErrorCode::kConflict,
-                        "the API key {} is installed with value_rules {}, not {}, and a restore cannot "
-                        "change them: restore into a new cluster. For a backup by an earlier release, the "
-                        "same --written-by as the installed rules also works (5c69bda for 2, 183e2a3 for 3)",
-                        key.name(), known->second.value_rules(), key.value_rules());
-    }
-  }
   proto::KeyTableRequest request;
   *request.mutable_imported_keys() = list;
   const auto changed_keys = table.plan_change(request);
@@ -191,6 +179,28 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
     DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
   }
   return report_name_conflicts(*client_, list);
+}
+
+Status KeyInstaller::wait_for_wall_conversion() {
+  using namespace std::chrono_literals;
+  for (const TimePoint deadline = Clock::now() + 30min; Clock::now() < deadline;
+       std::this_thread::sleep_for(200ms)) {
+    const Result<ParsedKeys> installed = fetch_installed_keys(*client_);
+    DRIFTLESS_RETURN_IF_ERROR(installed);
+    if (std::ranges::any_of(installed->list.keys(), needs_wall_conversion)) {
+      continue;
+    }
+    for (const proto::ApiKey& key : installed->list.keys()) {
+      if (!key.disabled_reason().empty() && !key.is_revoked()) {
+        print_diagnostic("API key {} is disabled: {}\n", key.name(), make_printable(key.disabled_reason()));
+      }
+    }
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "the passages are restored, but the walls of the API keys are not converted after 30 minutes: "
+      "the gateways' logs say why");
 }
 
 Status KeyInstaller::revoke_temporary_keys() {

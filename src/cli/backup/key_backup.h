@@ -28,6 +28,8 @@ class KeyInstaller {
   // After success, no gateway serves without these keys. In an open cluster it adds a temporary admin key,
   // unless options.api_key is one of the admin keys.
   [[nodiscard]] Status install_keys(const proto::KeyList& list);
+  // Waits until the cluster has converted the walls of a legacy backup, and names the disabled keys.
+  [[nodiscard]] Status wait_for_wall_conversion();
   // Also revokes those of interrupted restores. The client may have lost its access afterwards.
   [[nodiscard]] Status revoke_temporary_keys();
 

@@ -54,8 +54,7 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
   const bool has_version_3_rules = *model_format >= 3 || options.release == "183e2a3";
   const Result<ParsedKeys> keys =
       read_file(options.directory / manifest.keys->name).map([&](const std::string& lines) {
-        return parse_key_lines_with_rules(
-            lines, has_version_3_rules ? ValueRules::kVersion3 : ValueRules::kVersion2);
+        return parse_key_lines_with_rules(lines, has_version_3_rules ? 3 : 2);
       });
   DRIFTLESS_RETURN_IF_ERROR(keys);
   for (const Error& error : keys->errors) {
@@ -170,12 +169,13 @@ Status restore_backup(const RestoreOptions& options) {
     return status;
   }
   const Status restored = run_attempt(*installer, options, *manifest, *keys, attempt_id);
-  Status revoked = installer->revoke_temporary_keys();
+  const Status converted = restored ? installer->wait_for_wall_conversion() : Status();
+  const Status revoked = installer->revoke_temporary_keys();
   if (!restored) {
     return make_error(restored.error().code, "the restore has not finished, so run it again with --merge: {}",
                       restored.error().message);
   }
-  return revoked;
+  return converted ? revoked : converted;
 }
 
 }  // namespace

@@ -85,9 +85,7 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
                       secret.empty() ? "the request needs the header Authorization: Bearer API_KEY"
                                      : "the API key is unknown or revoked");
   }
-  if (lookup->second->lacks_value_rules) {
-    return tl::unexpected(make_pending_rules_error(lookup->second->name));
-  }
+  DRIFTLESS_RETURN_IF_ERROR(lookup->second->usability);
   return lookup->second;
 }
 

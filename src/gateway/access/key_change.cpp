@@ -30,7 +30,7 @@ class KeyChange {
       co_return make_failure(precondition.error());
     }
     const bool is_restriction =
-        !request_.has_created_key() || !build_mandatory_filter(request_.created_key()).empty() ||
+        (!request_.has_created_key() && !request_.has_converted_keys()) || has_wall(request_.created_key()) ||
         keys_.read_table([](const KeyTable& table) { return table.get_keys().empty(); });
     const TimePoint deadline = Clock::now() + kRetryTimeout;
     UnconfirmedNames names = co_await run_attempt();

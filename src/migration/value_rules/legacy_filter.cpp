@@ -17,8 +17,8 @@ Result<LegacyFilter> LegacyFilter::parse_logged_filter(std::string_view text, Va
                                    : parse_filter_text(text).map(wrap_filter);
 }
 
-Result<LegacyFilter> LegacyFilter::parse_wall(std::string_view allow_filter, std::string_view deny_filter,
-                                              uint32_t value_rules) {
+Result<Filter> parse_stored_wall(std::string_view allow_filter, std::string_view deny_filter,
+                                 uint32_t value_rules) {
   const Result<json::value> allow = parse_json(allow_filter.empty() ? "{}" : allow_filter);
   DRIFTLESS_RETURN_IF_ERROR(allow);
   Result<json::value> deny = parse_json(deny_filter.empty() ? "{}" : deny_filter);
@@ -36,7 +36,7 @@ Result<LegacyFilter> LegacyFilter::parse_wall(std::string_view allow_filter, std
   const json::value marked_allow =
       mark_wall_conditions(*allow, std::max(ValueRules{value_rules}, ValueRules::kVersion1));
   std::ranges::copy(view_elements(marked_allow), std::back_inserter(wall));
-  return parse_logged_filter(format_json(wall), ValueRules::kVersion4);
+  return parse_filter_text(format_json(wall));
 }
 
 bool LegacyFilter::matches(std::string_view passage_id, std::string_view metadata) const {

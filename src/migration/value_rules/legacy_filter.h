@@ -13,10 +13,6 @@ class LegacyFilter {
  public:
   // text is the filter of a log entry, or empty. It is evaluated as the release with these rules did.
   [[nodiscard]] static Result<LegacyFilter> parse_logged_filter(std::string_view text, ValueRules rules);
-  // The arguments are the fields of a proto::ApiKey, whose value_rules may be zero. The wall is evaluated as
-  // release 0.2.0 did, which shows only what the key's own release showed too.
-  [[nodiscard]] static Result<LegacyFilter> parse_wall(std::string_view allow_filter,
-                                                       std::string_view deny_filter, uint32_t value_rules);
 
   // metadata is a validated JSON object, or empty. passage_id matters only for the field `document`.
   bool matches(std::string_view passage_id, std::string_view metadata) const;
@@ -24,5 +20,10 @@ class LegacyFilter {
  private:
   std::variant<Filter, EarlyFilter> filter_;
 };
+
+// The arguments are the fields of a proto::ApiKey, whose value_rules may be zero. The wall is evaluated as
+// release 0.2.0 did, which shows only what the key's own release showed too.
+[[nodiscard]] Result<Filter> parse_stored_wall(std::string_view allow_filter, std::string_view deny_filter,
+                                               uint32_t value_rules);
 
 }  // namespace driftless::legacy

@@ -45,9 +45,9 @@ TEST(LegacyFilterTest, a_wall_of_version_1_hides_the_values_that_it_rounded) {
     const auto format_member = [&](std::string_view name) {
       return members.contains(name) ? format_json(members.at(name)) : "";
     };
-    return LegacyFilter::parse_wall(format_member("allow"), format_member("deny"), /*value_rules=*/0)
+    return parse_stored_wall(format_member("allow"), format_member("deny"), /*value_rules=*/0)
         .value()
-        .matches("", fmt::format(R"({{"value":{}}})", value));
+        .matches(extract_attributes(fmt::format(R"({{"value":{}}})", value)));
   };
   for (const auto& [wall, hidden_value, visible_value] :
        {std::tuple{R"({"allow":{"value":{"gt":9007199254740992}}})", "9007199254740993", "9007199254740994"},
