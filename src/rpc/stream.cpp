@@ -48,6 +48,22 @@ void configure_socket(tcp::socket& socket) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds);
 }
 
+// What can end the validity of a peer's certificate while its connection is open.
+struct PeerValidity {
+  std::time_t expiry_time = std::numeric_limits<std::time_t>::max();
+  RevocationList::RevocationFlag is_revoked;
+
+  Status check_certificate() const {
+    if (is_revoked && *is_revoked) {
+      return make_error(ErrorCode::kUnavailable, "the peer's certificate is revoked");
+    }
+    if (std::time(nullptr) > expiry_time) {
+      return make_error(ErrorCode::kUnavailable, "the peer's certificate has expired");
+    }
+    return {};
+  }
+};
+
 template <typename Socket>
 class SocketStream final : public Stream {
  public:
@@ -56,10 +72,9 @@ class SocketStream final : public Stream {
   void read_some(std::span<char> buffer, Callback<void(Result<size_t>)> on_read) override {
     socket_.async_read_some(
         asio::buffer(buffer.data(), buffer.size()),
-        [on_read = std::move(on_read), expiry_time = expiry_time_](SystemError error,
-                                                                   size_t read_bytes) mutable {
-          if (std::time(nullptr) > expiry_time) {
-            on_read(make_error(ErrorCode::kUnavailable, "the peer's certificate has expired"));
+        [on_read = std::move(on_read), validity = validity_](SystemError error, size_t read_bytes) mutable {
+          if (const Status status = validity.check_certificate(); !status) {
+            on_read(tl::unexpected(status.error()));
             return;
           }
           on_read(error ? Result<size_t>(make_stream_error(error)) : read_bytes);
@@ -67,6 +82,9 @@ class SocketStream final : public Stream {
   }
 
   void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) override {
+    if (!validity_.check_certificate()) {
+      close();
+    }
     const std::array<asio::const_buffer, 2> buffers{asio::buffer(head), asio::buffer(body)};
     // The default completion condition would limit each system call to 64 KiB.
     const auto get_next_size = [](SystemError error, size_t) -> size_t { return error ? 0 : SIZE_MAX; };
@@ -116,11 +134,11 @@ class SocketStream final : public Stream {
   }
 
   Socket& get_socket() { return socket_; }
-  void set_expiry_time(std::time_t expiry_time) { expiry_time_ = expiry_time; }
+  void set_validity(PeerValidity validity) { validity_ = std::move(validity); }
 
  private:
   Socket socket_;
-  std::time_t expiry_time_ = std::numeric_limits<std::time_t>::max();
+  PeerValidity validity_;
   mutable Mutex descriptor_mutex_;
   int descriptor_ GUARDED_BY(descriptor_mutex_) = socket_.lowest_layer().native_handle();
 };
@@ -246,7 +264,16 @@ Stream* open_stream(tcp::socket socket, const TlsContextPointer& tls, const std:
         auto stream = std::move(handshake->stream);
         handshake->timer.cancel();
         if (!error) {
-          stream->set_expiry_time(get_peer_expiry_time(*stream->get_socket().native_handle()));
+          const SSL& connection = *stream->get_socket().native_handle();
+          const PeerValidity validity{get_peer_expiry_time(connection),
+                                      tls->watch_peer_certificate(connection)};
+          if (const Status status = validity.check_certificate(); !status) {
+            tls->report_handshake_failure(peer, status.error().message);
+            on_opened(
+                make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", status.error().message));
+            return;
+          }
+          stream->set_validity(validity);
           on_opened(std::move(stream));
           return;
         }

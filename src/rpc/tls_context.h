@@ -6,6 +6,7 @@
 
 #include "common/metrics.h"
 #include "common/types.h"
+#include "rpc/revocation_list.h"
 #include "rpc/transport_security.h"
 
 namespace driftless {
@@ -15,9 +16,13 @@ class TlsContext {
   // Counts the failure, and logs at most one every 10 s.
   void report_handshake_failure(std::string_view peer, std::string_view reason) const;
 
+  // Returns null if the peer has no certificate that could be revoked.
+  RevocationList::RevocationFlag watch_peer_certificate(const SSL& connection) const;
+
   // OpenSSL lets threads create connections from a configured context concurrently.
   mutable boost::asio::ssl::context context{boost::asio::ssl::context::tls};
   prometheus::Counter* failure_counter = nullptr;  // Null if failures are not reported.
+  std::unique_ptr<RevocationList> revocations;     // Null without a revocation file.
 
  private:
   mutable std::atomic<TimePoint> next_log_time_;

@@ -39,6 +39,11 @@ PeerCertificate classify_peer_certificate(const SSL& connection) {
   return is_metrics_certificate(certificate) ? PeerCertificate::kMetrics : PeerCertificate::kMember;
 }
 
+RevocationList::RevocationFlag TlsContext::watch_peer_certificate(const SSL& connection) const {
+  const X509* certificate = SSL_get0_peer_certificate(&connection);
+  return revocations && certificate != nullptr ? revocations->watch_certificate(*certificate) : nullptr;
+}
+
 void TlsContext::report_handshake_failure(std::string_view peer, std::string_view reason) const {
   if (failure_counter == nullptr) {
     return;
@@ -52,6 +57,7 @@ void TlsContext::report_handshake_failure(std::string_view peer, std::string_vie
 
 TlsOptions make_member_tls_options(const std::filesystem::path& tls_directory) {
   return {.authority_file = tls_directory / kAuthorityCertificateFile,
+          .revocation_file = tls_directory / kRevocationListFile,
           .certificate_file = tls_directory / kMemberCertificateFile,
           .key_file = tls_directory / kMemberKeyFile};
 }
@@ -88,6 +94,11 @@ Result<TlsContextPointer> load_tls_context(const TlsOptions& options) {
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kInvalidArgument, "cannot load {}: {}", current_file.string(),
                       std::filesystem::exists(current_file) ? error.code().message() : "no such file");
+  }
+  if (!options.revocation_file.empty()) {
+    auto revocations = RevocationList::load(options.revocation_file);
+    DRIFTLESS_RETURN_IF_ERROR(revocations);
+    tls->revocations = std::move(*revocations);
   }
   return tls;
 }

@@ -12,6 +12,7 @@ namespace driftless {
 // The files of a TLS directory. The authority's key is needed only to issue certificates.
 inline constexpr std::string_view kAuthorityCertificateFile = "ca.crt";
 inline constexpr std::string_view kAuthorityKeyFile = "ca.key";
+inline constexpr std::string_view kRevocationListFile = "ca.crl";
 inline constexpr std::string_view kMemberCertificateFile = "member.crt";
 inline constexpr std::string_view kMemberKeyFile = "member.key";
 inline constexpr std::string_view kMetricsCertificateFile = "metrics.crt";
@@ -29,6 +30,8 @@ enum class PeerCertificate { kNone, kMetrics, kMember };
 struct TlsOptions {
   // Verifies the peer. If empty, the system's authorities do.
   std::filesystem::path authority_file;
+  // Lists the peer certificates that are refused. It may be empty or missing, and may change later.
+  std::filesystem::path revocation_file;
   // This side's identity. A client may leave both empty.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;

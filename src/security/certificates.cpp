@@ -1,5 +1,6 @@
 #include "security/certificates.h"
 
+#include <fmt/chrono.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -59,7 +60,7 @@ Identity create_identity(const std::string& subject, int validity_days, Extensio
 }
 
 template <typename Encoder>
-Status write_pem_file(const fs::path& path, Encoder encode) {
+Status write_encoded_file(const fs::path& path, Encoder encode) {
   const Handle<BIO> buffer(BIO_new(BIO_s_mem()), BIO_free_all);
   DRIFTLESS_CHECK(encode(buffer.get()) == 1);
   char* data = nullptr;
@@ -67,31 +68,28 @@ Status write_pem_file(const fs::path& path, Encoder encode) {
   return write_file_atomically(path, {data, size_bytes});
 }
 
-Status write_certificate(const Identity& identity, const fs::path& path) {
-  DRIFTLESS_RETURN_IF_ERROR(write_pem_file(
-      path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); }));
+template <typename Encoder>
+Status write_public_file(const fs::path& path, Encoder encode) {
+  DRIFTLESS_RETURN_IF_ERROR(write_encoded_file(path, encode));
   fs::permissions(path, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
   return {};
 }
 
+Status write_certificate(const Identity& identity, const fs::path& path) {
+  return write_public_file(
+      path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); });
+}
+
 Status write_identity(const Identity& identity, const fs::path& certificate_path, const fs::path& key_path) {
-  DRIFTLESS_RETURN_IF_ERROR(write_pem_file(key_path, [&](BIO* output) {
+  DRIFTLESS_RETURN_IF_ERROR(write_encoded_file(key_path, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   }));
   return write_certificate(identity, certificate_path);
 }
 
-Result<Identity> load_or_create_authority(const fs::path& directory) {
+Result<Identity> load_authority(const fs::path& directory) {
   const fs::path certificate_path = directory / kAuthorityCertificateFile;
   const fs::path key_path = directory / kAuthorityKeyFile;
-  if (!fs::exists(certificate_path) && !fs::exists(key_path)) {
-    Identity authority = create_identity(
-        "Driftless authority " + encode_hex(generate_random_bytes(4)), kAuthorityValidityDays,
-        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}},
-        nullptr);
-    DRIFTLESS_RETURN_IF_ERROR(write_identity(authority, certificate_path, key_path));
-    return authority;
-  }
   Identity authority{.certificate = read_certificate(certificate_path)};
   authority.key.reset(PEM_read_bio_PrivateKey(open_pem_file(key_path).get(), nullptr, nullptr, nullptr));
   if (!authority.certificate || !authority.key ||
@@ -100,6 +98,69 @@ Result<Identity> load_or_create_authority(const fs::path& directory) {
                       certificate_path.string(), key_path.string());
   }
   return authority;
+}
+
+Result<Identity> load_or_create_authority(const fs::path& directory) {
+  const fs::path certificate_path = directory / kAuthorityCertificateFile;
+  const fs::path key_path = directory / kAuthorityKeyFile;
+  if (fs::exists(certificate_path) || fs::exists(key_path)) {
+    return load_authority(directory);
+  }
+  Identity authority =
+      create_identity("Driftless authority " + encode_hex(generate_random_bytes(4)), kAuthorityValidityDays,
+                      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                       {NID_key_usage, "critical,keyCertSign,cRLSign"}},
+                      nullptr);
+  DRIFTLESS_RETURN_IF_ERROR(write_identity(authority, certificate_path, key_path));
+  return authority;
+}
+
+// Returns an empty list if directory has none.
+Result<Handle<X509_CRL>> load_revocation_list(const fs::path& directory) {
+  const fs::path path = directory / kRevocationListFile;
+  Handle<X509_CRL> list(
+      fs::exists(path) ? d2i_X509_CRL_bio(open_pem_file(path).get(), nullptr) : X509_CRL_new(),
+      X509_CRL_free);
+  if (!list) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a readable revocation list in DER format",
+                      path.string());
+  }
+  return list;
+}
+
+Handle<ASN1_TIME> get_current_time() {
+  return {X509_gmtime_adj(nullptr, 0), ASN1_TIME_free};
+}
+
+// The list is in DER, which every release of etcd reads. It stays valid as long as its authority.
+Status write_revocation_list(X509_CRL& list, const Identity& authority, const fs::path& directory) {
+  X509_CRL_set_issuer_name(&list, X509_get_subject_name(authority.certificate.get()));
+  X509_CRL_set_version(&list, X509_CRL_VERSION_2);
+  X509_CRL_set1_lastUpdate(&list, get_current_time().get());
+  X509_CRL_set1_nextUpdate(&list, X509_get0_notAfter(authority.certificate.get()));
+  DRIFTLESS_CHECK(X509_CRL_sign(&list, authority.key.get(), EVP_sha256()) > 0);
+  return write_public_file(directory / kRevocationListFile,
+                           [&](BIO* output) { return i2d_X509_CRL_bio(output, &list); });
+}
+
+Status copy_revocation_list(X509_CRL& list, const Identity& authority, const CertificateRequest& request) {
+  if (!fs::exists(request.authority_directory / kRevocationListFile)) {
+    DRIFTLESS_RETURN_IF_ERROR(write_revocation_list(list, authority, request.authority_directory));
+  }
+  return write_public_file(request.output_directory / kRevocationListFile,
+                           [&](BIO* output) { return i2d_X509_CRL_bio(output, &list); });
+}
+
+// The copy lets an operator revoke the certificate of a machine that is gone.
+Status record_issued_certificate(const Identity& identity, const CertificateRequest& request) {
+  const fs::path directory = request.authority_directory / "issued";
+  fs::create_directories(directory);
+  uint64_t serial_number = 0;
+  ASN1_INTEGER_get_uint64(&serial_number, X509_get0_serialNumber(identity.certificate.get()));
+  return write_certificate(
+      identity, directory / fmt::format("{}-{:%Y%m%dT%H%M%SZ}-{:016X}.crt",
+                                        fs::canonical(request.output_directory).filename().string(),
+                                        fmt::gmtime(std::time(nullptr)), serial_number));
 }
 
 Result<std::string> format_alternative_names(const std::vector<std::string>& hosts) {
@@ -143,6 +204,8 @@ Status issue_certificate(const CertificateRequest& request) {
   fs::create_directories(request.authority_directory);
   const auto authority = load_or_create_authority(request.authority_directory);
   DRIFTLESS_RETURN_IF_ERROR(authority);
+  const auto revocations = load_revocation_list(request.authority_directory);
+  DRIFTLESS_RETURN_IF_ERROR(revocations);
   const bool is_member = !request.is_metrics_only;
   const Identity identity =
       create_identity(is_member ? "Driftless member" : "Driftless metrics", request.validity_days,
@@ -153,9 +216,36 @@ Status issue_certificate(const CertificateRequest& request) {
                       &*authority);
   const fs::path& directory = request.output_directory;
   fs::create_directories(directory);
+  DRIFTLESS_RETURN_IF_ERROR(record_issued_certificate(identity, request));
   DRIFTLESS_RETURN_IF_ERROR(write_certificate(*authority, directory / kAuthorityCertificateFile));
+  DRIFTLESS_RETURN_IF_ERROR(copy_revocation_list(**revocations, *authority, request));
   return write_identity(identity, directory / (is_member ? kMemberCertificateFile : kMetricsCertificateFile),
                         directory / (is_member ? kMemberKeyFile : kMetricsKeyFile));
+}
+
+Status revoke_certificates(const fs::path& authority_directory,
+                           const std::vector<fs::path>& certificate_paths) {
+  const auto authority = load_authority(authority_directory);
+  DRIFTLESS_RETURN_IF_ERROR(authority);
+  const auto list = load_revocation_list(authority_directory);
+  DRIFTLESS_RETURN_IF_ERROR(list);
+  for (const fs::path& path : certificate_paths) {
+    const Handle<X509> certificate = read_certificate(path);
+    if (!certificate || X509_verify(certificate.get(), authority->key.get()) != 1 ||
+        X509_cmp(certificate.get(), authority->certificate.get()) == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is not a member or metrics certificate of the authority in {}", path.string(),
+                        authority_directory.string());
+    }
+    ASN1_INTEGER* serial_number = X509_get_serialNumber(certificate.get());
+    if (X509_CRL_get0_by_serial(list->get(), nullptr, serial_number) == 0) {
+      X509_REVOKED* entry = X509_REVOKED_new();
+      X509_REVOKED_set_serialNumber(entry, serial_number);
+      X509_REVOKED_set_revocationDate(entry, get_current_time().get());
+      DRIFTLESS_CHECK(X509_CRL_add0_revoked(list->get(), entry) == 1);
+    }
+  }
+  return write_revocation_list(**list, *authority, authority_directory);
 }
 
 bool has_certificate_expired(const fs::path& path) {

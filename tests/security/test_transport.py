@@ -113,6 +113,7 @@ def test_client_verifies_authority_and_host_name(secured):
 
 def test_machine_directory_has_private_key_and_no_authority_key(foreign_tls_directory):
     assert sorted(path.name for path in foreign_tls_directory.iterdir()) == [
+        "ca.crl",
         "ca.crt",
         "member.crt",
         "member.key",

@@ -6,6 +6,7 @@
 #include "cli/standard_streams.h"
 #include "common/json.h"
 #include "common/passages/filter.h"
+#include "rpc/transport_security.h"
 #include "security/certificates.h"
 
 namespace driftless {
@@ -115,11 +116,24 @@ void add_key_commands(CLI::App& app) {
   });
 }
 
+void add_revoke_certificate_command(CLI::App& group) {
+  const auto authority_directory = std::make_shared<std::filesystem::path>();
+  const auto certificate_paths = std::make_shared<std::vector<std::filesystem::path>>();
+  CLI::App& revoke = *group.add_subcommand("revoke", "Add certificates to the authority's revocation list");
+  revoke.add_option("--authority", *authority_directory, "Directory of the authority")->required();
+  revoke.add_option("files", *certificate_paths, "Certificates, such as those in the authority's issued/")
+      ->required();
+  revoke.callback([authority_directory, certificate_paths] {
+    exit_on_error(revoke_certificates(*authority_directory, *certificate_paths));
+    fmt::print("Copy {} into the TLS directory of every machine. Until then, that machine accepts them.\n",
+               (*authority_directory / kRevocationListFile).string());
+  });
+}
+
 void add_certificate_commands(CLI::App& app) {
   const auto request = std::make_shared<CertificateRequest>();
-  CLI::App& create = *app.add_subcommand("certificates", "Manage TLS certificates")
-                          ->require_subcommand(1)
-                          ->add_subcommand("create", "Create the TLS directory of one machine");
+  CLI::App& group = *app.add_subcommand("certificates", "Manage TLS certificates")->require_subcommand(1);
+  CLI::App& create = *group.add_subcommand("create", "Create the TLS directory of one machine");
   create
       .add_option("--authority", request->authority_directory,
                   "Directory of the authority, which the first call creates")
@@ -132,6 +146,7 @@ void add_certificate_commands(CLI::App& app) {
   create.add_flag("--metrics-only", request->is_metrics_only,
                   "Create metrics.crt and metrics.key, with which Prometheus can read nothing but metrics");
   create.callback([request] { exit_on_error(issue_certificate(*request)); });
+  add_revoke_certificate_command(group);
 }
 
 }  // namespace
