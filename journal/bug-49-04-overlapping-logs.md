@@ -15,14 +15,15 @@ corruption, so the node keeps the files and rebuilds its replicas like those of 
 
 **Cost.** A start with several logs reads them once more.
 
-**Second fix.** An older copy over a newer directory leaves a gap between the logs instead. A gap alone proves nothing, because the writes that
-bypass the log leave gaps too, and an intact database would count as damaged after a crash during a load. A gap now counts as corruption if the
-birth times in the sync markers show that the earlier log is a copy, and the later one is not. No crash leaves that pair, and neither does a copy
-of a whole directory. On a real cluster, the node had noticed such a gap before too, but only after opening the database, because a shard's
-log lacked an entry.
+**Gaps.** An older copy over a newer directory leaves a gap between the logs instead. A gap alone proves nothing, because the writes that
+bypass the log leave gaps too, and an intact database would count as damaged after a crash during a load.
 
-**Still open.** The gap is not noticed at the opening if the earlier log was overwritten in place, or if a birth time is unknown, as in a release's
-markers or on some file systems. `logs_with_a_gap_are_corruption` has no birth times, and is expected to fail.
+The first remedy counted a gap as corruption if birth times showed that only the earlier log was a copy. It missed a log that was overwritten in place, and it
+refused an intact database whose older log had been moved ([bug 68.3](bug-68-03-partly-moved-logs.md)).
 
-**Tests.** `tests/unit/storage/log_overlap_test.cpp`, whose first test aborted in the same assertion. `MarkedLogTest` there covers the second fix,
-and the gap of an intact database. The simulator has no files.
+Now each log's marker has a checksum of the size and content of the log that its process wrote before it. A gap is corruption unless the logs around it
+form that chain. This needs no birth times and no further sync, and a start with several logs reads them once more. If the later log is of 0.2.0 or before, or a marker is
+lost, the gap goes unnoticed at the opening. On a real cluster, the node then noticed it afterwards, because a shard's log lacked an entry.
+
+**Tests.** `tests/unit/storage/log_overlap_test.cpp`, whose first test aborted in the same assertion. With birth times, the tests of an overwritten log and of a moved
+one failed. The simulator has no files.

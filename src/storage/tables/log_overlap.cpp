@@ -4,6 +4,7 @@
 #include <rocksdb/write_batch.h>
 
 #include <boost/endian/conversion.hpp>
+#include <utility>
 
 #include "storage/tables/synced_prefix.h"
 
@@ -14,6 +15,10 @@ rocksdb::WalFilter::WalProcessingOption LogOverlapDetector::LogRecordFound(unsig
                                                                            const rocksdb::WriteBatch& batch,
                                                                            rocksdb::WriteBatch* /*new_batch*/,
                                                                            bool* /*is_batch_changed*/) {
+  if (log_path != previous_log_path_) {
+    is_chain_broken_ |= next_sequence_ != 0 && has_other_predecessor(log_path, previous_log_path_);
+    previous_log_path_ = log_path;
+  }
   // An empty batch, with which a recovery starts its new log, uses no sequence number.
   if (batch.Count() != 0 && status_.ok()) {
     // A serialized batch starts with the sequence number of its first row.
@@ -25,16 +30,14 @@ rocksdb::WalFilter::WalProcessingOption LogOverlapDetector::LogRecordFound(unsig
                       "sequence={}, expected at least {}",
                       log_path, sequence, next_sequence_));
     }
-    // Writes that bypass the log leave gaps too. But an open deletes all earlier logs before its own gets a
-    // record, so no crash leaves a copied log before an original one.
-    if (sequence > next_sequence_ && next_sequence_ != 0 && log_path != previous_log_path_ &&
-        is_copied_file(previous_log_path_).value_or(false) && !is_copied_file(log_path).value_or(true)) {
+    // Writes that bypass the log leave gaps too, but only between the logs of one process: an open makes all
+    // earlier logs obsolete before its own gets a row.
+    if (std::exchange(is_chain_broken_, false) && sequence > next_sequence_) {
       status_ = rocksdb::Status::Corruption(
-          fmt::format("{} does not continue {}, which was copied into a directory that was not empty: "
-                      "sequence={}, expected={}",
-                      log_path, previous_log_path_, sequence, next_sequence_));
+          fmt::format("{} does not continue the log before it, as after a copy into a directory that was not "
+                      "empty: sequence={}, expected={}",
+                      log_path, sequence, next_sequence_));
     }
-    previous_log_path_ = log_path;
     next_sequence_ = sequence + batch.Count();
   }
   return WalProcessingOption::kIgnoreCurrentRecord;

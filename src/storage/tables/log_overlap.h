@@ -16,13 +16,15 @@ class LogOverlapDetector final : public rocksdb::WalFilter {
                                      const rocksdb::WriteBatch& batch, rocksdb::WriteBatch* new_batch,
                                      bool* is_batch_changed) override;
 
-  // Corruption if the sequence numbers of the records do not ascend, or if they have a gap between a copied
-  // log and one that was created in its directory.
+  // Corruption if the sequence numbers of the records do not ascend, or if they have a gap between two logs
+  // that were not written one after the other.
   const rocksdb::Status& get_status() const { return status_; }
 
  private:
   uint64_t next_sequence_ = 0;
   std::string previous_log_path_;
+  // Whether a log since the last row has another predecessor than the one in the directory.
+  bool is_chain_broken_ = false;
   rocksdb::Status status_;
 };
 

@@ -33,20 +33,23 @@ struct Marker {
   uint64_t compute_checksum() const { return XXH3_64bits(this, offsetof(Marker, checksum)); }
 };
 
-// Follows the Marker in its file. Earlier releases wrote none.
-std::string encode_birth_time(int64_t birth_time_ns) {
-  const std::array<boost::endian::big_int64_buf_t, 2> fields{boost::endian::big_int64_buf_t(birth_time_ns),
-                                                             boost::endian::big_int64_buf_t(~birth_time_ns)};
-  return {reinterpret_cast<const char*>(fields.data()), sizeof(fields)};
+// These follow the Marker in its file, each with its complement, and never change. Older markers lack some.
+enum class MarkerField : uint8_t { kBirthTimeNs, kPredecessorChecksum };
+
+std::string encode_field(uint64_t value) {
+  const std::array<boost::endian::big_uint64_buf_t, 2> words{boost::endian::big_uint64_buf_t(value),
+                                                             boost::endian::big_uint64_buf_t(~value)};
+  return {reinterpret_cast<const char*>(words.data()), sizeof(words)};
 }
 
-// Returns zero if it is missing or damaged.
-int64_t read_marked_birth_time_ns(const fs::path& marker_path) {
+// Returns nothing if it is missing or damaged.
+std::optional<uint64_t> read_field(const fs::path& marker_path, MarkerField field) {
+  constexpr size_t kFieldBytes = 2 * sizeof(uint64_t);
   std::string bytes = read_file(marker_path).value_or("");
-  bytes.erase(0, sizeof(Marker));
-  boost::endian::big_int64_buf_t birth_time_ns{0};
-  std::memcpy(birth_time_ns.data(), bytes.data(), std::min(bytes.size(), sizeof(birth_time_ns)));
-  return bytes == encode_birth_time(birth_time_ns.value()) ? birth_time_ns.value() : 0;
+  bytes.erase(0, sizeof(Marker) + static_cast<size_t>(field) * kFieldBytes);
+  boost::endian::big_uint64_buf_t value{0};
+  std::memcpy(value.data(), bytes.data(), std::min(bytes.size(), sizeof(value)));
+  return bytes.starts_with(encode_field(value.value())) ? std::optional(value.value()) : std::nullopt;
 }
 
 bool needs_marker(const fs::path& path) {
@@ -57,16 +60,19 @@ fs::path get_marker_path(const fs::path& path) {
   return (path.parent_path() / kMarkerDirectory / path.filename()).concat(kMarkerExtension);
 }
 
+// Thread-safe.
 class PrefixHasher {
  public:
   PrefixHasher() { XXH3_64bits_reset(&state_); }
 
   void append(std::string_view bytes) {
+    const MutexLock lock(mutex_);
     XXH3_64bits_update(&state_, bytes.data(), bytes.size());
     size_bytes_ += bytes.size();
   }
 
   Marker make_marker() const {
+    const MutexLock lock(mutex_);
     Marker marker{};
     marker.size_bytes = size_bytes_;
     marker.prefix_hash = XXH3_64bits_digest(&state_);
@@ -75,30 +81,31 @@ class PrefixHasher {
   }
 
  private:
-  XXH3_state_t state_{};
-  uint64_t size_bytes_ = 0;
+  XXH3_state_t state_ GUARDED_BY(mutex_){};
+  uint64_t size_bytes_ GUARDED_BY(mutex_) = 0;
+  mutable Mutex mutex_;
 };
 
 // One thread at a time appends, while others may sync.
 class MarkedFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  MarkedFile(std::unique_ptr<FSWritableFile> file, std::unique_ptr<rocksdb::FSRandomRWFile> marker_file)
-      : FSWritableFileOwnerWrapper(std::move(file)), marker_file_(std::move(marker_file)) {}
+  MarkedFile(std::unique_ptr<FSWritableFile> file, std::unique_ptr<rocksdb::FSRandomRWFile> marker_file,
+             std::shared_ptr<PrefixHasher> hasher)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        hasher_(std::move(hasher)),
+        marker_file_(std::move(marker_file)) {}
 
   using FSWritableFileOwnerWrapper::Append;
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
     IOStatus status = target()->Append(data, options, context);
     if (status.ok()) {
-      const MutexLock lock(mutex_);
-      hasher_.append(data.ToStringView());
+      hasher_->append(data.ToStringView());
     }
     return status;
   }
 
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
-    MutexLock lock(mutex_);
-    const Marker marker = hasher_.make_marker();
-    lock.unlock();
+    const Marker marker = hasher_->make_marker();
     if (IOStatus status = target()->Sync(options, context); !status.ok()) {
       return status;
     }
@@ -106,8 +113,7 @@ class MarkedFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
-  PrefixHasher hasher_ GUARDED_BY(mutex_);
-  Mutex mutex_;
+  const std::shared_ptr<PrefixHasher> hasher_;
   const std::unique_ptr<rocksdb::FSRandomRWFile> marker_file_;
 };
 
@@ -129,12 +135,13 @@ class MarkingFileSystem final : public rocksdb::FileSystemWrapper {
     status = target()->CreateDirIfMissing(marker_path.parent_path(), {}, context);
     // No power loss may leave the marker without its file.
     status = status.ok() ? sync_parent_directory(path) : status;
-    const std::string content =
-        std::string(sizeof(Marker), '\0') + encode_birth_time(read_birth_time_ns(path));
+    const auto hasher = std::make_shared<PrefixHasher>();
+    const std::string content = std::string(sizeof(Marker), '\0') + encode_field(read_birth_time_ns(path)) +
+                                (path.ends_with(".log") ? encode_field(replace_current_log(hasher)) : "");
     status = status.ok() ? rocksdb::WriteStringToFile(target(), content, marker_path) : status;
     status = status.ok() ? target()->NewRandomRWFile(marker_path, {}, &marker_file, context) : status;
     if (status.ok()) {
-      *file = std::make_unique<MarkedFile>(std::move(*file), std::move(marker_file));
+      *file = std::make_unique<MarkedFile>(std::move(*file), std::move(marker_file), hasher);
     }
     return status;
   }
@@ -145,6 +152,14 @@ class MarkingFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
  private:
+  // Returns the checksum of the open log's Marker, or zero if none is open. RocksDB creates a log only while
+  // all writers wait, so the previous one is complete. It leaves a log only if that has a record.
+  uint64_t replace_current_log(const std::shared_ptr<PrefixHasher>& hasher) {
+    const MutexLock lock(mutex_);
+    const std::shared_ptr<PrefixHasher> previous = std::exchange(current_log_hasher_, hasher).lock();
+    return previous ? previous->make_marker().checksum.value() : 0;
+  }
+
   static IOStatus sync_parent_directory(const fs::path& path) {
     const Status status = sync_directory(path.parent_path());
     return status ? IOStatus::OK() : IOStatus::IOError(status.error().message);
@@ -158,6 +173,9 @@ class MarkingFileSystem final : public rocksdb::FileSystemWrapper {
     const IOStatus status = target()->DeleteFile(marker_path, {}, nullptr);
     return status.ok() ? sync_parent_directory(marker_path) : status;
   }
+
+  Mutex mutex_;
+  std::weak_ptr<PrefixHasher> current_log_hasher_ GUARDED_BY(mutex_);
 };
 
 std::optional<Marker> read_marker(const fs::path& path) {
@@ -179,23 +197,31 @@ Marker compute_marker(const fs::path& path, uint64_t max_bytes) {
   return hasher.make_marker();
 }
 
+bool is_copied_file(const fs::path& path) {
+  const uint64_t expected_ns = read_field(get_marker_path(path), MarkerField::kBirthTimeNs).value_or(0);
+  const uint64_t actual_ns = read_birth_time_ns(path);
+  return expected_ns != 0 && actual_ns != 0 && expected_ns != actual_ns;
+}
+
 }  // namespace
 
 std::shared_ptr<rocksdb::FileSystem> create_marking_file_system() {
   return std::make_shared<MarkingFileSystem>();
 }
 
-std::optional<bool> is_copied_file(const fs::path& path) {
-  const int64_t expected_ns = read_marked_birth_time_ns(get_marker_path(path));
-  const int64_t actual_ns = read_birth_time_ns(path);
-  return expected_ns != 0 && actual_ns != 0 ? std::optional(expected_ns != actual_ns) : std::nullopt;
+// An operator accepts the loss of a log's end by deleting its marker.
+bool has_other_predecessor(const fs::path& path, const fs::path& previous_path) {
+  const auto expected_checksum = read_field(get_marker_path(path), MarkerField::kPredecessorChecksum);
+  std::error_code ignored;
+  return expected_checksum && exists(get_marker_path(previous_path), ignored) &&
+         *expected_checksum != compute_marker(previous_path, UINT64_MAX).checksum.value();
 }
 
 bool has_copied_logs(const fs::path& directory) {
   std::error_code ignored;
   for (fs::directory_iterator entry(directory / kMarkerDirectory, ignored); entry != end(entry);
        entry.increment(ignored)) {
-    if (is_copied_file(directory / entry->path().stem()).value_or(false)) {
+    if (is_copied_file(directory / entry->path().stem())) {
       return true;
     }
   }

@@ -10,7 +10,6 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 
 namespace driftless {
 
@@ -29,11 +28,11 @@ struct MinFileNumbers {
 // Fails with Corruption if a file in directory lacks the prefix that its marker describes. Changes nothing.
 rocksdb::Status verify_synced_prefixes(const std::filesystem::path& directory, MinFileNumbers min_numbers);
 
-// Whether the write-ahead log or manifest at path has another birth time than when its marker was created.
-// Returns nothing if either time is unknown.
-std::optional<bool> is_copied_file(const std::filesystem::path& path);
+// Whether the marker of the write-ahead log at path shows that the log which its process wrote before it had
+// other content than previous_path, or that there was none. False if either marker does not tell.
+bool has_other_predecessor(const std::filesystem::path& path, const std::filesystem::path& previous_path);
 
-// Whether is_copied_file is true for a file in directory.
+// Whether a write-ahead log or manifest in directory has another birth time than when its marker was created.
 bool has_copied_logs(const std::filesystem::path& directory);
 
 }  // namespace driftless

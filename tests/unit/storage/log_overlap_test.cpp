@@ -1,9 +1,8 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
+#include <thread>
 
-#include "common/files/file.h"
 #include "storage/tables/database_directory.h"
 #include "storage/tables/synced_prefix.h"
 #include "support/temporary_directory.h"
@@ -63,24 +62,31 @@ TEST_F(LogOverlapTest, consecutive_logs_of_one_history_are_recovered) {
   EXPECT_EQ(value, "later");
 }
 
-// The logs have sync markers with birth times, like those of a node.
+// The logs have sync markers, like those of a node.
 class MarkedLogTest : public LogOverlapTest {
  protected:
-  void SetUp() override {
-    if (read_birth_time_ns(root) == 0) {
-      GTEST_SKIP() << "the file system has no birth times";
-    }
-    options.env = environment.get();
+  void SetUp() override { options.env = environment.get(); }
+
+  void expect_recovery(const std::string& name) const {
+    OpenedDatabase opened;
+    const rocksdb::Status status = open_database_directory(root / name, options, false, opened);
+    ASSERT_TRUE(status.ok()) << status.ToString();
+    std::string value;
+    EXPECT_TRUE(opened.database->Get({}, "key", &value).ok());
+    EXPECT_EQ(value, "later");
   }
 
-  // Birth times have the resolution of a timer interrupt.
-  void wait_for_next_birth_time() const {
-    const auto create_probe = [&] {
-      EXPECT_TRUE(write_file_atomically(root / "probe", ""));
-      return read_birth_time_ns(root / "probe");
-    };
-    for (const int64_t start_ns = create_probe(); create_probe() == start_ns && !HasFailure();) {
-    }
+  void expect_gap() const {
+    OpenedDatabase opened;
+    const rocksdb::Status status = open_database_directory(root / "live", options, false, opened);
+    EXPECT_TRUE(status.IsCorruption());
+    EXPECT_NE(status.ToString().find("does not continue"), std::string::npos) << status.ToString();
+  }
+
+  fs::path get_oldest_log() const {
+    std::set<fs::path> paths{fs::directory_iterator(root / "live"), fs::directory_iterator()};
+    std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".log"; });
+    return *paths.begin();
   }
 
   void write_logs_with_a_gap() {
@@ -98,60 +104,64 @@ class MarkedLogTest : public LogOverlapTest {
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(create_marking_file_system());
 };
 
-TEST_F(MarkedLogTest, gap_between_a_copied_and_an_original_log_is_corruption) {
+TEST_F(MarkedLogTest, gap_after_a_log_of_an_earlier_process_is_corruption) {
   write_rows(1, "earlier");
   copy_directory("live", "old");
   write_rows(10, "in a table that the old manifest lacks");
   write_rows(1, "later");
-  wait_for_next_birth_time();
   copy_directory("old", "live");
+  expect_gap();
+}
 
-  OpenedDatabase opened;
-  const rocksdb::Status status = open_database_directory(root / "live", options, false, opened);
-  EXPECT_TRUE(status.IsCorruption());
-  EXPECT_NE(status.ToString().find("does not continue"), std::string::npos) << status.ToString();
+TEST_F(MarkedLogTest, gap_after_a_log_that_was_overwritten_in_place_is_corruption) {
+  options.avoid_flush_during_shutdown = true;
+  {
+    OpenedDatabase opened;
+    ASSERT_TRUE(open_database_directory(root / "live", options, false, opened).ok());
+    ASSERT_TRUE(opened.database->Put({}, "key", "earlier").ok());
+    copy_directory("live", "old");
+    ASSERT_TRUE(opened.database->Put({}, "lost", "only in the complete log").ok());
+    ASSERT_TRUE(opened.database->Put({}, opened.families[1].get(), "key", "flushed").ok());
+    ASSERT_TRUE(opened.database->Flush({}, opened.families[1].get()).ok());  // Starts a second log.
+    ASSERT_TRUE(opened.database->Put({}, "key", "later").ok());
+  }
+  copy_directory("old", "live");
+  expect_gap();
 }
 
 TEST_F(MarkedLogTest, gap_from_an_unlogged_write_is_recovered_in_the_original_and_in_a_copy) {
   write_logs_with_a_gap();
-  wait_for_next_birth_time();
   copy_directory("live", "copy");
-
-  for (const char* name : {"live", "copy"}) {
-    OpenedDatabase opened;
-    ASSERT_TRUE(open_database_directory(root / name, options, false, opened).ok()) << name;
-    std::string value;
-    EXPECT_TRUE(opened.database->Get({}, "key", &value).ok());
-    EXPECT_EQ(value, "later");
-  }
+  expect_recovery("live");
+  expect_recovery("copy");
 }
 
-// Expected to fail, because this looks like a restored older log: see the README's known issues.
+TEST_F(MarkedLogTest, gap_is_recovered_across_a_log_without_rows) {
+  options.avoid_flush_during_shutdown = true;
+  {
+    OpenedDatabase opened;
+    ASSERT_TRUE(open_database_directory(root / "live", options, false, opened).ok());
+    rocksdb::WriteOptions unlogged;
+    unlogged.disableWAL = true;
+    rocksdb::WriteBatch empty_batch;
+    ASSERT_TRUE(opened.database->Put({}, "key", "earlier").ok());
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_TRUE(opened.database->Put(unlogged, opened.families[1].get(), "key", "unlogged").ok());
+      ASSERT_TRUE(opened.database->Flush({}, opened.families[1].get()).ok());
+      ASSERT_TRUE(round != 0 || opened.database->Write({}, &empty_batch).ok());
+    }
+    ASSERT_TRUE(opened.database->Put({}, "key", "later").ok());
+  }
+  expect_recovery("live");
+}
+
 TEST_F(MarkedLogTest, gap_is_recovered_after_only_the_older_log_was_moved) {
   write_logs_with_a_gap();
-  wait_for_next_birth_time();
-  std::set<fs::path> paths{fs::directory_iterator(root / "live"), fs::directory_iterator()};
-  std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".log"; });
-  ASSERT_EQ(paths.size(), 2);
-  copy_file(*paths.begin(), root / "moved");
-  rename(root / "moved", *paths.begin());
-
-  OpenedDatabase opened;
-  const rocksdb::Status status = open_database_directory(root / "live", options, false, opened);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status.ToString(), "does not continue");
-}
-
-// Expected to fail, because these logs have no recorded birth times: see the README's known issues.
-TEST_F(LogOverlapTest, logs_with_a_gap_are_corruption) {
-  write_rows(1, "earlier");
-  copy_directory("live", "old");
-  write_rows(10, "in a table that the old manifest lacks");
-  write_rows(1, "later");
-  copy_directory("old", "live");
-
-  OpenedDatabase opened;
-  const rocksdb::Status status = open_database_directory(root / "live", {}, false, opened);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.IsCorruption()), "IsCorruption");
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // The copy gets another birth time.
+  const fs::path path = get_oldest_log();
+  copy_file(path, root / "moved");
+  rename(root / "moved", path);
+  expect_recovery("live");
 }
 
 }  // namespace
