@@ -35,6 +35,9 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDisconnectionTimeout = 3s;
 constexpr Duration kClusterStateTimeout = 1s;
 constexpr Duration kKeyTimeout = 2s;
+// A revision is announced after one or two intervals. A running gateway has it by then, and a change waits
+// longer for one that does not confirm it.
+constexpr Duration kKeyAnnouncementInterval = kKeyLeaseRetention / 4;
 
 }  // namespace
 
@@ -60,6 +63,7 @@ class ControlClient::State {
       member_.set_role(options_.role);
       member_.set_address(advertised_address);
       member_.set_is_alive(true);
+      start_key_announcements();
       send_heartbeat();
     });
     return {};
@@ -140,6 +144,13 @@ class ControlClient::State {
     cluster_id_ = cluster_id;
     options_.credentials.membership.set_cluster_id(cluster_id);
     return {};
+  }
+
+  void start_key_announcements() {
+    options_.credentials.membership.announce_key_revision(keys_.get_revision());
+    loop_.post_periodically(kKeyAnnouncementInterval, [this, revision = keys_.get_revision()]() mutable {
+      options_.credentials.membership.announce_key_revision(std::exchange(revision, keys_.get_revision()));
+    });
   }
 
   void request_keys(const proto::KeyTableRequest& request,

@@ -100,6 +100,7 @@ void RpcConnection::record_input() {
 void RpcConnection::send(Frame frame) {
   if (!is_closed_) {
     frame.sender_cluster = membership_.get_tag();
+    frame.key_revision = membership_.get_announced_key_revision();
     append_frame(queued_frames_, frame);
     schedule_write();
   }
@@ -142,6 +143,9 @@ Status RpcConnection::dispatch_frames() {
     }
     has_received_frame_ = true;
     DRIFTLESS_RETURN_IF_ERROR(check_cluster(membership_.get_tag(), (*frame)->sender_cluster));
+    if ((*frame)->sender_cluster == membership_.get_tag()) {
+      membership_.observe_key_revision((*frame)->key_revision);
+    }
     if (is_greeting(**frame)) {
       DRIFTLESS_RETURN_IF_ERROR(side_ == Side::kClient ? check_server_name(server_name_, (*frame)->payload)
                                                        : check_server_name((*frame)->payload, server_name_));

@@ -17,8 +17,9 @@ struct [[gnu::packed]] FrameHeader {
   uint32_t method;
   uint64_t call_id;
   uint64_t sender_cluster;
+  uint64_t key_revision;
 };
-static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 28);
+static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 36);
 
 }  // namespace
 
@@ -31,7 +32,8 @@ void append_frame(std::string& output, const Frame& frame) {
                            static_cast<uint32_t>(frame.payload.size()),
                            to_underlying(frame.method),
                            frame.call_id,
-                           to_underlying(frame.sender_cluster)};
+                           to_underlying(frame.sender_cluster),
+                           frame.key_revision};
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   output.append(frame.payload);
 }
@@ -60,6 +62,7 @@ Result<std::optional<Frame>> consume_frame(std::string_view& input) {
               .call_id = header.call_id,
               .payload = input.substr(sizeof(header), payload_bytes),
               .sender_cluster = ClusterTag{header.sender_cluster},
+              .key_revision = header.key_revision,
               .is_partial = header.status == kPartialReplyStatus};
   if (header.status != 0 && !frame.is_partial) {
     frame.error = ErrorCode{header.status};

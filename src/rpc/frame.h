@@ -18,7 +18,8 @@ struct Frame {
   std::optional<ErrorCode> error;  // Set in a failed reply, whose payload is the error message.
   std::string_view payload;
   ClusterTag sender_cluster{};
-  bool is_partial = false;  // Set in a successful reply that further replies to the call follow.
+  uint64_t key_revision = 0;  // See ClusterMembership::announce_key_revision.
+  bool is_partial = false;    // Set in a successful reply that further replies to the call follow.
 };
 
 // frame.payload has at most kMaxFramePayloadBytes.

@@ -10,7 +10,7 @@ from support.binary import run_driftless
 from support.cluster import has_exited
 
 SMALL = {"shards": 1, "nodes": 1, "gateways": 1, "controllers": 1}
-RPC_GREETING = b"DL\x05" + bytes(25)
+RPC_GREETING = b"DL\x06" + bytes(33)
 
 
 def list_open_ports(cluster):

@@ -125,35 +125,59 @@ def test_gateway_that_missed_a_revocation_does_not_verify_a_restored_etcd(start_
     wait_for_access_status(former, 401)
 
 
-BOTH_CLOCKS_STOP = pytest.mark.xfail(
-    strict=True, reason="a gateway cannot notice a pause that no clock shows"
-)
+@pytest.fixture
+def revoke_during_freeze(tmp_path, monkeypatch):
+    """Return a function that revokes a key while gateway-1 and its clocks are stopped.
+
+    The function kills stopped_roles before it resumes the gateway, and returns the revoked key's client.
+    """
+
+    def revoke(cluster, stopped_roles, does_wall_clock_stop):
+        cluster.kill_processes("gateway-1")
+        # The calls to gateway-1 reach another process, so none waits in its sockets during the pause.
+        set_argument(cluster, "gateway-1", "--advertise", cluster.get_process("node-0")["address"])
+        lag_path = tmp_path / "lag"
+        lag_path.write_bytes(struct.pack("qq", 0, 0))
+        with monkeypatch.context() as patch:
+            preload_library(patch, Path(__file__).with_name("stopped_clock.c"), tmp_path)
+            patch.setenv("CLOCK_LAG_FILE", str(lag_path))
+            cluster.start_processes("gateway-1")
+        admin, former = create_clients(cluster)
+        former.put_passage("p", "Merger terms.")
+
+        pause_time = time.monotonic()
+        cluster.pause_processes("gateway-1")
+        revoke_former_key(admin)
+        cluster.kill_processes(*cluster.list_names(*stopped_roles))
+        lag_s = math.ceil(time.monotonic() - pause_time)
+        with lag_path.open("r+b") as file:
+            file.write(struct.pack("qq", lag_s, lag_s if does_wall_clock_stop else 0))
+        cluster.resume_processes("gateway-1")
+        return former
+
+    return revoke
 
 
-@pytest.mark.parametrize("does_wall_clock_stop", [False, pytest.param(True, marks=BOTH_CLOCKS_STOP)])
-def test_lease_ends_while_the_monotonic_clock_is_stopped(
-    start_cluster, tmp_path, monkeypatch, does_wall_clock_stop
-):
-    cluster = start_cluster()
-    cluster.kill_processes("gateway-1")
-    set_argument(cluster, "gateway-1", "--advertise", cluster.get_process("node-0")["address"])
-    lag_path = tmp_path / "lag"
-    lag_path.write_bytes(struct.pack("qq", 0, 0))
-    with monkeypatch.context() as patch:
-        preload_library(patch, Path(__file__).with_name("stopped_clock.c"), tmp_path)
-        patch.setenv("CLOCK_LAG_FILE", str(lag_path))
-        cluster.start_processes("gateway-1")
-    admin, former = create_clients(cluster)
-
-    pause_time = time.monotonic()
-    cluster.pause_processes("gateway-1")
-    revoke_former_key(admin)
-    cluster.kill_processes(*cluster.list_names("node", "controller"))
-    lag_s = math.ceil(time.monotonic() - pause_time)
-    with lag_path.open("r+b") as file:
-        file.write(struct.pack("qq", lag_s, lag_s if does_wall_clock_stop else 0))
-    cluster.resume_processes("gateway-1")
+def test_lease_ends_while_the_monotonic_clock_is_stopped(start_cluster, revoke_during_freeze):
+    former = revoke_during_freeze(start_cluster(), ("node", "controller"), does_wall_clock_stop=False)
     assert get_access_status(former) == 503
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("GET", "/v1/passages/p", None),
+        ("POST", "/v1/search", {"query": "merger"}),
+        ("PUT", "/v1/passages/p", {"text": "Overwritten."}),
+    ],
+)
+def test_revoked_key_reaches_no_passage_after_all_clocks_were_stopped(
+    start_cluster, revoke_during_freeze, method, path, body
+):
+    cluster = start_cluster(shards=1, controllers=1, etcd_members=1)
+    former = revoke_during_freeze(cluster, ("controller",), does_wall_clock_stop=True)
+    former.send_request(method, path, body).expect_error(401, 503)
+    wait_for_access_status(former, 401)
 
 
 def test_half_of_the_nodes_renew_the_lease_of_a_restarted_gateway(start_cluster):

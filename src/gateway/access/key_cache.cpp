@@ -28,6 +28,7 @@ KeyCache::KeyCache(std::string own_name, EventLoop& loop, ControlClient& control
                    RpcCredentials credentials)
     : own_name_(std::move(own_name)),
       control_client_(control_client),
+      membership_(credentials.membership),
       loop_(loop),
       keys_(control_client.get_keys()),
       poller_(own_name_, loop, control_client, std::move(credentials)) {
@@ -45,9 +46,20 @@ void KeyCache::apply_view(ClusterViewPointer view) {
   });
 }
 
+KeyCache::Timestamp KeyCache::make_timestamp() const {
+  return {.observed_key_revision = membership_.get_observed_key_revision()};
+}
+
+// Stopped clocks understate the age, so a revision that this table lacks overrules them. A renewal that began
+// after its announcement is current even without it, because its change may never have been acknowledged.
 Duration KeyCache::get_lease_age() const {
-  const MutexLock lock(mutex_);
-  return renewal_time_ ? renewal_time_->get_age() : Duration::max();
+  const uint64_t observed_revision = membership_.get_observed_key_revision();
+  MutexLock lock(mutex_);
+  const std::optional<Timestamp> renewal_time = renewal_time_;
+  lock.unlock();
+  const bool is_outdated = !renewal_time || (observed_revision > renewal_time->observed_key_revision &&
+                                             observed_revision > keys_.get_revision());
+  return is_outdated ? Duration::max() : renewal_time->get_age();
 }
 
 void KeyCache::record_renewal(const Timestamp& start_time) {
@@ -112,7 +124,7 @@ Task<Result<proto::KeyLeasePeriod>> KeyCache::verify_with_controller(bool lists_
   if (!has_view_) {
     co_return make_error(ErrorCode::kUnavailable, "{} has not reached a controller yet", own_name_);
   }
-  const Timestamp start_time;
+  const Timestamp start_time = make_timestamp();
   const Result<proto::KeyTableUpdate> reply = co_await poller_.poll_controller(lists_holders);
   if (!reply) {
     co_return make_error(ErrorCode::kUnavailable, "{}", reply.error().message);
@@ -134,7 +146,7 @@ Task<Result<proto::KeyLeasePeriod>> KeyCache::verify_with_controller(bool lists_
 }
 
 Task<> KeyCache::renew_with_nodes() {
-  const Timestamp start_time;
+  const Timestamp start_time = make_timestamp();
   const proto::KeyVoters voters = keys_.get_voters();
   const KeyPoll poll = co_await poller_.poll_nodes(KeyPollPurpose::kRenewLease);
   if (keys_.get_voters().revision() != voters.revision()) {

@@ -48,11 +48,14 @@ class KeyCache {
   struct Timestamp {
     TimePoint monotonic_time = Clock::now();
     std::chrono::system_clock::time_point wall_time = std::chrono::system_clock::now();
+    // ClusterMembership::get_observed_key_revision at that time.
+    uint64_t observed_key_revision = 0;
 
     Duration get_age() const;
   };
 
-  // Duration::max() before the first renewal.
+  Timestamp make_timestamp() const;
+  // Duration::max() before the first renewal, and once a peer has shown that the lease has missed a change.
   Duration get_lease_age() const;
   void record_renewal(const Timestamp& start_time);
   Error make_lease_error() const;
@@ -65,6 +68,7 @@ class KeyCache {
 
   const std::string own_name_;
   const ControlClient& control_client_;
+  const ClusterMembership membership_;
   EventLoop& loop_;
   KeyReplica& keys_;
   KeyPoller poller_;
