@@ -50,12 +50,20 @@ struct IndexQuery {
   // From encode_field(), or empty. Rows with the same attributes in this field give one hit: the first in the
   // order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
   std::string group_field;
+  // Unless zero, the hits end with the first hit of this many documents. A plain passage counts as one. It is
+  // ignored with collapse or group_field.
+  uint32_t max_document_count = 0;
   // Optional. The search ends soon after it becomes true.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // An expensive search fails with kOverloaded at this time, or halfway there if it has yet to run.
   TimePoint refusal_time = TimePoint::max();
   // See SearchRequest::client_timeout.
   std::optional<Duration> client_timeout;
+
+  // The number of hits after which the search usually has a maximum distance.
+  uint32_t get_likely_hit_count() const {
+    return max_document_count == 0 ? k : std::min(k, max_document_count);
+  }
 
   uint32_t get_max_distance() const {
     return late_max_distance ? std::min(max_distance, late_max_distance->load(std::memory_order_relaxed))

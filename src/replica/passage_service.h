@@ -14,7 +14,7 @@ class PassageService {
   void register_methods(RpcServer& server);
 
   // These two are thread-safe.
-  // Sets the texts of the first text_counts[query_index] hits of each reply, except those that are unreadable
+  // Sets the texts that text_counts[query_index] asks of each reply, except those that are unreadable
   // or too large. It never waits for the disk. on_done runs during the call, or later on a read thread.
   void add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts,
                  const ShardMap& shard_map, Callback<void(std::vector<QueryReply>)> on_done);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "search/scan_codec.h"
+#include "search/scan_plan.h"
 
 namespace driftless {
 namespace {
@@ -65,10 +66,12 @@ QueryReply make_slice_reply(uint32_t query_index, std::span<const ShardId> shard
   reply.threshold = std::move(result->threshold);
   reply.is_confirmed = result->is_confirmed;
   // Further texts are unlikely to win, or too large for a reply. The requesting gateway can fetch them.
+  const size_t hit_count = count_hits_with_text(reply.hits, text_count);
   size_t text_bytes = 0;
   for (uint32_t rank = 0; SearchHit & hit : reply.hits) {
     text_bytes += hit.text.size() + hit.metadata.size();
-    if (++rank > text_count || text_bytes > get_max_inline_text_bytes(text_count)) {
+    if (++rank > hit_count ||
+        text_bytes > get_max_inline_text_bytes(std::max<size_t>(text_count, hit_count))) {
       hit.text = {};
       hit.metadata = {};
     }

@@ -189,7 +189,7 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   const SearchJob& job = *search.job;
   const RouteTablePointer& routes = search.result.routes;
   const std::vector<SearchHit>& hits = search.result.answer.hits;
-  const size_t text_count = job.slice ? std::min<size_t>(search.limits.text_count, hits.size()) : hits.size();
+  const size_t text_count = job.slice ? count_hits_with_text(hits, search.limits.text_count) : hits.size();
   std::vector<FetchedText> texts;
   std::vector<ShardId> shards;
   for (size_t index = 0; index < text_count; ++index) {

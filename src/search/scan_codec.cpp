@@ -86,6 +86,7 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_k(limits.k);
     query.set_text_count(limits.text_count);
     query.set_may_guess(limits.may_guess);
+    query.set_max_document_count(limits.max_document_count);
     query.set_collapse(request.collapse);
     // The peer's refusal has to arrive before the plan's deadline.
     query.set_timeout_ms(convert_to_milliseconds((deadline - now) * 7 / 8));
@@ -157,7 +158,8 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     }
     queries.push_back({std::move(request),
                        query.vector(),
-                       {query.k(), query.text_count(), decode_threshold(query), query.may_guess()}});
+                       {query.k(), query.text_count(), decode_threshold(query), query.may_guess(),
+                        query.max_document_count()}});
   }
   for (const proto::WitnessedText& witnessed : message.witnessed_texts()) {
     if (witnessed.query_index() >= queries.size()) {

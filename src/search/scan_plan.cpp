@@ -1,9 +1,12 @@
 #include "search/scan_plan.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "common/limits.h"
+#include "common/passages/document_id.h"
 
 namespace driftless {
 namespace {
@@ -82,13 +85,46 @@ void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator) {
     spare_text_count += limits.threshold ? 0 : std::max(0.0, limits.text_count - share * limits.k);
     // An aggregator needs the search's own k to plan for its nodes.
     if (limits.may_guess && !is_aggregator) {
-      limits.k = std::min(limits.k, compute_rare_count(limits.k, share, kMaxRepetitionProbability * share));
+      const uint32_t document_count = compute_rare_count(limits.k, share, kMaxRepetitionProbability * share);
+      limits.max_document_count = document_count < limits.k ? document_count : 0;
     }
   }
   for (ScanPlan& plan : plans) {
     if (spare_text_count > kMaxSpareTextCount && !is_aggregator && !plan.limits.threshold) {
       plan.limits.text_count = 0;
     }
+  }
+}
+
+size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_count) {
+  if (hits.size() <= document_count) {
+    return hits.size();
+  }
+  absl::InlinedVector<std::string_view, 16> document_ids;
+  for (size_t index = 0; index < hits.size(); ++index) {
+    const std::optional<PassageLocation> location = parse_passage_id(hits[index].id);
+    if (!location || std::ranges::find(document_ids, location->document_id) == document_ids.end()) {
+      if (document_ids.size() == document_count) {
+        return index;
+      }
+      document_ids.push_back(location ? location->document_id : "");
+    }
+  }
+  return hits.size();
+}
+
+size_t count_hits_with_text(std::span<const SearchHit> hits, uint32_t text_count) {
+  return count_leading_hits(hits.first(std::min<size_t>(hits.size(), kMaxOrdinaryK)), text_count);
+}
+
+void limit_reply_documents(QueryReply& reply, uint32_t max_document_count) {
+  if (max_document_count == 0) {
+    return;
+  }
+  if (const size_t index = count_leading_hits(reply.hits, max_document_count - 1);
+      index < reply.hits.size()) {
+    reply.hits.resize(index + 1);
+    reply.threshold = {reply.hits.back().distance, reply.hits.back().id};
   }
 }
 

@@ -1,7 +1,8 @@
 // Decides how many hits and texts each peer is asked for.
 //
-// IDs are hashed to shards, so the number of a search's top k that some shards hold is binomial. All guesses
-// here follow from that.
+// Documents are hashed to shards, so the number of documents that some shards hold among those of a search's
+// top k is at most binomial. All guesses here follow from that. They count documents and not hits, because
+// one document can have all k hits. A plain passage counts as a document.
 #pragma once
 
 #include "search/merge.h"
@@ -18,5 +19,14 @@ ScanLimits plan_scan(const SearchJob& job);
 
 // Reduces the limits of one call's plans to what a peer with `share` of the searched passages has to return.
 void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator);
+
+// Returns the number of hits that precede the first hit of document number document_count + 1.
+size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_count);
+
+// Returns the number of leading hits that come with their texts under ScanLimits::text_count.
+size_t count_hits_with_text(std::span<const SearchHit> hits, uint32_t text_count);
+
+// Applies ScanLimits::max_document_count to a node's reply, and sets its threshold if it may then lack hits.
+void limit_reply_documents(QueryReply& reply, uint32_t max_document_count);
 
 }  // namespace driftless

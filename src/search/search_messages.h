@@ -30,10 +30,12 @@ struct HitPosition {
 // How much of a search's result a peer returns.
 struct ScanLimits {
   uint32_t k = 0;
-  uint32_t text_count = 0;               // The first hits that should come with their texts.
+  uint32_t text_count = 0;               // The first documents whose hits should come with their texts.
   std::optional<HitPosition> threshold;  // Hits after it are left out.
   // Whether tighter limits may be guessed. The merge notices a wrong guess, and the scan is then repeated.
   bool may_guess = false;
+  // Unless zero, the hits end with the first hit of this many documents.
+  uint32_t max_document_count = 0;
 };
 
 // The period in which all gateways forward their searches to the same aggregator.
@@ -85,7 +87,7 @@ struct QueryReply {
   std::vector<SearchHit> hits;  // Ordered by distance and ID, over the shards that are not excluded.
   std::vector<ShardExclusion> excluded;
   std::string rejection;                 // If not empty: why the search is invalid, for the client.
-  std::optional<HitPosition> threshold;  // Set by an aggregator that may have left out the hits after it.
+  std::optional<HitPosition> threshold;  // Set by a peer that may have left out the hits after it.
   bool is_confirmed = false;             // A node has computed the same vector from the query's text.
 };
 

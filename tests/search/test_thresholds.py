@@ -60,3 +60,28 @@ def test_wide_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages
 
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(check_query, range(len(queries))))
+
+
+def test_hits_of_one_document_need_no_second_scan_or_fetch(start_cluster, sample_passages, embedder):
+    passages = [
+        {
+            "id": f"contract-{index // 20}#{index % 20}",
+            "text": f"Party{'x' * (index // 20)}corp agrees. {passage['text'][:80]}",
+            "metadata": {"contract": index // 20},
+        }
+        for index, passage in enumerate(sample_passages[:800])
+    ]
+    oracle = Oracle(embedder, passages)
+    cluster = start_cluster(shards=12, replicas=1, nodes=12, node_threads=1)
+    cluster.client.load_passages(passages)
+    for contract in range(40):
+        oracle.check_search(cluster.client, f"Party{'x' * contract}corp")
+        hits = oracle.check_search(cluster.client, "notice", 10, {"contract": contract})["hits"]
+        assert len(hits) == 10
+        assert (
+            cluster.client.search("notice", contains=["agrees"], filter={"contract": contract})["hits"]
+            == hits
+        )
+    metrics = cluster.client.send_request("GET", "/metrics").body
+    assert re.findall(rb"^driftless_search_repeated_scans_total (\d+)", metrics, re.MULTILINE) == [b"0"]
+    assert count_stage(cluster, "fetch") <= 6

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "common/passages/document_id.h"
+
 namespace driftless {
 namespace {
 
@@ -35,6 +37,60 @@ class NearestRows : public HitSet {
  private:
   const size_t hit_count_;
   std::vector<HitEntry> heap_;  // The worst entry is first.
+};
+
+// The nearest rows, up to the first row of the last document. A further row only moves that end forward.
+class NearestDocuments : public HitSet {
+ public:
+  explicit NearestDocuments(const IndexQuery& query)
+      : hit_count_(query.k), document_count_(query.max_document_count) {}
+
+  bool add_entry(const HitEntry& entry) override {
+    if (is_full() && !(entry < rows_.back().entry)) {
+      return false;
+    }
+    const std::optional<PassageLocation> location = parse_passage_id(entry.get_id());
+    Row row{entry, location ? location->document_id : std::string_view()};
+    const auto first_row = std::ranges::find_if(rows_, [&](const Row& other) {
+      return location && other.is_first && other.document_id == row.document_id;
+    });
+    if (first_row == rows_.end()) {
+      ++first_row_count_;
+    } else {
+      (entry < first_row->entry ? first_row->is_first : row.is_first) = false;
+    }
+    rows_.insert(std::ranges::upper_bound(rows_, entry, std::less(), &Row::entry), row);
+    while (rows_.size() > hit_count_ || first_row_count_ > document_count_ ||
+           (first_row_count_ == document_count_ && !rows_.back().is_first)) {
+      first_row_count_ -= rows_.back().is_first ? 1 : 0;
+      rows_.pop_back();
+    }
+    return true;
+  }
+
+  std::optional<int32_t> get_max_distance() const override {
+    return is_full() ? std::optional(rows_.back().entry.distance) : std::nullopt;
+  }
+
+  Result<std::vector<HitEntry>> list_entries() const override {
+    std::vector<HitEntry> entries(rows_.size());
+    std::ranges::transform(rows_, entries.begin(), &Row::entry);
+    return entries;
+  }
+
+ private:
+  struct Row {
+    HitEntry entry;
+    std::string_view document_id;  // Empty for a plain passage.
+    bool is_first = true;          // Of its document.
+  };
+
+  bool is_full() const { return rows_.size() == hit_count_ || first_row_count_ == document_count_; }
+
+  const size_t hit_count_;
+  const size_t document_count_;
+  std::vector<Row> rows_;  // In the order of results.
+  size_t first_row_count_ = 0;
 };
 
 // A text is dropped only when its distance exceeds the maximum for good, so the others miss no copy.
@@ -141,6 +197,9 @@ std::unique_ptr<HitSet> make_hit_set(const IndexQuery& query) {
   }
   if (query.collapse) {
     return std::make_unique<NearestTexts>(query);
+  }
+  if (query.max_document_count != 0) {
+    return std::make_unique<NearestDocuments>(query);
   }
   return std::make_unique<NearestRows>(query.k);
 }

@@ -1,4 +1,5 @@
-// The three ways to choose a query's top k: of rows, of texts, and of the values of a metadata field.
+// The ways to choose a query's top k: of rows, of the rows of a few documents, of texts, and of the values of
+// a metadata field.
 #pragma once
 
 #include <memory>

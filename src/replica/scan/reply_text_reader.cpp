@@ -1,6 +1,7 @@
 #include "replica/scan/reply_text_reader.h"
 
 #include "search/scan_codec.h"
+#include "search/scan_plan.h"
 
 namespace driftless {
 
@@ -9,8 +10,8 @@ ReplyTextReader::ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply
     : reader_(host), replies_(std::move(replies)), buffers_(replies_.size()) {
   for (size_t index = 0; index < replies_.size(); ++index) {
     std::vector<SearchHit>& hits = replies_[index].hits;
-    const uint32_t max_text_count = text_counts[replies_[index].query_index];
-    const size_t text_count = std::min<size_t>(max_text_count, hits.size());
+    const uint32_t document_count = text_counts[replies_[index].query_index];
+    const size_t text_count = count_hits_with_text(hits, document_count);
     if (text_count == 0) {
       continue;
     }
@@ -18,7 +19,8 @@ ReplyTextReader::ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply
       reader_.add_passage(shard_map.find_passage_shard(hit.id), hit.version);
       targets_.push_back({&hit, index});
     }
-    buffers_[index] = {std::make_shared<std::string>(), get_max_inline_text_bytes(max_text_count)};
+    buffers_[index] = {std::make_shared<std::string>(),
+                       get_max_inline_text_bytes(std::max<size_t>(document_count, text_count))};
     buffers_[index].contents->reserve(text_count * kTypicalPassageBytes);
   }
 }

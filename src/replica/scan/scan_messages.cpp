@@ -4,7 +4,9 @@ namespace driftless {
 
 IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
   SearchRequest& request = scan.request;
-  IndexQuery query{.vector = std::move(scan.vector), .k = scan.limits.k};
+  IndexQuery query{.vector = std::move(scan.vector),
+                   .k = scan.limits.k,
+                   .max_document_count = scan.limits.max_document_count};
   if (!request.filter.empty()) {
     query.filter_text = std::make_shared<const std::string>(std::move(request.filter));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/metrics.h"
+#include "search/scan_plan.h"
 
 namespace driftless {
 namespace {
@@ -29,7 +30,7 @@ ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, Shar
   for (const DecodedScanQuery& query : queries) {
     late_max_distances_[text_counts_.size()].store(UINT32_MAX, std::memory_order_relaxed);
     text_counts_.push_back(query.limits.text_count);
-    thresholds_.push_back(query.limits.threshold);
+    limits_.push_back(query.limits);
   }
 }
 
@@ -58,12 +59,14 @@ std::shared_ptr<const std::atomic<bool>> ScanReplyStream::get_cancellation(size_
 
 void ScanReplyStream::add_reply(QueryReply reply, size_t shard_row_count) {
   reply.is_confirmed = confirmations_[reply.query_index];
+  const ScanLimits& limits = limits_[reply.query_index];
   // The index knows only the threshold's distance, which every copy of a boilerplate text has.
-  if (const std::optional<HitPosition>& threshold = thresholds_[reply.query_index]) {
+  if (const std::optional<HitPosition>& threshold = limits.threshold) {
     std::erase_if(reply.hits, [&](const SearchHit& hit) { return threshold->precedes(hit); });
   }
   std::erase_if(reply.hits, [max_distance = late_max_distances_[reply.query_index].load()](
                                 const SearchHit& hit) { return hit.distance > max_distance; });
+  limit_reply_documents(reply, limits.max_document_count);
   shard_row_count_ = shard_row_count;
   const TimePoint now = Clock::now();
   const Duration quiet_time = std::max((now - start_time_) / kQuietTimeDivisor, kMinQuietTime);

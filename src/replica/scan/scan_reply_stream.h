@@ -44,7 +44,7 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
   // These five have an element for each query.
   const std::vector<bool> confirmations_;
   std::vector<uint32_t> text_counts_;
-  std::vector<std::optional<HitPosition>> thresholds_;
+  std::vector<ScanLimits> limits_;
   std::vector<std::atomic<bool>> cancellations_;
   std::vector<std::atomic<uint32_t>> late_max_distances_;
   std::atomic<size_t> shard_row_count_ = 0;

@@ -25,6 +25,7 @@ std::vector<IndexSnapshotPointer> list_snapshots(const std::vector<SelectedShard
 
 IndexQuery make_probe(IndexQuery query) {
   query.k = std::clamp(kProbeGrowthFactor * query.k, kMinProbeSize, kMaxProbeSize);
+  query.max_document_count = 0;
   query.collapse = false;
   if (!query.group_field.empty()) {
     query.group_field.clear();

@@ -1,6 +1,7 @@
 #include "latency_simulator/servers/node_model.h"
 
 #include "latency_simulator/fleet.h"
+#include "search/scan_plan.h"
 
 namespace driftless::latency {
 namespace {
@@ -115,6 +116,7 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
     if (!scan->call->is_cancelled(index)) {
       reply.hits = fleet_.get_corpus().find_hits(*get_query(plan), scan->shards, plan.limits,
                                                  scan->call->get_max_distance(index));
+      limit_reply_documents(reply, plan.limits.max_document_count);
     }
     ++index;
     text_count += std::min<size_t>(plan.limits.text_count, reply.hits.size());

@@ -29,7 +29,9 @@ Seconds ScanModel::compute_query_cost(const Submission& submission, uint32_t que
   const ScanPlan& plan = (*submission.call->request.plans)[query_index];
   const Query& query = *get_query(plan);
   // The shards of a request share one distance limit.
-  const double shard_k = plan.limits.k / static_cast<double>(submission.shards.size());
+  const double shard_k =
+      (plan.limits.max_document_count == 0 ? plan.limits.k : plan.limits.max_document_count) /
+      static_cast<double>(submission.shards.size());
   return (query.is_far ? costs_.far_query : costs_.query) * query.cost_factor * submission.shards.size() *
          (submission.call->get_max_distance(query_index) != UINT32_MAX
               ? costs_.threshold_factor

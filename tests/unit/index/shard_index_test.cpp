@@ -27,6 +27,32 @@ TEST(ShardIndexTest, orders_ties_by_id_as_unsigned_bytes) {
   EXPECT_EQ(get_ids(result.value()[0]), (std::vector<std::string>{"B", "a", "ab", "b"}));
 }
 
+TEST(ShardIndexTest, ends_the_hits_with_the_first_hit_of_the_last_document) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    MirroredIndex mirrored;
+    for (int row = 0; row < 40; ++row) {
+      const std::string id =
+          fmt::format("{}{}{}", random() % 8, random() % 5 == 0 ? '-' : '#', random() % 20);
+      mirrored.put(id, encode_code(Code{static_cast<Code::value_type>(random() % 12)}));
+    }
+    mirrored.index.publish();
+    const IndexQuery query{.k = static_cast<uint32_t>(1 + random() % 12)};
+    IndexQuery limited = query;
+    limited.max_document_count = 1 + random() % 5;
+    const auto results = ScanEngine({}).search({mirrored.index.get_snapshot()}, {query, limited}).value();
+    std::vector<std::string> expected_ids;
+    std::set<std::string> documents;
+    for (const IndexHit& hit : results[0]) {
+      if (documents.size() < limited.max_document_count) {
+        documents.insert(hit.id.substr(0, hit.id.find('#')));
+        expected_ids.push_back(hit.id);
+      }
+    }
+    EXPECT_EQ(get_ids(results[1]), expected_ids);
+  }
+}
+
 TEST(ShardIndexTest, keeps_long_ids_and_versions_of_any_size) {
   ShardIndex index(SpaceId{1});
   const auto make_id = [](size_t number) {

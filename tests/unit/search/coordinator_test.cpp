@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/hash.h"
+#include "search/scan_plan.h"
 #include "unit/search/grouped_routes.h"
 
 namespace driftless {
@@ -126,6 +127,7 @@ class CoordinatorTest : public testing::Test {
                        .hits = scan_passages(plan.job->request->query, plan.limits.k, accepts_hit),
                        .excluded = behavior.refusals,
                        .is_confirmed = std::ranges::count(scan.witnessed_indexes, index) != 0};
+      limit_reply_documents(reply, plan.limits.max_document_count);
       ++index;
       for (uint32_t rank = 0; SearchHit & hit : reply.hits) {
         if (rank++ < plan.limits.text_count && metadata_bytes == 0) {

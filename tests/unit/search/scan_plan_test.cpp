@@ -24,12 +24,30 @@ TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_c
   EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 2);
 }
 
-TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_hits_unless_collapsed_or_repeated) {
+TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_documents_unless_collapsed_or_repeated) {
   const ScanLimits limits = plan_scan(make_job());
-  EXPECT_EQ(plan_node_scan(limits, 1).k, 10);
-  EXPECT_LT(plan_node_scan(limits, 1.0 / 12).k, plan_node_scan(limits, 1.0 / 4).k);
-  EXPECT_EQ(plan_node_scan(plan_repeated_scan(make_job(), limits, {}).value(), 1.0 / 12).k, 10);
-  EXPECT_EQ(plan_node_scan(plan_scan(make_job({.collapse = true})), 1.0 / 12).k, 10);
+  EXPECT_EQ(plan_node_scan(limits, 1).max_document_count, 0);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67).max_document_count, 4);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67).k, 10);
+  EXPECT_EQ(plan_node_scan(plan_repeated_scan(make_job(), limits, {}).value(), 1.0 / 12).max_document_count,
+            0);
+  EXPECT_EQ(plan_node_scan(plan_scan(make_job({.collapse = true})), 1.0 / 12).max_document_count, 0);
+}
+
+TEST(ScanPlan, ends_a_reply_with_the_first_hit_of_its_last_document) {
+  QueryReply reply;
+  for (const char* id : {"a#3", "a#0", "a", "b#1", "a#1", "c#0", "a#2"}) {
+    reply.hits.push_back({.id = id, .distance = static_cast<uint32_t>(reply.hits.size())});
+  }
+  EXPECT_EQ(count_hits_with_text(reply.hits, 0), 0);
+  EXPECT_EQ(count_hits_with_text(reply.hits, 1), 2);
+  EXPECT_EQ(count_hits_with_text(reply.hits, 3), 5);
+  limit_reply_documents(reply, 5);
+  EXPECT_EQ(reply.hits.size(), 7);
+  EXPECT_FALSE(reply.threshold);
+  limit_reply_documents(reply, 4);
+  EXPECT_EQ(reply.hits.size(), 6);
+  EXPECT_EQ(reply.threshold, (HitPosition{5, "c#0"}));
 }
 
 }  // namespace

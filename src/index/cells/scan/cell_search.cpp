@@ -148,11 +148,12 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
     return Phase::kScanning;
   }
   prepare_scans(CellWorkspace::kMaxBatchSize, step);
-  const std::span<const PartitionScan> seed_scans = select_seed_scans(scans_, query.k);
+  const std::span<const PartitionScan> seed_scans = select_seed_scans(scans_, query.get_likely_hit_count());
   if (filter_plan_) {
     filter_plan_->restrict_partitions(seed_scans, /*is_seeding=*/true, step.workspace, step.cost);
   }
-  candidates_ = select_seed_rows(seed_scans, *projected_, get_min_score(), query.k, step.workspace);
+  candidates_ = select_seed_rows(seed_scans, *projected_, get_min_score(), query.get_likely_hit_count(),
+                                 step.workspace);
   step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
   return Phase::kSeeding;
 }
@@ -309,7 +310,7 @@ bool CellSearch::drain_candidates(Step& step) {
     if (next_candidate_ == candidates_.size()) {
       return false;
     }
-    const auto portion = static_cast<size_t>(kMatchesPerNeededMatch * query.k);
+    const auto portion = static_cast<size_t>(kMatchesPerNeededMatch * query.get_likely_hit_count());
     scored_quad_limit_ =
         std::min(CellWorkspace::kMaxQuadCount,
                  std::max({scored_quad_limit_, portion / kQuadRowCount, kMinScoredQuadCount}));

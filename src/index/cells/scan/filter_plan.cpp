@@ -154,7 +154,8 @@ void FilterPlan::finish_bitmaps(WorkCost& cost) {
   const auto accepted_count = static_cast<double>(filter.get_accepted_row_count());
   accepted_share_ = accepted_count / static_cast<double>(std::max<size_t>(1, search_.row_count));
   // Without their slots, the scan finds about k / accepted_share_ matches.
-  if (kLocatedRowNs * accepted_count * accepted_share_ > kTestedRowNs * search_.query.k) {
+  if (kLocatedRowNs * accepted_count * accepted_share_ >
+      kTestedRowNs * search_.query.get_likely_hit_count()) {
     return;
   }
   slot_filter_.emplace(search_);
@@ -313,7 +314,8 @@ size_t FilterPlan::count_rejected_duplicates(const PartitionScan& scan, std::spa
   if (mask->applied_count < layout.conditions.size()) {
     // Tests end once a list has given k hits.
     const double test_count =
-        std::min(static_cast<double>(rows.size()), search_.query.k / layout.conditions.back().kept_row_share);
+        std::min(static_cast<double>(rows.size()),
+                 search_.query.get_likely_hit_count() / layout.conditions.back().kept_row_share);
     restrict_block(layout, block, {.row_ns = kTestedRowNs * test_count}, *mask, cost);
   }
   const size_t begin = first_position % FilterIndex::kBlockPositionCount;
