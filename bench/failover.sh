@@ -40,7 +40,7 @@ measure_failure() {
 "$driftless" bench sources "${corpus[@]}" | "$driftless" model fit - --output "$directory/model" >/dev/null
 "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --shards 1 --gateways 1 \
   --etcd-members 1 --node-threads 2 --base-port "$port" >/dev/null
-"$driftless" bench corpus "${corpus[@]}" | "$driftless" load - --url "$url" >/dev/null
+"$driftless" bench corpus --documents "${corpus[@]}" | "$driftless" load --documents - --url "$url" >/dev/null
 
 measure_failure STOP node-1 "paused secondary"
 measure_failure STOP node-0 "paused primary"

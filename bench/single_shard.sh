@@ -95,8 +95,8 @@ case $action in
           "$server_driftless" model fit - --output "$directory/model" >/dev/null
       fi
       start_cluster
-      run_client bench corpus "$@" --profile "$profile" --count "$count" |
-        taskset -c "$client_cores" "$server_driftless" load - --url "http://127.0.0.1:$port"
+      run_client bench corpus --documents "$@" --profile "$profile" --count "$count" |
+        taskset -c "$client_cores" "$server_driftless" load --documents - --url "http://127.0.0.1:$port"
       printf '%s\n' "$@" "--profile=$profile" "--count=$count" >"$directory/corpus_arguments"
     fi
     wait_until_node_is_idle

@@ -48,8 +48,10 @@ def load_selection(machine: Machine, selection: list[str]) -> bool:
     url = machine.get_url("loader")
     # The requests of `load` grow with the shard count, but a task fills them with the passages of few shards.
     concurrency = max(2, min(8, 512 // machine.shards))
-    command = [machine.server_driftless or machine.driftless, "load", "-", f"--url={url}"]
-    with subprocess.Popen(machine.make_bench_command("corpus", *selection), stdout=subprocess.PIPE) as corpus:
+    command = [machine.server_driftless or machine.driftless, "load", "--documents", "-", f"--url={url}"]
+    with subprocess.Popen(
+        machine.make_bench_command("corpus", "--documents", *selection), stdout=subprocess.PIPE
+    ) as corpus:
         subprocess.run([*command, f"--concurrency={concurrency}"], stdin=corpus.stdout, check=True)
     if corpus.returncode:
         raise subprocess.CalledProcessError(corpus.returncode, corpus.args)

@@ -91,9 +91,9 @@ def wait_until_idle(pid: int) -> int:
 
 
 def load_corpus(cluster: Cluster, corpus_options: list[object]) -> None:
-    generate = cluster.make_command(cluster.other_cores, "bench", "corpus", *corpus_options)
+    generate = cluster.make_command(cluster.other_cores, "bench", "corpus", "--documents", *corpus_options)
     with subprocess.Popen(generate, stdout=subprocess.PIPE) as generator:
-        load = cluster.make_command(cluster.other_cores, "load", "--url", cluster.url, "-")
+        load = cluster.make_command(cluster.other_cores, "load", "--documents", "--url", cluster.url, "-")
         subprocess.run(load, stdin=generator.stdout, check=True)
 
 

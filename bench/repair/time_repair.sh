@@ -61,8 +61,8 @@ case $action in
     mkdir -p "$directory"
     "$driftless" bench sources "$@" --profile mixed | "$driftless" model fit - --output "$directory/model" >/dev/null
     start_cluster "0-$(($(nproc --all) - 1))"
-    "$driftless" bench corpus "$@" --profile mixed --count $((count * shard_count)) --shard-count $shard_count --shards 0 |
-      "$driftless" load - --url "$url"
+    "$driftless" bench corpus --documents "$@" --profile mixed --count $((count * shard_count)) --shard-count $shard_count --shards 0 |
+      "$driftless" load --documents - --url "$url"
     ;;
   run)
     time_phase restart start_cluster "${CORES:-0-8}"

@@ -23,6 +23,6 @@ trap '"$driftless" cluster down --directory "$directory/cluster" >&2; rm -r "$di
 TIMEFORMAT='cluster up took %1R s'
 time "$driftless" cluster up --directory "$directory/cluster" --model "$directory/model" --base-port "$port" \
   --shards 400 --replicas 3 --nodes 12 --gateways 2 --node-threads 2 "${cluster_options[@]}" >&2
-"$driftless" bench corpus "${corpus[@]}" | "$driftless" load - --url "http://127.0.0.1:$port" >&2
+"$driftless" bench corpus --documents "${corpus[@]}" | "$driftless" load --documents - --url "http://127.0.0.1:$port" >&2
 "$driftless" bench run "${corpus[@]}" --model "$directory/model" --warmup 5 \
   --url "http://127.0.0.1:$port,http://127.0.0.1:$((port + 1))" "${@:2}"

@@ -3,14 +3,15 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/passages/document_id.h"
+
 namespace driftless {
 namespace {
 
 constexpr size_t kMinPassageBytes = 120;
 constexpr size_t kMaxPassageBytes = 8192;
-constexpr std::string_view kIdPrefix = "passage-";
+constexpr std::string_view kIdPrefix = "deal-";
 constexpr int kIndexBitCount = 36;
-constexpr uint64_t kPassagesPerContract = 50;
 constexpr uint64_t kBoilerplateCount = 2000;
 constexpr double kExactCopyShare = 0.05;
 constexpr double kNearCopyShare = 0.05;
@@ -38,19 +39,23 @@ Result<Corpus> Corpus::load(std::span<const std::filesystem::path> paths, const 
   });
 }
 
+std::string Corpus::format_contract_id(uint64_t index) {
+  return fmt::format("{}{}", kIdPrefix, index / kPassagesPerContract);
+}
+
 std::string Corpus::format_id(uint64_t index) {
-  return fmt::format("{}{}", kIdPrefix, index);
+  return format_passage_id({format_contract_id(index), index % kPassagesPerContract});
 }
 
 ShardId Corpus::compute_passage_shard(uint64_t index, uint32_t shard_count) {
-  std::array<char, 32> id;
-  char* digits = std::ranges::copy(kIdPrefix, id.data()).out;
-  return compute_shard({id.data(), std::to_chars(digits, id.data() + id.size(), index).ptr}, shard_count);
+  return compute_shard(format_contract_id(index), shard_count);
 }
 
 std::optional<uint64_t> Corpus::parse_id(std::string_view id) {
-  uint64_t index = 0;
-  std::from_chars(id.data() + std::min(id.size(), kIdPrefix.size()), id.data() + id.size(), index);
+  uint64_t contract = 0;
+  std::from_chars(id.data() + std::min(id.size(), kIdPrefix.size()), id.data() + id.size(), contract);
+  const uint64_t index =
+      contract * kPassagesPerContract + parse_passage_id(id).value_or(PassageLocation()).index;
   return format_id(index) == id ? std::optional(index) : std::nullopt;
 }
 
@@ -120,7 +125,8 @@ PassageLabels Corpus::generate_labels(uint64_t index) const {
   if (is_mixed()) {
     return generate_contract_labels(sources_, options_.seed, index / kPassagesPerContract);
   }
-  const uint64_t bits = RandomStream(options_.seed, RandomPurpose::kPassageMetadata, index).draw_bits();
+  const uint64_t bits =
+      RandomStream(options_.seed, RandomPurpose::kPassageMetadata, index / kPassagesPerContract).draw_bits();
   return {{bits % kMatterCount, bits / kMatterCount % kOfficeCount}};
 }
 

@@ -11,6 +11,9 @@ namespace driftless {
 enum class Profile { kBasic, kMixed, kStale };
 inline constexpr std::array kProfileNames = {"basic", "mixed", "stale"};
 
+// Successive passages form a contract, which is a document.
+inline constexpr uint64_t kPassagesPerContract = 50;
+
 struct CorpusOptions {
   uint64_t seed = 1;
   uint64_t passage_count = 100'000;
@@ -27,8 +30,9 @@ class Corpus {
   [[nodiscard]] static Result<Corpus> load(std::span<const std::filesystem::path> paths,
                                            const CorpusOptions& options);
 
+  // All three take a passage's index.
+  static std::string format_contract_id(uint64_t index);
   static std::string format_id(uint64_t index);
-  // Allocates nothing, because each loader calls it for every index of the corpus.
   static ShardId compute_passage_shard(uint64_t index, uint32_t shard_count);
   static std::optional<uint64_t> parse_id(std::string_view id);
 

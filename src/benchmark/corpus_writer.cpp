@@ -4,6 +4,7 @@
 #include <future>
 
 #include "common/concurrency/parallel.h"
+#include "common/json.h"
 
 namespace driftless {
 namespace {
@@ -17,16 +18,44 @@ struct Chunk {
   uint64_t text_bytes = 0;
 };
 
-Chunk generate_chunk(const Corpus& corpus, const PassageSelection& selection, uint64_t begin, uint64_t end) {
-  Chunk chunk;
+void record_text(Chunk& chunk, std::string_view text) {
+  chunk.text_hashes.push_back(hash_bytes(text));
+  chunk.text_bytes += text.size();
+}
+
+void append_passage_lines(Chunk& chunk, const Corpus& corpus, uint64_t begin, uint64_t end) {
   for (uint64_t index = begin; index < end; ++index) {
-    const ShardId shard = Corpus::compute_passage_shard(index, selection.shard_count);
-    if (std::ranges::count(selection.shards, to_underlying(shard)) > 0) {
-      const Passage passage = corpus.generate_passage(index);
-      chunk.text_hashes.push_back(hash_bytes(passage.text));
-      chunk.text_bytes += passage.text.size();
-      chunk.lines += format_passage_line(passage);
-      chunk.lines += '\n';
+    const Passage passage = corpus.generate_passage(index);
+    record_text(chunk, passage.text);
+    chunk.lines += format_passage_line(passage);
+    chunk.lines += '\n';
+  }
+}
+
+void append_document_line(Chunk& chunk, const Corpus& corpus, uint64_t begin, uint64_t end) {
+  chunk.lines += fmt::format(R"({{"id":"{}","metadata":{},"passages":[)", Corpus::format_contract_id(begin),
+                             corpus.generate_labels(begin).format_metadata());
+  for (uint64_t index = begin; index < end; ++index) {
+    const std::string text = corpus.generate_text(index);
+    record_text(chunk, text);
+    append_json_string(chunk.lines, text);
+    chunk.lines += index + 1 < end ? "," : "]}\n";
+  }
+}
+
+Chunk generate_chunk(const Corpus& corpus, const PassageSelection& selection, uint64_t begin, uint64_t end) {
+  const uint64_t corpus_end = std::max(selection.end, corpus.get_options().passage_count);
+  Chunk chunk;
+  for (uint64_t first = begin - begin % kPassagesPerContract; first < end; first += kPassagesPerContract) {
+    const ShardId shard = Corpus::compute_passage_shard(first, selection.shard_count);
+    if (std::ranges::count(selection.shards, to_underlying(shard)) == 0) {
+      continue;
+    }
+    if (!selection.is_by_document) {
+      append_passage_lines(chunk, corpus, std::max(first, begin),
+                           std::min(first + kPassagesPerContract, end));
+    } else if (first >= begin) {
+      append_document_line(chunk, corpus, first, std::min(first + kPassagesPerContract, corpus_end));
     }
   }
   return chunk;

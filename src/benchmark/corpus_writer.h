@@ -19,6 +19,8 @@ struct PassageSelection {
   uint64_t end = 0;
   uint32_t shard_count = 1;
   std::vector<uint32_t> shards = {0};
+  // Selects the whole contracts whose first passages are in the range instead, and writes a line for each.
+  bool is_by_document = false;
 };
 
 // Writes them in order. Uses 8 bytes of memory per written passage.

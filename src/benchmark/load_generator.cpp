@@ -134,7 +134,7 @@ void LoadGenerator::send_write(TimePoint scheduled_time) {
   }
   ++writes_in_flight_;
   const Passage passage = corpus_.generate_passage(record.passage_index, record.state.value_or(0));
-  HttpRequest request{"DELETE", "/v1/passages/" + passage.id};
+  HttpRequest request{"DELETE", "/v1/passages/" + encode_percent(passage.id)};
   if (record.state) {
     request.method = "PUT";
     request.body = fmt::format(R"({{"metadata":{},"text":)", passage.metadata);

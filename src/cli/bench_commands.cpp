@@ -253,6 +253,8 @@ void add_bench_commands(CLI::App& app) {
 
   CLI::App& corpus =
       add_corpus_command(bench, "corpus", "Print a spliced corpus as JSON Lines", arguments, print_corpus);
+  corpus.add_flag("--documents", arguments->selection.is_by_document,
+                  "Print whole contracts, for load --documents");
   corpus.add_option("--begin", arguments->selection.begin, "Index of the first passage to print");
   corpus.add_option("--end", arguments->end, "Index after the last passage to print; by default --count");
   CLI::Option* shard_count =

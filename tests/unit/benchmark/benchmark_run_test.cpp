@@ -49,7 +49,7 @@ class BenchmarkRunTest : public testing::Test {
       return refuses_searches ? make_error_response({ErrorCode::kOverloaded, "overloaded"})
                               : search(request.body);
     }
-    const std::string id = request.target.substr(request.target.rfind('/') + 1);
+    const std::string id = decode_percent(request.target.substr(request.target.rfind('/') + 1)).value();
     if (request.method == "POST") {
       EXPECT_TRUE(visit_buffer_lines(request.body, [&](const InputLine& line) {
         return apply_line(parse_passage_line(line.text).value());

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "benchmark/corpus_writer.h"
+#include "common/json.h"
 #include "unit/benchmark/sample_corpus.h"
 
 namespace driftless {
@@ -34,6 +35,25 @@ TEST(CorpusTest, writes_only_the_selected_shards) {
   std::ostringstream output;
   ASSERT_TRUE(write_corpus(corpus, {0, 5000, 4, {1, 3}}, output));
   EXPECT_TRUE(output.str() == expected);
+}
+
+TEST(CorpusTest, writes_each_contract_once_and_whole_for_any_division_of_the_range) {
+  const Corpus corpus = create_sample_corpus({.passage_count = 170});
+  std::stringstream output;
+  for (const auto& [begin, end] : {std::pair(0U, 30U), {30, 100}, {100, 151}, {151, 170}}) {
+    ASSERT_TRUE(write_corpus(corpus, {.begin = begin, .end = end, .is_by_document = true}, output));
+  }
+  uint64_t index = 0;
+  for (std::string line; std::getline(output, line);) {
+    const boost::json::value document = parse_json(line).value();
+    for (size_t number = 0; const boost::json::value& text : document.at("passages").as_array()) {
+      const Passage expected = corpus.generate_passage(index++);
+      EXPECT_EQ(fmt::format("{}#{}", document.at("id").as_string().c_str(), number++), expected.id);
+      EXPECT_EQ(text.as_string(), expected.text);
+      EXPECT_EQ(document.at("metadata"), parse_json(expected.metadata).value());
+    }
+  }
+  EXPECT_EQ(index, 170);
 }
 
 TEST(CorpusTest, counts_exact_duplicates) {
