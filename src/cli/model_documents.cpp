@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
-#include "cli/passages/text_documents.h"
+#include "cli/passages/input_files.h"
 #include "cli/standard_streams.h"
 #include "common/concurrency/parallel.h"
+#include "common/passages/line_reader.h"
 #include "common/passages/stored_text.h"
 #include "ingest/document_file.h"
 #include "ingest/splitting/document_splitter.h"
@@ -54,24 +55,28 @@ Status visit_document_passages(std::span<const std::filesystem::path> paths,
     return {};
   };
   const absl::flat_hash_set<std::string> arguments(paths.begin(), paths.end());
-  const Result<std::vector<std::string>> files = expand_directories({paths.begin(), paths.end()});
+  const Result<std::vector<InputFile>> files =
+      list_input_files({paths.begin(), paths.end()}, {}).map([](InputFiles inputs) {
+        return std::move(inputs.files);
+      });
   DRIFTLESS_RETURN_IF_ERROR(files);
   for (size_t first_index = 0; first_index < files->size(); first_index += kBatchFileCount) {
     const auto batch =
         std::span(*files).subspan(first_index, std::min(kBatchFileCount, files->size() - first_index));
     std::vector<Result<FileContents>> contents(batch.size());
     run_in_parallel(batch.size(), 1, [&](size_t index, size_t /*count*/) {
-      contents[index] = is_document_file(batch[index]) ? read_document_file(batch[index]) : FileContents();
+      contents[index] =
+          is_document_file(batch[index].path) ? read_document_file(batch[index].path) : FileContents();
     });
     for (size_t index = 0; index < batch.size(); ++index) {
-      if (!contents[index] && !arguments.contains(batch[index])) {
+      if (!contents[index] && !arguments.contains(batch[index].path)) {
         print_diagnostic("warning: skipped {}\n", contents[index].error().message);
         continue;
       }
       DRIFTLESS_RETURN_IF_ERROR(contents[index]);
-      DRIFTLESS_RETURN_IF_ERROR(is_document_file(batch[index])
+      DRIFTLESS_RETURN_IF_ERROR(is_document_file(batch[index].path)
                                     ? visit_contents(*contents[index], visit_texts)
-                                    : visit_document_lines(batch[index], visit_texts));
+                                    : visit_document_lines(batch[index].path, visit_texts));
     }
   }
   return {};

@@ -1,5 +1,6 @@
 find_package(LibXml2 REQUIRED)
 find_package(pugixml REQUIRED)
+find_library(CSV_LIBRARY csv REQUIRED)
 pkg_check_modules(gmime REQUIRED IMPORTED_TARGET gmime-3.0)
 pkg_check_modules(libzip REQUIRED IMPORTED_TARGET libzip)
-target_link_libraries(driftless_ingest PUBLIC pugixml::pugixml PkgConfig::libzip PRIVATE PkgConfig::gmime LibXml2::LibXml2)
+target_link_libraries(driftless_ingest PUBLIC pugixml::pugixml PkgConfig::libzip PRIVATE ${CSV_LIBRARY} PkgConfig::gmime LibXml2::LibXml2)

@@ -80,12 +80,15 @@ def test_line_that_only_resembles_a_reply_keeps_its_fields(cluster, fields):
 
 
 def test_every_skipped_file_and_linked_directory_is_named(cluster, tmp_path):
-    for name in ("room/lease.txt", "room/a.pdf", "room/b.docx", "share/annex.txt"):
+    for name in ("room/lease.txt", "room/a.pdf", "room/a.pdf.txt", "room/b.xlsx", "share/annex.txt"):
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_text(f"Text of {name}.")
     (tmp_path / "room/annexes").symlink_to("../share")
     output = cluster.run_command("load", "--documents", "room", cwd=tmp_path).stderr
-    assert all(name in output for name in ("room/a.pdf", "room/b.docx", "room/annexes, a symbolic link"))
+    assert all(
+        name in output
+        for name in ("room/a.pdf, because its text", "room/b.xlsx", "room/annexes, a symbolic link")
+    )
     cluster.run_command("load", "--documents", "room/annexes", cwd=tmp_path)
     assert cluster.client.get_passage("room/annexes/annex.txt#0") is not None
 

@@ -91,7 +91,8 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
   return filter;
 }
 
-Result<json::object> parse_field_values(std::string_view flag, const std::vector<std::string>& expressions) {
+Result<json::object> parse_field_values(std::string_view flag, const std::vector<std::string>& expressions,
+                                        bool reads_null) {
   json::object fields;
   for (const std::string_view text : expressions) {
     const Result<Expression> expression = parse_expression(flag, text);
@@ -102,7 +103,9 @@ Result<json::object> parse_field_values(std::string_view flag, const std::vector
     fields.emplace(expression->field, json::array())
         .first->value()
         .as_array()
-        .emplace_back(expression->value);
+        .push_back(reads_null && !expression->is_quoted && expression->value == "null"
+                       ? json::value()
+                       : json::value(expression->value));
   }
   return fields;
 }

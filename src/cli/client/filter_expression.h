@@ -22,6 +22,7 @@ inline constexpr const char* kSkipUnreadableHelp =
 // would defeat a wall, so an unquoted value that resembles a list, a pattern or a second condition is an
 // error.
 [[nodiscard]] Result<boost::json::object> parse_field_values(std::string_view flag,
-                                                             const std::vector<std::string>& expressions);
+                                                             const std::vector<std::string>& expressions,
+                                                             bool reads_null = false);
 
 }  // namespace driftless

@@ -119,8 +119,8 @@ void BulkSender::await_oldest_request() {
       on_rejected_(request.locations.at(line_index), message);
     }
   } else if (status_) {
-    status_ = make_error(outcome.error().code, "{}:{}: lines from here on may not be applied: {}",
-                         request.locations[0].source, request.locations[0].number, outcome.error().message);
+    status_ = make_error(outcome.error().code, "{}: lines from here on may not be applied: {}",
+                         request.locations[0].format_location(), outcome.error().message);
   }
   for (const uint64_t id_hash : request.id_hashes) {
     const auto entry = last_request_by_id_hash_.find(id_hash);

@@ -21,7 +21,11 @@ class BulkSender {
   // source is a file name, and must outlive the sender.
   struct LineLocation {
     std::string_view source;
-    uint64_t number = 0;
+    uint64_t number = 0;  // Zero for a whole file.
+
+    std::string format_location() const {
+      return number == 0 ? std::string(source) : fmt::format("{}:{}", source, number);
+    }
   };
   using RejectionHandler = Callback<void(const LineLocation&, std::string_view message)>;
 
@@ -36,6 +40,7 @@ class BulkSender {
   // follow.
   [[nodiscard]] Status finish();
 
+  const HttpHeaders& get_headers() const { return headers_; }
   bool has_failed() const { return !status_; }
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   uint64_t get_passage_count() const { return passage_count_; }

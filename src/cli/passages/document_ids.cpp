@@ -1,7 +1,5 @@
 #include "cli/passages/document_ids.h"
 
-#include <absl/container/flat_hash_set.h>
-#include <absl/strings/match.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -11,7 +9,6 @@
 #include <memory>
 
 #include "common/hash.h"
-#include "common/passages/document_source.h"
 #include "common/passages/passage.h"
 
 namespace driftless {
@@ -23,7 +20,7 @@ namespace fs = std::filesystem;
 constexpr std::array kRelativePrefixes{"", "./", "../", "../../", "../../../"};
 
 // Returns the valid IDs that lead to one of absolute_paths from some directory, longer suffixes first.
-std::vector<std::string> list_path_spellings(const std::vector<fs::path>& absolute_paths) {
+std::vector<std::string> list_suffix_spellings(const std::vector<fs::path>& absolute_paths) {
   std::vector<std::string> suffixes;
   for (const fs::path& path : absolute_paths) {
     const std::string& text = path.native();
@@ -62,60 +59,41 @@ fs::path normalize_path(const fs::path& path) {
   return result;
 }
 
-// The file may have been compressed or decompressed since its last load, or converted again: from another
-// format, or under a name with or without the original's extension.
-std::vector<std::string> list_former_names(const std::string& name) {
-  std::string stem = name.ends_with(".gz") ? name.substr(0, name.rfind('.')) : name;
-  std::vector names{stem, stem + ".gz"};
-  for (const absl::string_view suffix : {".pdf.txt", ".docx.txt", ".txt"}) {
-    if (absl::EndsWithIgnoreCase(stem, suffix)) {
-      stem.resize(stem.size() - suffix.size());
-      for (const char* extension : {".txt", ".pdf.txt", ".docx.txt", ".PDF.txt", ".DOCX.txt", ".txt.gz"}) {
-        names.push_back(stem + extension);
-      }
-      break;
-    }
-  }
-  return names;
+std::string compute_digest(std::string_view text) {
+  constexpr size_t kDigestBytes = 16;
+  return encode_hex(compute_sha256(text).substr(0, kDigestBytes));
 }
 
-// Appends the former names of both lists, as far as the gateway's limit allows.
-void add_former_names(DocumentIds& ids) {
-  std::vector<std::string>& duplicates = ids.possible_duplicates;
-  absl::flat_hash_set<std::string> listed_names(duplicates.begin(), duplicates.end());
-  std::vector<std::string> spellings = ids.same_file_ids;
-  spellings.insert(spellings.end(), duplicates.begin(), duplicates.end());
-  for (const std::string& spelling : spellings) {
-    for (std::string& name : list_former_names(spelling)) {
-      if (duplicates.size() < kMaxPossibleDuplicateCount && validate_id(name) &&
-          listed_names.insert(name).second) {
-        duplicates.push_back(std::move(name));
-      }
-    }
-  }
+std::string compute_path_digest(const std::string& path) {
+  std::error_code error;
+  const fs::path canonical = fs::weakly_canonical(fs::absolute(path, error), error);
+  utsname system{};
+  DRIFTLESS_CHECK(uname(&system) == 0);
+  return compute_digest(system.nodename + (error ? path : canonical.native()));
 }
 
 }  // namespace
 
-DocumentIds list_document_ids(const std::string& path) {
+std::vector<std::string> list_path_spellings(const std::string& path) {
+  std::error_code error;
+  // Unlike current_path(), this keeps the symbolic links in $PWD.
+  const std::unique_ptr<char, decltype(&std::free)> logical_directory(get_current_dir_name(), std::free);
+  std::vector absolute_paths{
+      normalize_path(fs::current_path(error) / path),
+      normalize_path(fs::path(logical_directory ? logical_directory.get() : "") / path)};
+  std::erase_if(absolute_paths, [](const fs::path& candidate) { return !candidate.is_absolute(); });
+  return list_suffix_spellings(absolute_paths);
+}
+
+std::vector<std::string> list_document_ids(const std::string& path) {
   std::error_code error;
   const fs::path directory = fs::current_path(error);
   const std::string absolute = normalize_path(directory / path);
   const std::string relative = fs::path(absolute).lexically_proximate(directory);
-  const std::string canonical = fs::canonical(path, error);
-  // Unlike current_path(), this keeps the symbolic links in $PWD.
-  const std::unique_ptr<char, decltype(&std::free)> logical_directory(get_current_dir_name(), std::free);
-  const fs::path logical = normalize_path(fs::path(logical_directory ? logical_directory.get() : "") / path);
-
-  DocumentIds ids{.same_file_ids = {path, relative, "./" + relative, absolute}};
-  std::vector<fs::path> absolute_paths{absolute, canonical, logical};
-  std::erase_if(absolute_paths, [](const fs::path& candidate) { return !candidate.is_absolute(); });
-  ids.possible_duplicates = list_path_spellings(absolute_paths);
 
   // A later load must find the new ID, both from this directory and from any other.
-  const auto is_findable = [&](const std::string& id) {
-    return std::ranges::count(ids.possible_duplicates, id) != 0;
-  };
+  const std::vector<std::string> spellings = list_path_spellings(path);
+  const auto is_findable = [&](const std::string& id) { return std::ranges::count(spellings, id) != 0; };
   std::string new_id = absolute;
   if (fs::path(path).is_relative()) {
     if (path == "./" + relative && is_findable(path)) {
@@ -124,23 +102,23 @@ DocumentIds list_document_ids(const std::string& path) {
       new_id = relative;
     }
   }
-  std::erase_if(ids.same_file_ids, [&](const std::string& id) { return id != path && !validate_id(id); });
-  add_former_names(ids);
-  ids.same_file_ids.push_back(std::move(new_id));
+  std::vector ids{path, relative, "./" + relative, absolute};
+  std::erase_if(ids, [&](const std::string& id) { return id != path && !validate_id(id); });
+  ids.push_back(std::move(new_id));
   return ids;
 }
 
-Result<std::string> compute_file_source(const std::string& path) {
-  constexpr size_t kDigestBytes = 16;
-  std::error_code error;
-  const std::string canonical = fs::canonical(path, error);
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot resolve the path {}: {}", path, error.message());
-  }
-  utsname system{};
-  DRIFTLESS_CHECK(uname(&system) == 0);
-  // With the prefix, no filter reads the digest as a number.
-  return "file-" + encode_hex(compute_sha256(system.nodename + canonical).substr(0, kDigestBytes));
+// With the prefixes, no filter reads a digest as a number.
+std::string compute_file_source(const std::string& path) {
+  return "file-" + compute_path_digest(path);
+}
+
+std::string compute_load_id(const std::string& path) {
+  return "load-" + compute_path_digest(path);
+}
+
+std::string compute_named_load_id(const std::string& name) {
+  return "named-" + compute_digest(name);
 }
 
 }  // namespace driftless

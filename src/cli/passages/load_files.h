@@ -8,6 +8,8 @@
 
 namespace driftless {
 
+struct InputFiles;
+
 struct FileLoadOptions {
   std::vector<std::string> files;
   size_t concurrency = 24;
@@ -18,11 +20,14 @@ struct FileLoadOptions {
   bool is_restore = false;           // As in PassageSyntax.
   HttpHeaders extra_headers;
   bool has_documents = false;
-  bool allows_source_change = false;   // See kSourceChangeHeader.
-  std::string text_document_metadata;  // As in Passage::metadata, for .txt and .md files.
+  bool allows_source_change = false;  // See kSourceChangeHeader.
+  bool is_sync = false;
 };
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.
 [[nodiscard]] Status load_files(GatewayClient& client, const FileLoadOptions& options);
+// The same for inputs, instead of the JSON Lines files in options.files.
+[[nodiscard]] Status load_input_files(GatewayClient& client, const FileLoadOptions& options,
+                                      const InputFiles& inputs);
 
 }  // namespace driftless

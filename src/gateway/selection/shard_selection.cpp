@@ -38,7 +38,7 @@ Task<> drain_queue(std::shared_ptr<ShardQueue> queue, const ShardVisitor& visit_
 Task<Result<std::string>> send_selection(const GatewayContext& context, ShardId shard,
                                          proto::SelectRequest request) {
   const bool is_expensive = has_text_conditions(request.filter()) || !request.group_field().empty() ||
-                            !request.distinct_field().empty() || request.has_copy_search();
+                            !request.distinct_field().empty() || request.lists_documents();
   request.set_shard(to_underlying(shard));
   request.set_space(to_underlying(context.topology_source.get_topology().value()->search_space));
   request.set_is_expensive(is_expensive);

@@ -1,7 +1,7 @@
 #include "replica/selection/selection_service.h"
 
 #include "index/store/segment.h"
-#include "replica/selection/copy_search.h"
+#include "replica/selection/document_listing.h"
 #include "replica/selection/text_selection.h"
 #include "replica/selection/value_counting.h"
 
@@ -67,6 +67,11 @@ Status count_matches(TextWorkers& workers, const SelectedShard& shard, const Sha
 
 Status list_matches(TextWorkers& workers, const SelectedShard& shard, const proto::SelectRequest& request,
                     const TextBudget& budget, proto::SelectResponse& response) {
+  if (request.lists_documents()) {
+    return parse_metadata_filter(request, budget.deadline)
+        .and_then([&](const Filter& filter) { return select_rows(*shard.snapshot, filter, budget.deadline); })
+        .map([&](const SegmentRows& rows) { list_documents(*shard.snapshot, rows, request, response); });
+  }
   const Result<std::vector<SelectedRow>> page =
       has_text_conditions(request.filter())
           ? select_text_matches(workers, shard, request, budget).map([&](const SegmentRows& rows) {
@@ -88,9 +93,6 @@ Status list_matches(TextWorkers& workers, const SelectedShard& shard, const prot
 // Returns a serialized proto::SelectResponse.
 Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPointer& data,
                                     const proto::SelectRequest& request, const TextBudget& budget) {
-  if (request.has_copy_search()) {
-    return search_copies(*data, request, budget.deadline).map(&proto::SelectResponse::SerializeAsString);
-  }
   DRIFTLESS_RETURN_IF_ERROR(data->check_restore_finished());
   const auto make_unverified_error = [&] {
     return make_error(ErrorCode::kUnavailable, "the index of shard {} is not verified", request.shard());

@@ -1,0 +1,166 @@
+#include "cli/passages/file_lines.h"
+
+#include <filesystem>
+
+#include "cli/passages/document_ids.h"
+#include "common/files/file.h"
+#include "common/hash.h"
+#include "common/json.h"
+#include "common/passages/document_source.h"
+#include "common/passages/layout_json.h"
+#include "common/passages/passage.h"
+#include "ingest/document_file.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// A digest is that of the file's bytes and declared metadata, then kCountSeparator, and then the number of
+// the file's documents. That number shows whether an earlier load has stored all attachments.
+constexpr char kCountSeparator = '/';
+
+// Returns an empty string for a pipe, which can be read only once, and for what the reader will refuse.
+std::string compute_content_digest(const FileTask& task) {
+  constexpr size_t kDigestBytes = 16;
+  constexpr uintmax_t kMaxFileBytes = uintmax_t{2} << 30;
+  std::error_code error;
+  if (std::filesystem::file_size(task.file->path, error) > kMaxFileBytes || error) {
+    return "";
+  }
+  return read_file(task.file->path)
+      .map([&](const std::string& bytes) {
+        const std::string inputs =
+            fmt::format("{}{}\n{}", compute_sha256(bytes), task.file->metadata, task.date_order);
+        return "sha-" + encode_hex(compute_sha256(inputs).substr(0, kDigestBytes));
+      })
+      .value_or("");
+}
+
+// Returns the digest under which a sync finds the document of the file, or of an attachment.
+std::string_view find_stored_digest(const FileTask& task, const std::string& suffix) {
+  if (task.loaded_documents == nullptr || (task.file->id.empty() && !task.stored_file)) {
+    return {};
+  }
+  if (task.file->load_id.empty()) {
+    return suffix.empty() ? task.stored_file->digest : std::string_view();
+  }
+  const auto found =
+      task.loaded_documents->find((task.file->id.empty() ? task.stored_file->id : task.file->id) + suffix);
+  return found == task.loaded_documents->end() ? std::string_view() : found->second;
+}
+
+// Returns the IDs of all documents of the file if they are stored with content_digest, and otherwise none.
+std::vector<std::string> list_unchanged_ids(const FileTask& task, const std::string& content_digest) {
+  const std::string_view stored_digest = find_stored_digest(task, "");
+  if (content_digest.empty() || !stored_digest.starts_with(content_digest)) {
+    return {};
+  }
+  std::vector ids{task.file->id.empty() ? task.stored_file->id : task.file->id};
+  const std::string prefix = ids[0] + "/";
+  for (auto entry = task.loaded_documents->lower_bound(prefix);
+       entry != task.loaded_documents->end() && entry->first.starts_with(prefix); ++entry) {
+    if (entry->second == stored_digest) {
+      ids.push_back(entry->first);
+    }
+  }
+  return stored_digest == fmt::format("{}{}{}", content_digest, kCountSeparator, ids.size())
+             ? ids
+             : std::vector<std::string>();
+}
+
+std::string format_line(const std::vector<std::string>& ids, std::span<const std::string> passages,
+                        const json::object& metadata) {
+  std::string line = R"({"id":)";
+  append_json(line, json::array(ids.begin(), ids.end()));
+  append_passages_member(line += ',', passages);
+  append_json(line += R"(,"metadata":)", metadata);
+  return line += '}';
+}
+
+Status check_file(const FileTask& task, const std::vector<std::string>& ids) {
+  const InputFile& file = *task.file;
+  if (task.stored_file && task.stored_file->id.empty()) {
+    return make_error(ErrorCode::kForbidden,
+                      "{}: the file is stored as a document which the API key may not change", file.path);
+  }
+  for (const std::string& id : ids) {
+    if (const Status status = validate_id(id); !status) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: {}{}", file.path,
+                        file.id.empty() ? "the file's path is its document's id, but " : "",
+                        status.error().message);
+    }
+  }
+  if (!is_document_file(file.path)) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: the file is not {}", file.path, kDocumentExtensions);
+  }
+  return {};
+}
+
+void add_documents(const FileTask& task, const std::vector<std::string>& file_ids,
+                   const std::string& content_digest, const FileContents& contents, FileLines& result) {
+  const std::string digest =
+      fmt::format("{}{}{}", content_digest, kCountSeparator, contents.documents.size());
+  json::object metadata = parse_metadata(task.file->metadata);
+  metadata[kSourceField] = task.source;
+  if (task.adopt && contents.documents.front().passages) {
+    task.adopt(*contents.documents.front().passages, metadata);
+  }
+  metadata[kDigestField] = digest;
+  if (!task.file->load_id.empty()) {
+    metadata[kLoadField] = task.file->load_id;
+  }
+  for (const FileDocument& document : contents.documents) {
+    const std::string suffix = document.attachment_name.empty() ? "" : "/" + document.attachment_name;
+    std::vector<std::string> ids = file_ids;
+    for (std::string& id : ids) {
+      result.kept_ids.push_back(id += suffix);
+    }
+    if (!document.passages) {
+      result.errors.push_back(document.passages.error().message);
+    } else if (!content_digest.empty() && find_stored_digest(task, suffix) == digest) {
+      ++result.unchanged_count;
+    } else {
+      std::string line = format_line(ids, *document.passages, metadata);
+      result.lines.push_back({task.file->path + suffix, std::move(ids), std::move(line)});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> list_file_ids(const InputFile& file, const std::optional<StoredFile>& stored_file) {
+  if (!file.id.empty()) {
+    return {file.id};
+  }
+  // A single ID would count as declared. See check_same_file.
+  return stored_file && !stored_file->id.empty() ? std::vector(2, stored_file->id)
+                                                 : list_document_ids(file.path);
+}
+
+FileLines build_file_lines(const FileTask& task) {
+  FileLines result;
+  const std::vector<std::string> ids = list_file_ids(*task.file, task.stored_file);
+  const Status status = check_file(task, ids);
+  const std::string content_digest = status ? compute_content_digest(task) : "";
+  result.kept_ids = list_unchanged_ids(task, content_digest);
+  result.unchanged_count = result.kept_ids.size();
+  if (result.unchanged_count != 0) {
+    return result;
+  }
+  Result<FileContents> contents = status.and_then([&] { return read_document_file(task.file->path); });
+  if (!contents) {
+    result.errors.push_back(contents.error().message);
+    // The source of a broken link differs from the stored one, so no document was found for it.
+    std::error_code error;
+    const bool is_unresolved =
+        task.file->id.empty() && !task.stored_file && !std::filesystem::exists(task.file->path, error);
+    result.kept_ids = is_unresolved ? list_path_spellings(task.file->path) : ids;
+    return result;
+  }
+  result.warnings = std::move(contents->warnings);
+  add_documents(task, ids, content_digest, *contents, result);
+  return result;
+}
+
+}  // namespace driftless

@@ -1,0 +1,47 @@
+// Turns one file into lines of POST /v1/documents.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/passages/input_files.h"
+#include "cli/passages/stored_files.h"
+
+namespace driftless {
+
+// A file, and what the cluster has of it.
+struct FileTask {
+  const InputFile* file = nullptr;
+  std::string source;
+  std::optional<StoredFile> stored_file;
+  // For a sync, the documents of the file's load. Null if every document is written.
+  const DocumentDigests* loaded_documents = nullptr;
+  std::string_view date_order;  // It changes the stored metadata, and so the digest.
+  // Set instead of stored_file if one of the file's IDs has a document without a source. See
+  // adopt_document().
+  std::function<void(std::span<const std::string> stored_texts, const boost::json::object& metadata)> adopt;
+};
+
+struct FileLine {
+  std::string name;  // Of the file or its attachment, for messages.
+  std::vector<std::string> ids;
+  std::string json;
+};
+
+struct FileLines {
+  std::vector<FileLine> lines;
+  uint64_t unchanged_count = 0;     // The documents that need no line.
+  std::vector<std::string> errors;  // One for each document that cannot be read.
+  std::vector<std::string> warnings;
+  // The documents that a sync must not delete. After an error, it keeps every attachment of these too.
+  std::vector<std::string> kept_ids;
+};
+
+// Returns the IDs of which the file's line changes one.
+std::vector<std::string> list_file_ids(const InputFile& file, const std::optional<StoredFile>& stored_file);
+
+// Reads and converts the file, unless it is unchanged. Blocks. Thread-safe.
+FileLines build_file_lines(const FileTask& task);
+
+}  // namespace driftless

@@ -1,0 +1,213 @@
+#include "cli/passages/input_files.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "access/wall_fields.h"
+#include "cli/passages/document_ids.h"
+#include "cli/standard_streams.h"
+#include "common/json.h"
+#include "common/passages/document_source.h"
+#include "common/text.h"
+#include "ingest/document_file.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+
+bool leads_to_directory(const fs::path& path) {
+  std::error_code error;
+  return fs::is_directory(path, error);
+}
+
+std::string format_metadata(const json::object& metadata) {
+  return metadata.empty() ? "" : format_json(metadata);
+}
+
+Status check_field_names(std::string_view origin, const json::object& metadata) {
+  for (const auto& member : metadata) {
+    if (is_load_field(member.key())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} names {}, but that field identifies the document's file: rename it", origin,
+                        std::string_view(member.key()));
+    }
+  }
+  return {};
+}
+
+// Returns why an entry of a directory is not loaded, or an empty string.
+std::string find_skip_reason(const fs::directory_entry& entry) {
+  // A linked directory may be another client's, which must not get the metadata of this load.
+  std::error_code error;
+  if (entry.is_directory(error)) {
+    return "a symbolic link to a directory: pass it as an argument to read its files";
+  }
+  if (!is_document_file(entry.path())) {
+    return fmt::format("which is not {}", kDocumentExtensions);
+  }
+  const std::string extension = absl::AsciiStrToLower(entry.path().extension().native());
+  const std::string text_path = entry.path().native() + ".txt";
+  return (extension == ".pdf" || extension == ".docx") && fs::exists(text_path, error)
+             ? fmt::format("because its text is in {}", text_path)
+             : "";
+}
+
+// Adds the entries below directory to inputs, as copies of prototype.
+Status add_directory(const std::string& directory, InputFile prototype, InputFiles& inputs) {
+  const size_t first_index = inputs.files.size();
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (entry->symlink_status().type() == fs::file_type::directory) {
+      continue;
+    }
+    prototype.path = entry->path().native();
+    const bool is_loaded = find_skip_reason(*entry).empty();
+    (is_loaded ? inputs.files : inputs.skipped_files).push_back(prototype);
+  }
+  if (error || inputs.files.size() == first_index) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot read the directory {}: {}", directory,
+                      error ? error.message() : fmt::format("it has no {} file", kDocumentExtensions));
+  }
+  std::ranges::sort(std::span(inputs.files).subspan(first_index), {}, &InputFile::path);
+  return {};
+}
+
+Result<InputFiles> expand_arguments(const std::vector<std::string>& arguments, const InputOptions& options) {
+  InputFiles inputs;
+  const std::string metadata = format_metadata(options.metadata);
+  for (const std::string& path : arguments) {
+    if (leads_to_directory(path)) {
+      DRIFTLESS_RETURN_IF_ERROR(
+          add_directory(path, {.metadata = metadata, .load_id = compute_load_id(path)}, inputs));
+    } else if (is_document_file(path)) {
+      inputs.files.push_back({.path = path, .metadata = metadata});
+    } else {
+      inputs.files.push_back({.path = path, .is_json_lines = true});
+    }
+  }
+  return inputs;
+}
+
+void warn_of_skipped_files(const InputFiles& inputs) {
+  for (const InputFile& file : inputs.skipped_files) {
+    std::error_code error;
+    print_diagnostic("warning: skipped {}, {}\n", make_printable(file.path),
+                     make_printable(find_skip_reason(fs::directory_entry(file.path, error))));
+  }
+}
+
+fs::path find_base_directory(const std::vector<std::string>& arguments, const fs::path& manifest_path,
+                             const std::vector<ManifestRow>& rows) {
+  const fs::path directory = manifest_path.parent_path();
+  const auto has_file = [&](const ManifestRow& row) {
+    std::error_code error;
+    return fs::exists(directory / row.path, error);
+  };
+  return arguments.size() == 1 && leads_to_directory(arguments[0]) && std::ranges::none_of(rows, has_file)
+             ? fs::path(arguments[0])
+             : directory;
+}
+
+Result<std::vector<InputFile>> list_manifest_files(const std::vector<std::string>& arguments,
+                                                   const InputOptions& options) {
+  Result<std::vector<ManifestRow>> rows = read_manifest(options.manifest_path, options.manifest_syntax);
+  DRIFTLESS_RETURN_IF_ERROR(rows);
+  DRIFTLESS_RETURN_IF_ERROR(check_field_names(options.manifest_path, rows->front().metadata));
+  for (const auto& column : rows->front().metadata) {
+    for (const auto& member : options.metadata) {
+      if (fold_field_name(column.key()) == fold_field_name(member.key())) {
+        return make_error(ErrorCode::kInvalidArgument, "--metadata names {}, which is also a column of {}",
+                          std::string_view(member.key()), options.manifest_path);
+      }
+    }
+  }
+  const fs::path directory = find_base_directory(arguments, options.manifest_path, *rows);
+  const std::string load_id = compute_load_id(options.manifest_path);
+  std::vector<InputFile> files;
+  for (ManifestRow& row : *rows) {
+    row.metadata.insert(options.metadata.begin(), options.metadata.end());
+    files.push_back({.path = directory / row.path,
+                     .id = std::move(row.id),
+                     .metadata = format_metadata(row.metadata),
+                     .load_id = load_id});
+  }
+  return files;
+}
+
+// Resolves the links among the directories, but not the file's own name.
+fs::path locate_entry(const fs::path& path) {
+  std::error_code error;
+  return fs::weakly_canonical(fs::absolute(path, error).parent_path(), error) / path.filename();
+}
+
+Result<InputFiles> select_manifest_files(const std::vector<std::string>& arguments,
+                                         const InputOptions& options) {
+  Result<std::vector<InputFile>> files = list_manifest_files(arguments, options);
+  DRIFTLESS_RETURN_IF_ERROR(files);
+  if (arguments.empty()) {
+    return InputFiles{std::move(*files)};
+  }
+  const Result<InputFiles> found = expand_arguments(arguments, {});
+  DRIFTLESS_RETURN_IF_ERROR(found);
+  absl::flat_hash_set<std::string> argument_paths;
+  for (const std::string& path : arguments) {
+    argument_paths.insert(leads_to_directory(path) ? fs::canonical(path) : locate_entry(path));
+  }
+  InputFiles inputs;
+  absl::flat_hash_set<std::string> listed_paths;
+  for (InputFile& file : *files) {
+    fs::path path = locate_entry(file.path);
+    listed_paths.insert(path);
+    while (!argument_paths.contains(path.native()) && path.has_relative_path()) {
+      path = path.parent_path();
+    }
+    (argument_paths.contains(path.native()) ? inputs.files : inputs.skipped_files).push_back(std::move(file));
+  }
+  for (const InputFile& file : found->files) {
+    if (listed_paths.contains(locate_entry(file.path).native())) {
+      continue;
+    }
+    if (file.load_id.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has no row for {}", options.manifest_path,
+                        file.path);
+    }
+    print_diagnostic("warning: skipped {}, which has no row in {}\n", make_printable(file.path),
+                     make_printable(options.manifest_path));
+  }
+  if (inputs.files.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "no path of {} is within the arguments; its first is {}",
+                      options.manifest_path, inputs.skipped_files.front().path);
+  }
+  if (!inputs.skipped_files.empty()) {
+    print_diagnostic("warning: skipped {} rows of {}, whose files are outside the arguments\n",
+                     inputs.skipped_files.size(), make_printable(options.manifest_path));
+  }
+  return inputs;
+}
+
+}  // namespace
+
+Result<InputFiles> list_input_files(const std::vector<std::string>& arguments, const InputOptions& options) {
+  DRIFTLESS_RETURN_IF_ERROR(check_field_names("--metadata", options.metadata));
+  const bool has_manifest = !options.manifest_path.empty();
+  Result<InputFiles> inputs = (has_manifest ? select_manifest_files : expand_arguments)(arguments, options);
+  DRIFTLESS_RETURN_IF_ERROR(inputs);
+  if (!has_manifest) {
+    warn_of_skipped_files(*inputs);
+  }
+  if (!options.source_name.empty()) {
+    const std::string load_id = compute_named_load_id(options.source_name);
+    for (InputFile& file : inputs->files) {
+      file.load_id = load_id;
+    }
+  }
+  return inputs;
+}
+
+}  // namespace driftless

@@ -1,0 +1,39 @@
+// Finds the files that the arguments and the manifest of a load name.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "ingest/manifest.h"
+
+namespace driftless {
+
+struct InputFile {
+  std::string path;
+  bool is_json_lines = false;  // It then has none of the other fields.
+  std::string id;              // Empty unless a manifest declares it.
+  std::string metadata;        // As in Passage::metadata.
+  std::string load_id;         // See kLoadField. Empty for a file that an argument names.
+};
+
+struct InputFiles {
+  std::vector<InputFile> files;
+  // What exists and is not loaded. A sync keeps its documents.
+  std::vector<InputFile> skipped_files;
+};
+
+struct InputOptions {
+  boost::json::object metadata;  // Of every file.
+  std::string manifest_path;
+  ManifestSyntax manifest_syntax;
+  std::string source_name;  // If set, it gives the load ID of all files.
+};
+
+// Without a manifest, replaces each directory by the document files below it, in sorted order. With one,
+// returns its rows, or those within the arguments if there are any. Warns of each skipped file.
+[[nodiscard]] Result<InputFiles> list_input_files(const std::vector<std::string>& arguments,
+                                                  const InputOptions& options);
+
+}  // namespace driftless

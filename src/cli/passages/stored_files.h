@@ -1,0 +1,38 @@
+// Asks a gateway which documents earlier loads have written.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+class GatewayClient;
+
+struct FileQuery {
+  std::string source;
+  std::vector<std::string> ids;
+};
+
+struct StoredFile {
+  std::string id;  // Empty if the document is behind the API key's wall.
+  std::string digest;
+  bool has_source = true;
+};
+
+// Returns, for each query, the first of its IDs whose document has its source, or else that has none.
+[[nodiscard]] Result<std::vector<std::optional<StoredFile>>> find_stored_files(
+    GatewayClient& client, std::span<const FileQuery> queries);
+
+// By document ID.
+using DocumentDigests = std::map<std::string, std::string>;
+
+// Returns the visible documents whose kLoadField is load_id.
+[[nodiscard]] Result<DocumentDigests> list_loaded_documents(GatewayClient& client,
+                                                            const std::string& load_id);
+
+}  // namespace driftless

@@ -1,0 +1,198 @@
+#include "gateway/api/file_routes.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
+
+#include "common/json.h"
+#include "common/passages/document_source.h"
+#include "common/passages/filter.h"
+#include "common/passages/passage.h"
+#include "gateway/api/json_routes.h"
+#include "gateway/documents/loaded_files.h"
+#include "gateway/selection/change_audit.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// Whether value is an object with these members, and no others.
+bool has_members(const json::value& value, std::initializer_list<std::string_view> names) {
+  return is_json_object(value) && value.get_object().size() == names.size() &&
+         std::ranges::all_of(names, [&](std::string_view name) { return value.get_object().contains(name); });
+}
+
+struct FileQueries {
+  std::vector<std::string> ids;
+  std::vector<std::pair<std::string, size_t>> files;  // The source of each, and the end of its part of ids.
+};
+
+Result<FileQueries> parse_file_queries(std::string_view text) {
+  const Result<json::value> body = parse_json(text);
+  DRIFTLESS_RETURN_IF_ERROR(body);
+  if (!has_members(*body, {"files"}) || !body->at("files").is_array()) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the list files",
+                      abbreviate_json(*body));
+  }
+  FileQueries queries;
+  for (const json::value& file : body->at("files").get_array()) {
+    if (!has_members(file, {"source", "ids"}) || !file.at("source").is_string() ||
+        !file.at("ids").is_array() ||
+        !std::ranges::all_of(file.at("ids").get_array(), &json::value::is_string)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "files has {}: expected an object with the string source and the list of strings ids",
+                        abbreviate_json(file));
+    }
+    for (const json::value& id : file.at("ids").get_array()) {
+      DRIFTLESS_RETURN_IF_ERROR(validate_id(queries.ids.emplace_back(id.get_string())));
+    }
+    queries.files.emplace_back(file.at("source").get_string(), queries.ids.size());
+  }
+  return queries;
+}
+
+// Records the returned IDs in the audit log. A null element stands for no document.
+Result<json::array> format_files(const ApiRequest& request, std::span<const LoadedFile* const> files) {
+  ChangeAudit audit(request, "documents");
+  json::array elements;
+  for (const LoadedFile* file : files) {
+    if (file == nullptr) {
+      elements.emplace_back(nullptr);
+    } else if (!file->is_visible) {
+      elements.push_back(json::object{{"id", nullptr}, {"digest", nullptr}, {"has_source", true}});
+    } else {
+      DRIFTLESS_RETURN_IF_ERROR(audit.record_id(file->id));
+      elements.push_back(
+          json::object{{"id", file->id},
+                       {"digest", file->digest.empty() ? json::value() : json::value(file->digest)},
+                       {"has_source", !file->source.empty()}});
+    }
+  }
+  audit.finish_audit();
+  return elements;
+}
+
+// Returns the first document of each query that has its source, or else the first visible one that has none.
+std::vector<const LoadedFile*> match_files(const FileQueries& queries,
+                                           std::span<const LoadedFile> stored_files) {
+  absl::flat_hash_map<std::pair<std::string, std::string>, const LoadedFile*> files_by_id_and_source;
+  for (const LoadedFile& file : stored_files) {
+    if (!file.source.empty() || file.is_visible) {
+      files_by_id_and_source[{file.id, file.source}] = &file;
+    }
+  }
+  std::vector<const LoadedFile*> matches;
+  for (size_t index = 0; const auto& [source, end_index] : queries.files) {
+    const LoadedFile*& match = matches.emplace_back();
+    const std::span ids = std::span(queries.ids).subspan(index, end_index - index);
+    index = end_index;
+    for (const std::string& stored_source : {source, std::string()}) {
+      for (const std::string& id : match == nullptr ? ids : ids.first(0)) {
+        const auto found = files_by_id_and_source.find(std::pair(id, stored_source));
+        match = match == nullptr && found != files_by_id_and_source.end() ? found->second : match;
+      }
+    }
+  }
+  return matches;
+}
+
+Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiRequest& request) {
+  Result<Filter> wall;
+  const Result<FileQueries> queries = co_await run_work(&context.workers, [&] {
+    wall = parse_filter_text(request.caller.mandatory_filter);
+    return wall.and_then([&](const Filter&) { return parse_file_queries(request.http.body); });
+  });
+  if (!queries) {
+    co_return tl::unexpected(queries.error());
+  }
+  const Result<std::vector<LoadedFile>> files = co_await read_loaded_files(context, queries->ids, *wall);
+  if (!files) {
+    co_return tl::unexpected(files.error());
+  }
+  co_return co_await run_work(&context.workers, [&] {
+    return format_files(request, match_files(*queries, *files)).map([](json::array elements) {
+      return format_json(json::object{{"files", std::move(elements)}});
+    });
+  });
+}
+
+// A cursor is the shard, a colon, and the last listed ID of that shard.
+Result<LoadCursor> parse_cursor(const json::value& value) {
+  LoadCursor cursor;
+  const std::string text(value.is_string() ? value.get_string().subview() : "");
+  const size_t colon_index = text.find(':');
+  if (value.is_null()) {
+    return cursor;
+  }
+  if (colon_index == std::string::npos || !absl::SimpleAtoi(text.substr(0, colon_index), &cursor.shard)) {
+    return make_error(ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of this route",
+                      abbreviate_json(value));
+  }
+  cursor.after_id = text.substr(colon_index + 1);
+  return cursor;
+}
+
+struct ListRequest {
+  std::string filter;
+  Filter wall;
+  LoadCursor cursor;
+};
+
+Result<ListRequest> parse_list_request(const ApiRequest& request) {
+  Result<json::value> body = parse_json(request.http.body);
+  DRIFTLESS_RETURN_IF_ERROR(body);
+  if ((!has_members(*body, {"load"}) && !has_members(*body, {"load", "cursor"})) ||
+      !body->at("load").is_string()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body is {}: expected an object with the string load, and optionally cursor",
+                      abbreviate_json(*body));
+  }
+  Result<LoadCursor> cursor = parse_cursor(body->get_object()["cursor"]);
+  DRIFTLESS_RETURN_IF_ERROR(cursor);
+  Result<Filter> wall = parse_filter_text(request.caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(wall);
+  json::object filter;
+  filter[kLoadField] = body->at("load");
+  return ListRequest{combine_filters(format_json(filter), request.caller.mandatory_filter), std::move(*wall),
+                     std::move(*cursor)};
+}
+
+Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
+  const Result<ListRequest> list =
+      co_await run_work(&context.workers, [&] { return parse_list_request(request); });
+  if (!list) {
+    co_return tl::unexpected(list.error());
+  }
+  const Result<DocumentIdPage> page = co_await list_document_id_page(context, list->filter, list->cursor);
+  if (!page) {
+    co_return tl::unexpected(page.error());
+  }
+  const Result<std::vector<LoadedFile>> files = co_await read_loaded_files(context, page->ids, list->wall);
+  if (!files) {
+    co_return tl::unexpected(files.error());
+  }
+  co_return co_await run_work(&context.workers, [&] {
+    std::vector<const LoadedFile*> visible_files;
+    for (const LoadedFile& file : *files) {
+      if (file.is_visible) {
+        visible_files.push_back(&file);
+      }
+    }
+    const std::optional<LoadCursor>& next = page->next_cursor;
+    return format_files(request, visible_files).map([&](json::array elements) {
+      return format_json(
+          json::object{{"files", std::move(elements)},
+                       {"next_cursor", next ? json::value(fmt::format("{}:{}", next->shard, next->after_id))
+                                            : json::value()}});
+    });
+  });
+}
+
+}  // namespace
+
+void add_file_routes(Router& router, const GatewayContext& context) {
+  add_json_route(router, context, {"POST", "/v1/files/find", Role::kWrite}, serve_find);
+  add_json_route(router, context, {"POST", "/v1/files/list", Role::kWrite}, serve_list);
+}
+
+}  // namespace driftless

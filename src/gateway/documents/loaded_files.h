@@ -1,0 +1,42 @@
+// Finds the documents that loads of files have written. The context must have a topology.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "gateway/gateway_context.h"
+
+namespace driftless {
+
+struct Filter;
+
+struct LoadedFile {
+  std::string id;
+  std::string source;  // See document_source.h.
+  std::string digest;
+  bool is_visible = true;
+};
+
+// Returns the stored ones among the documents with these IDs, in no order.
+Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& context,
+                                                        std::span<const std::string> ids,
+                                                        const Filter& mandatory_filter);
+
+// The documents of a shard are listed by ID, and the shards in order.
+struct LoadCursor {
+  uint32_t shard = 0;
+  std::string after_id;
+};
+
+struct DocumentIdPage {
+  std::vector<std::string> ids;
+  std::optional<LoadCursor> next_cursor;
+};
+
+// Returns the next documents that have a passage which matches filter.
+Task<Result<DocumentIdPage>> list_document_id_page(const GatewayContext& context, const std::string& filter,
+                                                   LoadCursor cursor);
+
+}  // namespace driftless

@@ -1,0 +1,157 @@
+"""`load --documents --sync` writes what has changed, and deletes only what has left its source."""
+
+import shutil
+from email.message import EmailMessage
+
+import pytest
+
+pytestmark = pytest.mark.xdist_group("sync")
+
+
+def write_files(workspace, *names):
+    for name in names:
+        workspace.write_file(name, f"The text of {name}.")
+
+
+def test_sync_writes_changed_files_and_deletes_absent_ones(workspace):
+    write_files(workspace, "room/kept.txt", "room/changed.txt", "room/removed.txt", "room/sub/removed.txt")
+    write_files(workspace, "other/a.txt", "single.txt")
+    workspace.load_files("room", "other", "single.txt", client="acme")
+    workspace.write_document("room/from-the-api.txt", "Has no file.")
+    versions = workspace.list_versions()
+    for name in ("room/removed.txt", "other/a.txt", "single.txt"):
+        (workspace.directory / name).unlink()
+    workspace.write_file("room/changed.txt", "Amended.")
+    write_files(workspace, "room/new.txt")
+    output = workspace.load_files(".", "--sync", directory="room", client="acme").stdout
+    assert "2 documents submitted" in output and "2 documents unchanged, 1 deleted" in output
+    current_versions = workspace.list_versions()
+    assert dict(versions.items() - current_versions.items()).keys() == {
+        "room/changed.txt#0",
+        "room/removed.txt#0",
+    }
+    assert current_versions.keys() ^ versions.keys() == {"room/removed.txt#0", "./new.txt#0"}
+
+
+def test_load_without_the_flag_deletes_nothing(workspace):
+    write_files(workspace, "room/a.txt", "room/b.txt")
+    workspace.load_files("room")
+    (workspace.directory / "room/b.txt").unlink()
+    workspace.load_files("room")
+    assert len(workspace.list_documents()) == 2
+
+
+def test_single_file_is_skipped_and_stays_in_its_directory(workspace):
+    write_files(workspace, "room/a.txt", "room/b.txt")
+    workspace.load_files("room")
+    assert "1 documents unchanged, 0 deleted" in workspace.load_files("room/a.txt", "--sync").stdout
+    workspace.load_files("room/a.txt")
+    (workspace.directory / "room/a.txt").unlink()
+    assert "1 documents unchanged, 1 deleted" in workspace.load_files("room", "--sync").stdout
+
+
+def test_sync_follows_the_rows_of_a_manifest(workspace):
+    write_files(workspace, "a.txt", "b.txt", "c.txt")
+    workspace.write_file("list.csv", "id,path,state\n1,a.txt,draft\n2,b.txt,draft\n3,c.txt,draft\n")
+    workspace.write_file("other.csv", "id,path,state\n4,a.txt,draft\n")
+    for name in ("list.csv", "other.csv"):
+        workspace.load_files("--manifest", name)
+    workspace.write_file("list.csv", "state,id,path\nsigned,2,b.txt\ndraft,1,a.txt\n")
+    assert (
+        "1 documents unchanged, 1 deleted" in workspace.load_files("--manifest", "list.csv", "--sync").stdout
+    )
+    assert workspace.list_documents() == {
+        "1": {"state": "draft"},
+        "2": {"state": "signed"},
+        "4": {"state": "draft"},
+    }
+
+
+def test_named_source_continues_in_another_export(workspace):
+    for day, rows in (("monday", "1,a.txt\n2,b.txt\n3,c.txt\n"), ("tuesday", "1,a.txt\n2,c.txt\n")):
+        for name in ("a.txt", "b.txt", "c.txt"):
+            workspace.write_file(f"{day}/{name}", f"The text of {name}.")
+        workspace.write_file(f"{day}/list.csv", "id,path\n" + rows)
+        output = workspace.load_files("--manifest", f"{day}/list.csv", "--sync", "--source", "dms").stdout
+    assert "1 acknowledged" in output and "1 documents unchanged, 1 deleted" in output
+
+
+def damage_content(path):
+    path.write_bytes(b"\xff\xfe\x00")
+
+
+def break_link(path):
+    path.resolve().unlink()
+
+
+@pytest.mark.parametrize("has_manifest", [False, True])
+@pytest.mark.parametrize("damage", [damage_content, break_link, lambda path: path.write_text("")])
+def test_unreadable_file_keeps_its_document_and_stops_no_other_delete(workspace, has_manifest, damage):
+    write_files(workspace, "room/removed.txt", "room/kept.txt", "share/a.txt")
+    (workspace.directory / "room/a.txt").symlink_to("../share/a.txt")
+    workspace.write_file("list.csv", "id,path\nroom/a.txt,room/a.txt\nkept,room/kept.txt\nx,room/removed.txt")
+    workspace.load_files(*(["--manifest", "list.csv"] if has_manifest else ["room"]))
+    damage(workspace.directory / "room/a.txt")
+    (workspace.directory / "room/removed.txt").unlink()
+    workspace.write_file("list.csv", "id,path\nroom/a.txt,room/a.txt\nkept,room/kept.txt\n")
+    arguments = ["--manifest", "../list.csv"] if has_manifest else ["."]
+    result = workspace.load_files(*arguments, "--sync", directory="room", check=False)
+    assert result.returncode == 1 and "a.txt" in result.stderr and "1 deleted" in result.stdout
+    assert "room/a.txt" in workspace.list_documents()
+
+
+def test_empty_or_linked_directory_deletes_nothing(workspace):
+    write_files(workspace, "room/a.txt", "room/sub/b.txt")
+    workspace.load_files("room")
+    shutil.move(workspace.directory / "room/sub", workspace.directory / "moved")
+    (workspace.directory / "room/sub").symlink_to("../unmounted")
+    assert "0 deleted" in workspace.load_files("room", "--sync").stdout
+    (workspace.directory / "room/a.txt").unlink()
+    assert "it has no" in workspace.expect_refusal("room", "--sync")
+
+
+def test_sync_refuses_json_lines(workspace):
+    workspace.write_file("a.jsonl", '{"id": "a", "text": "Rent."}')
+    assert "--sync needs" in workspace.expect_refusal("a.jsonl", "--sync")
+
+
+def write_mail(workspace, **attachments):
+    message = EmailMessage()
+    message["Subject"] = "Drafts"
+    message.set_content("Please find the drafts attached.")
+    for name, content in attachments.items():
+        message.add_attachment(
+            content, maintype="application", subtype="octet-stream", filename=f"{name}.txt"
+        )
+    (workspace.directory / "room").mkdir(exist_ok=True)
+    (workspace.directory / "room/mail.eml").write_bytes(bytes(message))
+
+
+def test_attachments_follow_their_mail(workspace):
+    ids = ["room/mail.eml", "room/mail.eml/a.txt", "room/mail.eml/b.txt"]
+    write_mail(workspace, a=b"The first draft.", b=b"The second draft.")
+    workspace.load_files("room", client="acme")
+    assert workspace.list_documents() == dict.fromkeys(ids, {"client": "acme"})
+    assert "3 documents unchanged" in workspace.load_files("room", "--sync", client="acme").stdout
+    workspace.run_command("delete", "--filter", f"document={ids[1]}")
+    assert "1 acknowledged" in workspace.load_files("room", "--sync", client="acme").stdout
+    write_mail(workspace, a=b"The first draft.", b=b"\0\0\0")
+    assert workspace.load_files("room", "--sync", client="acme", check=False).returncode == 1
+    assert sorted(workspace.list_documents()) == ids
+    write_mail(workspace, a=b"The first draft.")
+    assert "1 deleted" in workspace.load_files("room", "--sync", client="acme").stdout
+    assert sorted(workspace.list_documents()) == ids[:2]
+
+
+def test_listing_of_a_load_continues_within_a_shard(start_cluster):
+    cluster = start_cluster(shards=3, replicas=1, nodes=1)
+    metadata = {"document_load": "load-a", "document_digest": "sha-b/1"}
+    cluster.client.load_passages(
+        [{"id": f"{index}#{index % 2}", "text": "Rent.", "metadata": metadata} for index in range(31_000)]
+    )
+    ids, request = [], {"load": "load-a"}
+    while request.get("cursor", "") is not None:
+        reply = cluster.client.send_request("POST", "/v1/files/list", request).expect_json()
+        ids += [file["id"] for file in reply["files"]]
+        request["cursor"] = reply["next_cursor"]
+    assert sorted(map(int, ids)) == list(range(31_000))
