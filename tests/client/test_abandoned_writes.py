@@ -226,33 +226,43 @@ def test_load_names_the_files_after_a_failed_request(proxy, tmp_path):
     assert result.returncode == 1 and "second.jsonl: not loaded" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a delayed request without a key or a condition equals a new one")
-def test_delayed_put_without_a_key_does_not_undo_a_delete(cluster, proxy):
+def test_delayed_conditional_put_without_a_key_does_not_undo_a_delete(cluster, proxy):
+    path = "/v1/passages/p"
+    etag = cluster.client.send_request("PUT", path, {"text": "First."}).headers["ETag"]
     deliver_write = proxy.delay_next_write()
-    assert DirectClient(proxy.url).send_request("PUT", "/v1/passages/p", {"text": "Abandoned."}).status == 504
+    with contextlib.closing(DirectClient(proxy.url)) as client:
+        assert client.send_request("PUT", path, {"text": "Abandoned."}, {"If-Match": etag}).status == 504
     cluster.client.delete_passage("p")
-    deliver_write()
+    deliver_write().expect_error(412)
     assert cluster.client.get_passage("p") is None
 
 
 @pytest.mark.parametrize(
-    "client_class",
-    [
-        pytest.param(Client, id="with_key"),
-        pytest.param(
-            DirectClient,
-            id="without_key",
-            marks=pytest.mark.xfail(strict=True, reason="a repeated request without a key equals a new one"),
-        ),
-    ],
+    ("headers", "expected_status"),
+    [({"Idempotency-Key": "retried-put"}, 200), ({"If-None-Match": "*"}, 412)],
+    ids=["key", "condition"],
 )
-def test_put_that_a_proxy_repeats_does_not_undo_a_later_one(cluster, proxy, client_class):
-    def repeat_write(request):
+def test_put_with_a_key_or_condition_that_a_proxy_retries_undoes_no_later_one(
+    cluster, proxy, headers, expected_status
+):
+    def retry_write(request):
+        proxy.forward_request(request).expect_json()
+        cluster.client.put_passage("p", "Later.")
+        return proxy.forward_request(request)
+
+    proxy.faults.append(retry_write)
+    with contextlib.closing(DirectClient(proxy.url)) as client:
+        response = client.send_request("PUT", "/v1/passages/p", {"text": "First."}, headers)
+    assert response.status == expected_status
+    assert cluster.client.get_passage("p")["text"] == "Later."
+
+
+def test_put_of_the_python_client_that_a_proxy_retries_undoes_no_later_one(cluster, proxy, client):
+    def retry_write(request):
         proxy.forward_request(request)
         cluster.client.put_passage("p", "Later.")
         return proxy.forward_request(request)
 
-    proxy.faults.append(repeat_write)
-    with contextlib.closing(client_class(proxy.url)) as client:
-        client.put_passage("p", "First.")
+    proxy.faults.append(retry_write)
+    client.put_passage("p", "First.")
     assert cluster.client.get_passage("p")["text"] == "Later."

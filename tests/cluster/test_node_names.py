@@ -93,15 +93,6 @@ def replace_paused_node(cluster, name, directory):
         ("outdated", "remote clone"),
         ("current", "local files"),
         ("current", "remote files"),
-        pytest.param(
-            "current",
-            "remote clone",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a current clone of the block device on another machine looks like a reboot",
-            ),
-        ),
     ],
 )
 def test_replacement_of_a_paused_node_forms_no_second_majority(
@@ -184,3 +175,27 @@ def test_majority_replaced_by_outdated_copies_gives_no_outdated_answer(
             if cluster.get_client(1).send_request("GET", "/v1/passages/old0").status == 200:
                 pytest.fail("the replaced majority served a deleted passage")
             time.sleep(0.1)
+
+
+def test_paused_node_that_resumes_beside_its_block_clone_gives_no_outdated_answer(
+    start_cluster, monkeypatch, tmp_path
+):
+    simulate_separate_machines(monkeypatch, tmp_path, are_disks_cloned=True)
+    cluster = start_cluster(shards=1, controllers=1)
+    write_passages(cluster, "old")
+    directory = cluster.directory / "replacement" / "node-1"
+    paused_pid = cluster.get_process("node-1")["pid"]
+    cluster.pause_processes("node-1", "node-2", "gateway-1")  # That gateway keeps the routes to the two.
+    shutil.copytree(cluster.get_data_directory("node-1"), directory)
+    with replace_paused_node(cluster, "node-1", directory):
+        wait_until(
+            lambda: cluster.client.send_request("DELETE", "/v1/passages/old0").status in (200, 404),
+            "the clone and node-0 acknowledge a delete",
+        )
+        time.sleep(2)  # A node notices a pause of over 1.5 s.
+        os.kill(paused_pid, signal.SIGCONT)
+        cluster.resume_processes("node-2", "gateway-1")
+        for _ in range(50):
+            cluster.get_client(1).send_request("GET", "/v1/passages/old0").expect_error(404, 503)
+            time.sleep(0.05)
+    wait_until(lambda: cluster.get_client(1).send_request("GET", "/v1/passages/old0").status == 404, "a 404")

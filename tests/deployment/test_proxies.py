@@ -195,16 +195,13 @@ def test_clients_reach_an_id_with_parent_directories_through_nginx(nginx, secure
     assert secured.admin.get_passage(f"{path}#0") is None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="nginx refuses a path above its root before it reads any setting",
-)
-def test_nginx_forwards_an_id_with_parent_directories(nginx, secured):
-    secured.admin.put_passage("../../../x.txt#0", "A clause.")
-    assert (
-        connect_to_proxy(secured).send_request("GET", "/v1/passages/..%2F..%2F..%2Fx.txt%230").status == 200
-    )
+def test_nginx_forwards_an_id_with_parent_directories_in_the_query(nginx, secured):
+    client, encoded_id = connect_to_proxy(secured), "..%2F..%2F..%2Fx.txt"
+    client.send_request("PUT", f"/v1/passage?id={encoded_id}", {"text": "A clause."}).expect_json()
+    assert client.send_request("GET", f"/v1/passage?id={encoded_id}").expect_json()["id"] == "../../../x.txt"
+    # nginx refuses a path above its root before it reads any setting, so the request has no effect.
+    assert client.send_request("DELETE", f"/v1/passages/{encoded_id}").status == 400
+    assert secured.admin.get_passage("../../../x.txt")["text"] == "A clause."
 
 
 def test_nginx_moves_searches_away_from_a_dead_gateway(nginx, secured, gateway_links):

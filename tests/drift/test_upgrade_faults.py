@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -15,6 +16,7 @@ from support.recovery import (
     kill_all_processes,
     restore_etcd_snapshot,
     save_etcd_snapshot,
+    search_all,
     set_argument,
     write_passages,
 )
@@ -186,4 +188,16 @@ def test_upgrade_ends_with_full_answers_while_a_primary_cannot_store_the_model(
         expected_ids |= write_passages(cluster, "new")
         wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer")
     assert cluster.wait_until_verified()["space"] == get_model_space(other_model_path)
+    assert_passage_ids(cluster, expected_ids)
+
+
+def test_restarted_majority_answers_nothing_without_a_controller_and_the_third_replica(start_cluster):
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    cluster.kill_processes("controller-0", *cluster.list_names("node"))
+    cluster.start_processes("node-0", "node-1")
+    for _ in range(20):
+        search_all(cluster).expect_error(503)
+        time.sleep(0.2)
+    cluster.start_processes("controller-0")
     assert_passage_ids(cluster, expected_ids)

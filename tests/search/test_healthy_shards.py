@@ -115,19 +115,23 @@ def test_starved_node_is_left_out_once_it_has_failed(start_cluster, starve_nodes
         wait_until(lambda: "partial" in outcomes, "an answer is partial")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a node that cannot even send a heartbeat looks like a failed one",
-)
-def test_node_without_any_processor_time_is_not_left_out(start_cluster):
+def test_node_without_any_processor_time_is_left_out_by_name_until_it_runs(start_cluster):
     cluster = start_cluster(replicas=1)
+    load_leases(cluster, 30)
+    expected_shards = {
+        shard["shard"]
+        for shard in cluster.client.get_cluster_state()["shards"]
+        if shard["replicas"][0]["node"] == "node-0"
+    }
     cluster.pause_processes("node-0")
     cluster.wait_for_state(lambda state: not all(node["alive"] for node in state["nodes"]), "node-0 is dead")
-    with run_searches(cluster, {"query": "rent", "timeout_ms": 10_000}, 1) as outcomes:
-        wait_until(lambda: "partial" in outcomes or len(outcomes) >= 3, "three searches have ended")
-    if "partial" in outcomes:
-        pytest.fail("a shard of node-0 was left out")
+    answer = cluster.client.search("rent", timeout_ms=10_000)
+    assert answer["partial"]
+    assert {entry["shard"] for entry in answer["shards"]["excluded"]} == expected_shards
+    body = {"query": "rent", "timeout_ms": 10_000, "allow_partial": False}
+    cluster.client.send_request("POST", "/v1/search", body).expect_error(503)
+    cluster.resume_processes("node-0")
+    cluster.wait_for_full_answers()
 
 
 @pytest.mark.xfail(

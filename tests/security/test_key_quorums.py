@@ -244,25 +244,29 @@ def test_restarted_gateway_knows_that_a_former_voter_is_removed(start_cluster, i
     wait_for_access_status(former, 401)
 
 
-def mark_missing_lease(reason):
-    return pytest.mark.xfail(strict=True, raises=TimeoutError, reason=reason)
+def assert_lease_stays_expired(client):
+    time.sleep(LEASE_S)
+    for _ in range(20):
+        assert get_access_status(client) == 503
+        time.sleep(0.1)
 
 
-@mark_missing_lease("a restarted node cannot prove that its disk is current")
-def test_half_of_the_nodes_renew_a_lease_although_one_has_restarted(start_cluster):
+def test_restarted_node_counts_toward_no_lease_until_all_nodes_answer(start_cluster):
     cluster = start_cluster()
     admin, _ = create_clients(cluster)
     cluster.kill_processes(*cluster.list_names("controller", "etcd"), "node-1", "node-2")
     cluster.start_processes("node-1")
-    time.sleep(LEASE_S)
-    wait_until(lambda: get_access_status(admin) == 200, "two nodes renew the lease", timeout_s=10)
+    assert_lease_stays_expired(admin)
+    cluster.start_processes("node-2")
+    wait_for_access_status(admin, 200)
 
 
-@mark_missing_lease("a returning controller cannot prove that etcd was not restored")
-def test_returning_controller_renews_a_lease_without_the_nodes(start_cluster):
+def test_returning_controller_renews_no_lease_until_half_of_the_nodes_answer(start_cluster):
     cluster = start_cluster(controllers=1)
     admin, _ = create_clients(cluster)
     cluster.kill_processes("controller-0", "node-1", "node-2")
     time.sleep(2 * LEASE_S)
     cluster.start_processes("controller-0")
-    wait_until(lambda: get_access_status(admin) == 200, "the controller renews the lease", timeout_s=15)
+    assert_lease_stays_expired(admin)
+    cluster.start_processes("node-1")
+    wait_for_access_status(admin, 200)

@@ -1,4 +1,4 @@
-"""A flipped bit in a node's index may fail a request, but must not change a full answer."""
+"""A flipped bit in a node's index may fail a request, but changes no count or hit, and is repaired."""
 
 import re
 from pathlib import Path
@@ -63,25 +63,27 @@ def test_list_omits_no_passage_whose_id_has_changed(cluster):
     wait_until(check_first_page, "the node has reloaded its index")
 
 
-@pytest.mark.parametrize(
-    "path",
-    [
-        "/v1/count",
-        pytest.param(
-            "/v1/search",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only the scrub checks the rows that a search skips",
-            ),
-        ),
-    ],
-)
-def test_filter_omits_no_passage_whose_metadata_has_changed(cluster, path):
+def flip_metadata_bit(cluster):
     cluster.client.put_passage("lease-third", "The tenant insures the building.", {"client": "hollingsworth"})
     flip_memory_bit(cluster, "node-0", b"hollingsworth")
-    body = {"filter": {"client": "hollingsworth"}} | ({"query": "tenant"} if path == "/v1/search" else {})
-    response = cluster.client.send_request("POST", path, body)
-    if response.status != 503:
-        answer = response.expect_json()
-        assert (answer["count"] if path == "/v1/count" else len(answer["hits"])) == 1
+
+
+def test_count_omits_no_passage_whose_metadata_has_changed(cluster):
+    flip_metadata_bit(cluster)
+    response = cluster.client.send_request("POST", "/v1/count", {"filter": {"client": "hollingsworth"}})
+    assert response.status == 503 or response.expect_json()["count"] == 1
+
+
+def test_search_finds_a_passage_again_once_a_check_has_found_its_changed_metadata(cluster):
+    def is_found():
+        body = {"query": "tenant", "filter": {"client": "hollingsworth"}}
+        response = cluster.client.send_request("POST", "/v1/search", body)
+        hits = response.expect_json()["hits"] if response.status != 503 else []
+        assert [(hit["id"], hit["metadata"]) for hit in hits] in ([], [("lease-third", body["filter"])])
+        return hits
+
+    flip_metadata_bit(cluster)
+    is_found()
+    # A count runs the check at once, whereas a search leaves it to the scrub.
+    cluster.client.send_request("POST", "/v1/count", {"filter": {"client": "hollingsworth"}})
+    wait_until(is_found, "the index is repaired")

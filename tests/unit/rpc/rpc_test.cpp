@@ -155,7 +155,7 @@ TEST_F(RpcTest, serves_only_designated_methods_to_a_caller_without_a_cluster) {
 
 TEST(FrameTest, names_both_versions_from_the_first_three_bytes) {
   std::string_view input = "DL\x01";
-  EXPECT_TRUE(consume_frame(input).error().message.starts_with("RPC version mismatch: expected=5, actual=1"));
+  EXPECT_TRUE(consume_frame(input).error().message.starts_with("RPC version mismatch: expected=6, actual=1"));
 }
 
 TEST(FrameTest, waits_for_the_whole_frame_and_rejects_other_protocols) {
