@@ -56,6 +56,14 @@ Result<json::value> parse_json(std::string_view text, json::storage_ptr storage,
   if (const std::string& refusal = parser.handler().get_refusal(); !refusal.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON: {}", refusal);
   }
+  // Python writes these for the empty cells of a data frame.
+  for (const std::string_view token : {"NaN", "Infinity", "-Infinity"}) {
+    if (error && text.substr(offset).starts_with(token)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid JSON at byte {}: the field \"{}\" has {}, which JSON lacks; write null",
+                        offset + 1, abbreviate_text(parser.handler().get_last_key(), 80), token);
+    }
+  }
   if (error) {
     return make_error(ErrorCode::kInvalidArgument, "invalid JSON at byte {}: {}", offset + 1,
                       is_valid_utf8(text) ? error.message() : "the text is not valid UTF-8");

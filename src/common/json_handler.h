@@ -9,7 +9,7 @@
 #include <boost/json/value_stack.hpp>
 #include <charconv>
 
-#include "common/passages/decimal.h"
+#include "common/decimal.h"
 #include "common/text.h"
 
 namespace driftless {
@@ -45,6 +45,8 @@ class JsonHandler {
   boost::json::value release_value() { return stack_.release(); }
   // Why this handler stopped the parser, or empty.
   const std::string& get_refusal() const { return refusal_; }
+  // Of the innermost open object that has one, or empty.
+  std::string_view get_last_key() const { return keys_.empty() ? std::string_view() : keys_.back(); }
 
   static bool on_document_begin(SystemError&) { return true; }
   static bool on_document_end(SystemError&) { return true; }

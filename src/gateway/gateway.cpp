@@ -2,6 +2,7 @@
 
 #include "gateway/access/wall_converter.h"
 #include "gateway/api/routes.h"
+#include "gateway/schema/declaration.h"
 #include "membership/initial_model.h"
 #include "rpc/stream.h"
 
@@ -58,7 +59,8 @@ Gateway::Gateway(GatewayOptions options)
                        [this] { control_client_.request_heartbeat(); }),
       node_prober_(rpc_loop_, options_.credentials, topology_source_),
       context_{*loops_.front(), cluster_loop_, workers_, search_workers_,  search_client_,
-               replica_client_, write_client_, drift_,   topology_source_, control_client_.get_view_store()},
+               replica_client_, write_client_, drift_,   topology_source_, control_client_.get_view_store(),
+               schema_cache_},
       search_service_(context_, options_.search, options_.loop_count),
       scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search, options_.loop_count),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
@@ -77,6 +79,7 @@ Gateway::Gateway(GatewayOptions options)
   add_restore_routes(router_, context_);
   add_bulk_routes(router_, context_);
   add_selection_routes(router_, context_);
+  add_schema_routes(router_, context_, key_cache_);
   add_document_routes(router_, context_);
   add_status_routes(router_, context_, control_client_, access_control_);
   add_erasure_routes(router_, context_);
@@ -147,6 +150,7 @@ Result<std::string> Gateway::start() {
       options_.advertised_address.empty() ? *rpc_address : options_.advertised_address));
   node_prober_.start();
   spawn_task(cluster_loop_, run_wall_conversions(context_, key_cache_));
+  spawn_task(cluster_loop_, watch_schema(context_));
   return http_address;
 }
 

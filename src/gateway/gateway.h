@@ -10,6 +10,7 @@
 #include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"
 #include "gateway/routing/node_prober.h"
+#include "gateway/schema/schema_cache.h"
 #include "gateway/search/search_service.h"
 #include "membership/control_client.h"
 
@@ -63,6 +64,7 @@ class Gateway {
   DriftService drift_;
   TopologySource topology_source_;
   NodeProber node_prober_;
+  SchemaCache schema_cache_;
   GatewayContext context_;
   SearchService search_service_;
   ScanAggregator scan_aggregator_;

@@ -11,6 +11,7 @@
 
 namespace driftless {
 
+class SchemaCache;
 class ViewStore;
 
 // Everything referred to outlives the parts, and its threads are stopped before the parts are destroyed.
@@ -31,6 +32,7 @@ struct GatewayContext {
   DriftService& drift;
   TopologySource& topology_source;
   ViewStore& view_store;
+  SchemaCache& schema_cache;
   std::shared_ptr<WriteFailures> write_failures = std::make_shared<WriteFailures>();
 };
 

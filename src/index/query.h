@@ -47,12 +47,14 @@ struct IndexQuery {
   // smaller ID of the same text, so IDs cannot decide a tie here. The result therefore has all hits at the
   // distance of `after`, which do not count toward k, and all hits that tie with the k-th.
   bool collapse = false;
-  // From encode_field(), or empty. Rows with the same attributes in this field give one hit: the first in the
-  // order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
+  // From encode_grouping(), or empty. Rows with the same attributes in this field give one hit: the first in
+  // the order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
   std::string group_field;
   // Unless zero, the hits end with the first hit of this many documents. A plain passage counts as one. It is
   // ignored with collapse or group_field.
   uint32_t max_document_count = 0;
+  // Set if filter or group_field depends on the schema.
+  std::optional<uint64_t> schema_version;
   // Optional. The search ends soon after it becomes true.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   // An expensive search fails with kOverloaded at this time, or halfway there if it has yet to run.

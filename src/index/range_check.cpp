@@ -2,6 +2,7 @@
 
 #include "index/attributes/filter_evaluation.h"
 #include "index/store/segment.h"
+#include "query/undecided_values.h"
 
 namespace driftless {
 namespace {
@@ -16,19 +17,19 @@ std::optional<RowBitmap> find_rows(const Filter& filter, const SegmentView& view
                                                   : std::optional(evaluation.take_accepted_rows());
 }
 
-Status check_segment(const Filter& filter, const Condition& range, const SegmentView& view, WorkCost& cost) {
-  const Condition is_undecided{range.fields, range.undecided_intervals};
+Status check_segment(const Filter& filter, const Condition& condition, const SegmentView& view,
+                     WorkCost& cost) {
+  const Condition is_undecided{condition.fields, condition.undecided_intervals};
   if (!find_rows({{is_undecided}}, view, cost)) {
     return {};
   }
-  Filter candidates = accept_undecided_attributes(filter);
-  candidates.conditions.push_back(is_undecided);
   Status status;
-  if (const std::optional<RowBitmap> rows = find_rows(candidates, view, cost)) {
+  if (const std::optional<RowBitmap> rows =
+          find_rows(select_undecided_passages(filter, condition), view, cost)) {
     rows->visit_rows([&](uint32_t row) {
       if (status && is_row_visible(view, row)) {
-        status =
-            check_range_is_decided(range, view.segment->get_id(row), view.attributes->get_attributes(row));
+        status = check_condition_is_decided(condition, view.segment->get_id(row),
+                                            view.attributes->get_attributes(row));
       }
     });
   }
@@ -39,22 +40,24 @@ Status check_segment(const Filter& filter, const Condition& range, const Segment
 
 Status check_ranges_are_decided(const Filter& filter, std::span<const SegmentView* const> segments,
                                 WorkCost& cost) {
-  for (const Condition& range : filter.conditions) {
-    if (range.undecided_intervals.empty()) {
+  for (const Condition& condition : filter.conditions) {
+    if (condition.undecided_intervals.empty()) {
       continue;
     }
-    // A range has one field.
-    const uint64_t field_hash = hash_bytes(range.fields.begin);
+    // The summary knows a field by its exact name, and a folded operator covers several.
+    const bool has_one_field = condition.fields.end == condition.fields.begin + '\0';
+    const uint64_t field_hash = hash_bytes(condition.fields.begin);
     AttributeTypeSummary::TypeMask undecided_types = 0;
-    for (const AttributeInterval& interval : range.undecided_intervals) {
+    for (const AttributeInterval& interval : condition.undecided_intervals) {
       for (char type = interval.begin.front(); type <= interval.end.front(); ++type) {
         undecided_types |= AttributeTypeSummary::get_type_bit(type);
       }
     }
     for (const SegmentView* view : segments) {
-      if ((view->attributes->get_type_summary().get_types(field_hash) & undecided_types) != 0 ||
+      if (!has_one_field ||
+          (view->attributes->get_type_summary().get_types(field_hash) & undecided_types) != 0 ||
           view->attributes->get_first_buffered_row() < view->row_count) {
-        DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, range, *view, cost));
+        DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, condition, *view, cost));
       }
     }
   }

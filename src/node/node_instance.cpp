@@ -53,6 +53,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
       passage_service_(host_, loop_, options_.scan.thread_count),
       text_workers_(host_, drift_, options_.scan.thread_count),
       selection_service_(host_, text_workers_, options_.scan.thread_count),
+      schema_service_(host_, options_.scan.thread_count),
       export_service_(host_, options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
@@ -65,6 +66,7 @@ NodeInstance::~NodeInstance() {
   write_service_.stop();
   passage_service_.stop();
   selection_service_.stop();
+  schema_service_.stop();
   export_service_.stop();
   field_value_service_.stop();
   scan_engine_.stop();
@@ -87,6 +89,7 @@ Result<std::string> NodeInstance::start() {
   passage_service_.register_methods(server_);
   selection_service_.register_methods(server_);
   erasure_service_.register_methods(server_);
+  schema_service_.register_methods(server_);
   export_service_.register_methods(server_);
   field_value_service_.register_methods(server_);
   server_.register_method<proto::NodeProbeRequest, proto::NodeProbeResponse>(

@@ -8,6 +8,7 @@
 #include "node/export_service.h"
 #include "node/loop_monitor.h"
 #include "node/node_options.h"
+#include "node/schema_service.h"
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
 #include "replica/passage_service.h"
@@ -43,6 +44,7 @@ class NodeInstance {
   PassageService passage_service_;
   TextWorkers text_workers_;
   SelectionService selection_service_;
+  SchemaService schema_service_;
   ExportService export_service_;
   FieldValueService field_value_service_{host_};
   ErasureService erasure_service_{options_, loop_, host_};

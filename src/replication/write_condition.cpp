@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "common/json.h"
-#include "common/passages/document_attributes.h"
+#include "schema/document_attributes.h"
 
 namespace driftless {
 namespace {
@@ -22,97 +21,23 @@ bool matches_passage(const proto::PassageMatcher& matcher, const CurrentPassage&
                             compute_content_hash(passage.text_hash, passage.metadata)) != 0;
 }
 
-boost::json::object parse_metadata(std::string_view metadata) {
-  return metadata.empty() ? boost::json::object() : std::move(parse_json(metadata).value().as_object());
-}
-
-// A field whose value is null counts as named, although extract_attributes leaves it out.
-bool is_field_named(std::string_view metadata, const std::function<bool(std::string_view)>& matches_field) {
-  return std::ranges::any_of(parse_metadata(metadata), matches_field, &boost::json::key_value_pair::key);
-}
-
-// True if stored has a value that condition excludes, and metadata neither names that very field, nor keeps
-// the value under another spelling of the field that condition covers.
-bool omits_stored_field(std::string_view metadata, const Condition& condition,
-                        const FieldAttributes& stored) {
-  const auto is_excluded = std::bind_front(&Condition::matches_attribute, &condition);
-  if (!condition.fields.contains(stored.field) || std::ranges::none_of(stored.attributes, is_excluded) ||
-      is_field_named(metadata, [&](std::string_view name) { return encode_field(name) == stored.field; })) {
-    return false;
-  }
-  return std::ranges::none_of(extract_attributes(metadata), [&](const FieldAttributes& written) {
-    return condition.fields.contains(written.field) &&
-           std::ranges::includes(written.attributes, stored.attributes);
-  });
-}
-
 bool omits_wall_field(const proto::Mutation& mutation, const BatchFilters& filters,
                       const CurrentPassage& current) {
-  if (mutation.is_delete()) {
-    return false;
-  }
-  if (find_wall_field_change(filters.wall_fields, filters.wall_removal, current.metadata,
-                             mutation.metadata())) {
-    return true;
-  }
-  if (filters.protects_all_fields) {
-    return std::ranges::any_of(extract_attributes(current.metadata), [&](const FieldAttributes& stored) {
-      return !is_field_named(mutation.metadata(),
-                             [&](std::string_view name) { return encode_field(name) == stored.field; });
-    });
-  }
-  if (filters.wall_filter.conditions.empty()) {
-    // Under version 3, every spelling of the field that the condition covers counts as naming it.
-    return std::ranges::any_of(filters.released_wall_filter.conditions,
-                               [&](const ReleasedCondition& condition) {
-                                 return !condition.matches(parse_metadata(current.metadata)) &&
-                                        !is_field_named(mutation.metadata(), condition.matches_field);
-                               });
-  }
-  return std::ranges::any_of(extract_attributes(current.metadata), [&](const FieldAttributes& stored) {
-    return std::ranges::any_of(filters.wall_filter.conditions, [&](const Condition& condition) {
-      return omits_stored_field(mutation.metadata(), condition, stored);
-    });
-  });
+  return !mutation.is_delete() && find_wall_field_change(filters.wall_fields, filters.wall_removal,
+                                                         current.metadata, mutation.metadata());
 }
 
 bool is_accessible(const BatchFilters& filters, std::string_view id, const CurrentPassage& current) {
-  return filters.access_filter.conditions.empty()
-             ? filters.released_access_filter.matches(current.metadata)
-             : filters.access_filter.matches(extract_passage_attributes(id, current.metadata));
-}
-
-Result<BatchFilters> parse_released_filters(const proto::WriteBatch& batch, ValueRules rules) {
-  Result<ReleasedFilter> access_filter = parse_released_filter(batch.access_filter(), rules);
-  DRIFTLESS_RETURN_IF_ERROR(access_filter);
-  Result<ReleasedFilter> wall_filter = parse_released_filter(batch.wall_filter(), rules);
-  DRIFTLESS_RETURN_IF_ERROR(wall_filter);
-  for (const std::string& field : batch.wall_fields()) {
-    add_released_wall_field(*wall_filter, field);
-  }
-  return BatchFilters{.released_access_filter = std::move(*access_filter),
-                      .released_wall_filter = std::move(*wall_filter)};
+  return filters.access_filter.conditions.empty() ||
+         filters.access_filter.matches(extract_passage_attributes(id, current.metadata));
 }
 
 }  // namespace
 
 Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
-  if (const ValueRules rules{batch.value_rules()}; is_earlier_version(rules)) {
-    return parse_released_filters(batch, rules);
-  }
   Result<Filter> access_filter = parse_filter_text(batch.access_filter());
   DRIFTLESS_RETURN_IF_ERROR(access_filter);
-  Result<Filter> wall_filter = parse_filter_text(batch.wall_filter());
-  DRIFTLESS_RETURN_IF_ERROR(wall_filter);
-  for (const std::string& field : batch.wall_fields()) {
-    // A deny folds the names of fields, and an allow does not.
-    for (const TextMatch match : {TextMatch::kFolded, TextMatch::kCanonical}) {
-      wall_filter->conditions.push_back({find_equal_fields(field, match), {{"", "\xFF"}}, /*negated=*/true});
-    }
-  }
-  BatchFilters filters{.access_filter = std::move(*access_filter),
-                       .wall_filter = std::move(*wall_filter),
-                       .protects_all_fields = batch.protects_all_fields()};
+  BatchFilters filters{.access_filter = std::move(*access_filter)};
   if (const proto::WallProtection& protection = batch.wall_protection(); batch.has_wall_protection()) {
     filters.wall_removal = protection.is_strict() ? WallRemoval::kStrict : WallRemoval::kRefuse;
     if (!protection.covers_all_fields()) {

@@ -7,10 +7,9 @@
 
 #include "access/wall_fields.h"
 #include "common/hash.h"
-#include "common/passages/filter.h"
-#include "common/passages/released_filter.h"
 #include "common/value_digest.h"
 #include "proto/write.pb.h"
+#include "query/filter.h"
 
 namespace driftless {
 
@@ -43,13 +42,9 @@ struct CurrentPassage {
   ValueDigest text_digest = 0;
 };
 
-// The parsed filters of a WriteBatch. Those that are not for its value_rules are empty.
+// The parsed filters of a WriteBatch.
 struct BatchFilters {
   Filter access_filter;
-  Filter wall_filter;
-  ReleasedFilter released_access_filter;
-  ReleasedFilter released_wall_filter;
-  bool protects_all_fields = false;
   WallFields wall_fields;
   WallRemoval wall_removal = WallRemoval::kAllow;
 };

@@ -88,6 +88,7 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_may_guess(limits.may_guess);
     query.set_max_document_count(limits.max_document_count);
     query.set_collapse(request.collapse);
+    query.set_schema_version_limit(request.schema_version ? *request.schema_version + 1 : 0);
     // The peer's refusal has to arrive before the plan's deadline.
     query.set_timeout_ms(convert_to_milliseconds((deadline - now) * 7 / 8));
     query.set_client_timeout_ms(request.client_timeout.value_or(request.timeout).count());
@@ -152,6 +153,9 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
                           .client_timeout = std::chrono::milliseconds(query.client_timeout_ms())};
     if (query.filter_number() != 0) {
       request.filter = message.filters(static_cast<int>(query.filter_number()) - 1);
+    }
+    if (query.schema_version_limit() != 0) {
+      request.schema_version = query.schema_version_limit() - 1;
     }
     if (query.has_after()) {
       request.cursor = {SpaceId{message.space()}, query.after().distance(), query.after().id()};

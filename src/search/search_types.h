@@ -20,6 +20,9 @@ namespace driftless {
 // Searches for more hits have limits of their own, so that they cannot delay or displace ordinary ones.
 inline constexpr uint32_t kMaxOrdinaryK = 128;
 
+// The rejection of a search whose schema_version is old.
+inline constexpr std::string_view kOldSchemaRejection = "the schema has changed during the search";
+
 struct ShardExclusion {
   ShardId shard{};
   proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
@@ -46,7 +49,9 @@ struct SearchRequest {
   // JSON text: the conjunction of the request's filter and the caller's. Empty accepts all passages.
   std::string filter;
   bool collapse = false;       // By text.
-  std::string collapse_field;  // From encode_field(), or empty.
+  std::string collapse_field;  // From encode_grouping(), or empty.
+  // Set if the two above depend on the schema. A shard with a later one rejects the search.
+  std::optional<uint64_t> schema_version;
   std::optional<SearchCursor> cursor;
   bool allow_partial = true;
   std::chrono::milliseconds timeout{1000};

@@ -1,11 +1,14 @@
 #include "security/api_key.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/passages/filter.h"
 #include "common/types.h"
+#include "query/filter.h"
+#include "query/filter_binding.h"
 
 namespace driftless {
 namespace {
@@ -51,12 +54,7 @@ json::object make_deny_filter(json::object deny) {
   return deny;
 }
 
-using WallCheck = Status (*)(const json::value&);
-
-Status check_new_wall(const json::value& filter) {
-  DRIFTLESS_RETURN_IF_ERROR(parse_filter(filter));
-  return {};
-}
+using WallCheck = absl::FunctionRef<Status(const json::value&)>;
 
 // Refuses whatever would hide nothing.
 Status parse_deny(const json::value& value, WallCheck check_wall, proto::ApiKey& key) {
@@ -127,6 +125,21 @@ Result<proto::ApiKey> parse_key(const json::value& document, WallCheck check_wal
   return key;
 }
 
+Result<proto::ApiKey> set_field_types(proto::ApiKey key, const json::value& field_types) {
+  const auto is_type = [](const json::key_value_pair& member) {
+    const json::object* options = member.value().if_object();
+    return options != nullptr && options->size() == 1 + options->count(kFormatOption) &&
+           parse_condition_type(*options).value_or(FieldType()) != FieldType();
+  };
+  if (!field_types.is_object() || !std::ranges::all_of(field_types.get_object(), is_type)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "field_types must give each of its fields a type and an optional format, got {}",
+                      abbreviate_json(field_types));
+  }
+  key.set_field_types(field_types.get_object().empty() ? "" : format_json(field_types));
+  return key;
+}
+
 }  // namespace
 
 std::string generate_key_secret() {
@@ -134,17 +147,32 @@ std::string generate_key_secret() {
 }
 
 Result<proto::ApiKey> parse_key_definition(std::string_view body) {
+  FilterBinder binder;
+  return parse_key_definition(body, binder);
+}
+
+Result<proto::ApiKey> parse_key_definition(std::string_view body, FilterBinder& binder) {
   if (body.size() > kMaxKeyDefinitionBytes) {
     return make_error(ErrorCode::kTooLarge, "the key has {} bytes, the limit is {}", body.size(),
                       kMaxKeyDefinitionBytes);
   }
   const auto document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
-  return parse_key(*document, check_new_wall);
+  const auto check_wall = [&](const json::value& filter) {
+    return binder.bind_filter(filter).map([](const std::string&) {});
+  };
+  return parse_key(*document, check_wall).and_then([&](proto::ApiKey key) {
+    return set_field_types(std::move(key), binder.get_field_types());
+  });
 }
 
 Result<proto::ApiKey> parse_exported_key(const json::value& definition) {
-  return parse_key(definition, [](const json::value&) { return Status(); });
+  json::object fields = definition.as_object();
+  const json::value field_types = fields.emplace("field_types", json::object()).first->value();
+  fields.erase("field_types");
+  return parse_key(fields, [](const json::value&) { return Status(); }).and_then([&](proto::ApiKey key) {
+    return set_field_types(std::move(key), field_types);
+  });
 }
 
 std::string generate_temporary_key_name() {
@@ -164,6 +192,9 @@ json::object format_key(const proto::ApiKey& key) {
                       {"allow", parse_optional_filter(key.allow_filter())},
                       {"deny", parse_optional_filter(key.deny_filter())},
                       {"revoked", key.is_revoked()}};
+  if (!key.field_types().empty()) {
+    fields["field_types"] = parse_field_types(key);
+  }
   if (needs_wall_conversion(key)) {
     fields["converting"] = true;
   }
@@ -171,6 +202,10 @@ json::object format_key(const proto::ApiKey& key) {
     fields["disabled_reason"] = key.disabled_reason();
   }
   return fields;
+}
+
+json::object parse_field_types(const proto::ApiKey& key) {
+  return key.field_types().empty() ? json::object() : parse_optional_filter(key.field_types()).as_object();
 }
 
 std::string_view get_role_name(proto::KeyRole role) {
@@ -192,11 +227,12 @@ bool lacks_value_rules(const proto::ApiKey& key) {
 std::string build_mandatory_filter(const proto::ApiKey& key) {
   const json::value deny = parse_optional_filter(key.deny_filter());
   const json::value allow = parse_optional_filter(key.allow_filter());
-  return combine_filters(
-      allow.is_null() ? "" : format_json(mark_wall_conditions(allow, ValueRules::kCurrent)),
-      deny.is_null()
-          ? ""
-          : format_json(mark_wall_conditions(make_deny_filter(deny.as_object()), ValueRules::kCurrent)));
+  const auto format_wall = [field_types = parse_field_types(key)](json::value filter) {
+    add_field_types(filter, field_types);
+    return format_json(mark_wall_conditions(std::move(filter)));
+  };
+  return combine_filters(allow.is_null() ? "" : format_wall(allow),
+                         deny.is_null() ? "" : format_wall(make_deny_filter(deny.as_object())));
 }
 
 }  // namespace driftless

@@ -10,6 +10,8 @@
 
 namespace driftless {
 
+class FilterBinder;
+
 inline constexpr uint32_t kApiKeyFormatVersion = 3;
 // See ApiKey.value_rules. Only src/migration knows the versions before it.
 inline constexpr uint32_t kCurrentValueRules = 5;
@@ -18,6 +20,8 @@ inline constexpr uint32_t kCurrentValueRules = 5;
 std::string generate_key_secret();
 
 // Parses {"name", "role", "allow", "deny"}. The result has no secret and no revision.
+[[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body, FilterBinder& binder);
+// The same without declared fields.
 [[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body);
 // The same for a key that some release has accepted. It checks only the structure of the wall.
 [[nodiscard]] Result<proto::ApiKey> parse_exported_key(const boost::json::value& definition);
@@ -29,6 +33,9 @@ bool is_temporary_key(const proto::ApiKey& key);
 // Returns the same fields and "revoked", and where they apply "converting" and "disabled_reason", but nothing
 // about the secret.
 boost::json::object format_key(const proto::ApiKey& key);
+
+// Returns ApiKey.field_types.
+boost::json::object parse_field_types(const proto::ApiKey& key);
 
 std::string_view get_role_name(proto::KeyRole role);
 

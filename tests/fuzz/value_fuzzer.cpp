@@ -6,11 +6,12 @@
 #include <cstdlib>
 
 #include "common/json.h"
-#include "common/passages/date_order.h"
-#include "common/passages/decimal.h"
-#include "common/passages/filter.h"
-#include "common/passages/timestamp.h"
-#include "common/passages/unicode.h"
+#include "common/unicode.h"
+#include "query/undecided_values.h"
+#include "schema/attribute_layout.h"
+#include "schema/date_order.h"
+#include "schema/field_type.h"
+#include "schema/value_key.h"
 
 namespace driftless {
 namespace {
@@ -38,7 +39,7 @@ std::vector<std::string> list_json_scalars(const std::string& text) {
 void check_comparisons(const std::string& value, const std::string& operand) {
   DRIFTLESS_CHECK(evaluate_condition(value, "any_of", value) == true);
   DRIFTLESS_CHECK(evaluate_condition(value, "none_of_folded", value) == false);
-  DRIFTLESS_CHECK(evaluate_condition(value, "gte", value) != false);
+  DRIFTLESS_CHECK(evaluate_condition(value, "lt", value) != true);
   DRIFTLESS_CHECK(evaluate_condition(value, "gt", value) != true);
   const bool is_equal = evaluate_condition(value, "any_of", operand) == true;
   DRIFTLESS_CHECK(evaluate_condition(value, "none_of", operand) == !is_equal);
@@ -65,36 +66,58 @@ void check_number_order(const std::string& left, const std::string& right) {
 
 // Abseil parses RFC 3339, and moves a leap second into the next minute.
 void check_timestamp(const std::string& text) {
-  const std::optional<Timestamp> timestamp = parse_timestamp(absl::AsciiStrToLower(text));
-  if (absl::Time expected; timestamp && absl::ParseTime(absl::RFC3339_full, text, &expected, nullptr)) {
-    DRIFTLESS_CHECK(timestamp->unix_seconds + timestamp->fraction.starts_with(':') ==
-                    absl::ToUnixSeconds(expected));
+  const std::optional<Date> date = parse_date(absl::AsciiStrToLower(text));
+  if (absl::Time expected; date && absl::ParseTime(absl::RFC3339_full, text, &expected, nullptr)) {
+    const int64_t seconds = absl::ToUnixSeconds(expected);
+    DRIFTLESS_CHECK(get_unix_seconds(date->begin) == seconds || get_unix_seconds(date->end) == seconds);
   }
 }
 
-// A date that a write accepts without an order has that meaning under each order that accepts it. A rewritten
-// one is a date with one meaning.
+// A converted value is a date with one meaning, and keeps the one that it had.
 void check_date_orders(const std::string& text) {
-  const boost::json::value value(text);
-  const std::optional<Timestamp> original = parse_timestamp(fold_text(text));
-  DRIFTLESS_CHECK(!original || apply_date_order("f", value, {}).has_value());
-  for (const DateOrder order : {DateOrder::kUnspecified, DateOrder::kDayMonthYear, DateOrder::kMonthDayYear,
-                                DateOrder::kYearMonthDay}) {
-    if (const auto rewritten = apply_date_order("f", value, {order}).value_or(std::nullopt)) {
-      const std::optional<Timestamp> date = parse_timestamp(fold_text(rewritten->as_string()));
-      DRIFTLESS_CHECK(date && order != DateOrder::kUnspecified);
-      DRIFTLESS_CHECK(!original || original->unix_seconds == date->unix_seconds);
+  const std::optional<Date> original = parse_date(fold_text(text));
+  for (const DateOrder order : kDateOrders) {
+    if (const auto converted =
+            convert_dates("f", boost::json::value(text), {{order}}).value_or(std::nullopt)) {
+      const std::optional<Date> date = parse_date(fold_text(converted->as_string()));
+      DRIFTLESS_CHECK(date && original.value_or(*date) == date);
     }
   }
 }
 
-// A range fails on a text that resembles a date without being one.
+// A range on an undeclared field matches or refuses each text that has a digit.
 void check_no_date_is_skipped(const std::string& text) {
   const Filter filter = parse_filter_text(R"({"f":{"lte":"9999-12-31"}})").value();
   const auto fields = extract_attributes(fmt::format(R"({{"f":{}}})", list_json_scalars(text)[0]));
-  const std::string folded = fold_text(text);
-  if (resembles_date(folded) && !parse_decimal(folded) && !parse_timestamp(folded)) {
-    DRIFTLESS_CHECK(!check_range_is_decided(filter.conditions[0], "id", fields));
+  DRIFTLESS_CHECK(std::ranges::none_of(text, absl::ascii_isdigit) || filter.matches(fields) ||
+                  !check_condition_is_decided(filter.conditions[0], "id", fields));
+}
+
+// The index finds each value that a declared type accepts, and counts it in one group.
+void check_declared_types(const std::string& value) {
+  const Scalar scalar(parse_json(value).value());
+  const auto fields = extract_attributes(fmt::format(R"({{"f":{}}})", value));
+  for (const auto& [kind, format] : {std::pair{"keyword", ""},
+                                     {"number", ""},
+                                     {"number", "decimal_comma"},
+                                     {"date", ""},
+                                     {"date", "dmy"},
+                                     {"date", "mdy"},
+                                     {"date", "%Y%m%d"},
+                                     {"date", "%m%Y"},
+                                     {"date", "unix_milliseconds"}}) {
+    const FieldType type = FieldType::parse(kind, format).value();
+    // As an operand, four digits are a year.
+    if (!type.accepts_value(scalar) || (type.get_unit_nanoseconds() != 0 && scalar.read_year())) {
+      continue;
+    }
+    const auto filter =
+        fmt::format(R"({{"f":{{"any_of":{},"type":"{}","format":"{}"}}}})", value, kind, format);
+    DRIFTLESS_CHECK(parse_filter_text(filter).value().matches(fields));
+    const std::string grouping = encode_grouping("f", type);
+    DRIFTLESS_CHECK(std::ranges::count_if(fields.at(0).attributes, [&](const std::string& attribute) {
+                      return Grouping(grouping).make_value_key(attribute).has_value();
+                    }) == 1);
   }
 }
 
@@ -108,6 +131,7 @@ void check_values(const std::string& left, const std::string& right) {
   check_date_orders(left);
   check_no_date_is_skipped(left);
   for (const std::string& value : list_json_scalars(left)) {
+    check_declared_types(value);
     for (const std::string& operand : list_json_scalars(right)) {
       check_comparisons(value, operand);
     }

@@ -120,6 +120,10 @@ class Client:
                 return passages
             body["cursor"] = page["next_cursor"]
 
+    def declare_field(self, field, field_type="keyword", field_format=None):
+        body = {"type": field_type, "format": field_format}
+        self.send_request("PUT", "/v1/schema/" + quote(field, safe=""), body).expect_json()
+
     def get_cluster_state(self):
         return self.send_request("GET", "/v1/cluster").expect_json()
 

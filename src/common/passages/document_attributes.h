@@ -1,26 +1,3 @@
-// Gives the field `document` one meaning in every request: for a passage ID#N, it is the ID, whatever a put
-// has stored in that field. A wall tests the stored value, so that it hides what it was created to hide.
-//
-// Where the two values differ, the passage has the attributes of both, each behind a prefix for its origin.
 #pragma once
 
-#include "common/passages/attribute.h"
-
-namespace driftless {
-
-// Both sort below every AttributeType.
-inline constexpr char kDocumentIdPrefix = '0';
-inline constexpr char kStoredDocumentPrefix = '1';
-
-// extract_attributes for a stored passage.
-std::vector<FieldAttributes> extract_passage_attributes(std::string_view passage_id,
-                                                        std::string_view metadata);
-
-// Whether two passages with equal metadata have equal attributes.
-bool have_same_document(std::string_view first_id, std::string_view second_id);
-
-// Returns the intervals that a condition on `fields` has to test for the values in `intervals`.
-std::vector<AttributeInterval> add_document_intervals(const AttributeInterval& fields,
-                                                      std::vector<AttributeInterval> intervals, bool is_wall);
-
-}  // namespace driftless
+#include "schema/document_attributes.h"

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "common/limits.h"
-#include "common/passages/date_order.h"
 #include "common/result.h"
 #include "common/text.h"
+#include "schema/date_order.h"
 
 namespace driftless {
 
@@ -27,7 +27,7 @@ struct PassageLine {
   std::vector<std::string> listed_ids;
   // The documents of which this one may be a copy, the most likely first.
   std::vector<std::string> possible_duplicates;
-  // The line is a passage as the API returns it, whose values need no date order.
+  // The line is a passage as the API returns it.
   bool is_reply = false;
   // The stored texts of a document that has "passages" instead of "text". passage.text is then empty.
   std::vector<std::string> split_texts;
@@ -39,7 +39,7 @@ struct PassageSyntax {
   std::span<const std::string> ignored_fields;
   bool ignores_all_extra_fields = false;
   size_t max_text_bytes = kMaxTextBytes;
-  DateOrderRules date_order{DateOrder::kKeep};
+  DateOrderRules date_order;
   bool allows_id_list = false;  // And the field possible_duplicates beside such a list.
   bool is_restore = false;      // Stored metadata is exempt from check_metadata_expansion().
 };

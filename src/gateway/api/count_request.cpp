@@ -1,7 +1,6 @@
 #include "gateway/api/count_request.h"
 
 #include "common/json.h"
-#include "common/passages/filter_cost.h"
 #include "gateway/api/selection_request.h"
 #include "gateway/selection/grouped_count.h"
 #include "gateway/selection/passage_listing.h"
@@ -9,23 +8,8 @@
 namespace driftless {
 namespace {
 
-Result<GroupedCountRequest> parse_count(const ApiRequest& request) {
-  Result<Selection> selection =
-      parse_selection(request, {"filter", "contains", "excludes", "group_by", "distinct"});
-  DRIFTLESS_RETURN_IF_ERROR(selection);
-  GroupedCountRequest count{std::move(selection->filter)};
-  for (const auto& [field, value] : selection->other_fields) {
-    if (!value.is_string() || value.get_string().empty() || value.get_string().size() > kMaxMetadataBytes) {
-      return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected the name of a metadata field",
-                        std::string_view(field), abbreviate_json(value));
-    }
-    (field == "group_by" ? count.group_field : count.distinct_field) = encode_field(value.get_string());
-    if (request.caller.audit) {
-      request.caller.audit->add_json(field, format_json(value));
-    }
-  }
-  return count;
-}
+constexpr auto kCountFields =
+    std::to_array<std::string_view>({"filter", "contains", "excludes", "group_by", "distinct"});
 
 std::string format_count(const GroupedCount& count, bool has_groups) {
   std::string output = fmt::format(R"({{"count":{})", count.total_count);
@@ -43,8 +27,11 @@ std::string format_count(const GroupedCount& count, bool has_groups) {
 }  // namespace
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
-  const Result<GroupedCountRequest> parsed = co_await run_request_parser(
-      context, estimate_filter_bytes(request.http.body), [&] { return parse_count(request); });
+  Result<Selection> selection = co_await parse_selection(context, request, kCountFields);
+  const Result<GroupedCountRequest> parsed = selection.map([](Selection& count) {
+    return GroupedCountRequest{std::move(count.filter), std::move(count.group_field),
+                               std::move(count.distinct_field)};
+  });
   if (!parsed) {
     co_return tl::unexpected(parsed.error());
   }

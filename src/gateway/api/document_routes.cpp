@@ -41,14 +41,16 @@ Result<proto::DocumentPageRequest> parse_page_request(const ApiRequest& request)
   return page_request;
 }
 
-std::string format_document_page(proto::DocumentPageResponse reply, const Caller& caller) {
+std::string format_document_page(proto::DocumentPageResponse reply, const Caller& caller,
+                                 const ShardMap& shard_map) {
   PassagePage page;
   std::ranges::move(*reply.mutable_passages(), std::back_inserter(page.passages));
   const std::string next_start =
       reply.has_more() ? std::to_string(parse_passage_id(page.passages.back().id()).value().index + 1)
                        : "null";
   return format_passage_page(
-      page, caller, fmt::format(R"("next_start":{},"digest":"{}")", next_start, encode_hex(reply.digest())));
+      page, caller, shard_map,
+      fmt::format(R"("next_start":{},"digest":"{}")", next_start, encode_hex(reply.digest())));
 }
 
 Task<Result<std::string>> serve_document(const GatewayContext& context, const ApiRequest& request) {
@@ -71,8 +73,9 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
   if (const Status status = request.http.response_memory->try_grow(size_bytes); !status) {
     co_return tl::unexpected(status.error());
   }
-  co_return co_await run_sized_work(context, size_bytes,
-                                    [&] { return format_document_page(std::move(*reply), request.caller); });
+  co_return co_await run_sized_work(context, size_bytes, [&] {
+    return format_document_page(std::move(*reply), request.caller, context.topology_source.get_shard_map());
+  });
 }
 
 Result<MetadataChange> parse_metadata_change(const ApiRequest& request, const Selection& selection) {
@@ -81,15 +84,16 @@ Result<MetadataChange> parse_metadata_change(const ApiRequest& request, const Se
       request.caller.audit->add_json(field, format_json(value));
     }
   }
-  return parse_write_origin(request).and_then(
-      [&](const WriteOrigin& origin) { return MetadataChange::parse(selection.other_fields, origin); });
+  return parse_write_origin(request).and_then([&](const WriteOrigin& origin) {
+    return MetadataChange::parse(selection.other_fields, origin, *selection.schema);
+  });
 }
 
 Task<Result<std::string>> serve_update(const GatewayContext& context, const ApiRequest& request) {
   const size_t body_bytes = estimate_filter_bytes(request.http.body);
-  const Result<Selection> selection = co_await run_request_parser(context, body_bytes, [&] {
-    return parse_change(context, request, {"filter", "set", "remove", "dry_run", "confirm"});
-  });
+  static constexpr auto kFields =
+      std::to_array<std::string_view>({"filter", "set", "remove", "dry_run", "confirm"});
+  const Result<Selection> selection = co_await parse_change(context, request, kFields);
   const Result<MetadataChange> change = co_await run_request_parser(context, body_bytes, [&] {
     return selection.and_then(std::bind_front(parse_metadata_change, std::cref(request)));
   });

@@ -4,6 +4,9 @@
 #include "gateway/api/key_response.h"
 #include "gateway/api/routes.h"
 #include "gateway/backup/export_response.h"
+#include "gateway/schema/field_existence.h"
+#include "gateway/schema/schema_access.h"
+#include "query/filter_cost.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
 #include "security/key_export.h"
@@ -51,12 +54,27 @@ Task<> commit_new_keys(const GatewayContext& context, KeyCache& keys, Caller cal
   commit_and_respond(context, keys, caller, std::move(change), std::move(body), std::move(respond));
 }
 
-void handle_create(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
-                   HttpResponder respond) {
-  Result<proto::ApiKey> key = parse_key_definition(request.http.body);
+// A wall keeps the types that its fields have now.
+Task<Result<proto::ApiKey>> parse_new_key(const GatewayContext& context, const std::string& body) {
+  std::vector<UndeclaredField> fields;
+  const auto parse = [&](FilterBinder& binder) {
+    Result<proto::ApiKey> key = parse_key_definition(body, binder);
+    fields = binder.get_undeclared_fields();
+    return key;
+  };
+  Result<proto::ApiKey> key = co_await parse_with_schema(context, estimate_filter_bytes(body), parse);
+  if (!key) {
+    co_return key;
+  }
+  const Status status = co_await check_fields_exist(context, std::move(fields));
+  co_return status.and_then([&] { return std::move(key); });
+}
+
+Task<> create_key(const GatewayContext& context, KeyCache& keys, ApiRequest request, HttpResponder respond) {
+  Result<proto::ApiKey> key = co_await parse_new_key(context, request.http.body);
   if (!key) {
     respond(make_error_response(key.error()));
-    return;
+    co_return;
   }
   json::object body = format_key(*key);
   std::string key_json = format_json(body);
@@ -68,6 +86,10 @@ void handle_create(const GatewayContext& context, KeyCache& keys, const ApiReque
   spawn_task(context.cluster_loop,
              commit_new_keys(context, keys, request.caller, "created_key", std::move(key_json),
                              std::move(change), std::move(body), std::move(respond)));
+}
+
+void handle_create(const GatewayContext& context, KeyCache& keys, ApiRequest request, HttpResponder respond) {
+  spawn_task(context.cluster_loop, create_key(context, keys, std::move(request), std::move(respond)));
 }
 
 void handle_revoke(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,

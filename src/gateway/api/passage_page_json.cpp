@@ -5,7 +5,7 @@
 
 namespace driftless {
 
-std::string format_passage_page(const PassagePage& page, const Caller& caller,
+std::string format_passage_page(const PassagePage& page, const Caller& caller, const ShardMap& shard_map,
                                 std::string_view other_members_json) {
   constexpr size_t kSyntaxBytes = 64;
   std::string output = R"({"passages":[)";
@@ -24,6 +24,8 @@ std::string format_passage_page(const PassagePage& page, const Caller& caller,
     append_json_string(output, passage.id());
     output += ',';
     append_passage_content(output, passage.text(), passage.metadata());
+    // It tells `load` that the version is no column of an export.
+    output += fmt::format(R"(,"shard":{})", to_underlying(shard_map.find_passage_shard(passage.id())));
     append_version(output, passage.version(), caller.may_see_versions());
     output += '}';
   }

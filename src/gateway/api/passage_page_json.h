@@ -7,7 +7,7 @@
 namespace driftless {
 
 // Returns {"passages": [...], other_members_json}, and adds the IDs to the audit record.
-std::string format_passage_page(const PassagePage& page, const Caller& caller,
+std::string format_passage_page(const PassagePage& page, const Caller& caller, const ShardMap& shard_map,
                                 std::string_view other_members_json);
 
 }  // namespace driftless

@@ -41,12 +41,12 @@ Status assign_result(Target& target, Result<Value> result) {
   return result.map([&](Value& value) { target = Target(std::move(value)); });
 }
 
-Status parse_collapse(const json::value& value, SearchRequest& request) {
+Status parse_collapse(const json::value& value, FilterBinder& binder, SearchRequest& request) {
   if (value.is_bool()) {
     request.collapse = value.get_bool();
   } else if (value.is_string() && !value.get_string().empty() &&
              value.get_string().size() <= kMaxMetadataBytes) {
-    request.collapse_field = encode_field(value.get_string());
+    request.collapse_field = binder.bind_grouping(value.get_string());
   } else {
     return make_error(ErrorCode::kInvalidArgument,
                       "collapse is {}: expected true, false or the name of a metadata field",
@@ -55,7 +55,8 @@ Status parse_collapse(const json::value& value, SearchRequest& request) {
   return {};
 }
 
-Status parse_field(std::string_view field, const json::value& value, SearchRequest& request) {
+Status parse_field(std::string_view field, const json::value& value, FilterBinder& binder,
+                   SearchRequest& request) {
   if (field == "query") {
     return assign_result(request.query, parse_query(value));
   }
@@ -65,14 +66,11 @@ Status parse_field(std::string_view field, const json::value& value, SearchReque
   if (field == "k") {
     return assign_result(request.k, parse_integer_field(field, value, 1, kMaxResultCount));
   }
-  if (field == "filter") {
-    return assign_result(request.filter, serialize_filter(value));
-  }
   if (field == "collapse") {
-    return parse_collapse(value, request);
+    return parse_collapse(value, binder, request);
   }
-  if (field == "cursor" || field == "rerank") {
-    return {};  // They are read last, because they depend on other fields.
+  if (field == "filter" || field == "cursor" || field == "rerank") {
+    return {};  // They are read last, because they depend on other input.
   }
   if (field == "allow_partial") {
     return assign_result(request.allow_partial, parse_boolean_field(field, value));
@@ -123,8 +121,8 @@ void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
 }  // namespace
 
 Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter,
-                                           const DateOrderRules& date_order) {
-  const Result<json::value> document = parse_json(body);
+                                           FilterBinder& binder, const DateOrderRules& date_order) {
+  Result<json::value> document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {
     return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field query",
@@ -135,7 +133,7 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   for (const auto& [field, value] : document->get_object()) {
     DRIFTLESS_RETURN_IF_ERROR(is_text_condition_field(field)
                                   ? parse_text_condition(field, value, text_conditions)
-                                  : parse_field(field, value, request));
+                                  : parse_field(field, value, binder, request));
   }
   if (request.query.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "query is missing: expected text to search for");
@@ -149,7 +147,14 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
       rerank != nullptr && !rerank->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(parse_rerank(*rerank, request));
   }
-  request.filter = apply_date_order_to_filter(std::move(request.filter), date_order);
+  if (json::value* filter = document->get_object().if_contains("filter");
+      filter != nullptr && !filter->is_null()) {
+    DRIFTLESS_RETURN_IF_ERROR(
+        assign_result(request.filter, binder.bind_filter(std::move(*filter), date_order)));
+  }
+  if (binder.has_used_schema()) {
+    request.schema_version = binder.get_schema()->get_version();
+  }
   request.filter = attach_text_conditions(text_conditions, combine_filters(request.filter, mandatory_filter));
   if (has_text_conditions(request.filter) && request.timeout < kMinTextSearchTimeout) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/passages/date_order.h"
+#include "query/filter_binding.h"
 #include "search/search_types.h"
 
 namespace driftless {
@@ -12,6 +12,7 @@ namespace driftless {
 // mandatory_filter is the caller's, and becomes part of the request's filter.
 [[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
                                                          std::string_view mandatory_filter,
+                                                         FilterBinder& binder,
                                                          const DateOrderRules& date_order = {});
 
 // Fails if memory cannot grow by the size of the result.

@@ -2,6 +2,8 @@
 #include "common/passages/filter_cost.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
+#include "gateway/schema/field_existence.h"
+#include "gateway/schema/schema_access.h"
 #include "gateway/search/search_service.h"
 
 namespace driftless {
@@ -18,27 +20,71 @@ void audit_answer(AuditRecord& audit, const SearchAnswer& answer) {
   audit.add_json("ids", ids + ']');
 }
 
-Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& search_service,
-                                 ApiRequest request) {
-  const TimePoint start_time = Clock::now();
+// Searches under the binder's schema.
+Task<Result<SearchAnswer>> attempt_search(const GatewayContext& context, SearchService& search_service,
+                                          ApiRequest& request, FilterBinder& binder, bool is_retry) {
   const Caller& caller = request.caller;
   Result<SearchRequest> search =
       co_await run_request_parser(context, estimate_search_bytes(request.http.body), [&] {
         return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
             .and_then([&](const DateOrderRules& date_order) {
-              return parse_search_request(request.http.body, caller.mandatory_filter, date_order);
+              return parse_search_request(request.http.body, caller.mandatory_filter, binder, date_order);
             });
       });
   if (!search) {
-    co_return make_error_response(search.error());
+    co_return tl::unexpected(search.error());
   }
-  if (caller.audit) {
+  if (caller.audit && !is_retry) {
     caller.audit->add_string("query", search->query);
   }
-  search->cancellation = std::move(request.http.disconnect);
-  const std::shared_ptr<MemoryReservation> memory = search->memory = std::move(request.http.response_memory);
-  std::ignore = HttpRequest(std::move(request.http));  // Frees it while it is in the processor's cache.
-  const Result<SearchAnswer> answer = co_await search_service.search(std::move(*search));
+  search->cancellation = request.http.disconnect;
+  search->memory = request.http.response_memory;
+  if (!binder.has_used_schema()) {
+    std::ignore = HttpRequest(std::move(request.http));  // Frees it while it is in the processor's cache.
+  }
+  co_return co_await search_service.search(std::move(*search));
+}
+
+// The shards reject a search under an old schema, so the cached one serves until a search fails.
+Task<Result<SearchAnswer>> search_with_schema(const GatewayContext& context, SearchService& search_service,
+                                              ApiRequest& request) {
+  FilterBinder binder(context.schema_cache.get_schema());
+  for (bool is_retry = false;; is_retry = true) {
+    Result<SearchAnswer> answer = co_await attempt_search(context, search_service, request, binder, is_retry);
+    if (answer) {
+      // An excluded shard may have the field.
+      std::vector<UndeclaredField> fields = list_unknown_fields(context, binder.get_undeclared_fields());
+      if (fields.empty() || !answer->excluded.empty() || !request.caller.mandatory_filter.empty()) {
+        co_return answer;
+      }
+      const Status status =
+          co_await run_on_cluster_loop(context, check_fields_exist(context, std::move(fields)));
+      co_return status || status.error().code != ErrorCode::kInvalidArgument ? std::move(answer)
+                                                                             : tl::unexpected(status.error());
+    }
+    if (answer.error().code != ErrorCode::kInvalidArgument || !binder.has_used_schema() ||
+        !context.topology_source.get_topology()) {
+      co_return answer;
+    }
+    const SchemaPointer used_schema = binder.get_schema();
+    if (context.schema_cache.get_schema() == used_schema) {
+      std::ignore = co_await run_on_cluster_loop(context, refresh_schema(context));
+    }
+    binder = FilterBinder(context.schema_cache.get_schema());
+    if (binder.get_schema() == used_schema) {
+      answer.error().code = answer.error().message == kOldSchemaRejection ? ErrorCode::kUnavailable
+                                                                          : ErrorCode::kInvalidArgument;
+      co_return answer;
+    }
+  }
+}
+
+Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& search_service,
+                                 ApiRequest request) {
+  const TimePoint start_time = Clock::now();
+  const Caller& caller = request.caller;
+  const std::shared_ptr<MemoryReservation> memory = request.http.response_memory;
+  const Result<SearchAnswer> answer = co_await search_with_schema(context, search_service, request);
   if (!answer) {
     co_return make_error_response(answer.error());
   }

@@ -10,8 +10,11 @@
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/filter_change.h"
 #include "gateway/documents/partial_change.h"
+#include "gateway/schema/field_existence.h"
+#include "gateway/schema/schema_access.h"
 #include "gateway/selection/change_guard.h"
 #include "gateway/write/content_digest.h"
+#include "query/filter_cost.h"
 
 namespace driftless {
 namespace {
@@ -30,7 +33,8 @@ Result<std::string> parse_list_cursor(const json::value& cursor) {
                     abbreviate_json(cursor));
 }
 
-Status parse_field(std::string_view field, const json::value& value, Selection& selection) {
+Status parse_field(std::string_view field, const json::value& value, const DateOrderRules& date_order,
+                   FilterBinder& binder, Selection& selection) {
   if (field == "limit") {
     return parse_integer_field(field, value, 1, kMaxResultCount).map([&](uint32_t limit) {
       selection.limit = limit;
@@ -40,34 +44,114 @@ Status parse_field(std::string_view field, const json::value& value, Selection& 
     return parse_list_cursor(value).map([&](const std::string& id) { selection.after_id = id; });
   }
   if (field == "filter") {
-    return serialize_filter(value).map([&](const std::string& text) { selection.requested_filter = text; });
+    return binder.bind_filter(value, date_order).map([&](std::string text) {
+      selection.requested_filter = std::move(text);
+    });
+  }
+  if (field == "group_by" || field == "distinct") {
+    if (!value.is_string() || value.get_string().empty() || value.get_string().size() > kMaxMetadataBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is {}: expected the name of a metadata field", field,
+                        abbreviate_json(value));
+    }
+    (field == "group_by" ? selection.group_field : selection.distinct_field) =
+        binder.bind_grouping(value.get_string());
+    selection.audit_fields.emplace_back(field, format_json(value));
+    return {};
   }
   if (field == "dry_run" || field == "confirm") {
     return parse_boolean_field(field, value).map([&](bool is_set) {
       (field == "dry_run" ? selection.is_dry_run : selection.is_confirmed) = is_set;
     });
   }
+  if (field == "set" || field == "remove") {
+    binder.mark_schema_used();
+  }
   selection.other_fields[field] = value;
   return {};
 }
 
-// For a body that parse_selection accepts.
+// For a body that parse_selection accepts. It does not depend on the schema, which may change before a retry.
 std::string describe_change_content(std::string_view body, const DateOrderRules& date_order) {
-  return canonicalize_json(body) + describe_date_order_effect(date_order, [&](DateOrderRules rules) {
+  return canonicalize_json(body) + describe_date_order_effect(date_order, [&](const DateOrderRules& rules) {
            json::object fields = parse_metadata(body);
            const json::value& assignments = fields["set"];
            const Result<std::string> metadata =
                assignments.is_null() ? "" : serialize_metadata(assignments, rules);
-           // Like kUnspecified, kKeep adds no operand, but it gives the filter the form that the other orders
-           // do.
-           if (rules.default_order == DateOrder::kUnspecified) {
-             rules.default_order = DateOrder::kKeep;
-           }
-           const std::string filter =
-               apply_date_order_to_filter(serialize_filter(fields["filter"]).value_or(""), rules);
-           return metadata.map(
-               [&](const std::string& text) { return canonicalize_json(text) + canonicalize_json(filter); });
+           json::value& filter = fields["filter"];
+           convert_operands(filter, rules);
+           return metadata.map([&](const std::string& text) {
+             return canonicalize_json(text) + canonicalize_json(format_json(filter));
+           });
          });
+}
+
+Result<Selection> parse_body(const ApiRequest& request, std::span<const std::string_view> fields,
+                             FilterBinder& binder) {
+  const Result<json::value> body =
+      parse_json(request.http.body.empty() ? std::string_view("{}") : request.http.body);
+  DRIFTLESS_RETURN_IF_ERROR(body);
+  if (!is_json_object(*body)) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field filter",
+                      abbreviate_json(*body));
+  }
+  const Result<DateOrderRules> date_order =
+      parse_date_order(join_header_values(request.http.headers, kDateOrderHeader));
+  DRIFTLESS_RETURN_IF_ERROR(date_order);
+  Selection selection;
+  TextConditions text_conditions;
+  for (const auto& [field, value] : body->get_object()) {
+    if (std::ranges::count(fields, std::string_view(field)) == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected {}",
+                        abbreviate_text(field, 80), fmt::join(fields, ", "));
+    }
+    if (!is_text_condition_field(field)) {
+      DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status()
+                                                : parse_field(field, value, *date_order, binder, selection));
+      continue;
+    }
+    DRIFTLESS_RETURN_IF_ERROR(parse_text_condition(field, value, text_conditions));
+    selection.audit_fields.emplace_back(field, format_json(value));
+  }
+  selection.filter = attach_text_conditions(
+      text_conditions, combine_filters(selection.requested_filter, request.caller.mandatory_filter));
+  selection.schema = binder.get_schema();
+  if (request.caller.mandatory_filter.empty()) {
+    selection.undeclared_fields = binder.get_undeclared_fields();
+  }
+  selection.audit_fields.emplace_back("filter",
+                                      selection.requested_filter.empty() ? "{}" : selection.requested_filter);
+  if (selection.is_dry_run) {
+    selection.audit_fields.emplace_back("dry_run", "true");
+  }
+  return selection;
+}
+
+Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiRequest& request,
+                                       std::span<const std::string_view> fields) {
+  const auto parse = [&](FilterBinder& binder) { return parse_body(request, fields, binder); };
+  Result<Selection> selection =
+      co_await parse_with_schema(context, estimate_filter_bytes(request.http.body), parse);
+  if (selection && request.caller.audit) {
+    for (const auto& [name, value] : std::exchange(selection->audit_fields, {})) {
+      request.caller.audit->add_json(name, value);
+    }
+  }
+  co_return selection;
+}
+
+Status prepare_change(const GatewayContext& context, const ApiRequest& request, Selection& selection) {
+  Result<WriteTargets> targets =
+      WriteTargets::create(context, selection.requested_filter, request.caller.mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(targets);
+  selection.targets.emplace(std::move(*targets));
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  DRIFTLESS_RETURN_IF_ERROR(origin);
+  // No body is valid for both an update and a delete.
+  if (!selection.is_dry_run) {
+    selection.change_id =
+        compute_change_id(*origin, "filter", describe_change_content(request.http.body, origin->date_order));
+  }
+  return {};
 }
 
 }  // namespace
@@ -77,62 +161,27 @@ std::string format_list_cursor(std::string_view last_id) {
       fmt::format("{:0{}x}{}", hash_bytes(last_id), kCursorChecksumDigits, last_id));
 }
 
-Result<Selection> parse_selection(const ApiRequest& request, std::initializer_list<std::string_view> fields) {
-  const Result<json::value> body =
-      parse_json(request.http.body.empty() ? std::string_view("{}") : request.http.body);
-  DRIFTLESS_RETURN_IF_ERROR(body);
-  if (!is_json_object(*body)) {
-    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field filter",
-                      abbreviate_json(*body));
+Task<Result<Selection>> parse_selection(const GatewayContext& context, const ApiRequest& request,
+                                        std::span<const std::string_view> fields) {
+  Result<Selection> selection = co_await bind_selection(context, request, fields);
+  if (!selection) {
+    co_return selection;
   }
-  Selection selection;
-  TextConditions text_conditions;
-  for (const auto& [field, value] : body->get_object()) {
-    if (std::ranges::count(fields, std::string_view(field)) == 0) {
-      return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected {}",
-                        abbreviate_text(field, 80), fmt::join(fields, ", "));
-    }
-    if (!is_text_condition_field(field)) {
-      DRIFTLESS_RETURN_IF_ERROR(value.is_null() ? Status() : parse_field(field, value, selection));
-      continue;
-    }
-    DRIFTLESS_RETURN_IF_ERROR(parse_text_condition(field, value, text_conditions));
-    if (request.caller.audit) {
-      request.caller.audit->add_json(field, format_json(value));
-    }
-  }
-  const Result<DateOrderRules> date_order =
-      parse_date_order(join_header_values(request.http.headers, kDateOrderHeader));
-  DRIFTLESS_RETURN_IF_ERROR(date_order);
-  selection.requested_filter = apply_date_order_to_filter(std::move(selection.requested_filter), *date_order);
-  selection.filter = attach_text_conditions(
-      text_conditions, combine_filters(selection.requested_filter, request.caller.mandatory_filter));
-  if (request.caller.audit) {
-    request.caller.audit->add_json("filter",
-                                   selection.requested_filter.empty() ? "{}" : selection.requested_filter);
-    if (selection.is_dry_run) {
-      request.caller.audit->add_json("dry_run", "true");
-    }
-  }
-  return selection;
+  const Status status =
+      co_await check_fields_exist(context, list_unknown_fields(context, selection->undeclared_fields));
+  co_return status.map([&] { return std::move(*selection); });
 }
 
-Result<Selection> parse_change(const GatewayContext& context, const ApiRequest& request,
-                               std::initializer_list<std::string_view> fields) {
-  Result<Selection> selection = parse_selection(request, fields);
-  DRIFTLESS_RETURN_IF_ERROR(selection);
-  Result<WriteTargets> targets =
-      WriteTargets::create(context, selection->requested_filter, request.caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(targets);
-  selection->targets.emplace(std::move(*targets));
-  const Result<WriteOrigin> origin = parse_write_origin(request);
-  DRIFTLESS_RETURN_IF_ERROR(origin);
-  // No body is valid for both an update and a delete.
-  if (!selection->is_dry_run) {
-    selection->change_id =
-        compute_change_id(*origin, "filter", describe_change_content(request.http.body, origin->date_order));
+Task<Result<Selection>> parse_change(const GatewayContext& context, const ApiRequest& request,
+                                     std::span<const std::string_view> fields) {
+  Result<Selection> selection = co_await bind_selection(context, request, fields);
+  if (!selection) {
+    co_return selection;
   }
-  return selection;
+  const Status status = co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
+    return prepare_change(context, request, *selection);
+  });
+  co_return status.map([&] { return std::move(*selection); });
 }
 
 Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
@@ -145,6 +194,13 @@ Task<Result<std::optional<std::string>>> review_change(const GatewayContext& con
   // It must be recorded even if the original would be refused at present.
   if (is_cancellation(request) && !selection.is_dry_run) {
     co_return std::optional<std::string>();
+  }
+  if (const Status status = co_await check_fields_exist(context, selection.undeclared_fields); !status) {
+    // The first attempt may have removed the last values of a field.
+    const Result<bool> is_retry = co_await has_earlier_attempt(context, selection.change_id);
+    co_return is_retry.and_then([&](bool has_attempt) { return has_attempt ? Status() : status; }).map([] {
+      return std::optional<std::string>();
+    });
   }
   Result<std::optional<std::string>> mistake;
   if (!selection.is_confirmed) {

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "common/json.h"
-#include "common/passages/filter_cost.h"
 #include "embedding/phrases/text_conditions.h"
 #include "gateway/api/count_request.h"
 #include "gateway/api/json_routes.h"
@@ -15,11 +14,12 @@
 namespace driftless {
 namespace {
 
+constexpr auto kListFields =
+    std::to_array<std::string_view>({"filter", "contains", "excludes", "limit", "cursor"});
+constexpr auto kDeleteFields = std::to_array<std::string_view>({"filter", "dry_run", "confirm"});
+
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection =
-      co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
-        return parse_selection(request, {"filter", "contains", "excludes", "limit", "cursor"});
-      });
+  const Result<Selection> selection = co_await parse_selection(context, request, kListFields);
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }
@@ -32,15 +32,13 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   const std::string next_cursor =
       page->is_last ? "null" : fmt::format(R"("{}")", format_list_cursor(page->passages.back().id()));
   co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return format_passage_page(*page, request.caller, R"("next_cursor":)" + next_cursor);
+    return format_passage_page(*page, request.caller, context.topology_source.get_shard_map(),
+                               R"("next_cursor":)" + next_cursor);
   });
 }
 
 Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection =
-      co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
-        return parse_change(context, request, {"filter", "dry_run", "confirm"});
-      });
+  const Result<Selection> selection = co_await parse_change(context, request, kDeleteFields);
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }

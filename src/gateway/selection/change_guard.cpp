@@ -9,8 +9,8 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/passages/filter_cost.h"
-#include "common/passages/scalar.h"
 #include "gateway/selection/passage_listing.h"
+#include "query/filter_binding.h"
 
 namespace driftless {
 namespace {
@@ -36,9 +36,7 @@ struct Requirement {
 struct FieldOperands {
   std::vector<Requirement> required;  // By condition, since different elements of a list may satisfy them.
   json::array excluded;
-  // Bounds that may be dates or amounts, by the filter of the values for which that matters.
-  std::map<std::string, json::value> ambiguous_bounds;
-  std::optional<json::value> short_month_bound;  // See can_spell_short_month().
+  json::object options;  // Of the field's type.
 };
 
 struct FilterOutline {
@@ -47,41 +45,12 @@ struct FilterOutline {
   bool has_requirement = false;
 };
 
-json::object make_condition(std::string_view field, std::string_view name, const json::value& operand) {
-  return {{field, json::object{{name, operand}}}};
-}
-
-// Returns the operands, and the dates to which a date order may have rewritten them.
-json::array add_date_rewritings(const json::value& operands) {
-  json::array spellings;
-  for (const json::value& operand : view_elements(operands)) {
-    spellings.push_back(operand);
-    for (const std::string& date :
-         list_date_rewritings(operand.is_string() ? operand.get_string().subview() : "")) {
-      spellings.emplace_back(date);
-    }
-  }
-  return spellings;
-}
-
-// If operand may be a date, returns the condition for the values that it compares as amounts, although they
-// may be dates in another order.
-std::optional<json::object> find_ambiguous_values(std::string_view field, const json::value& operand) {
-  const Scalar bound(operand);
-  const bool is_padded_month = bound.folded.starts_with('0') && can_spell_short_month(bound.folded);
-  if (bound.number && !bound.time && (can_spell_date(bound.folded) || is_padded_month)) {
-    return make_condition(field, "exists", true);
-  }
-  const int year = bound.read_year().value_or(0);
-  if (year < kFirstRecentYear || year > kLastRecentYear) {
-    return std::nullopt;
-  }
-  if (is_round_year(year)) {
-    return make_condition(field, kWeakDateOperator, true);
-  }
-  // As a JSON number, a date of six digits, or one that has lost its leading zero, has no resemblance to a
-  // date.
-  return json::object{{field, json::object{{"gte", 10'000}, {"lte", 9'999'999}, {kSkipOperator, true}}}};
+// A check must not fail on a value that it cannot compare.
+json::object make_condition(std::string_view field, json::object options, std::string_view name,
+                            const json::value& operand) {
+  options[name] = operand;
+  options[kSkipOperator] = true;
+  return {{field, std::move(options)}};
 }
 
 FilterOutline outline_filter(const std::string& text) {
@@ -92,37 +61,36 @@ FilterOutline outline_filter(const std::string& text) {
   outline.has_requirement = !std::ranges::all_of(unchecked, &Condition::negated);
   const auto add_conditions = [&](const std::string& field, json::object operators) {
     FieldOperands& operands = outline.fields[field];
-    for (const auto& [name, operand] : operators) {
-      if (!is_bound_operator(name)) {
-        continue;
-      }
-      if (const std::optional<json::object> values = find_ambiguous_values(field, operand)) {
-        operands.ambiguous_bounds.emplace(format_json(*values), operand);
-      } else if (can_spell_short_month(Scalar(operand).folded)) {
-        operands.short_month_bound = operand;
+    for (const std::string_view option : {kTypeOption, kFormatOption}) {
+      if (operators.contains(option)) {
+        operands.options[option] = operators.at(option);
       }
     }
-    // A document's ID is no name: two spellings are two documents.
-    if (field != kDocumentField) {
+    // Two spellings of an ID are two documents, and a declared number or date equals all its spellings.
+    const FieldKind kind = parse_condition_type(operators).value_or(FieldType()).get_kind();
+    if (field != kDocumentField && kind <= FieldKind::kKeyword) {
       for (const auto& [name, negated_name] : kEqualityOperators) {
         if (const json::value* values = operators.if_contains(negated_name)) {
           std::ranges::copy(view_elements(*values), std::back_inserter(operands.excluded));
         }
         if (const json::value* values = operators.if_contains(name)) {
-          if (std::erase(unchecked, parse_filter_text(format_json(make_condition(field, name, *values)))
-                                        .value()
-                                        .conditions.at(0)) != 0) {
+          const Condition required =
+              parse_filter(make_condition(field, operands.options, name, *values)).value().conditions.at(0);
+          if (std::erase_if(unchecked, [&](const Condition& other) {
+                return !other.negated && other.fields == required.fields &&
+                       other.intervals == required.intervals;
+              }) != 0) {
             const auto elements = view_elements(*values);
             operands.required.push_back({json::array(elements.begin(), elements.end()), negated_name});
           }
           any_spelling_filter.push_back(
-              make_condition(field, kAnySpellingOperator, add_date_rewritings(*values)));
+              make_condition(field, operands.options, kAnySpellingOperator, *values));
           operators.erase(name);
         }
       }
     }
     // The other operators stay together, since the bounds and options of a range depend on each other.
-    if (operators.size() > operators.count(kSkipOperator)) {
+    if (operators.size() > operators.count(kSkipOperator) + operands.options.size()) {
       any_spelling_filter.push_back(json::object{{field, std::move(operators)}});
     }
   };
@@ -158,16 +126,15 @@ std::vector<std::string> list_spellings(const PassagePage& page, const std::stri
 
 // Looks among the matches of `filter` for passages that have only other spellings of the operands.
 Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const std::string& filter,
-                                           const std::string& field, const json::array& operands,
-                                           std::string_view negated_operator, bool is_exclusion) {
+                                           const std::string& field, const json::object& options,
+                                           const json::array& operands, std::string_view negated_operator,
+                                           bool is_exclusion) {
   if (operands.empty()) {
     co_return Mistake();
   }
-  // An exclusion protects passages from the change, so every doubt counts.
-  json::object operators{{negated_operator, operands}};
-  operators[is_exclusion ? kPossibleMatchOperator : kAnySpellingOperator] =
-      is_exclusion ? operands : add_date_rewritings(operands);
-  const std::string spelling_filter = format_json(json::object{{field, operators}});
+  json::object condition = make_condition(field, options, negated_operator, operands);
+  condition.at(field).as_object()[kAnySpellingOperator] = operands;
+  const std::string spelling_filter = format_json(condition);
   const std::string sample_filter = combine_filters(filter, spelling_filter);
   const std::string after_id;
   MemoryReservation memory(std::make_shared<MemoryBudget>("sampled passages", kSampleMemoryBytes));
@@ -176,50 +143,19 @@ Task<Result<Mistake>> find_other_spellings(const GatewayContext& context, const 
     co_return page.map([](const PassagePage&) { return Mistake(); });
   }
   co_return co_await run_work(&context.workers, [&] {
-    const std::string unfolded_filter =
-        combine_filters(spelling_filter, format_json(make_condition(field, kDenyOperator, operands)));
     return fmt::format(
-        "filter.{} {} passages that spell its value differently, such as {}; list each spelling{}",
+        "filter.{} {} passages that spell its value differently, such as {}; list each spelling, or match "
+        "all "
+        "with {} and {} (--any-spelling)",
         abbreviate_text(field, 80), is_exclusion ? "does not exclude" : "leaves out",
-        fmt::join(list_spellings(*page, spelling_filter), ", "),
-        list_spellings(*page, unfolded_filter).empty()
-            ? fmt::format(", or match all with {} and {} (--any-spelling)", kAnySpellingOperator,
-                          kDenyOperator)
-            : "");
+        fmt::join(list_spellings(*page, spelling_filter), ", "), kAnySpellingOperator, kDenyOperator);
   });
-}
-
-Task<Result<Mistake>> find_ambiguous_bound(const GatewayContext& context, std::string ambiguous_filter,
-                                           const std::string& field, const json::value& bound) {
-  const Result<bool> has_match = co_await has_matching_passage(context, ambiguous_filter);
-  co_return has_match.map([&](bool exists) {
-    return exists ? fmt::format(
-                        "filter.{} has the bound {}, which may be a date or an amount, and compares numbers "
-                        "as amounts; write a date as YYYY-MM or YYYY-MM-DD",
-                        abbreviate_text(field, 80), abbreviate_json(bound))
-                  : Mistake();
-  });
-}
-
-// Every price below 13 can spell a short month, so bound is ambiguous only if field holds a month with a
-// leading zero, such as "03.25". That value need not match, as under a lower bound of 10.24.
-Task<Result<Mistake>> find_short_month_bound(const GatewayContext& context, const std::string& filter,
-                                             const std::string& mandatory_filter, const std::string& field,
-                                             const json::value& bound) {
-  const json::object operators{{kWeakDateOperator, true}, {"gte", 1}, {"lt", 10}, {kSkipOperator, true}};
-  const std::string month_filter =
-      combine_filters(mandatory_filter, format_json(json::object{{field, operators}}));
-  const Result<bool> has_month = co_await has_matching_passage(context, month_filter);
-  if (!has_month || !*has_month) {
-    co_return has_month.map([](bool) { return Mistake(); });
-  }
-  co_return co_await find_ambiguous_bound(context, filter, field, bound);
 }
 
 Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const std::string& mandatory_filter,
                                          const std::string& field) {
   const std::string filter =
-      combine_filters(mandatory_filter, format_json(make_condition(field, "exists", true)));
+      combine_filters(mandatory_filter, format_json(make_condition(field, {}, "exists", true)));
   const Result<bool> has_field = co_await has_matching_passage(context, filter);
   co_return has_field.map([&](bool exists) {
     return exists ? Mistake() : fmt::format("no passage has the field \"{}\"", abbreviate_text(field, 80));
@@ -236,19 +172,16 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
   const std::string any_spelling_filter = combine_filters(outline.any_spelling_filter, mandatory_filter);
   std::vector<Task<Result<Mistake>>> checks;
   for (const auto& [field, operands] : outline.fields) {
-    checks.push_back(find_unknown_field(context, mandatory_filter, field));
+    if (!mandatory_filter.empty() && operands.options.empty()) {
+      checks.push_back(find_unknown_field(context, mandatory_filter, field));
+    }
     for (const Requirement& required : operands.required) {
-      checks.push_back(find_other_spellings(context, any_spelling_filter, field, required.operands,
-                                            required.negated_operator, /*is_exclusion=*/false));
+      checks.push_back(find_other_spellings(context, any_spelling_filter, field, operands.options,
+                                            required.operands, required.negated_operator,
+                                            /*is_exclusion=*/false));
     }
-    checks.push_back(
-        find_other_spellings(context, filter, field, operands.excluded, "none_of", /*is_exclusion=*/true));
-    for (const auto& [value_filter, bound] : operands.ambiguous_bounds) {
-      checks.push_back(find_ambiguous_bound(context, combine_filters(filter, value_filter), field, bound));
-    }
-    if (const std::optional<json::value>& bound = operands.short_month_bound) {
-      checks.push_back(find_short_month_bound(context, filter, mandatory_filter, field, *bound));
-    }
+    checks.push_back(find_other_spellings(context, filter, field, operands.options, operands.excluded,
+                                          "none_of", /*is_exclusion=*/true));
   }
   std::vector<std::string> mistakes;
   Result<Mistake> invalid_check;  // A check can reach a value that a range cannot compare.

@@ -8,12 +8,12 @@
 
 namespace driftless {
 
-// Returns all reasons why requested_filter, a result of serialize_filter(), is probably not what its sender
+// Returns all reasons why requested_filter, a result of bind_filter(), is probably not what its sender
 // meant, because one confirmation accepts them all:
 //   - It has only negative conditions, so it matches nearly everything.
-//   - It names a field that no passage has.
+//   - It names an undeclared field that no passage within the caller's wall has. Without a wall, that is an
+//     error of its own.
 //   - Another spelling of one of its values would escape a requirement or an exclusion.
-//   - A bound of a range may be a date or an amount, and the matches may depend on which.
 // It reads only passages that match mandatory_filter, so the answer reveals nothing behind a wall. The
 // context must have a topology.
 Task<Result<std::optional<std::string>>> find_likely_mistake(const GatewayContext& context,

@@ -11,7 +11,7 @@ namespace driftless {
 
 struct GroupedCountRequest {
   std::string filter;
-  // From encode_field(), or empty.
+  // From encode_grouping(), or empty.
   std::string group_field;
   std::string distinct_field;
 };

@@ -8,10 +8,14 @@ namespace driftless {
 
 namespace json = boost::json;
 
-Result<MetadataChange> MetadataChange::parse(const json::object& fields, const WriteOrigin& origin) {
+Result<MetadataChange> MetadataChange::parse(const json::object& fields, const WriteOrigin& origin,
+                                             const Schema& schema) {
   MetadataChange change;
   if (const json::value* assignments = fields.if_contains("set")) {
-    const Result<std::string> metadata = serialize_metadata(*assignments, origin.date_order);
+    const Result<std::string> metadata =
+        serialize_metadata(*assignments, origin.date_order).and_then([&](std::string text) {
+          return schema.check_assignments(text).map([&] { return std::move(text); });
+        });
     if (!metadata) {
       return make_error(metadata.error().code, "set is invalid: {}", metadata.error().message);
     }
@@ -27,6 +31,7 @@ Result<MetadataChange> MetadataChange::parse(const json::object& fields, const W
     }
     DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length("remove", *removals));
     for (const json::value& field : removals->get_array()) {
+      DRIFTLESS_RETURN_IF_ERROR(schema.check_removal(field.get_string()));
       DRIFTLESS_RETURN_IF_ERROR(change.add_field(field.get_string()));
     }
   }

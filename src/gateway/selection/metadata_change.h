@@ -6,6 +6,7 @@
 #include <boost/json/value.hpp>
 
 #include "gateway/write/write_batch.h"
+#include "schema/schema.h"
 
 namespace driftless {
 
@@ -14,7 +15,7 @@ class MetadataChange {
   // fields has the request's `set` and `remove`, if any. Fails with kForbidden if the change would move a
   // passage out of the caller's mandatory filter.
   [[nodiscard]] static Result<MetadataChange> parse(const boost::json::object& fields,
-                                                    const WriteOrigin& origin);
+                                                    const WriteOrigin& origin, const Schema& schema);
 
   // Returns the passage's new metadata, in the form of Passage::metadata. Fails if it exceeds the limit.
   [[nodiscard]] Result<std::string> apply_to(const proto::StoredPassage& passage) const;

@@ -50,7 +50,7 @@ std::string canonicalize_json(std::string_view text) {
 std::string describe_date_order_effect(
     const DateOrderRules& date_order,
     absl::FunctionRef<Result<std::string>(const DateOrderRules&)> parse_values) {
-  if (date_order.default_order == DateOrder::kUnspecified && date_order.field_orders.empty()) {
+  if (date_order.is_empty()) {
     return "";
   }
   const auto describe_values = [&](const DateOrderRules& rules) {

@@ -51,9 +51,6 @@ AttributeBins::AttributeBins(std::span<const FieldInput> fields, size_t row_coun
 }
 
 std::optional<BinSelection> AttributeBins::select_bins(const Condition& condition) const {
-  if (!condition.exempting_intervals.empty()) {
-    return std::nullopt;
-  }
   BinSelection selection{.is_negated = condition.negated};
   const OrdinalRange fields = bounds_.find_fields(condition.fields);
   for (uint32_t field = fields.begin; field < fields.end; ++field) {

@@ -8,8 +8,8 @@
 
 #include <optional>
 
-#include "common/passages/filter.h"
 #include "index/attributes/attribute_dictionary.h"
+#include "query/filter.h"
 
 namespace driftless {
 
@@ -54,7 +54,7 @@ class AttributeBins {
   bool is_field_binned(uint32_t field) const { return !std::ranges::binary_search(unbinned_fields_, field); }
   std::span<const DenseField> get_dense_fields() const { return dense_fields_; }
 
-  // Returns nothing if the condition is on a field that is not binned, or has exempting_intervals.
+  // Returns nothing if the condition is on a field that is not binned.
   std::optional<BinSelection> select_bins(const Condition& condition) const;
 
   size_t get_size_bytes() const { return bounds_.get_size_bytes(); }

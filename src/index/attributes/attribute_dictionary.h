@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "common/passages/filter.h"
+#include "query/filter.h"
 
 namespace driftless {
 

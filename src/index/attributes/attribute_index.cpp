@@ -87,15 +87,18 @@ RowAttributes AttributeIndex::get_attributes(uint32_t row) const {
 }
 
 ValueDigest AttributeIndex::compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const {
+  const Grouping grouping(field);
   if (const Part* part = find_part(row)) {
-    return part->table->is_damaged() ? 0 : part->table->compute_group_key(field, part->find_run(row), cost);
+    return part->table->is_damaged() ? 0
+                                     : part->table->compute_group_key(grouping, part->find_run(row), cost);
   }
   const RowAttributes& fields = *(*buffer_)[row - first_buffered_row_];
   cost += kAttributeAccessCost * count_attributes(fields);
   AttributeDigests digests;
-  if (const auto entry = std::ranges::find(fields, field, &FieldAttributes::field); entry != fields.end()) {
+  if (const auto entry = std::ranges::find(fields, grouping.get_field(), &FieldAttributes::field);
+      entry != fields.end()) {
     for (const std::string& attribute : entry->attributes) {
-      digests.push_back(compute_attribute_digest(attribute));
+      digests.push_back(compute_attribute_digest(grouping, attribute));
     }
   }
   return combine_attribute_digests(std::move(digests));
@@ -106,7 +109,7 @@ std::vector<ValueDigest> AttributeIndex::compute_group_keys(std::string_view fie
   std::vector<ValueDigest> keys(std::max(row_count, first_buffered_row_));
   for (const Part& part : parts_) {
     if (!part.table->is_damaged()) {
-      part.table->compute_group_keys(field, std::span(keys).subspan(part.first_row), cost);
+      part.table->compute_group_keys(Grouping(field), std::span(keys).subspan(part.first_row), cost);
     }
   }
   for (uint32_t row = first_buffered_row_; row < row_count; ++row) {

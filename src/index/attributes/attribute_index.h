@@ -42,7 +42,7 @@ class AttributeIndex {
   bool is_buffered_row_intact(uint32_t row) const;
   RowAttributes get_attributes(uint32_t row) const;
   // Returns combine_attribute_digests() of the row's attributes in field, which is from
-  // encode_field().
+  // encode_grouping().
   ValueDigest compute_group_key(std::string_view field, uint32_t row, WorkCost& cost) const;
   // The same for all rows, which is much faster. row_count is that of the SegmentView that holds this index.
   std::vector<ValueDigest> compute_group_keys(std::string_view field, uint32_t row_count,

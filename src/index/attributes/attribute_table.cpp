@@ -43,12 +43,12 @@ RowAttributes AttributeTable::get_attributes(uint32_t run) const {
   return fields;
 }
 
-ValueDigest AttributeTable::compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const {
-  const RunOrdinals::Reader reader = create_reader(dictionary_.find_field(field));
+ValueDigest AttributeTable::compute_group_key(const Grouping& grouping, uint32_t run, WorkCost& cost) const {
+  const RunOrdinals::Reader reader = create_reader(dictionary_.find_field(grouping.get_field()));
   AttributeDigests digests;
   reader.visit_ordinals(run, [&](uint32_t ordinal) {
     visit_attribute(ordinal, [&](uint32_t /*field*/, std::string_view attribute) {
-      digests.push_back(compute_attribute_digest(attribute));
+      digests.push_back(compute_attribute_digest(grouping, attribute));
     });
     cost += kAttributeDecodingCost + kAttributeHashCost;
   });
@@ -56,9 +56,9 @@ ValueDigest AttributeTable::compute_group_key(std::string_view field, uint32_t r
   return combine_attribute_digests(std::move(digests));
 }
 
-void AttributeTable::compute_group_keys(std::string_view field, std::span<ValueDigest> keys,
+void AttributeTable::compute_group_keys(const Grouping& grouping, std::span<ValueDigest> keys,
                                         WorkCost& cost) const {
-  const OrdinalRange fields = dictionary_.find_field(field);
+  const OrdinalRange fields = dictionary_.find_field(grouping.get_field());
   if (fields.get_size() == 0) {
     return;
   }
@@ -67,7 +67,7 @@ void AttributeTable::compute_group_keys(std::string_view field, std::span<ValueD
   hashes.reserve(ordinals.get_size());
   dictionary_.visit_attributes(fields.begin, ordinals,
                                [&](std::string_view attribute, const AttributeRange& /*range*/) {
-                                 hashes.push_back(compute_attribute_digest(attribute));
+                                 hashes.push_back(compute_attribute_digest(grouping, attribute));
                                });
   const RunOrdinals::Reader reader = create_reader(fields);
   for (uint32_t run = 0; run < runs_.get_run_count(); ++run) {
@@ -98,10 +98,6 @@ bool AttributeTable::satisfies_condition(const Condition& condition, uint32_t ru
     }
     return is_match;
   });
-  if (has_match && !condition.exempting_intervals.empty()) {
-    cost += kAttributeDecodingCost * reader.count_reads(run);
-    return condition.matches(get_attributes(run));
-  }
   return condition.negated != has_match;
 }
 

@@ -6,11 +6,11 @@
 #include <span>
 #include <vector>
 
-#include "common/passages/filter.h"
 #include "index/attributes/group_key.h"
 #include "index/attributes/row_runs.h"
 #include "index/attributes/run_ordinals.h"
 #include "index/work_cost.h"
+#include "query/filter.h"
 
 namespace driftless {
 
@@ -47,10 +47,10 @@ class AttributeTable {
   size_t get_decoded_size_bytes() const { return decoded_size_bytes_; }
 
   RowAttributes get_attributes(uint32_t run) const;
-  // Returns combine_attribute_digests() of the run's attributes in field.
-  ValueDigest compute_group_key(std::string_view field, uint32_t run, WorkCost& cost) const;
+  // Returns combine_attribute_digests() of the run's attributes in the field.
+  ValueDigest compute_group_key(const Grouping& grouping, uint32_t run, WorkCost& cost) const;
   // Sets the element of each row to that sum.
-  void compute_group_keys(std::string_view field, std::span<ValueDigest> keys, WorkCost& cost) const;
+  void compute_group_keys(const Grouping& grouping, std::span<ValueDigest> keys, WorkCost& cost) const;
   bool satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const;
 
   // Appends the attributes in the fields and intervals of condition, in order.

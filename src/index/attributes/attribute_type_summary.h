@@ -1,4 +1,4 @@
-// Which types of attributes the fields of some rows may have, as a Bloom filter of two cache lines.
+// Which types of attributes the fields of some rows may have, as a Bloom filter of four cache lines.
 #pragma once
 
 #include <array>
@@ -9,10 +9,10 @@ namespace driftless {
 
 class AttributeTypeSummary {
  public:
-  using TypeMask = uint16_t;
+  using TypeMask = uint32_t;
 
-  // The divisor gives each AttributeType a bit of its own.
-  static TypeMask get_type_bit(char type) { return 1 << static_cast<uint8_t>(type) % 15; }
+  // Each AttributeType has a bit of its own.
+  static TypeMask get_type_bit(char type) { return TypeMask{1} << static_cast<uint8_t>(type) % 32; }
 
   // field_hash is the hash_bytes() of a result of encode_field().
   void add_types(uint64_t field_hash, TypeMask types) {

@@ -5,14 +5,14 @@
 namespace driftless {
 
 Result<bool> FieldReader::read_row(const AttributeIndex& index, uint32_t row) {
-  if (field_.empty()) {
+  if (grouping_.get_field().empty()) {
     return false;
   }
   if (const AttributeIndex::Part* part = index.find_part(row); part == nullptr) {
     run_.reset();
     values_.clear();
     const RowAttributes& fields = *(*index.buffer_)[row - index.first_buffered_row_];
-    if (const auto field = std::ranges::find(fields, field_, &FieldAttributes::field);
+    if (const auto field = std::ranges::find(fields, grouping_.get_field(), &FieldAttributes::field);
         field != fields.end()) {
       for (const std::string& attribute : field->attributes) {
         values_.push_back(number_attribute(attribute));
@@ -37,7 +37,7 @@ Result<bool> FieldReader::read_row(const AttributeIndex& index, uint32_t row) {
 }
 
 void FieldReader::open_table(const AttributeTable& table) {
-  const OrdinalRange fields = table.dictionary_.find_field(field_);
+  const OrdinalRange fields = table.dictionary_.find_field(grouping_.get_field());
   const OrdinalRange ordinals = table.dictionary_.get_ordinals(fields);
   table_ = &table;
   reader_.emplace(table.create_reader(fields));
@@ -60,7 +60,7 @@ void FieldReader::read_run(uint32_t run) {
 }
 
 uint32_t FieldReader::number_attribute(std::string_view attribute) {
-  const std::optional<std::string> key = make_value_key(attribute);
+  const std::optional<std::string> key = grouping_.make_value_key(attribute);
   const Result<uint32_t> value = key ? number_key_(*key) : kNoValue;
   if (!value) {
     status_ = tl::unexpected(value.error());

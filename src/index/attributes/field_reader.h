@@ -13,9 +13,9 @@ class FieldReader {
   // Takes a result of make_value_key(), and returns the same number for equal keys.
   using KeyNumbering = std::function<Result<uint32_t>(std::string_view value_key)>;
 
-  // field is from encode_field(). A row has no values in the empty field.
-  FieldReader(std::string field, KeyNumbering number_key)
-      : field_(std::move(field)), number_key_(std::move(number_key)) {}
+  // field is from encode_grouping(), and must outlive the reader. A row has no values in the empty field.
+  FieldReader(std::string_view field, KeyNumbering number_key)
+      : grouping_(field), number_key_(std::move(number_key)) {}
 
   // Makes get_values() those of the row. Returns false if they are certainly those of the previous row. Fails
   // with kUnavailable for a damaged row. index must outlive the reader.
@@ -31,7 +31,7 @@ class FieldReader {
   void read_run(uint32_t run);
   uint32_t number_attribute(std::string_view attribute);
 
-  std::string field_;
+  Grouping grouping_;
   KeyNumbering number_key_;
   std::vector<uint32_t> values_;
   Status status_;

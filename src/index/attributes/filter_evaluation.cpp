@@ -96,12 +96,6 @@ bool FilterEvaluation::apply_next_condition(const AttributeTable& table, WorkCos
   if (!pending.attribute_indexes) {
     remaining_runs_.retain_rows(
         [&](uint32_t run) { return table.satisfies_condition(condition, run, cost); });
-  } else if (!condition.exempting_intervals.empty()) {
-    RowBitmap matching_runs(run_count);
-    insert_postings(table, pending, matching_runs, cost);
-    matching_runs.intersect(remaining_runs_, /*is_negated=*/false);
-    matching_runs.retain_rows([&](uint32_t run) { return !table.satisfies_condition(condition, run, cost); });
-    remaining_runs_.intersect(matching_runs, /*is_negated=*/true);
   } else if (applied_count_ == 1 && !condition.negated) {
     insert_postings(table, pending, remaining_runs_, cost);
   } else if (!try_test_ordinals(table, pending, cost)) {

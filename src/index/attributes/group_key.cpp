@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "common/passages/attribute.h"
-
 namespace driftless {
 
-ValueDigest compute_attribute_digest(std::string_view attribute) {
-  const std::optional<std::string> key = make_value_key(attribute);
+ValueDigest compute_attribute_digest(const Grouping& grouping, std::string_view attribute) {
+  const std::optional<std::string> key = grouping.make_value_key(attribute);
   return key ? compute_value_digest(*key) : 0;
 }
 

@@ -6,11 +6,12 @@
 #include <string_view>
 
 #include "common/value_digest.h"
+#include "schema/value_key.h"
 
 namespace driftless {
 
 // Returns the digest of the attribute's make_value_key(), or zero if it has none.
-ValueDigest compute_attribute_digest(std::string_view attribute);
+ValueDigest compute_attribute_digest(const Grouping& grouping, std::string_view attribute);
 
 using AttributeDigests = absl::InlinedVector<ValueDigest, 8>;
 

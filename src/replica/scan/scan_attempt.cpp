@@ -100,6 +100,11 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
     start(context_, std::move(shards), query_index, 1)->confirm();
     return;
   }
+  if (const std::optional<uint64_t>& version = context_->queries[query_index].schema_version;
+      version && std::ranges::any_of(
+                     shards_, [&](const ScannedShard& shard) { return shard.schema_version > version; })) {
+    hits = make_error(ErrorCode::kInvalidArgument, "{}", kOldSchemaRejection);
+  }
   QueryReply reply{.query_index = static_cast<uint32_t>(query_index)};
   if (!hits && hits.error().code == ErrorCode::kTooLarge) {
     reply.rejection = make_tie_error().message;

@@ -20,6 +20,7 @@ struct ScannedShard {
   ShardId shard{};
   tl::expected<VerifiedSnapshot, proto::ExclusionReason> snapshot =
       tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+  uint64_t schema_version = 0;  // Not older than the snapshot.
 };
 
 // Thread-safe. It withholds its replies until it is confirmed, and sends none if it never is.

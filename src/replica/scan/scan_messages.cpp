@@ -20,6 +20,7 @@ IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
   query.client_timeout = request.client_timeout;
   query.collapse = request.collapse;
   query.group_field = request.collapse_field;
+  query.schema_version = request.schema_version;
   return query;
 }
 

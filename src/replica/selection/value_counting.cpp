@@ -21,9 +21,9 @@ std::string_view get_id(RowLocation location) {
 class ValueCounter {
  public:
   ValueCounter(const proto::SelectRequest& request, TimePoint deadline)
-      : group_field_(request.group_field()),
+      : grouping_(request.group_field()),
         deadline_(deadline),
-        group_reader_(group_field_, std::bind_front(&ValueCounter::add_group, this)),
+        group_reader_(request.group_field(), std::bind_front(&ValueCounter::add_group, this)),
         distinct_reader_(request.distinct_field(),
                          std::bind_front(&ValueTally::add_distinct_value, &tally_)) {}
 
@@ -111,14 +111,14 @@ class ValueCounter {
       fields.as_object()[kDocumentField] = location->document_id;
     }
     for (const auto& [name, values] : fields.as_object()) {
-      if (encode_field(name) != group_field_) {
+      if (encode_field(name) != grouping_.get_field()) {
         continue;
       }
       for (const boost::json::value& value : view_elements(values)) {
         for (const FieldAttributes& field :
              extract_attributes(format_json(boost::json::object{{name, value}}))) {
           for (const std::string& attribute : field.attributes) {
-            spellings.try_emplace(make_value_key(attribute).value_or(""), format_json(value));
+            spellings.try_emplace(grouping_.make_value_key(attribute).value_or(""), format_json(value));
           }
         }
       }
@@ -137,7 +137,7 @@ class ValueCounter {
                                                   "a node could not evaluate group_by and distinct in time");
   }
 
-  const std::string& group_field_;
+  const Grouping grouping_;
   const TimePoint deadline_;
   ValueTally tally_;
   FieldReader group_reader_;

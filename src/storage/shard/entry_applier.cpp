@@ -11,6 +11,7 @@
 #include "replication/restore_state.h"
 #include "storage/shard/change_rows.h"
 #include "storage/shard/passage_writer.h"
+#include "storage/shard/schema_rows.h"
 #include "storage/shard/write_applier.h"
 
 namespace driftless {
@@ -117,6 +118,9 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
       break;
     case proto::LogRecord::kDigestUpdate:
       DRIFTLESS_RETURN_IF_ERROR(update_digests(record.digest_update()));
+      break;
+    case proto::LogRecord::kSchemaChange:
+      DRIFTLESS_RETURN_IF_ERROR(apply_schema_record(tables_, shard_, record.schema_change(), state_, batch_));
       break;
     case proto::LogRecord::kFilterChange:
     case proto::LogRecord::KIND_NOT_SET:

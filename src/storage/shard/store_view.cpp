@@ -4,6 +4,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
+#include "storage/shard/schema_rows.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
 
@@ -28,6 +29,10 @@ class StoreView final : public ShardView {
   explicit StoreView(std::unique_ptr<const PinnedShard> pinned) : pinned_(std::move(pinned)) {}
 
   const proto::ShardState& get_state() const override { return pinned_->state; }
+
+  Result<proto::SchemaState> read_schema() const override {
+    return read_schema_row(tables_, shard_, get_state(), snapshot_);
+  }
 
   Result<std::optional<PassageRecord>> find_record(std::string_view id) const override {
     return reader_.find_record(id);

@@ -8,7 +8,9 @@
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
 #include "replication/restore_state.h"
+#include "schema/schema_state.h"
 #include "storage/shard/document_rows.h"
+#include "storage/shard/schema_rows.h"
 
 namespace driftless {
 namespace {
@@ -100,12 +102,16 @@ Status WriteApplier::apply_write() {
   const bool has_record = outcomes->has_value();
   recorded_ = std::move(*outcomes).value_or(proto::LineOutcomes());
 
+  const Result<proto::SchemaState> schema = read_schema_row(tables_, shard_, state_);
+  DRIFTLESS_RETURN_IF_ERROR(schema);
+
   // A duplicate gets its outcome although the spaces or the restore have changed since.
   Result<BatchFilters> filters = BatchFilters();
   if (!has_record || !is_duplicate()) {
-    filters = validate_write().and_then([&] { return apply_restore_rules(write_, state_); }).and_then([&] {
-      return parse_batch_filters(write_);
-    });
+    filters = validate_write()
+                  .and_then([&] { return check_schema(*schema); })
+                  .and_then([&] { return apply_restore_rules(write_, state_); })
+                  .and_then([&] { return parse_batch_filters(write_); });
   }
   if (!filters) {
     applied_.versions = tl::unexpected(filters.error());
@@ -158,10 +164,51 @@ Status WriteApplier::validate_write() const {
   return validate_digests(write_, state_).and_then([&] { return validate_documents(write_); });
 }
 
+Status WriteApplier::check_schema(const proto::SchemaState& schema) {
+  if (schema.fields().empty() && !schema.has_pending()) {
+    return {};
+  }
+  const MetadataCheck check(schema);
+  const auto check_line = [&](int index, std::string_view metadata) -> Status {
+    Status status = check.check_metadata(metadata);
+    if (!status && status.error().code == ErrorCode::kInvalidArgument) {
+      refusals_.emplace(index, std::move(status.error().message));
+      return {};
+    }
+    return status;
+  };
+  for (int index = 0; index < write_.mutations_size(); ++index) {
+    if (const proto::Mutation& mutation = write_.mutations(index);
+        !mutation.is_delete() && !find_line_version(recorded_, get_line_index(write_, index))) {
+      DRIFTLESS_RETURN_IF_ERROR(check_line(index, mutation.metadata()));
+    }
+  }
+  for (int index = 0; index < write_.documents_size(); ++index) {
+    // The passages of a replacement have the same metadata.
+    if (const auto& passages = write_.documents(index).replacement().passages(); !passages.empty()) {
+      DRIFTLESS_RETURN_IF_ERROR(check_line(write_.mutations_size() + index, passages[0].metadata()));
+    }
+  }
+  return {};
+}
+
+bool WriteApplier::report_refusal() {
+  const auto found = refusals_.find(applied_.versions->size());
+  if (found != refusals_.end()) {
+    proto::MetadataRefusal& refusal = applied_.refusals.emplace_back();
+    refusal.set_index(found->first);
+    refusal.set_message(std::move(found->second));
+  }
+  return found != refusals_.end();
+}
+
 Result<Version> WriteApplier::apply_mutation(int index, const BatchFilters& filters) {
   const uint32_t line_index = get_line_index(write_, index);
   if (const std::optional<Version> version = find_line_version(recorded_, line_index)) {
     return *version;
+  }
+  if (report_refusal()) {
+    return kRefusedVersion;
   }
   const auto record_line = [&](Version version) {
     decided_.add_line_indexes(line_index);
@@ -246,6 +293,9 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
   DRIFTLESS_RETURN_IF_ERROR(row);
   if (!has_expected_state(document, *row)) {
     return kConditionFailedVersion;
+  }
+  if (report_refusal()) {
+    return kRefusedVersion;
   }
   decided_.mutable_document_lines()->MergeFrom(document.lines());
   if (document.change_case() == proto::DocumentMutation::CHANGE_NOT_SET) {

@@ -39,6 +39,10 @@ class WriteApplier {
 
   bool is_duplicate() const;
   [[nodiscard]] Status validate_write() const;
+  // Fills refusals_. It rejects the whole batch while a pending declaration may yet refuse a line.
+  [[nodiscard]] Status check_schema(const proto::SchemaState& schema);
+  // Returns whether the schema refuses the mutation or document whose version is due next.
+  bool report_refusal();
 
   [[nodiscard]] Result<Version> apply_mutation(int index, const BatchFilters& filters);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(int mutation_index) const;
@@ -65,6 +69,7 @@ class WriteApplier {
   std::vector<Version> text_versions_;
   // For each ID that a mutation has changed, the index of its last change in applied_.changes.
   absl::flat_hash_map<std::string, size_t> last_changes_;
+  absl::flat_hash_map<uint32_t, std::string> refusals_;  // By the index of the version.
   absl::flat_hash_map<std::string, DocumentWalls> documents_;
 };
 

@@ -33,16 +33,17 @@ enum class StateRow : char {
   kPack = 'p',           // By pack index.
   kTextBlock = 'b',      // By log position.
   kDocument = 'd',       // By the digest of its ID.
+  kSchema = 'f',
   kDocumentLocks = 'k',
   kUnfinishedDocument = 'u',  // By the digest of its ID.
   kChangedDocuments = 'c',    // By a prefix of that digest.
 };
 // All but kLogStart.
 inline constexpr std::array kSnapshotStateRows = {
-    StateRow::kShardState,      StateRow::kRequestRecord, StateRow::kRequestId,
-    StateRow::kSuperseded,      StateRow::kPack,          StateRow::kTextBlock,
-    StateRow::kDocument,        StateRow::kDocumentLocks, StateRow::kUnfinishedDocument,
-    StateRow::kChangedDocuments};
+    StateRow::kShardState,       StateRow::kRequestRecord, StateRow::kRequestId,
+    StateRow::kSuperseded,       StateRow::kPack,          StateRow::kTextBlock,
+    StateRow::kDocument,         StateRow::kDocumentLocks, StateRow::kUnfinishedDocument,
+    StateRow::kChangedDocuments, StateRow::kSchema};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

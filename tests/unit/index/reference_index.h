@@ -64,10 +64,10 @@ inline IndexHits group_hits(const IndexHits& hits, const ReferenceIndex& rows, c
       std::set<std::string> value_keys;
       AttributeDigests digests;
       for (const std::string& attribute : field->attributes) {
-        if (const std::optional<std::string> key = make_value_key(attribute)) {
+        if (const std::optional<std::string> key = Grouping(query.group_field).make_value_key(attribute)) {
           value_keys.insert(*key);
         }
-        digests.push_back(compute_attribute_digest(attribute));
+        digests.push_back(compute_attribute_digest(Grouping(query.group_field), attribute));
       }
       hit.group_key = combine_attribute_digests(digests);
       if (!seen_values.insert(value_keys).second) {

@@ -1,0 +1,85 @@
+// The routes that declare fields.
+#include "common/json.h"
+#include "gateway/access/key_cache.h"
+#include "gateway/api/json_routes.h"
+#include "gateway/api/routes.h"
+#include "gateway/schema/declaration.h"
+#include "gateway/schema/schema_access.h"
+#include "security/api_key.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+Task<Result<std::string>> serve_schema(const GatewayContext& context, const ApiRequest& /*request*/) {
+  const Result<SchemaPointer> schema = co_await read_schema(context);
+  co_return schema.map([](const SchemaPointer& current) {
+    json::array fields;
+    for (const auto& [field, declaration] : current->get_declarations()) {
+      fields.push_back(format_declaration(declaration));
+    }
+    return format_json(json::object{{"fields", std::move(fields)}});
+  });
+}
+
+// A wall keeps the type that its field had. Under another one, it would misread the values of later writes.
+Status check_walls_agree(const KeyTable& table, const FieldDeclaration& declaration) {
+  for (const auto& [name, key] : table.get_keys()) {
+    const json::object field_types = key.is_revoked() ? json::object() : parse_field_types(key);
+    if (const json::value* options = field_types.if_contains(declaration.field);
+        options != nullptr && parse_condition_type(options->as_object()) != declaration.type) {
+      return make_error(ErrorCode::kConflict,
+                        "the wall of the key {} compares the field \"{}\" as {}: revoke the key, change the "
+                        "declaration, and create a new key",
+                        name, declaration.field, format_json(*options));
+    }
+  }
+  return {};
+}
+
+Result<FieldDeclaration> parse_request(const ApiRequest& request) {
+  if (request.http.method == "DELETE") {
+    return parse_declared_name(request.path_parameter).map([](std::string field) {
+      return FieldDeclaration{std::move(field)};
+    });
+  }
+  return parse_json(request.http.body).and_then([&](const json::value& definition) {
+    return parse_declaration(request.path_parameter, definition);
+  });
+}
+
+Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
+  const Result<FieldDeclaration> declaration = parse_request(request);
+  if (!declaration) {
+    co_return make_error_response(declaration.error());
+  }
+  const std::string reply = format_json(request.http.method == "DELETE"
+                                            ? json::object{{"field", declaration->field}, {"removed", true}}
+                                            : format_declaration(*declaration));
+  if (request.caller.audit) {
+    request.caller.audit->add_json("declaration", reply);
+  }
+  Status status = context.topology_source.get_topology()
+                      .and_then([&](const TopologyPointer&) {
+                        return keys.read_table(
+                            [&](const KeyTable& table) { return check_walls_agree(table, *declaration); });
+                      })
+                      .and_then([](Status outcome) { return outcome; });
+  if (status) {
+    status = co_await declare_field(context, *declaration);
+  }
+  co_return make_json_response(status.map([&] { return reply; }));
+}
+
+}  // namespace
+
+void add_schema_routes(Router& router, const GatewayContext& context, KeyCache& keys) {
+  add_json_route(router, context, {"GET", "/v1/schema", Role::kRead}, serve_schema);
+  for (const char* method : {"PUT", "DELETE"}) {
+    router.add_route({method, "/v1/schema/{field}", Role::kAdmin,
+                      ApiCoroutine(std::bind_front(handle_change, std::cref(context), std::ref(keys)))});
+  }
+}
+
+}  // namespace driftless

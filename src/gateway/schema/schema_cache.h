@@ -1,0 +1,34 @@
+// What a gateway remembers of the schema, and of the fields that passages have.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "common/concurrency/mutex.h"
+
+namespace driftless {
+
+class Schema;
+
+// Thread-safe.
+class SchemaCache {
+ public:
+  SchemaCache();
+
+  // It may be out of date. Never null.
+  std::shared_ptr<const Schema> get_schema() const;
+  // Ignores a schema that is not newer.
+  void update_schema(Schema schema);
+
+  // existence_filter requires a value in one field. A field stays known after its last passage is deleted.
+  bool is_field_known(const std::string& existence_filter) const;
+  void add_known_field(std::string existence_filter);
+
+ private:
+  mutable Mutex mutex_;
+  std::shared_ptr<const Schema> schema_ GUARDED_BY(mutex_);
+  std::set<std::string> existence_filters_ GUARDED_BY(mutex_);
+};
+
+}  // namespace driftless

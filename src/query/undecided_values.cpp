@@ -1,0 +1,81 @@
+#include "query/undecided_values.h"
+
+#include <algorithm>
+
+#include "common/json.h"
+#include "common/types.h"
+#include "schema/attribute_layout.h"
+#include "schema/type_suggestion.h"
+
+namespace driftless {
+namespace {
+
+using enum AttributeType;
+
+// Returns the value of field that has attribute. A reading in some order does not tell its spelling.
+boost::json::value find_value(const FieldAttributes& field, const std::string& attribute) {
+  const auto type = static_cast<AttributeType>(attribute.front());
+  for (const std::string& other : field.attributes) {
+    if (type <= kDay || type == kMonth || type >= kFourDigitNumber) {
+      break;
+    }
+    const boost::json::value value = decode_attribute(other);
+    const std::vector<FieldAttributes> readings =
+        extract_attributes(format_json(boost::json::object{{"", value}}));
+    if (other.front() >= to_underlying(kFourDigitNumber) && !readings.empty() &&
+        std::ranges::binary_search(readings.front().attributes, attribute)) {
+      return value;
+    }
+  }
+  return decode_attribute(attribute);
+}
+
+std::string explain_value(const Condition& condition, const FieldAttributes& field,
+                          const std::string& attribute) {
+  const auto type = static_cast<AttributeType>(attribute.front());
+  const boost::json::value value = find_value(field, attribute);
+  const bool compares_dates = std::ranges::any_of(condition.intervals, [](const AttributeInterval& interval) {
+    return interval.begin.starts_with(to_underlying(kDay));
+  });
+  if (condition.is_declared || (compares_dates && (type == kMonth || type == kFourDigitNumber))) {
+    return fmt::format(
+        "{}, a month or a year of which the condition covers only a part. Use bounds that cover all "
+        "or none of it",
+        abbreviate_json(value));
+  }
+  TypeSuggestion suggestion;
+  suggestion.add_value(value);
+  std::vector<FieldType> types = suggestion.list_types();
+  if (type == kDay || type == kMonth) {
+    types.push_back(FieldType::parse("keyword").value());
+  }
+  return fmt::format(
+      "{}, which it cannot compare without a guess. Declare the field: {}{}", abbreviate_json(value),
+      format_suggested_commands(get_field_name(field.field), types),
+      type == kNumber && compares_dates ? ". For amounts, a bound such as 2000.0 works too" : "");
+}
+
+}  // namespace
+
+Status check_condition_is_decided(const Condition& condition, std::string_view id,
+                                  std::span<const FieldAttributes> fields) {
+  if (condition.matches(fields) != condition.negated) {
+    return {};
+  }
+  const Condition is_undecided{condition.fields, condition.undecided_intervals};
+  for (const FieldAttributes& field : fields) {
+    for (const std::string& attribute : field.attributes) {
+      if (condition.fields.contains(field.field) && is_undecided.matches_attribute(attribute)) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "the filter on {0} meets passage \"{1}\", whose {0} is {2}. To leave out such passages, "
+            "set {3} (--skip-unreadable)",
+            abbreviate_text(get_field_name(field.field), 80), id, explain_value(condition, field, attribute),
+            kSkipOperator);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace driftless

@@ -1,0 +1,230 @@
+// Drives declarations against shards, writers and readers. Messages are delayed, reordered, duplicated and
+// lost, and drivers pause and crash.
+#include <gmock/gmock.h>
+
+#include <functional>
+#include <map>
+#include <random>
+
+#include "schema/declaration_driver.h"
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+using Driver = DeclarationDriver;
+using State = proto::SchemaState;
+
+constexpr size_t kShardCount = 3;
+constexpr Duration kFaultDuration = 120s;
+
+class SchemaSimulation {
+ public:
+  explicit SchemaSimulation(uint64_t seed) : random_(seed) {}
+
+  void run() {
+    for (int index = 0; index < 12; ++index) {
+      schedule(draw_duration(kFaultDuration), [this] { start_driver(draw_declaration()); });
+    }
+    for (int index = 0; index < 3000; ++index) {
+      schedule(draw_duration(kFaultDuration), [this] { write_passage(); });
+    }
+    for (Duration time{}; time < 2 * kFaultDuration; time += 10s) {
+      schedule(time, [this] { start_driver(std::nullopt); });
+    }
+    while (!events_.empty() && !testing::Test::HasFailure()) {
+      auto event = events_.extract(events_.begin());
+      now_ = event.key();
+      event.mapped()();
+    }
+    EXPECT_EQ(shards_[0].state.stage(), State::SETTLED);
+    for (const Shard& shard : shards_) {
+      EXPECT_FALSE(shard.state.has_pending());
+      EXPECT_EQ(shard.state.version(), shards_[0].state.version());
+    }
+  }
+
+  uint64_t get_version() const { return shards_[0].state.version(); }
+  int get_refusal_count() const { return refusal_count_; }
+
+ private:
+  struct Shard {
+    State state;
+    std::array<std::string, 2> passages;  // Their metadata. An empty one is absent.
+  };
+
+  struct Host {
+    Driver driver;
+    uint64_t id;
+    std::optional<FieldDeclaration> goal;
+    uint64_t start_version;
+    bool is_running = true;
+  };
+  using HostPointer = std::shared_ptr<Host>;
+
+  bool draw_fault(int percent) {
+    return now_ < TimePoint(kFaultDuration) && std::cmp_less(random_() % 100, percent);
+  }
+  Duration draw_duration(Duration limit) { return Duration(random_() % limit.count()); }
+  Duration draw_delay() { return draw_duration(draw_fault(4) ? Duration(20s) : Duration(200ms)); }
+  void schedule(Duration delay, std::function<void()> event) {
+    events_.emplace(now_ + delay, std::move(event));
+  }
+
+  FieldDeclaration draw_declaration() {
+    constexpr std::array kKinds{"keyword", "number", "number", "date", ""};
+    return {random_() % 2 == 0 ? "a" : "b",
+            FieldType::parse(kKinds[random_() % kKinds.size()]).value_or(FieldType()),
+            /*is_required=*/false};
+  }
+
+  // Most values fit every type, so that a check often passes just before a value that does not fit arrives.
+  void write_passage() {
+    constexpr std::array kRareValues{"7", R"("2024-03-01")", R"("text")"};
+    const std::string metadata =
+        fmt::format(R"({{"{}":{}}})", random_() % 2 == 0 ? "a" : "b",
+                    random_() % 5 == 0 ? kRareValues[random_() % kRareValues.size()] : "2024");
+    Shard& shard = shards_[random_() % kShardCount];
+    if (MetadataCheck(shard.state).check_metadata(metadata)) {
+      shard.passages[random_() % shard.passages.size()] = metadata;
+      check_passages_fit();
+    }
+  }
+
+  void check_passages_fit() const {
+    const Schema schema = decode_schema(shards_[0].state);
+    for (const Shard& shard : shards_) {
+      for (const std::string& metadata : shard.passages) {
+        EXPECT_TRUE(schema.check_metadata(metadata)) << metadata;
+      }
+    }
+  }
+
+  State change_shard(Shard& shard, const proto::SchemaChange& change) {
+    apply_schema_change(shard.state, change);
+    // One version stands for one set of declarations everywhere.
+    const Schema schema = decode_schema(shard.state);
+    EXPECT_TRUE(schemas_.try_emplace(schema.get_version(), schema).first->second.get_declarations() ==
+                schema.get_declarations());
+    check_passages_fit();
+    return shard.state;
+  }
+
+  // A request whose call has failed may still arrive, and any may arrive twice.
+  void call_shard(size_t index, const std::function<Result<State>(Shard&)>& serve,
+                  const std::function<void(Result<State>)>& on_reply) {
+    if (draw_fault(10)) {
+      schedule(draw_duration(30s), [=, this] { std::ignore = serve(shards_[index]); });
+    }
+    if (draw_fault(2)) {
+      schedule(draw_delay(), [=] { on_reply(make_error(ErrorCode::kUnavailable, "lost")); });
+      return;
+    }
+    schedule(draw_delay(), [=, this] {
+      const Result<State> reply = serve(shards_[index]);
+      schedule(draw_delay(), [=, is_lost = draw_fault(2)] {
+        on_reply(is_lost ? make_error(ErrorCode::kUnavailable, "lost") : reply);
+      });
+    });
+  }
+
+  void call_all_shards(const HostPointer& host, const std::function<Result<State>(Shard&)>& serve) {
+    const auto outcome = std::make_shared<std::pair<size_t, Status>>();
+    for (size_t index = 0; index < kShardCount; ++index) {
+      call_shard(index, serve, [=, this](const Result<State>& reply) {
+        outcome->second = outcome->second.and_then([&] { return reply.map([](const State&) {}); });
+        if (++outcome->first == kShardCount) {
+          perform_action(host, host->driver.on_all_shards(outcome->second));
+        }
+      });
+    }
+  }
+
+  void start_driver(const std::optional<FieldDeclaration>& goal) {
+    const uint64_t id = random_() | 1U;
+    const auto host = std::make_shared<Host>(Host{Driver(id, goal, now_ + 60s), id, goal, get_version()});
+    perform_action(host, Driver::ReadFirstShard{});
+    send_heartbeats(host);
+  }
+
+  void send_heartbeats(const HostPointer& host) {
+    if (host->is_running && host->driver.owns_state()) {
+      proto::SchemaChange change;
+      change.set_heartbeat_driver_id(host->id);
+      call_shard(
+          0, [=, this](Shard& shard) { return change_shard(shard, change); }, [](const Result<State>&) {});
+    }
+    if (host->is_running) {
+      schedule(draw_fault(10) ? Duration(15s) : kSchemaHeartbeatInterval,
+               [=, this] { send_heartbeats(host); });
+    }
+  }
+
+  void perform_action(const HostPointer& host, const Driver::Action& action) {
+    const auto on_state = [=, this](Result<State> state) {
+      perform_action(host, host->driver.on_state(now_, std::move(state)));
+    };
+    if (const auto* finish = std::get_if<Driver::Finish>(&action)) {
+      host->is_running = false;
+      check_outcome(*host, finish->status);
+    } else if (!std::holds_alternative<Driver::ReadFirstShard>(action) && draw_fault(4)) {
+      host->is_running = false;
+    } else if (const auto* read = std::get_if<Driver::ReadFirstShard>(&action)) {
+      schedule(read->delay, [=, this] {
+        call_shard(
+            0, [](Shard& shard) { return shard.state; }, on_state);
+      });
+    } else if (const auto* first = std::get_if<Driver::ChangeFirstShard>(&action)) {
+      call_shard(
+          0, [this, change = first->change](Shard& shard) { return change_shard(shard, change); }, on_state);
+    } else if (const auto* all = std::get_if<Driver::ChangeAllShards>(&action)) {
+      call_all_shards(host,
+                      [this, change = all->change](Shard& shard) { return change_shard(shard, change); });
+    } else {
+      const Schema schema(0, {decode_declaration(std::get<Driver::CheckAllShards>(action).declaration)});
+      call_all_shards(host, [schema](Shard& shard) {
+        return schema.check_metadata(shard.passages[0])
+            .and_then([&] { return schema.check_metadata(shard.passages[1]); })
+            .map([&] { return shard.state; });
+      });
+    }
+  }
+
+  // A success means that the goal was in force at some time of the request, and that every shard knows.
+  void check_outcome(const Host& host, const Status& status) {
+    refusal_count_ += !status && status.error().code == ErrorCode::kInvalidArgument ? 1 : 0;
+    if (!status || !host.goal) {
+      return;
+    }
+    const uint64_t version = host.driver.get_state().version();
+    EXPECT_GE(version, host.start_version);
+    EXPECT_TRUE(schemas_[version].get_type(host.goal->field) == host.goal->type);
+    for (const Shard& shard : shards_) {
+      EXPECT_GE(shard.state.version(), version);
+    }
+  }
+
+  std::mt19937_64 random_;
+  TimePoint now_;
+  std::multimap<TimePoint, std::function<void()>> events_;
+  std::array<Shard, kShardCount> shards_;
+  std::map<uint64_t, Schema> schemas_;  // By version.
+  int refusal_count_ = 0;
+};
+
+TEST(SchemaSimulationTest, passages_always_fit_the_schema_and_every_declaration_ends) {
+  uint64_t change_count = 0;
+  int refusal_count = 0;
+  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SchemaSimulation simulation(seed);
+    simulation.run();
+    change_count += simulation.get_version();
+    refusal_count += simulation.get_refusal_count();
+  }
+  EXPECT_GT(change_count, 100);
+  EXPECT_GT(refusal_count, 50);
+}
+
+}  // namespace
+}  // namespace driftless
