@@ -7,6 +7,7 @@
 #include "common/random_id.h"
 #include "controller/controller_metrics.h"
 #include "controller/coordinator/state_report.h"
+#include "controller/migration_driver.h"
 #include "membership/cluster_identity.h"
 #include "placement/shard_map.h"
 
@@ -45,7 +46,11 @@ Status check_stored_cluster_id(const std::filesystem::path& data_directory,
 
 ActiveTenure::ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model,
                            EtcdClient& etcd, const ElectionResult& election, RpcClient& rpc)
-    : options_(options), initial_model_(initial_model), rpc_(rpc), store_(etcd, election) {
+    : options_(options),
+      initial_model_(initial_model),
+      rpc_(rpc),
+      migration_(std::make_shared<MigrationDriver>(rpc)),
+      store_(etcd, election) {
   thread_ = std::thread([this] {
     set_thread_name("decisions");
     if (const Status status = load_records().and_then([this] { return commit_decisions(); }); !status) {
@@ -123,6 +128,9 @@ Status ActiveTenure::commit_decisions() {
   while (!is_stopping_) {
     ++iteration_count_;
     DRIFTLESS_RETURN_IF_ERROR(commit_decision(coordinator_->plan_decision(), lock));
+    if (coordinator_->is_accepting_commands()) {
+      DRIFTLESS_RETURN_IF_ERROR(commit_decision(migration_->plan_decision(coordinator_->get_model()), lock));
+    }
     if (can_run_command()) {
       DRIFTLESS_RETURN_IF_ERROR(run_next_command(lock));
     }
@@ -250,6 +258,9 @@ void ActiveTenure::advance_time(Duration elapsed) {
   }
   coordinator_->advance_time(elapsed, std::chrono::system_clock::now().time_since_epoch() / 1ms);
   handle_coordinator_change();
+  if (coordinator_->is_accepting_commands()) {
+    migration_->poll_nodes(coordinator_->get_model());
+  }
   if (Clock::now() >= next_metrics_time_ && !coordinator_->is_warming_up()) {
     next_metrics_time_ = Clock::now() + kMetricsInterval;
     publish_cluster_metrics(&coordinator_->get_model());
@@ -278,7 +289,8 @@ void ActiveTenure::advance_round() {
           ? kUnconfirmedNodeTimeout
           : kRoundTimeout;
   if (!round_responders_.empty() && (round_age > timeout || coordinator_->is_round_complete())) {
-    const proto::ClusterStateResponse response = report_cluster_state(*coordinator_, options_.name);
+    proto::ClusterStateResponse response = report_cluster_state(*coordinator_, options_.name);
+    migration_->add_to_state(coordinator_->get_model(), response);
     for (auto& respond : std::exchange(round_responders_, {})) {
       respond(response);
     }

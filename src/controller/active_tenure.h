@@ -19,6 +19,8 @@
 
 namespace driftless {
 
+class MigrationDriver;
+
 // Turns an operator's request into a decision, which may be empty, or refuses it.
 using Command = Callback<Result<Decision>(const ClusterModel&)>;
 
@@ -91,6 +93,7 @@ class ActiveTenure {
   const ControllerOptions& options_;
   const proto::ModelReference& initial_model_;
   RpcClient& rpc_;
+  const std::shared_ptr<MigrationDriver> migration_;
   RecordStore store_;  // Used by thread_ only.
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> has_loaded_records_ = false;

@@ -147,7 +147,7 @@ uint64_t count_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& ro
   uint64_t row_count = 0;
   for (size_t index = 0; const SegmentView& view : snapshot.get_segments()) {
     const RowBitmap& segment_rows = rows[index++];
-    if (view.deletion_count == 0) {
+    if (view.deletion_count == 0 && !view.is_hidden) {
       row_count += segment_rows.count_rows();
     } else {
       segment_rows.visit_rows([&](uint32_t row) { row_count += is_row_visible(view, row) ? 1 : 0; });

@@ -22,6 +22,19 @@ IndexSnapshot::IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vect
   }
 }
 
+bool is_row_hidden(const SegmentView& view, uint32_t row) {
+  return (*view.is_hidden)(view.segment->get_id(row), view.segment->get_version(row));
+}
+
+IndexSnapshotPointer IndexSnapshot::hide_rows(RowPredicate is_hidden) const {
+  const auto predicate = std::make_shared<const RowPredicate>(std::move(is_hidden));
+  const std::shared_ptr<IndexSnapshot> copy(new IndexSnapshot(*this));
+  for (SegmentView& view : copy->segments_) {
+    view.is_hidden = predicate;
+  }
+  return copy;
+}
+
 size_t IndexSnapshot::count_rows_without_layout() const {
   const RowPosition begin = layouts_.empty() ? 0 : layouts_.back().layout->positions.end;
   return static_cast<size_t>(estimate_live_rows(segments_, {begin, UINT64_MAX}));

@@ -28,7 +28,6 @@ class IndexSnapshot {
   // Both lists are ordered by position. No row before the end of the last layout is left out of the layouts.
   IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vector<SegmentView> segments,
                 const std::vector<std::shared_ptr<const Layout>>& layouts);
-  IndexSnapshot(const IndexSnapshot&) = delete;
   IndexSnapshot& operator=(const IndexSnapshot&) = delete;
 
   SpaceId get_space() const { return space_; }
@@ -42,10 +41,15 @@ class IndexSnapshot {
   // See ShardIndex. check_number selects the segment and the part of a layout that are verified.
   std::vector<std::pair<std::string, Version>> find_damaged_rows(size_t check_number) const;
 
+  // Returns a copy in which these rows count as deleted, except to get_row_count().
+  std::shared_ptr<const IndexSnapshot> hide_rows(RowPredicate is_hidden) const;
+
   const std::vector<SegmentView>& get_segments() const { return segments_; }
   const std::vector<LayoutView>& get_layouts() const { return layouts_; }
 
  private:
+  IndexSnapshot(const IndexSnapshot&) = default;
+
   SpaceId space_;
   SpaceScorerPointer scorer_;
   std::vector<SegmentView> segments_;

@@ -4,6 +4,8 @@
 
 #include "embedding/model/model_builder.h"
 #include "membership/initial_model.h"
+#include "migration/moves/stored_state.h"
+#include "migration/storage_migration.h"
 #include "replica/scan/scan_service.h"
 
 namespace driftless {
@@ -42,7 +44,12 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
            .credentials = options_.credentials,
            .thread_count = options_.scan.thread_count,
            .replication = options_.replication,
-           .open_vectors = std::bind_front(&VectorManager::open_replica, &vector_manager_),
+           .migration = &get_storage_migration(),
+           .open_vectors =
+               [this](std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks) {
+                 hooks.hide_rows = hide_moving_rows;
+                 return vector_manager_.open_replica(std::move(store), std::move(hooks));
+               },
            .find_unconfirmed_pause = [this] { return pause_monitor_.find_unconfirmed_pause(Clock::now()); }},
           loop_, control_.get_view_store(), is_database_corrupt,
           {.on_failure = std::move(on_failure),
@@ -60,6 +67,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
 NodeInstance::~NodeInstance() {
   control_.stop();
   erasure_service_.stop();
+  migration_service_.stop();
   host_.stop();
   vector_manager_.stop();
   drift_.stop();
@@ -91,6 +99,7 @@ Result<std::string> NodeInstance::start() {
   erasure_service_.register_methods(server_);
   schema_service_.register_methods(server_);
   export_service_.register_methods(server_);
+  migration_service_.register_methods(server_);
   field_value_service_.register_methods(server_);
   server_.register_method<proto::NodeProbeRequest, proto::NodeProbeResponse>(
       [](const proto::NodeProbeRequest&, Responder<proto::NodeProbeResponse> respond) {
@@ -139,6 +148,9 @@ proto::MemberReport NodeInstance::collect_report() {
     status.set_is_node_overloaded(is_overloaded);
     const ReplicaDataPointer data = host_.find_data(ShardId{status.log().shard()});
     status.set_has_unfinished_restore(data && !data->check_restore_finished());
+    if (data) {
+      status.set_passage_count(count_visible_passages(data->store->get_state()));
+    }
   }
   drift_.add_to_report(report);
   return report;

@@ -3,6 +3,7 @@
 
 #include "drift/drift_service.h"
 #include "membership/control_client.h"
+#include "migration/moves/node_service.h"
 #include "migration/walls/field_value_service.h"
 #include "node/erasure_service.h"
 #include "node/export_service.h"
@@ -47,6 +48,7 @@ class NodeInstance {
   SchemaService schema_service_;
   ExportService export_service_;
   FieldValueService field_value_service_{host_};
+  MigrationService migration_service_{host_, loop_, options_.credentials};
   ErasureService erasure_service_{options_, loop_, host_};
 };
 

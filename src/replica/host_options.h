@@ -8,6 +8,7 @@
 #include "replication/pause_monitor.h"
 #include "replication/replica_options.h"
 #include "rpc/credentials.h"
+#include "storage/database_hooks.h"
 #include "storage/shard_store.h"
 
 namespace driftless {
@@ -18,6 +19,7 @@ struct ReplicaHostOptions {
   RpcCredentials credentials;
   size_t thread_count = 1;
   ReplicaOptions replication;
+  const StorageMigration* migration = nullptr;  // See DatabaseHooks.
   // Creates a replica's vector side, and starts its background work. Thread-safe.
   std::function<std::shared_ptr<VectorReplica>(std::shared_ptr<ShardStore>, VectorReplicaHooks)> open_vectors;
   // See PauseMonitor. Runs on the loop's thread.

@@ -201,8 +201,10 @@ ReplicaDriver* ReplicaHost::find_replica(ShardId shard) const {
 }
 
 Status ReplicaHost::check_shard_of_id(std::string_view passage_id, ShardId shard) const {
-  const ShardId expected_shard = get_shard_map().find_passage_shard(passage_id);
-  if (shard != expected_shard) {
+  const ShardMap shard_map = get_shard_map();
+  const ShardId expected_shard = shard_map.find_passage_shard(passage_id);
+  // The sender may have the successor of a legacy map already.
+  if (shard != expected_shard && !shard_map.is_legacy()) {
     return make_error(ErrorCode::kClusterMismatch,
                       "an ID was sent to the wrong shard: expected={}, actual={}",
                       to_underlying(expected_shard), to_underlying(shard));

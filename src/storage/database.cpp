@@ -6,10 +6,10 @@
 #include "replication/closed_log.h"
 #include "storage/database_files.h"
 #include "storage/published_points.h"
-#include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/store_rows.h"
 #include "storage/shard/table_shard_store.h"
+#include "storage/storage_migration.h"
 #include "storage/tables/bulk_mode.h"
 #include "storage/tables/row_cursor.h"
 #include "storage/tables/synced_prefix.h"
@@ -179,13 +179,9 @@ Status Database::check_format() {
 Status Database::migrate_format(proto::DatabaseIdentity& identity) {
   const uint32_t version = identity.format_version();
   spdlog::info("migrating the database from format version {} to {}", version, kDatabaseFormatVersion);
-  DRIFTLESS_RETURN_IF_ERROR(version == 1 ? add_row_summaries(*tables_) : Status());
-  const Result<std::vector<ShardId>> shards = list_shards();
-  DRIFTLESS_RETURN_IF_ERROR(shards);
-  for (const ShardId shard : *shards) {
-    DRIFTLESS_RETURN_IF_ERROR(add_value_rules_to_log(*tables_, *open_log(shard), shard, ValueRules{version}));
-  }
-  identity.set_previous_value_rules(version);
+  DRIFTLESS_RETURN_IF_ERROR(tables_->get_migration().and_then([&](const StorageMigration* migration) {
+    return migration->upgrade_database(*this, *tables_, identity);
+  }));
   return write_identity(*tables_, identity);
 }
 

@@ -16,7 +16,7 @@ namespace driftless {
 class BulkModeSwitch;
 class PublishedPointFile;
 
-inline constexpr uint32_t kDatabaseFormatVersion = 4;
+inline constexpr uint32_t kDatabaseFormatVersion = 5;
 
 // Thread-safe. The objects that it returns must not be used after its destruction. A crash leaves a prefix of
 // the log appends of all shards, and a prefix of the other writes that is not ahead of it.

@@ -49,6 +49,16 @@ void print_upgrade(const json::object& upgrade) {
   }
 }
 
+void print_migration(const json::object& migration) {
+  fmt::print("migration     {} ({}%); writes are paused\n", format_text(migration.at("stage")),
+             static_cast<int>(100 * migration.at("progress").to_number<double>()));
+  if (migration.contains("blocked_reason")) {
+    fmt::print("              cannot continue: {}\n", format_text(migration.at("blocked_reason")));
+  } else if (!migration.at("waiting_for").as_string().empty()) {
+    fmt::print("              waits for {}\n", format_text(migration.at("waiting_for")));
+  }
+}
+
 // Names only the members that need attention.
 void print_members(std::string_view role, const json::array& members) {
   std::string notes;
@@ -77,6 +87,9 @@ void print_state(const json::object& state) {
   }
   if (const json::value* last = state.if_contains("last_upgrade"); last != nullptr && !last->is_null()) {
     fmt::print("last upgrade  to {}: {}\n", format_text(last->at("space")), format_text(last->at("outcome")));
+  }
+  if (state.contains("migration")) {
+    print_migration(state.at("migration").as_object());
   }
   fmt::print("passages      {}\ndrift alarms  {}\n", format_count(state.at("passage_count")),
              format_count(state.at("drift_alarm_count")));

@@ -126,7 +126,7 @@ void migrate_arguments_to_tls(const Manifest& manifest, ProcessEntry& process) {
 
 // An earlier release had no --insecure, and ran as with it. So that flag keeps the processes' arguments.
 bool have_options_changed(const Manifest& previous, LocalClusterOptions options) {
-  options.is_insecure &= !previous.is_of_earlier_release;
+  options.is_insecure &= previous.format_version > 1;
   return options != previous.options;
 }
 
@@ -232,7 +232,7 @@ Result<Manifest> plan_layout(const LocalClusterOptions& options, const std::opti
   DRIFTLESS_RETURN_IF_ERROR(check_options(options, previous));
   Manifest manifest = previous.value_or(Manifest());
   manifest.options = options;
-  manifest.is_of_earlier_release = false;
+  manifest.format_version = kManifestVersion;
   DRIFTLESS_RETURN_IF_ERROR(add_missing_processes(manifest));
   for (const ProcessEntry& process : manifest.processes) {
     if (options.is_insecure && process.role == "etcd") {

@@ -223,8 +223,9 @@ Status start_stopped_processes(Manifest& manifest, std::set<std::string>& starte
 
 // check_condition returns what is still awaited, or an empty string.
 Status run_until(Manifest& manifest, Duration timeout, absl::FunctionRef<std::string()> check_condition) {
-  const TimePoint start_time = Clock::now();
+  TimePoint start_time = Clock::now();
   TimePoint progress_time = start_time;
+  std::set<std::string> migration_states;
   std::set<std::string> started_names;
   while (true) {
     // In every iteration, because a process that was killed just before this command looks alive at first.
@@ -232,6 +233,11 @@ Status run_until(Manifest& manifest, Duration timeout, absl::FunctionRef<std::st
     const std::string condition = check_condition();
     if (condition.empty()) {
       return {};
+    }
+    // A migration takes as long as the data requires, so each stage and percentage restarts the timeout.
+    if (condition.starts_with("the migration") &&
+        migration_states.insert(condition.substr(0, condition.find(':'))).second) {
+      start_time = Clock::now();
     }
     if (Clock::now() - start_time > timeout) {
       return make_error(ErrorCode::kTimeout,
@@ -286,7 +292,7 @@ Result<Manifest> start_cluster(const ClusterUpRequest& request) {
       !options.uses_tls && has_certificate_expired(tls_directory / kMemberCertificateFile);
   if (needs_renewal || manifest->needs_tls_migration() ||
       (!is_new &&
-       (directory->manifest->is_of_earlier_release || directory->manifest->needs_tls_migration()))) {
+       (directory->manifest->is_of_earlier_release() || directory->manifest->needs_tls_migration()))) {
     DRIFTLESS_RETURN_IF_ERROR(stop_processes(*manifest));
   } else if (!is_new) {
     DRIFTLESS_RETURN_IF_ERROR(apply_changed_arguments(*directory->manifest, *manifest));

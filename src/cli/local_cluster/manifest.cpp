@@ -18,8 +18,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int kManifestVersion = 2;
-
 // In version 1, a cluster without uses_tls has no TLS at all.
 void migrate_manifest(json::object& manifest) {
   json::object& options = manifest.at("options").as_object();
@@ -31,23 +29,21 @@ void migrate_manifest(json::object& manifest) {
   }
   options["is_insecure"] = false;
   manifest["plain_etcd_peers"] = std::move(plain_peers);
-  manifest["format_version"] = kManifestVersion;
 }
 
 Result<Manifest> convert_manifest(json::value value) {
   try {
-    const bool is_of_earlier_release = value.at("format_version") == 1;
-    if (is_of_earlier_release) {
-      migrate_manifest(value.as_object());
+    const int format_version = json::value_to<int>(value.at("format_version"));
+    if (format_version < 1 || format_version > kManifestVersion) {
+      return make_error(ErrorCode::kCorruption, "format_version is {}, but this program reads 1 to {}",
+                        format_version, kManifestVersion);
     }
-    if (value.at("format_version") != kManifestVersion) {
-      return make_error(ErrorCode::kCorruption, "format_version is {}, but this program reads {}",
-                        json::serialize(value.at("format_version")), kManifestVersion);
+    if (format_version == 1) {
+      migrate_manifest(value.as_object());
     }
     return Manifest{json::value_to<LocalClusterOptions>(value.at("options")),
                     json::value_to<std::vector<ProcessEntry>>(value.at("processes")),
-                    json::value_to<std::set<std::string>>(value.at("plain_etcd_peers")),
-                    is_of_earlier_release};
+                    json::value_to<std::set<std::string>>(value.at("plain_etcd_peers")), format_version};
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::kCorruption, "a field is missing or invalid: {}", exception.what());
   }
@@ -82,7 +78,7 @@ Result<std::optional<Manifest>> read_manifest(const std::filesystem::path& direc
 
 Status write_manifest(const Manifest& manifest) {
   const json::object value{
-      {"format_version", manifest.is_of_earlier_release ? 1 : kManifestVersion},
+      {"format_version", manifest.format_version},
       {"gateways", json::value_from(manifest.list_addresses("gateway", manifest.options.get_url_prefix()))},
       {"processes", json::value_from(manifest.processes)},
       {"plain_etcd_peers", json::value_from(manifest.plain_etcd_peers)},

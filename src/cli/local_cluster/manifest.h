@@ -12,6 +12,8 @@
 namespace driftless {
 
 inline constexpr std::string_view kManifestFileName = "cluster.json";
+// Version 3 has the fields of version 2. It keeps an earlier release from starting on the migrated data.
+inline constexpr int kManifestVersion = 3;
 
 // What `cluster up` was asked for. It is kept, so that a later `cluster up` needs no flags.
 struct LocalClusterOptions {
@@ -59,9 +61,10 @@ struct Manifest {
   std::vector<ProcessEntry> processes;
   // The etcd members that the others call without TLS. etcd stores their URLs, so no flag can change that.
   std::set<std::string> plain_etcd_peers;
-  // Whether the processes and their arguments are those of a release that wrote format_version 1.
-  bool is_of_earlier_release = false;
+  // Lower if the processes and their arguments are those of an earlier release.
+  int format_version = kManifestVersion;
 
+  bool is_of_earlier_release() const { return format_version < kManifestVersion; }
   bool needs_tls_migration() const { return !options.is_insecure && !plain_etcd_peers.empty(); }
   // Returns the addresses of the processes with this role, each after the prefix.
   std::vector<std::string> list_addresses(std::string_view role, std::string_view prefix = "") const;

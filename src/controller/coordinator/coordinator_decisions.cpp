@@ -255,15 +255,17 @@ MemberState& Coordinator::add_node(const std::string& name, const std::string& a
 
 void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inherited) {
   if (record.has_cluster()) {
-    const bool have_spaces_changed = model_.shards.empty() || record.cluster().spaces().SerializeAsString() !=
-                                                                  model_.cluster.spaces().SerializeAsString();
+    const bool have_settings_changed =
+        model_.shards.empty() ||
+        record.cluster().shard_map().version() != model_.cluster.shard_map().version() ||
+        record.cluster().spaces().SerializeAsString() != model_.cluster.spaces().SerializeAsString();
     model_.cluster = record.cluster();
     model_.shards.resize(model_.cluster.shard_count());
     if (const auto& nodes = model_.cluster.initial_nodes(); initial_placement_.empty() && !nodes.empty()) {
       initial_placement_ = place_shards(model_.cluster.shard_count(), model_.cluster.replica_count(),
                                         std::vector<std::string>(nodes.begin(), nodes.end()));
     }
-    if (have_spaces_changed) {
+    if (have_settings_changed) {
       model_.settings_version = ++view_version_;
       model_.settings_change_time = model_.observed_time;
       for (const ShardId shard : model_.list_shard_ids()) {

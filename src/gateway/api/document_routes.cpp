@@ -66,6 +66,13 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
   if (!reply) {
     co_return tl::unexpected(reply.error());
   }
+  if (reply->is_incomplete()) {
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "a change of the document \"{}\" had failed before the upgrade to release 0.3.0, so its "
+        "passages may be of two versions: write the document again, or delete it",
+        page_request->document_id());
+  }
   if (reply->digest().empty()) {
     co_return make_error(ErrorCode::kNotFound, "no document has the id \"{}\"", page_request->document_id());
   }

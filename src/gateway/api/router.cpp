@@ -8,6 +8,7 @@
 #include "common/passages/filter_cost.h"
 #include "common/text.h"
 #include "gateway/api/key_response.h"
+#include "gateway/api/migration_guard.h"
 #include "gateway/limits/route_limiter.h"
 
 namespace driftless {
@@ -153,13 +154,15 @@ Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request
       });
 }
 
-Router::Router(const GatewayContext& context) : context_(context) {}
+Router::Router(const GatewayContext& context)
+    : context_(context), migration_guard_(std::make_unique<MigrationGuard>(context)) {}
 
 Router::~Router() = default;
 
 void Router::add_route(Route route) {
   auto limiter = std::make_unique<RouteLimiter>(context_, route);
-  entries_.push_back({std::move(route), std::move(limiter)});
+  ApiHandler migration_handler = migration_guard_->wrap_handler(route);
+  entries_.push_back({std::move(route), std::move(limiter), std::move(migration_handler)});
 }
 
 void Router::set_authorizer(Authorizer authorizer) {
@@ -213,7 +216,8 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   if (!match) {
     return audit_refusal(http_request, std::move(match.error()));
   }
-  const auto& [route, limiter] = *match->entry;
+  const auto& [route, limiter, migration_handler] = *match->entry;
+  const ApiHandler& api_handler = migration_guard_->is_active() ? migration_handler : route.handler;
   std::shared_ptr<AuditRecord> audit = match->caller.audit;
   std::function<Status()> check_credentials = match->caller.check_credentials;
   const size_t query_start = http_request.target.find('?');
@@ -225,10 +229,10 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
       estimate_search_bytes(request.http.body) <= kMaxInlineFilterBytes) {
     return add_auditing(std::move(audit), route.audit_durability,
                         add_final_authorization(route, std::move(check_credentials),
-                                                run_api_handler(route.handler, std::move(request))));
+                                                run_api_handler(api_handler, std::move(request))));
   }
   TaskExecutor executor = limiter->make_executor(request);
-  Task<HttpResponse> limited_handler = limiter->run_handler(route.handler, std::move(request));
+  Task<HttpResponse> limited_handler = limiter->run_handler(api_handler, std::move(request));
   Task<HttpResponse> handler = audit && is_admin_command(route)
                                    ? run_after_intent(audit, std::move(limited_handler))
                                    : std::move(limited_handler);

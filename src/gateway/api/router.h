@@ -16,6 +16,7 @@
 namespace driftless {
 
 struct GatewayContext;
+class MigrationGuard;
 class RouteLimiter;
 class WallGuard;
 
@@ -107,6 +108,7 @@ class Router {
   struct Entry {
     Route route;
     std::unique_ptr<RouteLimiter> limiter;
+    ApiHandler migration_handler;
   };
 
   struct Match {
@@ -119,6 +121,7 @@ class Router {
   tl::expected<Match, HttpResponse> match_request(const HttpRequest& request) const;
 
   const GatewayContext& context_;
+  const std::unique_ptr<MigrationGuard> migration_guard_;
   std::vector<Entry> entries_;
   Authorizer authorizer_;
   RefusalAuditor refusal_auditor_;

@@ -130,9 +130,13 @@ inline uint32_t find_row(const SegmentView& view, RowPosition position) {
   return std::clamp(position, first_position, first_position + view.row_count) - first_position;
 }
 
+// Requires view.is_hidden.
+[[gnu::cold]] bool is_row_hidden(const SegmentView& view, uint32_t row);
+
 inline bool is_row_visible(const SegmentView& view, uint32_t row) {
   return row < view.row_count &&
-         (view.deletion_count == 0 || !view.segment->is_deleted(row, view.deletion_count));
+         (view.deletion_count == 0 || !view.segment->is_deleted(row, view.deletion_count)) &&
+         (!view.is_hidden || !is_row_hidden(view, row));
 }
 
 }  // namespace driftless

@@ -2,13 +2,18 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <string_view>
 
 namespace driftless {
 
 class Segment;
 class AttributeIndex;
 class VectorColumn;
+
+// Takes the ID and the version of a row. Thread-safe.
+using RowPredicate = std::function<bool(std::string_view id, uint64_t version)>;
 
 // The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
 struct SegmentView {
@@ -17,6 +22,8 @@ struct SegmentView {
   uint32_t deletion_count = 0;
   std::shared_ptr<const AttributeIndex> attributes;
   std::shared_ptr<const VectorColumn> vectors;  // Null once the layouts hold them all.
+  // Null except in the result of IndexSnapshot::hide_rows().
+  std::shared_ptr<const RowPredicate> is_hidden;
 };
 
 // A row of a snapshot. It is valid while the snapshot exists.

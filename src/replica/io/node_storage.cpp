@@ -218,7 +218,8 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
 void salvage_published_points(const std::filesystem::path& database_directory,
                               const ReplicaHostOptions& options, const std::string& cluster_id,
                               uint32_t shard_count) {
-  const auto database = Database::open(database_directory, {.may_skip_damaged_tables = true});
+  const auto database =
+      Database::open(database_directory, {.may_skip_damaged_tables = true, .migration = options.migration});
   if (database && (*database)->claim_identity(cluster_id, options.name)) {
     std::ignore = (*database)->complete_published_points(shard_count);
   }
@@ -316,6 +317,7 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
   if (const Status status = remove_link_target_markers(directory); !status) {
     spdlog::warn("cannot remove the markers of link targets: {}", status.error().message);
   }
+  hooks.migration = options.migration;
   Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(database);
   DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
@@ -324,8 +326,8 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
 
 void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cluster_id, Database& database,
                         const std::atomic<bool>& is_stopped) {
-  const auto source =
-      Database::open(get_quarantine_path(options.data_directory), {.may_skip_damaged_tables = true});
+  const auto source = Database::open(get_quarantine_path(options.data_directory),
+                                     {.may_skip_damaged_tables = true, .migration = options.migration});
   if (!source || !(*source)->claim_identity(cluster_id, options.name)) {
     return;
   }

@@ -8,6 +8,7 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "drift/drift_service.h"
+#include "index/snapshot.h"
 #include "replica/vectors/chunk_ranking.h"
 #include "replica/vectors/vector_cache.h"
 #include "rpc/client.h"
@@ -35,6 +36,8 @@ struct VectorReplicaHooks {
   // Records lack their text digests, and no text is known to be damaged any more. Opening the store adds
   // them.
   Callback<void() const> on_missing_digests;
+  // If set, it gets each snapshot of the index with its log position, and returns what readers may see of it.
+  IndexSnapshotPointer (*hide_rows)(const ShardStore&, IndexSnapshotPointer, LogPosition) = nullptr;
 };
 
 // The log's view of the replica. The vector side needs it for proposals and for repair from peers.

@@ -21,7 +21,9 @@ VectorReplica::Activity::~Activity() {
 }
 
 VectorReplica::VectorReplica(NodeContext& node, std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks)
-    : context_(std::make_shared<ReplicaContext>(node, std::move(store), std::move(hooks))) {
+    : context_(std::make_shared<ReplicaContext>(node, std::move(store), std::move(hooks))),
+      store_(context_->store),
+      hide_rows_(context_->hooks.hide_rows) {
   const proto::ShardState state = context_->store->get_state();
   for (const proto::SpaceState& space_state : state.open_spaces()) {
     open_space(space_state, LogPosition{state.applied_position()}, state.last_version());
@@ -96,8 +98,17 @@ void VectorReplica::apply(std::span<const AppliedEntry> entries) {
 tl::expected<VerifiedSnapshot, proto::ExclusionReason> VectorReplica::acquire_snapshot(
     SpaceId space, size_t query_count, LogPosition position) const {
   const auto vectors = find_vectors(space);
-  return vectors ? vectors->get_published().acquire_snapshot(query_count, position)
-                 : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  auto snapshot = vectors ? vectors->get_published().acquire_snapshot(query_count, position)
+                          : tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  if (!snapshot || hide_rows_ == nullptr) {
+    return snapshot;
+  }
+  const std::shared_ptr<const ShardStore> store = store_.lock();
+  if (!store) {
+    return tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+  }
+  snapshot->index = hide_rows_(*store, std::move(snapshot->index), snapshot->position);
+  return snapshot;
 }
 
 void VectorReplica::release_snapshots(LogPosition end_position) const {

@@ -65,6 +65,9 @@ class VectorReplica {
   void open_space(const proto::SpaceState& state, LogPosition applied_position, Version last_version);
 
   const std::shared_ptr<ReplicaContext> context_;
+  // For readers, which do not hold off close().
+  const std::weak_ptr<const ShardStore> store_;
+  const decltype(VectorReplicaHooks::hide_rows) hide_rows_;
   mutable Mutex mutex_;  // Never held during I/O.
   std::vector<std::shared_ptr<SpaceVectors>> spaces_ GUARDED_BY(mutex_);
   bool is_closed_ GUARDED_BY(mutex_) = false;

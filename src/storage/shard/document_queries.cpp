@@ -116,13 +116,14 @@ Result<proto::DocumentPageResponse> read_document_page(const Tables& tables, con
   const ShardId shard = store.get_shard();
   const PinnedSnapshot snapshot(tables, get_stripe(Table::kIds, Key(shard).view()));
   const StoreReader reader(tables, shard, snapshot.get());
-  const Result<VisiblePassages> visible =
-      read_document_row(tables, shard, request.document_id(), snapshot.get())
-          .and_then(
-              [&](const proto::DocumentRow& row) { return select_visible_passages(reader, row, request); });
+  const Result<proto::DocumentRow> row =
+      read_document_row(tables, shard, request.document_id(), snapshot.get());
+  DRIFTLESS_RETURN_IF_ERROR(row);
+  const Result<VisiblePassages> visible = select_visible_passages(reader, *row, request);
   DRIFTLESS_RETURN_IF_ERROR(visible);
   proto::DocumentPageResponse response;
-  if (!visible->has_passage) {
+  if (!visible->has_passage || row->is_incomplete()) {
+    response.set_is_incomplete(visible->has_passage);
     return response;
   }
   response.set_digest(encode_value_digest(

@@ -66,8 +66,11 @@ class RowEditor {
   void add_passages(std::span<const IndexedRecord> passages) {
     const auto stored_count = std::ssize(indexes_);
     for (const IndexedRecord& passage : passages) {
-      count_passage(passage, 1);
-      indexes_.push_back(passage.index);
+      // The migration adds passages that may be listed already.
+      if (!std::binary_search(indexes_.begin(), indexes_.begin() + stored_count, passage.index)) {
+        count_passage(passage, 1);
+        indexes_.push_back(passage.index);
+      }
     }
     std::sort(indexes_.begin() + stored_count, indexes_.end());
     std::ranges::inplace_merge(indexes_, indexes_.begin() + stored_count);
@@ -234,14 +237,17 @@ std::string compute_metadata_digest(const proto::DocumentRow& row) {
 }
 
 Status update_document_rows(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
-                            RowBatch& batch) {
+                            const DocumentMarks& marks, RowBatch& batch) {
   for (const auto& [document_id, delta] : list_deltas(changes)) {
     const Result<proto::DocumentRow> stored = read_document_row(tables, shard, document_id);
     DRIFTLESS_RETURN_IF_ERROR(stored);
     RowEditor editor(document_id, *stored);
     editor.remove_passages(delta.removed);
     editor.add_passages(delta.added);
-    if (const proto::DocumentRow row = std::move(editor).build_row(); row.index_bounds().empty()) {
+    proto::DocumentRow row = std::move(editor).build_row();
+    const auto mark = marks.find(document_id);
+    row.set_is_incomplete(mark == marks.end() ? stored->is_incomplete() : mark->second);
+    if (row.index_bounds().empty()) {
       batch.remove(Table::kState, make_document_key(shard, document_id));
     } else {
       batch.put(Table::kState, make_document_key(shard, document_id), row.SerializeAsString());

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <span>
 
 #include "proto/document.pb.h"
@@ -39,8 +40,12 @@ std::vector<uint32_t> list_passage_indexes(const proto::DocumentRow& row, uint64
 // Differs for rows whose passages have different sets of metadata. Empty for an absent document.
 std::string compute_metadata_digest(const proto::DocumentRow& row);
 
+// By document ID, the new DocumentRow.is_incomplete of some of the documents that an entry changes.
+using DocumentMarks = std::map<std::string, bool, std::less<>>;
+
 // Adds to batch the rows that follow from the changes of one log entry. Call it once per batch.
 [[nodiscard]] Status update_document_rows(const Tables& tables, ShardId shard,
-                                          std::span<const PassageChange> changes, RowBatch& batch);
+                                          std::span<const PassageChange> changes, const DocumentMarks& marks,
+                                          RowBatch& batch);
 
 }  // namespace driftless

@@ -13,6 +13,7 @@
 #include "storage/shard/passage_writer.h"
 #include "storage/shard/schema_rows.h"
 #include "storage/shard/write_applier.h"
+#include "storage/storage_migration.h"
 
 namespace driftless {
 namespace {
@@ -106,6 +107,11 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
                                     ? change_document_lock(record.legacy_write().lock_change(), entry.epoch)
                                     : apply_legacy_write(decoded, entry.payload));
       break;
+    case proto::LogRecord::kMigrationStep:
+      DRIFTLESS_RETURN_IF_ERROR(tables_.get_migration().and_then([&](const StorageMigration* migration) {
+        return migration->apply_entry({tables_, shard_, entry, decoded, state_, *this, batch_, applied_});
+      }));
+      break;
     case proto::LogRecord::kOpenSpace:
       if (accept_settings_revision(record.open_space().settings_revision())) {
         open_space(record.open_space());
@@ -141,7 +147,8 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   DRIFTLESS_RETURN_IF_ERROR(write.apply_write());
   block_row_.mutable_versions()->Assign(write.get_text_versions().begin(), write.get_text_versions().end());
   write_texts(payload);
-  return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
+  return PassageWriter(tables_, shard_, state_, batch_)
+      .write_changes(applied_.changes, write.get_document_marks());
 }
 
 Status EntryApplier::apply_legacy_write(DecodedEntry& decoded, std::string_view payload) {

@@ -1,11 +1,15 @@
 #include "storage/shard/passage_writer.h"
 
-#include "storage/shard/document_rows.h"
 #include "storage/texts/text_block.h"
 
 namespace driftless {
 
-Status PassageWriter::write_changes(std::span<const PassageChange> changes) {
+Status PassageWriter::write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks) {
+  write_passage_rows(changes);
+  return update_document_rows(tables_, shard_, changes, marks, batch_);
+}
+
+void PassageWriter::write_passage_rows(std::span<const PassageChange> changes) {
   proto::SupersededVersions superseded;
   for (const PassageChange& change : changes) {
     if (const std::optional<PassageRecord>& record = change.previous) {
@@ -26,7 +30,6 @@ Status PassageWriter::write_changes(std::span<const PassageChange> changes) {
     batch_.put(Table::kState, Key(shard_, StateRow::kSuperseded).append(state_.applied_position() + 1),
                superseded.SerializeAsString());
   }
-  return update_document_rows(tables_, shard_, changes, batch_);
 }
 
 void PassageWriter::write_text_rows(std::span<const PassageChange> changes) {

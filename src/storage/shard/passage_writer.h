@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "storage/shard/store_rows.h"
+#include "storage/shard/document_rows.h"
 
 namespace driftless {
 
@@ -15,7 +15,9 @@ class PassageWriter {
 
   // Writes the rows of the records, IDs, superseded versions and documents, and updates the passage count.
   // Call it once per entry, with all its changes. Each current record must have a new version, ascending.
-  [[nodiscard]] Status write_changes(std::span<const PassageChange> changes);
+  [[nodiscard]] Status write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks = {});
+  // The same without the rows of documents, which the passages of earlier releases lack.
+  void write_passage_rows(std::span<const PassageChange> changes);
 
   // Writes a row for each new text. An entry that stores them in a TextBlock does not call it.
   void write_text_rows(std::span<const PassageChange> changes);

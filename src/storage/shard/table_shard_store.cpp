@@ -6,9 +6,9 @@
 #include "storage/shard/document_queries.h"
 #include "storage/shard/document_reader.h"
 #include "storage/shard/entry_applier.h"
-#include "storage/shard/migration.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/write_applier.h"
+#include "storage/storage_migration.h"
 #include "storage/tables/row_cursor.h"
 
 namespace driftless {
@@ -45,12 +45,15 @@ class TableShardStore final : public ShardStore {
   Status open_files() {
     DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
     DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
-    DRIFTLESS_RETURN_IF_ERROR(migrate_vectors(tables_, shard_, *create_view(), get_vector_files()));
     proto::ShardState state = get_state();
-    return add_text_digests(tables_, *this, state).map([&] {
-      const MutexLock lock(state_mutex_);
-      state_ = std::move(state);
-    });
+    state.set_has_text_digests(state.has_text_digests() ||
+                               state.passage_count() == 0);  // The next entry stores it.
+    if (const Result<const StorageMigration*> migration = tables_.get_migration()) {
+      DRIFTLESS_RETURN_IF_ERROR((*migration)->upgrade_store(tables_, *this, get_vector_files(), state));
+    }
+    const MutexLock lock(state_mutex_);
+    state_ = std::move(state);
+    return {};
   }
 
   ShardId get_shard() const override { return shard_; }

@@ -108,16 +108,20 @@ Status WriteApplier::apply_write() {
   // A duplicate gets its outcome although the spaces or the restore have changed since.
   Result<BatchFilters> filters = BatchFilters();
   if (!has_record || !is_duplicate()) {
-    filters = validate_write()
-                  .and_then([&] { return check_schema(*schema); })
-                  .and_then([&] { return apply_restore_rules(write_, state_); })
-                  .and_then([&] { return parse_batch_filters(write_); });
+    filters =
+        validate_write()
+            .and_then([&] { return check_schema(*schema); })
+            .and_then([&] {
+              return write_.has_migration_version_floor() ? Status() : apply_restore_rules(write_, state_);
+            })
+            .and_then([&] { return parse_batch_filters(write_); });
   }
   if (!filters) {
     applied_.versions = tl::unexpected(filters.error());
     return {};
   }
 
+  state_.set_last_version(std::max(state_.last_version(), write_.migration_version_floor()));
   applied_.changes.reserve(text_versions_.size());
   last_changes_.reserve(write_.mutations_size());
   for (int index = 0; index < write_.mutations_size(); ++index) {
@@ -155,6 +159,10 @@ bool WriteApplier::is_duplicate() const {
 }
 
 Status WriteApplier::validate_write() const {
+  if (write_.has_migration_version_floor() != state_.is_migrating()) {
+    return make_error(ErrorCode::kUnavailable, "shard {} is {}migrating", to_underlying(shard_),
+                      state_.is_migrating() ? "" : "not ");
+  }
   for (int index = 0; index < write_.mutations_size(); ++index) {
     if (write_.mutations(index).is_redacted() &&
         !find_line_version(recorded_, get_line_index(write_, index))) {
@@ -301,6 +309,7 @@ Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, 
   if (document.change_case() == proto::DocumentMutation::CHANGE_NOT_SET) {
     return allocate_version();
   }
+  document_marks_[document.id()] = false;
   const size_t first_change = applied_.changes.size();
   const size_t passage_count = document.replacement().passages_size();
   for (size_t index = 0; index < passage_count; ++index) {
@@ -324,6 +333,9 @@ Version WriteApplier::allocate_version() {
 
 void WriteApplier::add_put(PassageChange& change, proto::Mutation& put, size_t passage_index) {
   change.text = std::move(*put.mutable_text());
+  if (put.is_document_incomplete()) {
+    document_marks_[std::string(get_routing_key(put.id()))] = true;
+  }
   PassageRecord& record = change.current.emplace();
   record.version = text_versions_[passage_index] = allocate_version();
   record.id = std::move(*put.mutable_id());

@@ -6,7 +6,7 @@
 #include "replication/deduplication.h"
 #include "replication/write_condition.h"
 #include "storage/shard/decoded_entry.h"
-#include "storage/shard/store_rows.h"
+#include "storage/shard/passage_writer.h"
 
 namespace driftless {
 
@@ -29,6 +29,7 @@ class WriteApplier {
 
   // For each element of list_batch_passages(), the version under which its text is stored, or zero.
   const std::vector<Version>& get_text_versions() const { return text_versions_; }
+  const DocumentMarks& get_document_marks() const { return document_marks_; }
 
  private:
   // What the put or delete of a single passage has to know about its document, as it was before the entry.
@@ -67,6 +68,7 @@ class WriteApplier {
   proto::LineOutcomes recorded_;  // By earlier entries.
   proto::LineOutcomes decided_;   // By this one.
   std::vector<Version> text_versions_;
+  DocumentMarks document_marks_;
   // For each ID that a mutation has changed, the index of its last change in applied_.changes.
   absl::flat_hash_map<std::string, size_t> last_changes_;
   absl::flat_hash_map<uint32_t, std::string> refusals_;  // By the index of the version.

@@ -86,6 +86,7 @@ Tables::Tables(FailureHandler on_failure)
 
 Result<std::shared_ptr<Tables>> Tables::open(const std::filesystem::path& directory, DatabaseHooks hooks) {
   std::shared_ptr<Tables> tables(new Tables(std::move(hooks.on_failure)));
+  tables->migration_ = hooks.migration;
   rocksdb::DBOptions options = make_database_options(
       {.sync_log = [self = tables.get()] { std::ignore = self->sync_log(); },
        .report_error = [self = tables.get()](
@@ -142,6 +143,14 @@ Status Tables::resume_intact_compactions() const {
     }
   }
   return {};
+}
+
+Result<const StorageMigration*> Tables::get_migration() const {
+  if (migration_ == nullptr) {
+    return make_error(ErrorCode::kInternal,
+                      "the database holds data of an earlier release, but has no migration");
+  }
+  return migration_;
 }
 
 void Tables::stop_background_work() {

@@ -105,6 +105,9 @@ class Tables : public std::enable_shared_from_this<Tables> {
   // Verifies the files of each Table whose compactions are suspended, and resumes those if all are intact.
   [[nodiscard]] Status resume_intact_compactions() const;
 
+  // Fails without DatabaseHooks::migration.
+  [[nodiscard]] Result<const StorageMigration*> get_migration() const;
+
   rocksdb::DB& get_database() const { return *opened_.database; }
   rocksdb::ColumnFamilyHandle* get_family(Table table) const {
     return opened_.families[to_underlying(table)].get();
@@ -174,6 +177,7 @@ class Tables : public std::enable_shared_from_this<Tables> {
   explicit Tables(FailureHandler on_failure);
 
   FailureHandler on_failure_;
+  const StorageMigration* migration_ = nullptr;
   std::shared_ptr<FailStopFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> environment_;
   OpenedDatabase opened_;

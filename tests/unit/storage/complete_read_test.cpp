@@ -267,34 +267,5 @@ TEST_F(CompleteReadTest, sees_no_part_of_a_concurrent_batch) {
   EXPECT_EQ(failure_count, 0);
 }
 
-class MigrationTest : public CompleteReadTest {
- protected:
-  void downgrade_database() {
-    edit_tables([](const Tables& tables, rocksdb::DB& raw) {
-      proto::DatabaseIdentity identity;
-      identity.set_format_version(1);
-      ASSERT_TRUE(raw.Put({}, kIdentityKey, identity.SerializeAsString()).ok());
-      ASSERT_TRUE(raw.DropColumnFamily(tables.get_family(Table::kSummaries)).ok());
-    });
-    remove_all(get_path() / "synced");
-  }
-};
-
-TEST_F(MigrationTest, adds_summaries_that_later_writes_keep_right) {
-  downgrade_database();
-  reopen();
-  commit(make_write("second", {{make_id(1), ""}, {make_id(2), "edited"}}));
-  TestStorage target;
-  ASSERT_TRUE(copy_to(target));
-  EXPECT_EQ(read_all_texts(*target.store).size(), kPassageCount - 1);
-}
-
-TEST_F(MigrationTest, refuses_a_shard_that_was_copied_incompletely) {
-  remove_row(Table::kRecords, make_version_key(kShard, 9));
-  downgrade_database();
-  EXPECT_THAT(Database::open(get_path()).value()->open_shard(kShard).error().message,
-              HasSubstr("record_count=2999"));
-}
-
 }  // namespace
 }  // namespace driftless

@@ -80,7 +80,9 @@ inline void drop_unsynced_log_records(const std::filesystem::path& directory) {
 // One replica's files.
 class TestStorage {
  public:
-  TestStorage() { reopen(); }
+  explicit TestStorage(const StorageMigration* storage_migration = nullptr) : migration(storage_migration) {
+    reopen();
+  }
 
   void close() {
     store.reset();
@@ -90,7 +92,9 @@ class TestStorage {
 
   void reopen() {
     close();
-    database = Database::open(get_path(), {.on_failure = [this](const Error&) { ++failure_count; }}).value();
+    database = Database::open(get_path(), {.on_failure = [this](const Error&) { ++failure_count; },
+                                           .migration = migration})
+                   .value();
     reopen_shard();
   }
 
@@ -112,6 +116,7 @@ class TestStorage {
 
   std::filesystem::path get_path() const { return directory.get_path() / "database"; }
 
+  const StorageMigration* migration;
   TemporaryDirectory directory;
   std::atomic<int> failure_count = 0;
   std::unique_ptr<Database> database;

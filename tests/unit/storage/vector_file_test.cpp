@@ -177,27 +177,5 @@ TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) 
   }
 }
 
-TEST(VectorMigration, keeps_only_the_live_vectors_of_format_version_1) {
-  TestStorage storage;
-  storage.commit(make_open_space(kFirstSpace));
-  storage.commit(make_write("", {{"deleted", "1"}, {"kept", "2"}}));
-  storage.commit(make_write("", {{"deleted", ""}}));
-  storage.close();
-  const auto old_path = storage.get_path() / "vectors/255/0000000000000011.vectors1";
-  std::string content(140, '\0');
-  for (const Version version : {1, 2}) {
-    const std::string slot =
-        std::string(128, static_cast<char>('0' + version)) + "\x11" + std::string(7, '\0');
-    const auto checksum = static_cast<uint32_t>(hash_bytes(slot, version) | 1);
-    content += slot + std::string(reinterpret_cast<const char*>(&checksum), sizeof(checksum));
-  }
-  ASSERT_TRUE(write_file_atomically(old_path, content));
-  storage.reopen();
-  const auto view = storage.store->create_view();
-  EXPECT_EQ(view->find_vector(kFirstSpace, 1).value(), std::nullopt);
-  EXPECT_EQ(view->find_vector(kFirstSpace, 2).value(), (StoredVector{2, kFirstSpace, std::string(128, '2')}));
-  EXPECT_FALSE(exists(old_path));
-}
-
 }  // namespace
 }  // namespace driftless

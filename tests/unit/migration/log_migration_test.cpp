@@ -1,3 +1,4 @@
+#include "migration/storage_migration.h"
 #include "storage/tables/row_batch.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -12,7 +13,7 @@ proto::LogRecord make_legacy_record(const proto::LogRecord& record) {
 
 class LogMigrationTest : public testing::TestWithParam<uint32_t>, public TestStorage {
  protected:
-  LogMigrationTest() {
+  LogMigrationTest() : TestStorage(&get_storage_migration()) {
     commit(make_open_space(kFirstSpace));
     proto::LogRecord put = make_write("put", {{"lease", "text"}});
     put.mutable_write()->mutable_mutations(0)->set_metadata(R"({"signed":"1st March 2024","Client":"acme"})");
