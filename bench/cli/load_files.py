@@ -36,11 +36,15 @@ def measure_binary(binary: Path, input_directory: Path, options: argparse.Namesp
     with tempfile.TemporaryDirectory() as directory:
         directory_flag = f"--directory={directory}/cluster"
         layout_flags = [f"--shards={options.shards}", f"--nodes={options.nodes}"]
-        time_command(binary, "cluster", "up", directory_flag, f"--base-port={options.base_port}", *layout_flags)
+        time_command(
+            binary, "cluster", "up", directory_flag, f"--base-port={options.base_port}", *layout_flags
+        )
         try:
             flags_by_step = {"load": [], "reload": [], "sync": ["--sync"]}
             return {
-                f"{step}_s": time_command(binary, "load", "--documents", input_directory, url_flag, *flags_by_step[step])
+                f"{step}_s": time_command(
+                    binary, "load", "--documents", input_directory, url_flag, *flags_by_step[step]
+                )
                 for step in options.steps
             }
         finally:
@@ -51,8 +55,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", nargs="+", type=Path)
     parser.add_argument("--passages", required=True, type=Path, help="gzipped JSON Lines with the texts")
-    parser.add_argument("--steps", nargs="+", choices=["load", "reload", "sync"], default=["load", "reload", "sync"])
-    for name, default in (("files", 3000), ("file-bytes", 2000), ("shards", 400), ("nodes", 6), ("rounds", 3)):
+    parser.add_argument(
+        "--steps", nargs="+", choices=["load", "reload", "sync"], default=["load", "reload", "sync"]
+    )
+    for name, default in (
+        ("files", 3000),
+        ("file-bytes", 2000),
+        ("shards", 400),
+        ("nodes", 6),
+        ("rounds", 3),
+    ):
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--base-port", type=int, default=7700)
     options = parser.parse_args()

@@ -153,7 +153,7 @@ def test_revoked_key_with_a_wall_that_only_its_release_accepts_is_restored(sourc
     assert [key["revoked"] for key in list_keys(target) if key["name"] == "former"] == [True]
 
 
-@pytest.mark.parametrize("flags", [("--written-by", "183e2a3"), ()], ids=str)
+@pytest.mark.parametrize("flags", [("--written-by", "0.1.2"), ()], ids=str)
 def test_legacy_backup_with_an_old_model_keeps_a_wall_only_if_its_release_is_known(
     start_cluster, tmp_path, flags
 ):

@@ -90,7 +90,7 @@ def test_load_keeps_extra_fields_and_refuses_objects_unless_ignored(cluster, pas
     ("content", "cause"),
     [
         (gzip.compress(b"") + b"{}", "trailing data"),
-        (b"%PDF-1.7", "pdftotext"),
+        (b"%PDF-1.7", "load --documents"),
         (b"[\n{},\n{}\n]", "JSON array"),
     ],
     ids=["trailing_data", "pdf", "array"],

@@ -6,7 +6,7 @@ import subprocess
 
 from support.binary import BINARY, REPOSITORY, run_driftless
 from support.pdf import write_pdf
-from support.ports import reserve_ports
+from support.ports import PortRange
 
 
 def make_clauses(party):
@@ -18,7 +18,10 @@ def make_clauses(party):
         ]
         for number in range(1, 20)
     ]
-    return [*clauses, ["20. No party may assign this agreement after a change of", "control without consent."]]
+    return [
+        *clauses,
+        ["20. No party may assign this agreement after a change of", "control without consent."],
+    ]
 
 
 def write_room(directory):
@@ -38,15 +41,21 @@ def test_walkthrough_runs_without_a_conversion_step(tmp_path):
     write_room(tmp_path / "room")
     blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/walkthrough.md").read_text(), re.DOTALL)
     environment = os.environ | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
-    with reserve_ports(20) as base_port:
-        script = "".join(blocks).replace(":7700", f":{base_port}")
-        script = script.replace("cluster up", f"cluster up --base-port {base_port}")
-        try:
-            result = subprocess.run(
-                ["bash", "-ec", script], cwd=tmp_path, env=environment, capture_output=True, text=True, check=False
-            )
-        finally:
-            run_driftless("cluster", "down", "--directory", tmp_path / "cluster", check=False)
+    ports = PortRange()
+    script = "".join(blocks).replace(":7700", f":{ports.base_port}")
+    script = script.replace("cluster up", f"cluster up --base-port {ports.base_port}")
+    try:
+        result = subprocess.run(
+            ["bash", "-ec", script],
+            cwd=tmp_path,
+            env=environment,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+    finally:
+        run_driftless("cluster", "down", "--directory", tmp_path / "cluster", check=False)
+        ports.release()
     assert result.returncode == 0 and "warning" not in result.stderr, result.stderr
     lines = result.stdout.splitlines()
     assert lines.count("2\tacme") == 2 and lines.count("1\tglobex") == 1

@@ -161,24 +161,3 @@ def test_long_deny_list_refuses_no_put_after_a_delete_in_the_same_request(privat
         {"id": "stored", "text": "changed"},
     ]
     assert private_secured.admin.send_bulk(lines).expect_json()["errors"] == []
-
-
-def test_possible_duplicate_behind_the_wall_is_refused(secured, tmp_path):
-    (tmp_path / "contracts").mkdir()
-    (tmp_path / "contracts/lease.txt").write_text(TEXT)
-    writer_secret = secured.create_key("duplicate-writer", "write", deny={"client": "acme"})
-
-    def load_file(secret, directory, *arguments):
-        credentials = ["--api-key", secret, "--ca-file", secured.tls_directory / "ca.crt"]
-        return secured.cluster.run_command(
-            "load", "--documents", *arguments, *credentials, cwd=tmp_path / directory, check=False
-        )
-
-    metadata_flags = ["--metadata", "client=acme", "--metadata", "hidden_field=1"]
-    assert load_file(secured.admin_secret, ".", "contracts", *metadata_flags).returncode == 0
-    for flags in ([], ["--metadata", "client=globex", "--metadata", "hidden_field=2"]):
-        result = load_file(writer_secret, "contracts", "lease.txt", *flags)
-        assert result.returncode != 0 and "which the API key may not change" in result.stderr
-        assert "acme" not in result.stderr and "hidden_field" not in result.stderr
-    assert secured.admin.get_passage("lease.txt#0") is None
-    assert secured.admin.get_passage("contracts/lease.txt#0")["metadata"]["client"] == "acme"

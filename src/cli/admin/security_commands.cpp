@@ -85,6 +85,10 @@ void print_keys(const json::object& response) {
     for (const char* field : {"allow", "deny"}) {
       line += key.at(field).is_null() ? "" : fmt::format("  {} {}", field, format_json(key.at(field)));
     }
+    if (const json::value* reason = key.as_object().if_contains("disabled_reason")) {
+      line += fmt::format("  disabled, because {}", reason->as_string().c_str());
+    }
+    line += key.as_object().contains("converting") ? "  converting" : "";
     fmt::print("{}\n", make_printable(line));
   }
 }

@@ -51,7 +51,8 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
             [](const ModelContents& model) { return model.format_version; });
       });
   DRIFTLESS_RETURN_IF_ERROR(model_format);
-  const bool has_version_3_rules = *model_format >= 3 || options.release == "183e2a3";
+  const bool has_version_3_rules =
+      *model_format >= 3 || options.release == "0.1.2" || options.release == "183e2a3";
   const Result<ParsedKeys> keys =
       read_file(options.directory / manifest.keys->name).map([&](const std::string& lines) {
         return parse_key_lines_with_rules(lines, has_version_3_rules ? 3 : 2);
@@ -71,9 +72,9 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
     key.set_is_revoked(key.is_revoked() || is_temporary_key(key));
     if (is_release_unknown && !key.is_revoked() && !key.allow_filter().empty()) {
       print_diagnostic(
-          "the API key {} gets the stricter rules of 5c69bda: if 183e2a3 wrote this backup, restore it into "
+          "the API key {} gets the stricter rules of 0.1.1: if 0.1.2 wrote this backup, restore it into "
           "a new cluster with "
-          "--written-by 183e2a3\n",
+          "--written-by 0.1.2\n",
           make_printable(key.name()));
     }
   }
@@ -195,7 +196,7 @@ void add_restore_command(CLI::App& app) {
       ->add_option(
           "--written-by", options->release,
           "The release that wrote the backup, which decides how its keys' allow filters compare values")
-      ->check(CLI::IsMember({"5c69bda", "183e2a3"}));
+      ->check(CLI::IsMember({"0.1.1", "0.1.2", "5c69bda", "183e2a3"}));
   add_client_options(*command, options->client);
   command->callback([options] { exit_on_error(restore_backup(*options)); });
 }

@@ -6,7 +6,7 @@ import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from driftless.bulk import BulkSender
@@ -88,7 +88,8 @@ class Client:
     A request that a gateway fails or refuses goes to the next one, and is repeated for retry_timeout_s.
     Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
     certificate authorities. date_order is "dmy", "mdy", "ymd" or "keep", for metadata such as 01/03/2024,
-    or a list such as "signed=dmy,matter=keep".
+    or a list such as "signed=dmy,matter=keep". wall_removal says which writes may take a passage out of another
+    key's wall: none if "strict", all if "allow", and by default those that give the field another value.
     """
 
     def __init__(
@@ -99,9 +100,11 @@ class Client:
         ssl_context: ssl.SSLContext | None = None,
         retry_timeout_s: float = 30.0,
         date_order: str | None = None,
+        wall_removal: Literal["strict", "refuse", "allow"] = "refuse",
     ) -> None:
         headers = {} if api_key is None else {"Authorization": f"Bearer {encode_header('api_key', api_key)}"}
         headers |= {} if date_order is None else {"Date-Order": encode_header("date_order", date_order)}
+        headers |= {} if wall_removal == "refuse" else {"Wall-Removal": wall_removal}
         gateways = [Gateway(url, ssl_context, headers) for url in ([urls] if isinstance(urls, str) else urls)]
         if not gateways:
             raise ValueError("urls must name at least one gateway")

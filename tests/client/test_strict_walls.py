@@ -1,0 +1,21 @@
+"""The client's wall_removal decides whether a write may take a passage out of a wall."""
+
+import pytest
+from driftless import BulkError, Client, Document
+
+
+def test_strict_client_lifts_no_wall(start_cluster):
+    cluster = start_cluster(shards=1)
+    cluster.client.put_passage("lease#0", "Rent.", {"document": "lease", "access": "restricted"})
+    secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    cluster.run_command(
+        "key", "create", "ann", "--role", "read", "--deny", "access=restricted", "--api-key", secret
+    )
+    documents = [Document("lease", "Rent.", {"access": "open"})]
+    with (
+        Client(cluster.urls, api_key=secret, wall_removal="strict") as client,
+        pytest.raises(BulkError, match="wall"),
+    ):
+        client.write_documents(documents)
+    with Client(cluster.urls, api_key=secret) as client:
+        assert client.write_documents(documents) == 1
