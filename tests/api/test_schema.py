@@ -160,7 +160,8 @@ def test_a_declaration_and_a_concurrent_write_that_does_not_fit_never_both_succe
                 cluster.get_client(1).put_passage(field, "Payment terms.", {field: 1})
             body = {"text": "Payment terms.", "metadata": {field: "n/a"}}
             write = cluster.get_client(1).send_request("PUT", f"/v1/passages/{field}", body)
-        assert sorted([declaration.result().status, write.status]) == [200, 400]
+        # A write that meets the check gets a 429.
+        assert (declaration.result().status, write.status) in [(200, 400), (200, 429), (400, 200)]
 
 
 def test_no_answer_mixes_two_schemas(cluster, field):
@@ -237,6 +238,12 @@ def test_suggest_prints_commands_for_a_file_and_for_the_stored_passages(cluster,
     ] == expected
     for line in expected[3:]:
         cluster.run_command(*shlex.split(line)[1:])
+
+
+def test_suggest_reads_a_manifest(cluster, tmp_path):
+    path = tmp_path / "contracts.csv"
+    path.write_text("path;fee\na.pdf;1.500,25 EUR\nb.pdf;\n")
+    assert cluster.run_command("schema", "suggest", path).stdout == "driftless schema set fee --type number\n"
 
 
 def test_load_names_the_field_with_nan(cluster, tmp_path):

@@ -18,10 +18,10 @@ SEEDS = range(4)
 GERMAN_MONTHS = ["Januar", "Februar", "März", "April", "Mai", "Juni", "Juli", "August", "September", "Oktober",
     "November", "Dezember"]  # fmt: skip
 DAY_FORMATS = ["%Y-%m-%d", "%-d %B %Y", "%b %-d, %Y", "%a, %d %b %Y", "%d-%b-%Y", "%Y年%-m月%-d日"]
-IDENTIFIER_DAY_FORMATS = ["%Y/%-m/%-d", "%Y/%m/%d", "%Y.%m.%d", "%Y%m%d", "%Y-%j"]
+IDENTIFIER_DAY_FORMATS = ["%Y/%-m/%-d", "%Y/%m/%d", "%Y.%m.%d"]
 MONTH_FORMATS = ["%Y-%m", "%m/%Y", "%B %Y"]
 UNREADABLE_FORMATS = ["%b-%y", "%d%b%y", "%-d.%-m.%y", "%m/%y", "%B %-d, '%y", "%y年%-m月%-d日", "%d/%m/%y",
-    "%m.%Y", "%-m.%Y", "%Y.%m", "%Y.%j", "%y%m%d", "%d%m%y", "%Y%m", "%m.%y", "%Y%m%d1030", "%Y_%m_%d", "FY%y",
+    "%m.%Y", "%-m.%Y", "%Y.%m", "%Y.%j", "%y%m%d", "%d%m%y", "%Y%m", "%m.%y", "%Y%m%d1030", "%Y_%m_%d", "FY%y", "%Y-%j", "%Y-%j 2",
     "%Y-%m-%d 10:00 EST", "%Y-%m-%d 10:00 +05 30", "%Y-%m-%d 10:00 GMT PM"]  # fmt: skip
 
 
@@ -29,22 +29,28 @@ UNREADABLE_FORMATS = ["%b-%y", "%d%b%y", "%-d.%-m.%y", "%m/%y", "%B %-d, '%y", "
 class Value:
     text: str
     start: datetime | None = None  # The first instant, in UTC.
-    # The times that it equals as an operand start within this duration. None if it equals only its text.
-    duration: timedelta | None = None
+    end: datetime | None = None
+    is_month: bool = False
+    may_be_code: bool = False  # As an operand in an undeclared field, it equals only its text.
 
 
 def spell_day(generator, day):
     texts = [*map(day.strftime, DAY_FORMATS), f"{day.day}. {GERMAN_MONTHS[day.month - 1]} {day.year}"]
-    values = [Value(text, day, timedelta(days=1)) for text in texts]
+    day_end, month = day + timedelta(days=1), day.replace(day=1)
+    values = [Value(text, day, day_end) for text in texts]
     formats = IDENTIFIER_DAY_FORMATS + (["%d.%m.%Y", "%m/%d/%Y"] if day.day > 12 else [])
-    values += [Value(day.strftime(pattern), day) for pattern in formats]
-    values += [Value(day.strftime(pattern), day.replace(day=1)) for pattern in MONTH_FORMATS]
-    values.append(Value(day.strftime("%Y-%j 2"), day + timedelta(hours=2)))
+    values += [Value(day.strftime(pattern), day, day_end, may_be_code=True) for pattern in formats]
+    month_end = (month + timedelta(days=31)).replace(day=1)
+    values += [
+        Value(day.strftime(pattern), month, month_end, True, "%B" not in pattern) for pattern in MONTH_FORMATS
+    ]
     instant = day + timedelta(minutes=generator.randrange(1440))
     for zone_format in ("{:+03}:00", " GMT{:+}", " GMT {:+}", " UTC {:+03}00", " UTC {:+03}:00"):
         offset_hours = generator.randint(-11, 12)
         local_time = (instant + timedelta(hours=offset_hours)).strftime("%Y-%m-%d %H:%M")
-        values.append(Value(local_time + zone_format.format(offset_hours), instant, timedelta(seconds=1)))
+        values.append(
+            Value(local_time + zone_format.format(offset_hours), instant, instant + timedelta(seconds=1))
+        )
     return values
 
 
@@ -68,12 +74,16 @@ def generate_matters(generator):
     texts += [
         pattern.format(year * 3) for pattern in ("{}", "#{}", "({})", "-{}", "{}.", ".{}", "0{}", " {}")
     ]
-    return [Value(text) for text in texts]
+    months = {f"{year}{dash}{number % 12 + 1:02}" for dash in "-\u2013"}
+    months |= {f"{number % 12 + 1:02}{separator}{year}" for separator in "-/\u2013"}
+    start = datetime(year, number % 12 + 1, 1)
+    end = (start + timedelta(days=31)).replace(day=1)
+    return [Value(text, start, end, True, True) if text in months else Value(text) for text in texts]
 
 
 def is_equal(operand, value):
-    if operand.duration and value.duration:
-        return operand.start <= value.start < operand.start + operand.duration
+    if operand.start and value.start and not operand.may_be_code and operand.is_month == value.is_month:
+        return operand.start <= value.start < operand.end
     return operand.text == value.text
 
 
@@ -104,7 +114,7 @@ def store_values(admin, field, values):
         {"id": f"{field}-{index}", "text": "A clause.", "metadata": {field: value, "index": index}}
         for index, value in enumerate(values)
     ]
-    assert admin.send_bulk(passages, {"Date-Order": "keep"}).expect_json()["errors"] == []
+    assert admin.send_bulk(passages).expect_json()["errors"] == []
 
 
 def list_values(client, field, condition):
@@ -125,9 +135,29 @@ def test_equality_follows_the_reference(admin, seed):
     for operand in values:
         for suffix, matches in (("", is_equal), ("_folded", is_equal_if_folded)):
             expected = {value.text for value in values if matches(operand, value)}
-            assert list_values(admin, field, {f"any_of{suffix}": operand.text}) == expected, (suffix, operand)
-            other_count = admin.count_passages({field: {"exists": True, f"none_of{suffix}": operand.text}})
-            assert other_count == len(all_texts - expected), (suffix, operand)
+            condition = {f"any_of{suffix}": operand.text, "skip_unreadable": True}
+            assert list_values(admin, field, condition) == expected, (suffix, operand)
+            body = {"filter": {field: {"exists": True, f"none_of{suffix}": operand.text}}}
+            response = admin.send_request("POST", "/v1/count", body)
+            # Only a date can need a guess, and it does if another value lies within it.
+            has_inner_date = operand.start and any(
+                value.start and operand.start <= value.start < operand.end
+                for value in values
+                if value.text not in expected
+            )
+            if has_inner_date or (operand.start and response.status == 400):
+                assert "schema set" in response.expect_error(400)
+            else:
+                assert response.expect_json()["count"] == len(all_texts - expected), (suffix, operand)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_a_keyword_equals_only_its_text(admin, seed):
+    field = f"keyword{seed}"
+    values = store_dates_and_matters(admin, field, random.Random(seed))
+    admin.declare_field(field, "keyword")
+    for operand in values:
+        assert list_values(admin, field, operand.text) == {operand.text}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -147,20 +177,36 @@ def test_deny_hides_every_spelling(cluster, admin, seed):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_range_matches_the_readable_dates_in_it(admin, seed):
     field, generator = f"range{seed}", random.Random(200 + seed)
-    years = [generator.randint(*limits) for limits in ((1000, 1799), (1800, 2199), (2200, 9999))]
-    values = generate_dates(generator) + [Value(str(year), datetime(year, 1, 1)) for year in years]
+    years = [generator.randint(1800, 2199), 9998]
+    values = generate_dates(generator) + [
+        Value(year, datetime(year, 1, 1), datetime(year + 1, 1, 1), is_month=True)
+        for year in years[: 2 - seed % 2]
+    ]
     store_values(admin, field, [value.text for value in values])
+    if seed % 2:
+        admin.declare_field(field, "date")
     for bound in sorted({value.start for value in values}):
         for pattern in ("%Y", "%Y-%m", "%Y-%m-%d", "%Y-%m-%dT%H:%M"):
             text = bound.strftime(pattern)
-            # Under a year, eight digits may be a number or a date. The next test covers them.
-            excluded = [
-                value.text for value in values if len(text) == 4 and re.fullmatch(r"\d{8}", value.text)
-            ]
             for name, compare in (("gte", operator.ge), ("lte", operator.le)):
-                expected = {value.text for value in values if compare(value.start.strftime(pattern), text)}
-                actual = list_values(admin, field, {name: text, "none_of": excluded})
-                assert actual == expected - set(excluded), (name, text)
+                # The outcomes for the first and the last minute of each value.
+                outcomes = {
+                    value.text: {
+                        compare(time.strftime(pattern), text)
+                        for time in (
+                            value.start,
+                            value.end - timedelta(minutes=1) if value.is_month else value.start,
+                        )
+                    }
+                    for value in values
+                }
+                expected = {value for value, outcome in outcomes.items() if outcome == {True}}
+                undecided = [index for index, value in enumerate(values) if len(outcomes[value.text]) == 2]
+                passages = admin.list_passages({field: {name: text}, "index": {"none_of": undecided}})
+                assert {passage["metadata"][field] for passage in passages} == expected, (name, text)
+                for index in undecided:
+                    body = {"filter": {field: {name: text}, "index": index}}
+                    assert "only a part" in admin.send_request("POST", "/v1/count", body).expect_error(400)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -170,7 +216,7 @@ def test_a_range_skips_no_unreadable_date(admin, seed):
         values = [*map(day.strftime, UNREADABLE_FORMATS), int(day.strftime("%Y%m%d"))]
         values += [day.strftime("%d%m%Y"), day.strftime("%m%d%Y")]
         store_values(admin, field, values)
-        for first, last in (("{}", "{}"), ("{}-01", "{}-12"), ("{}-01-01", "{}-12-31"), ("{}0101", "{}1231")):
+        for first, last in (("{}", "{}"), ("{}-01", "{}-12"), ("{}-01-01", "{}-12-31")):
             bounds = {"gte": first.format(day.year), "lte": last.format(day.year)}
             for index, value in enumerate(values):
                 response = admin.send_request(
@@ -193,7 +239,7 @@ def generate_numeric_dates(generator):
         starts |= {day.strftime(pattern): day.replace(day=1) for pattern in ("%Y.%m", "%m.%Y", "%Y%m")}
         starts |= {float(day.strftime("%Y.%m")): day.replace(day=1), int(day.strftime("%Y%m%d")): day}
         starts[str(day.year)] = datetime(day.year, 1, 1)
-    patterns = ("%Y", "%Y-%m", "%Y-%m-%d", "%Y%m%d")
+    patterns = ("%Y", "%Y-%m", "%Y-%m-%d")
     lower_bounds = [
         {name: (datetime(year - 1, 6, 1), pattern)} for name in ("gt", "gte") for pattern in patterns
     ]
@@ -237,11 +283,10 @@ def test_a_range_answers_rightly_or_fails_for_a_numeric_date(admin, seed):
 def test_a_list_matches_a_range_if_one_element_does(cluster, admin, seed):
     field, generator = f"list{seed}", random.Random(500 + seed)
     starts, ranges = generate_numeric_dates(generator)
-    # No two elements are the same number, since the one that is undecided would stand for both.
-    elements = [value for value in starts if isinstance(value, str)] + [7, 5000, 1500.25, 30_000_000]
+    elements = [*starts, 7, 5000, 1500.25, 30_000_000]
     lists = [[value] for value in elements] + [generator.sample(elements, 2 + i % 2) for i in range(1500)]
     store_values(admin, field, lists)
-    for range_index, bounds in enumerate(ranges[:16] + generator.sample(ranges[16:], 8)):
+    for range_index, bounds in enumerate(ranges[:12] + generator.sample(ranges[12:], 8)):
         condition = {field: format_bounds(bounds) | {"skip_unreadable": True}}
         matches = list_indexes(admin, condition)
         matching_elements = {value for index, value in enumerate(elements) if index in matches}

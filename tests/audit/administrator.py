@@ -6,7 +6,7 @@ import time
 
 from .client import Client
 from .dataset import RARE_WORDS
-from .metadata import PLAIN_WALL, WALL
+from .metadata import FIELD_TYPES, PLAIN_WALL, WALL
 
 # Longer than the controller's failure timeout, so that a state from before a crash does not count.
 STABLE_PERIOD_S = 2.5
@@ -65,6 +65,8 @@ class Administrator:
         if state["space"] != space:
             self._require_success("POST", "/v1/space/upgrade", model_path.read_bytes())
             self.wait_until_healthy(is_upgrade_allowed=False)
+        for field, field_type in FIELD_TYPES.items():
+            self._require_success("PUT", f"/v1/schema/{field}", {"type": field_type})
         for name, fields in (
             ("admin", {"role": "admin"}),
             ("walled", {"role": "write", **(WALL if self._scenario.has_features else PLAIN_WALL)}),

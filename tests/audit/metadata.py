@@ -119,6 +119,12 @@ FILTERS = PLAIN_FILTERS + [
         lambda metadata: metadata.get("docket") not in LONG_DOCKET_LIST,
     ),
 ]
+# Filters and walls name these fields before any passage has them, and after the last one is deleted.
+FIELD_TYPES = {
+    **dict.fromkeys(["type", "client", "offices", "party", "matter", "docket"], "keyword"),
+    **dict.fromkeys(["amount", "serial", "pages", "owner"], "number"),
+    "signed": "date",
+}
 PLAIN_WALL = {"allow": {"type": ["license", "lease"]}, "deny": {"client": "acme"}}
 WALL = {**PLAIN_WALL, "deny": {"client": "acme", "matter": 8.0}}
 # The value by which a passage collapses, for each field. With None, the passage counts singly.

@@ -52,6 +52,8 @@ class ReferenceStore:
         }
         self._recent_passages = []  # Their states before and after the last changes.
         self.secrets = {}
+        for field in ("client", "matter"):
+            self.require_success("PUT", f"/v1/schema/{field}", {"type": "keyword"})
         for name, fields in {"admin": {"role": "admin"}, "walled": {"deny": {"client": "acme"}}}.items():
             body = {"name": name, "role": "write"} | fields
             self.secrets[name] = self.require_success("POST", "/v1/keys", body)["secret"]

@@ -1,4 +1,6 @@
 // schema set, remove, show and suggest.
+#include <absl/strings/match.h>
+
 #include <CLI/CLI.hpp>
 #include <map>
 
@@ -8,6 +10,7 @@
 #include "common/json.h"
 #include "common/limits.h"
 #include "common/passages/line_reader.h"
+#include "ingest/manifest.h"
 #include "schema/schema.h"
 #include "schema/type_suggestion.h"
 
@@ -79,6 +82,14 @@ class FieldSurvey {
 
 Status suggest_for_file(const std::filesystem::path& path) {
   FieldSurvey survey;
+  if (absl::EqualsIgnoreCase(path.extension().string(), ".csv")) {
+    return read_manifest(path, {}).map([&](const std::vector<ManifestRow>& rows) {
+      for (const ManifestRow& row : rows) {
+        survey.add_metadata(row.metadata);
+      }
+      survey.print_commands({});
+    });
+  }
   DRIFTLESS_RETURN_IF_ERROR(visit_file_lines(path, [&](const InputLine& input) -> Status {
     const Result<PassageLine> line = parse_passage_line(input.text, {.max_text_bytes = kMaxDocumentBytes});
     if (!line) {
@@ -168,7 +179,7 @@ void add_schema_commands(CLI::App& app) {
   auto path = std::make_shared<std::string>();
   CLI::App* suggest =
       parent->add_subcommand("suggest", "Print the `schema set` commands that the values allow");
-  suggest->add_option("FILE", *path, "A JSON Lines file; without it, the stored passages");
+  suggest->add_option("FILE", *path, "A JSON Lines file or a CSV manifest; without it, the stored passages");
   set_client_callback(*suggest, [path](GatewayClient& client) {
     return path->empty() ? suggest_for_cluster(client) : suggest_for_file(*path);
   });

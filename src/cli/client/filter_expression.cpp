@@ -84,7 +84,8 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
       operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
     } else if (!operators.emplace(name, value).second) {
       return make_error(ErrorCode::kInvalidArgument, "{} \"{}\" repeats a bound", flag, text);
-    } else if (skips_unreadable) {
+    }
+    if (skips_unreadable) {
       operators[kSkipOperator] = true;
     }
   }

@@ -9,12 +9,12 @@
 namespace driftless {
 
 inline constexpr const char* kSkipUnreadableHelp =
-    "Leave out the passages whose values a range cannot compare, instead of failing";
+    "Leave out the passages whose values a filter cannot compare, instead of failing";
 
 // Each expression is a field, one of = != < <= > >=, and a value, which may be quoted as a JSON string.
 // Several = or != of one field form a list. Returns the API's filter object. flag names the option in error
 // messages. A misread != would accept everything, so its value is checked as by parse_field_values.
-// skips_unreadable sets kSkipOperator in each range.
+// skips_unreadable sets kSkipOperator in each condition.
 [[nodiscard]] Result<boost::json::object> parse_filter_expressions(
     std::string_view flag, const std::vector<std::string>& expressions, bool skips_unreadable = false);
 

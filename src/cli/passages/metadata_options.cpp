@@ -20,10 +20,10 @@ Result<boost::json::object> parse_metadata_expressions(std::string_view flag,
 
 void add_date_order_option(CLI::App& command, std::string& date_order) {
   command
-      .add_option("--date-order", date_order,
-                  "How to read metadata such as 01/03/2024, which is then stored as YYYY-MM-DD: dmy, mdy, "
-                  "ymd, or keep to store it as written; "
-                  "FIELD=ORDER applies to one field; repeatable")
+      .add_option(
+          "--date-order", date_order,
+          "Store metadata such as 01/03/2024 as YYYY-MM-DD: dmy, mdy, ymd or keep; FIELD=ORDER applies to "
+          "one field, and FIELD=ORDER:1950 reads two-digit years as 1950 to 2049; repeatable")
       ->join(',')
       ->check([](const std::string& text) {
         const Result<DateOrderRules> rules = parse_date_order(text);

@@ -18,6 +18,8 @@ from driftless.models import (
     Deletion,
     Document,
     ExcludedShard,
+    FieldDeclaration,
+    FieldType,
     Filter,
     Group,
     Hit,
@@ -41,7 +43,9 @@ ERASURE_POLL_INTERVAL_S = 0.5
 MAX_PAGE_SIZE = 1000
 MAX_DOCUMENT_READ_COUNT = 5
 
-Model = TypeVar("Model", ExcludedShard, Group, Hit, ListedPassage, SearchAnswer, StoredPassage)
+Model = TypeVar(
+    "Model", ExcludedShard, FieldDeclaration, Group, Hit, ListedPassage, SearchAnswer, StoredPassage
+)
 
 
 def convert_reply(model: type[Model], reply: JsonObject) -> Model:
@@ -52,6 +56,10 @@ def convert_reply(model: type[Model], reply: JsonObject) -> Model:
 def make_passage_path(passage_id: str) -> str:
     """The ID is a query parameter, because a proxy may normalize a path such as a/../b."""
     return "/v1/passage?id=" + quote(passage_id, safe="")
+
+
+def make_schema_path(field: str) -> str:
+    return "/v1/schema/" + quote(field, safe="")
 
 
 def encode_phrases(contains: Phrases, excludes: Phrases) -> JsonObject:
@@ -87,8 +95,8 @@ class Client:
 
     A request that a gateway fails or refuses goes to the next one, and is repeated for retry_timeout_s.
     Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
-    certificate authorities. date_order is "dmy", "mdy", "ymd" or "keep", for metadata such as 01/03/2024,
-    or a list such as "signed=dmy,matter=keep". wall_removal says which writes may take a passage out of another
+    certificate authorities. date_order converts metadata such as 01/03/2024 to YYYY-MM-DD. It is "dmy", "mdy"
+    or "ymd", or a list such as "signed=dmy:1950,matter=keep". wall_removal says which writes may take a passage out of another
     key's wall: none if "strict", all if "allow", and by default those that give the field another value.
     """
 
@@ -351,6 +359,24 @@ class Client:
                 )
             time.sleep(ERASURE_POLL_INTERVAL_S)
             erasure = self._transport.send_request(Request("GET", f"/v1/erasures/{erasure['id']}"))
+
+    def declare_field(
+        self, field: str, type: FieldType, format: str | None = None, *, required: bool = False
+    ) -> None:
+        """Returns when every shard has the declaration. Raises RequestError if a stored passage does not fit."""
+        body = encode_json({"type": type, "format": format, "required": required})
+        self._transport.send_request(
+            Request("PUT", make_schema_path(field), body, timeout_s=CHANGE_TIMEOUT_S)
+        )
+
+    def remove_declaration(self, field: str) -> None:
+        """The field keeps its values."""
+        self._transport.send_request(Request("DELETE", make_schema_path(field), timeout_s=CHANGE_TIMEOUT_S))
+
+    def get_schema(self) -> list[FieldDeclaration]:
+        """Returns the declared fields, ordered by name."""
+        reply = self._transport.send_request(Request("GET", "/v1/schema"))
+        return [convert_reply(FieldDeclaration, declaration) for declaration in reply["fields"]]
 
     def get_cluster_state(self) -> dict[str, Any]:
         """Returns the reply of GET /v1/cluster."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from datetime import date
 from decimal import Decimal
 from enum import Enum
-from typing import Any
+from typing import Any, Literal
 
 # A date or datetime is stored, and returned, as an ISO 8601 string.
 Scalar = str | int | float | Decimal | bool | date | None
@@ -77,6 +77,17 @@ class Hit:
     """With collapse=True, the number of matching passages that have this text."""
     rerank_score: float | None = None
     """With rerank=True, the value by which the hits are ordered, highest first."""
+
+
+FieldType = Literal["keyword", "number", "date"]
+
+
+@dataclass(frozen=True)
+class FieldDeclaration:
+    field: str
+    type: FieldType
+    format: str | None
+    required: bool
 
 
 @dataclass(frozen=True)
