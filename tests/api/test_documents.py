@@ -28,7 +28,6 @@ def test_each_version_replaces_all_passages_of_the_previous_one(cluster):
 
 
 def test_last_line_of_a_document_wins_within_a_request(cluster):
-    # The metadata expands the request beyond what the gateway writes at once.
     versions = [make_document("twice", make_clauses(count), note="x" * 16_000) for count in (2, 700, 600)]
     write_documents(cluster, *versions)
     check_document(cluster, "twice", make_clauses(600), note="x" * 16_000)
@@ -151,7 +150,7 @@ def test_document_is_not_created_over_passages_that_no_document_write_made(clust
     check_document(cluster, "invoice", ["A template."])
 
 
-def test_amendment_reads_stored_passages_that_need_several_replies(cluster):
+def test_amendment_reads_the_metadata_of_passages_that_all_differ(cluster):
     passages = [
         {"id": f"paged#{index}", "text": "Old.", "metadata": {"document": "paged", "note": f"{index:016000}"}}
         for index in range(400)
@@ -206,19 +205,19 @@ def test_request_that_would_repeat_large_metadata_too_often_is_refused(cluster):
 
 
 def test_errors_keep_their_line_numbers_across_groups(cluster):
-    lines = [json.dumps({"id": f"many-{index}", "text": "Text.", "test": "many"}) for index in range(1500)]
-    lines[700], lines[701], lines[1400] = (
+    lines = [json.dumps({"id": f"many-{index}", "text": "Text.", "test": "many"}) for index in range(5000)]
+    lines[700], lines[701], lines[4900] = (
         "{",
         "",
         json.dumps({"id": "many", "text": "Text.", "document": "other"}),
     )
     reply = cluster.client.send_request("POST", "/v1/documents", "\r\n".join(lines).encode()).expect_json()
-    assert [error["line"] for error in reply["errors"]] == [701, 1401]
+    assert [error["line"] for error in reply["errors"]] == [701, 4901]
     assert (
         reply["acknowledged"]
         == reply["passage_count"]
         == cluster.client.count_passages({"test": "many"})
-        == 1497
+        == 4997
     )
 
 
@@ -282,44 +281,6 @@ def test_every_spelling_of_a_path_amends_the_same_document(cluster, tmp_path, fi
         assert passage["text"] == f"Version {version} of {name}"
 
 
-@pytest.mark.parametrize(
-    "first_load, second_load",
-    [
-        ((".", "contracts"), ("contracts", "{name}")),
-        (("contracts", "."), (".", "contracts/{name}")),
-        (("other", "../contracts"), ("contracts", "./{name}")),
-        (("contracts", "{name}"), ("other", "{root}/contracts")),
-        ((".", "contracts"), (".", "link/{name}")),
-        (("other/a/b/c", "../../../../contracts"), (".", "contracts")),
-    ],
-)
-def test_a_load_from_another_directory_adds_no_copy_without_the_wall(
-    cluster, tmp_path, first_load, second_load
-):
-    name = f"{tmp_path.name}.txt"
-    (tmp_path / "contracts").mkdir()
-    (tmp_path / "other/a/b/c").mkdir(parents=True)
-    (tmp_path / "link").symlink_to("contracts")
-    (tmp_path / "contracts" / name).write_text("The rent is 400 dollars.")
-
-    def load_file(directory, path, *flags):
-        path = path.format(name=name, root=tmp_path)
-        return cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path / directory, check=False)
-
-    assert load_file(*first_load, "--metadata", f"client={name}").returncode == 0
-    (passage,) = cluster.client.list_passages({"client": name})
-    stored_id = passage["metadata"]["document"]
-    expected_count = cluster.client.count_passages({})
-    for flags in ([], ["--metadata", "state=signed"]):
-        result = load_file(*second_load, *flags)
-        if stored_id.startswith("/"):
-            assert result.returncode == 0
-        else:
-            assert result.returncode != 0 and f'the document "{stored_id}"' in result.stderr
-        assert cluster.client.count_passages({}) == expected_count
-        assert cluster.client.count_passages({"client": name}) == 1
-
-
 def test_different_files_with_one_name_stay_separate_documents(cluster, tmp_path):
     (tmp_path / "globex").mkdir()
     clients = {"nda.txt": "initech", "globex/nda.txt": "globex"}
@@ -329,7 +290,7 @@ def test_different_files_with_one_name_stay_separate_documents(cluster, tmp_path
             flags = ["--metadata", f"client={client}"] if version == 0 else []
             cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path)
     result = cluster.run_command("load", "--documents", "nda.txt", cwd=tmp_path / "globex", check=False)
-    assert result.returncode != 0 and 'the document "globex/nda.txt"' in result.stderr
+    assert result.returncode != 0 and "was loaded from another file" in result.stderr
     for path, client in clients.items():
         check_document(cluster, path, [f"Version 1 for {client}"], has_source=True, client=client)
 
@@ -356,6 +317,41 @@ def test_document_is_read_in_numeric_order_across_gaps_and_pages(cluster):
     assert [json.loads(line)["text"] for line in lines] == expected_texts
     output = cluster.run_command("document", "a b#1", "--text", "--start", "8", "--limit", "2").stdout
     assert output == f"{clauses[8]}\n\nEdited.\n\n"
+
+
+def test_digest_depends_on_the_content_and_not_on_the_writes_that_led_to_it(cluster):
+    def read_digest(query=""):
+        return read_document(cluster, "id=digested" + query).expect_json()["digest"]
+
+    clauses = make_clauses(20)
+    write_documents(cluster, make_document("digested", clauses))
+    digests = [read_digest()]
+    assert read_digest("&start=17&limit=1") == digests[0]
+    for index in range(len(clauses)):
+        cluster.client.put_passage(
+            f"digested#{index}", clauses[index], {"document": "digested", "note": index}
+        )
+        digests.append(read_digest())
+    write_documents(cluster, {"id": "digested", "delete": True}, make_document("digested", clauses[::-1]))
+    digests.append(read_digest())
+    assert len(set(digests)) == len(digests)
+    write_documents(cluster, make_document("digested", clauses))
+    assert read_digest() == digests[0]
+
+
+def test_document_has_at_most_131072_passages(cluster):
+    (error,) = write_documents(cluster, {"id": "endless", "passages": ["a"] * (2**17 + 1)})["errors"]
+    assert error["status"] == 400 and "131072" in error["message"].replace(",", "")
+
+
+def test_list_fills_its_page_although_few_shards_have_the_matches(start_cluster):
+    cluster = start_cluster(shards=40, replicas=1, nodes=1, etcd_members=1)
+    write_documents(cluster, *(make_document(f"lease-{index:02}", make_clauses(90)) for index in range(30)))
+    expected_ids = sorted(f"lease-{index:02}#{number}" for index in range(30) for number in range(90))
+    for body, count in (({"limit": 500}, 500), ({"filter": {"document": "lease-00"}, "limit": 100}, 90)):
+        page = cluster.client.send_request("POST", "/v1/list", body).expect_json()
+        assert [passage["id"] for passage in page["passages"]] == expected_ids[:count]
+        assert (page["next_cursor"] is None) == (count == 90)
 
 
 def test_document_read_names_an_unknown_id_and_an_invalid_parameter(cluster):

@@ -5,7 +5,6 @@ import contextlib
 import http.client
 import json
 import re
-import socket
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -13,17 +12,9 @@ import pytest
 from support.client import Client, encode_json_lines
 from support.keys import connect, create_admin_key
 from support.processes import count_thread_ticks, read_memory_bytes
-from support.waiting import wait_until
 
 MEBIBYTE = 1 << 20
 LIGATURE = "\ufdfa"  # Its 3 bytes decompose into 18 characters.
-# The nodes search for copies of a file's text.
-FILE_LINE = {
-    "id": ["b"],
-    "possible_duplicates": ["b"],
-    "text": "Rent is due.",
-    "metadata": {"client": "acme", "document_source": "0" * 32},
-}
 
 
 @pytest.fixture
@@ -58,27 +49,6 @@ def test_documents_of_short_lines_stay_within_the_memory_budget(cluster):
     assert read_memory_bytes(cluster, "gateway-0", "VmHWM") - initial_bytes < (512 + 384) * MEBIBYTE
 
 
-def test_possible_duplicates_stay_within_the_memory_budget(cluster):
-    initial_bytes = read_memory_bytes(cluster, "gateway-0", "VmHWM")
-    duplicates = [[f"{line}/{index}" for index in range(1000)] for line in range(100)]
-
-    def make_body(request_index):
-        return encode_json_lines(
-            [
-                FILE_LINE | {"id": [f"{request_index}-{line}"], "possible_duplicates": ids}
-                for line, ids in enumerate(duplicates)
-            ]
-        )
-
-    def send_documents(body):
-        return Client(cluster.urls[0]).send_request("POST", "/v1/documents", body).status
-
-    bodies = [make_body(index) for index in range(48)]
-    with concurrent.futures.ThreadPoolExecutor(len(bodies)) as executor:
-        assert set(executor.map(send_documents, bodies)) in ({200}, {200, 429})
-    assert read_memory_bytes(cluster, "gateway-0", "VmHWM") - initial_bytes < (512 + 384) * MEBIBYTE
-
-
 def test_bulk_lists_every_failed_line_but_limits_the_messages(cluster):
     admin = connect(cluster, create_admin_key(cluster.client, "root"))
     wall = {"name": "ann", "role": "read", "deny": {"client": "acme"}}
@@ -101,22 +71,6 @@ def test_white_space_after_a_long_line_is_scanned_once(cluster):
         for text in (padding + words, words + padding)
     )
     assert trailing_ticks < 4 * leading_ticks + 20
-
-
-def test_duplicate_check_stops_when_its_client_disconnects(cluster):
-    line = {"text": "A clause.", "metadata": {f"f{index}": 1 for index in range(1500)}}
-    stored_ids = [f"stored-{index}" for index in range(500)]
-    body = encode_json_lines(line | {"id": stored_id} for stored_id in stored_ids)
-    write_ticks = measure_worker_ticks(cluster, "/v1/documents", body)
-    lines = (line | {"id": [f"new-{index}"], "possible_duplicates": stored_ids} for index in range(200))
-    initial_ticks = count_worker_ticks(cluster)
-    with open_connection(cluster) as connection:
-        connection.request("POST", "/v1/documents", encode_json_lines(lines))
-        wait_until(lambda: count_worker_ticks(cluster) - initial_ticks > write_ticks, "the check is running")
-        connection.sock.shutdown(socket.SHUT_WR)
-        disconnect_ticks = count_worker_ticks(cluster)
-        assert connection.getresponse().status == 503
-    assert count_worker_ticks(cluster) - disconnect_ticks < 2 * write_ticks + 100
 
 
 @pytest.mark.parametrize("is_escaped", [False, True])
@@ -191,7 +145,7 @@ def test_date_order_folds_a_field_name_once_for_all_values(cluster):
     ("count_fields", "node_thread", "path", "write"),
     [
         ({}, "selection", "/v1/update", {"filter": {"matter": "m-7"}, "set": {"client": "acme"}}),
-        ({"group_by": "matter"}, "text-conditions", "/v1/documents", FILE_LINE),
+        ({"group_by": "matter"}, "text-conditions", "/v1/documents", {"id": "b", "text": "Rent is due."}),
     ],
 )
 def test_write_overtakes_the_queued_selections_of_counts(

@@ -3,14 +3,12 @@
 import contextlib
 from pathlib import Path
 
-import pytest
 from support.client import Client
 from support.preload import preload_library
 
 PUT_DURATION_S = 0.4  # Two calls of the fdatasync in slow_sync.c.
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a document write takes as long as six puts")
 def test_document_write_ends_within_the_time_of_four_puts(start_cluster, monkeypatch, tmp_path):
     preload_library(monkeypatch, Path(__file__).with_name("slow_sync.c"), tmp_path)
     monkeypatch.setenv("SLOW_SYNC_PATH", str(tmp_path / "slow"))

@@ -7,7 +7,7 @@ from math import inf
 from .client import CONNECTION_LOST, NOT_SENT
 from .condition_checker import check_conditions
 from .dataset import compute_shard, list_passage_ids
-from .document_checker import check_whole_versions
+from .document_checker import DocumentChecker
 from .metadata import METADATA, build_metadata, is_inside_wall
 from .recorder import is_unapplied
 from .search_checker import SearchChecker
@@ -76,7 +76,11 @@ class Checker:
         document_reads = [record for record in reads if record["operation"] == "document"]
         for record in document_reads:
             self._check_document_read(record)
-        self.counts["whole versions checked"] = check_whole_versions(records, document_reads, self._report)
+        document_checker = DocumentChecker(records, self._report)
+        for record in answers:
+            self.counts["whole versions checked"] += document_checker.check_reply(
+                record, list_passages(record)
+            )
         table = StateTable(
             [write for writes in self._writes_by_id.values() for write in writes], self._shard_count
         )

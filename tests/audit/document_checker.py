@@ -1,60 +1,69 @@
-"""Checks that overlapping writes of a document leave one whole version, which no check of a single ID shows."""
+"""Checks that no reply shows a part of a document's write or update, which no check of a single ID shows."""
 
-import bisect
 import collections
-import itertools
 from math import inf
 
 from .dataset import find_document_id
 from .recorder import is_unapplied
 
 
-class DocumentHistory:
-    """The attempts that can have changed one document."""
+def find_version_tag(passage):
+    """Return the tag of the request that wrote passage as part of a whole document, or else None."""
+    tag, separator, _ = passage["metadata"]["tag"].partition("#")
+    return tag if separator else None
 
-    def __init__(self, attempts):
-        self._attempts = sorted(attempts, key=lambda attempt: attempt["start"])
-        self._starts = [attempt["start"] for attempt in self._attempts]
-        self._last_ends = list(itertools.accumulate((attempt["end"] for attempt in self._attempts), max))
 
-    def list_final_versions(self, read):
-        """Return the acknowledged attempts that can be the last before read.
+def find_covered_range(record, passages):
+    """Return the exclusive and the inclusive bound of the IDs of which the reply has every match."""
+    if record["operation"] in ("get", "search"):
+        return None
+    if record["operation"] == "list":
+        return record["after_id"] or "", passages[-1]["id"] if record["next_cursor"] else "\U0010ffff"
+    return "", "\U0010ffff"
 
-        The list is empty if read overlaps an attempt, or if the last can be one that is not atomic: a failed
-        one, or any other than a document write.
-        """
-        count = bisect.bisect_right(self._starts, read["end"])
-        if count == 0 or self._last_ends[count - 1] >= read["start"]:
+
+class DocumentChecker:
+    """Holds for reads during writes and after failed ones too."""
+
+    def __init__(self, records, report):
+        self._report = report
+        self._versions = {}  # The lines of each write or update of a whole document, by its tag.
+        # By ID, the first time at which a write of that passage alone can have been applied.
+        self._edit_starts = collections.defaultdict(lambda: inf)
+        for record in records:
+            if record["operation"] != "write" or is_unapplied(record["status"]):
+                continue
+            for line in record["lines"]:
+                tag, separator, _ = line["tag"].partition("#")
+                if separator:
+                    self._versions[tag] = record["lines"]
+                else:
+                    self._edit_starts[line["id"]] = min(self._edit_starts[line["id"]], record["start"])
+
+    def check_reply(self, record, passages):
+        """Report each document of which passages has two versions, or a part. Return how many it has."""
+        tags = collections.defaultdict(set)
+        for passage in passages:
+            if (document_id := find_document_id(passage["id"])) and (tag := find_version_tag(passage)):
+                tags[document_id].add(tag)
+        present_ids = {passage["id"] for passage in passages}
+        for document_id, version_tags in tags.items():
+            if len(version_tags) > 1:
+                self._report(
+                    "mixed_document", f"{document_id} has the versions {sorted(version_tags)}", record
+                )
+            elif missing_ids := self._list_missing_ids(record, passages, *version_tags, present_ids):
+                self._report("partial_document", f"{missing_ids} are missing from {version_tags}", record)
+        return len(tags)
+
+    def _list_missing_ids(self, record, passages, version_tag, present_ids):
+        if not (bounds := find_covered_range(record, passages)):
             return []
-        candidates, last_acknowledged_start = [], -inf
-        for index in reversed(range(count)):
-            attempt = self._attempts[index]
-            if self._last_ends[index] < last_acknowledged_start:
-                break
-            if attempt["end"] >= last_acknowledged_start:
-                if (attempt.get("path"), attempt["status"]) != ("/v1/documents", 200):
-                    return []
-                candidates.append(attempt)
-                last_acknowledged_start = max(last_acknowledged_start, attempt["start"])
-        return candidates
-
-
-def check_whole_versions(records, reads, report):
-    """Report each of the document reads that shows a mix of versions. Return how many could be checked."""
-    attempts = collections.defaultdict(list)
-    for record in records:
-        if record["operation"] == "write" and record["lines"] and not is_unapplied(record["status"]):
-            attempts[find_document_id(record["lines"][0]["id"])].append(record)
-    histories = {
-        document_id: DocumentHistory(attempts[document_id]) for document_id in {read["id"] for read in reads}
-    }
-    checked_count = 0
-    for read in reads:
-        if read["key"] == "admin" and (versions := histories[read["id"]].list_final_versions(read)):
-            checked_count += 1
-            expected = [
-                [line["tag"] for line in version["lines"] if line["text"] is not None] for version in versions
-            ]
-            if [passage["metadata"]["tag"] for passage in read["passages"]] not in expected:
-                report("mixed_document", f"expected one of {expected}", read)
-    return checked_count
+        return [
+            line["id"]
+            for line in self._versions.get(version_tag, [])
+            if line["text"] is not None
+            and bounds[0] < line["id"] <= bounds[1]
+            and line["id"] not in present_ids
+            and self._edit_starts[line["id"]] > record["end"]
+        ]

@@ -258,11 +258,15 @@ def build_document_read(tags):
         (0.5, 200, "x#0 x#1 x#2", set()),
         (0.5, 200, "y#0 y#1", set()),
         (0.5, 200, "y#0 x#1", {"mixed_document"}),
-        (0.5, 200, "x#0 x#1", {"mixed_document"}),
-        (0.5, 200, "y#1 y#0", {"mixed_document", "invalid_hit_list"}),
-        (0.5, 200, "", {"mixed_document", "missing_from_document"}),
-        # A failed amendment may leave a mix, but not after a later one has succeeded.
-        (0.5, 503, "y#0 x#1", set()),
+        (0.5, 200, "x#0 x#1", {"partial_document"}),
+        (0.5, 200, "y#0 y#1 x#2", {"mixed_document"}),
+        (0.5, 200, "y#1 y#0", {"invalid_hit_list"}),
+        (0.5, 200, "", {"missing_from_document"}),
+        # Neither a failed amendment nor one that overlaps the read may show a part.
+        (0.5, 503, "y#0 x#1", {"mixed_document"}),
+        (0.5, 503, "x#0 x#1 x#2", set()),
+        (10, 200, "y#0 x#1 x#2", {"mixed_document"}),
+        (10, 200, "x#0 x#1", {"partial_document"}),
         (2, 503, "y#0 y#1 x#2", {"mixed_document", "stale_document"}),
     ],
 )
@@ -270,3 +274,22 @@ def test_document_must_be_one_whole_version(second_start, first_status, tags, ex
     writes = [build_document_write(0, "x", 3, first_status), build_document_write(second_start, "y", 2)]
     kinds = check_history([*writes, build_document_read(tags)])
     assert kinds >= expected_kinds if expected_kinds else not kinds
+
+
+@pytest.mark.parametrize(
+    ("tags", "next_cursor", "expected_kinds"),
+    [
+        ("x#0 x#1", "cursor", set()),
+        ("x#0 x#1", None, {"partial_document"}),
+        ("y#0 x#1", "cursor", {"mixed_document"}),
+    ],
+)
+def test_list_during_an_amendment_must_show_one_version(tags, next_cursor, expected_kinds):
+    passages = build_document_read(tags)["passages"]
+    page = build_record(
+        "list", 10, filter=0, limit=2, after_id=None, passages=passages, next_cursor=next_cursor
+    )
+    assert (
+        check_history([build_document_write(0, "x", 3), build_document_write(10, "y", 2), page])
+        == expected_kinds
+    )

@@ -110,7 +110,6 @@ def call_passage_operations(api):
         "getPassageByQuery",
         "deletePassageByQuery",
         "writeDocuments",
-        "checkDocuments",
         "getDocument",
         "updatePassages",
         "countPassages",

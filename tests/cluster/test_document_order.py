@@ -1,17 +1,19 @@
-"""Document writes and deletes by filter are ordered after failed writes, and across pauses and failovers."""
+"""The writes of a document have one order, and no read sees a part of one, also across pauses and failovers."""
 
+import collections
 import contextlib
+import itertools
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.client import Client
+from support.client import CONNECTION_ERRORS, Client
 from support.documents import check_document, make_clauses, make_document, write_documents
 from support.waiting import wait_until
 
-# About 2 MB of text and 40 MB of metadata, which the gateway writes in several steps.
-LONG_CLAUSES = make_clauses(10_000, "Vendor")
-LONG_DOCUMENT = make_document("lease", LONG_CLAUSES, note="x" * 4000)
+# The size of a version follows from its metadata.
+VERSION_SIZES = {"Vendor": 40, "Seller": 25, "Lessor": 90}
 
 
 def find_replica_node(cluster, shard_index, is_primary):
@@ -19,13 +21,17 @@ def find_replica_node(cluster, shard_index, is_primary):
     return next(replica["node"] for replica in replicas if replica["primary"] == is_primary)
 
 
-@contextlib.contextmanager
-def start_long_write(cluster):
-    """Yield the future response of gateway 1, once it has written a passage."""
+def send_after_uncommitted_put(cluster, passage, path, body):
+    """Return the reply of a request that reads its shard while a put is logged, but not committed."""
+    paused_names = [find_replica_node(cluster, 0, is_primary=False), *cluster.list_names("controller")]
+    cluster.pause_processes(*paused_names)
+    with pytest.raises(TimeoutError):
+        Client(cluster.urls[0], timeout_s=0.5).put_passage(*passage)
     with ThreadPoolExecutor() as executor:
-        write = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/documents", LONG_DOCUMENT)
-        wait_until(lambda: cluster.client.get_passage("lease#0"), "passage 0 is written", interval_s=0)
-        yield write
+        write = executor.submit(cluster.get_client(1).send_request, "POST", path, body)
+        time.sleep(1)  # A write that did not wait for the abandoned one would be done by now.
+        cluster.resume_processes(*paused_names)
+        return write.result().expect_json()
 
 
 @pytest.mark.parametrize(
@@ -41,139 +47,133 @@ def test_write_follows_an_abandoned_one_that_is_logged_but_not_committed(
     start_cluster, path, body, expected_ids
 ):
     cluster = start_cluster(shards=1)
-    paused_names = [find_replica_node(cluster, 0, is_primary=False), *cluster.list_names("controller")]
-    cluster.pause_processes(*paused_names)
-    with pytest.raises(TimeoutError):
-        Client(cluster.urls[0], timeout_s=0.5).put_passage(
-            "lease#5", "Abandoned.", {"client": "acme", "document": "lease"}
-        )
-    with ThreadPoolExecutor() as executor:
-        write = executor.submit(cluster.get_client(1).send_request, "POST", path, body)
-        time.sleep(1)  # A write that did not wait for the abandoned one would be done by now.
-        cluster.resume_processes(*paused_names)
-        write.result().expect_json()
+    send_after_uncommitted_put(
+        cluster, ("lease#5", "Abandoned.", {"client": "acme", "document": "lease"}), path, body
+    )
     cluster.client.put_passage("other", "This commits all earlier entries.")
-    assert [passage["id"] for passage in cluster.client.list_passages()] == [*expected_ids, "other"]
-
-
-def test_paused_gateway_loses_its_lock_and_writes_nothing_into_the_next_version(start_cluster):
-    cluster = start_cluster()
-    clauses = make_clauses(5)
-    with start_long_write(cluster) as write:
-        cluster.pause_processes("gateway-1")
-        try:
-            assert write_documents(cluster, make_document("lease", clauses, note="new"))["errors"] == []
-        finally:
-            cluster.resume_processes("gateway-1")
-        assert write.result().status in (200, 503)
-    check_document(cluster, "lease", clauses, note="new")
-
-
-def test_document_write_survives_the_failover_of_the_lock_shard(start_cluster):
-    cluster = start_cluster()
-    primary_node = find_replica_node(cluster, 0, is_primary=True)
-    with start_long_write(cluster) as write:
-        cluster.kill_processes(primary_node)
-        assert write.result().expect_json()["errors"] == []
-    assert cluster.client.count_passages({"document": "lease"}) == len(LONG_CLAUSES)
-
-
-@pytest.mark.parametrize("field", ["document", "note"])
-def test_delete_by_filter_waits_for_an_amendment(start_cluster, field):
-    cluster = start_cluster()
-    with start_long_write(cluster) as write:
-        value = cluster.client.get_passage("lease#0")["metadata"][field]
-        cluster.client.send_request("POST", "/v1/delete", {"filter": {field: value}}).expect_json()
-        assert write.result().expect_json()["errors"] == []
-    assert cluster.client.count_passages() == 0
-
-
-def test_delete_by_filter_spares_a_document_that_an_amendment_moves_out_of_it(start_cluster):
-    cluster = start_cluster()
-    write_documents(cluster, make_document("lease", LONG_CLAUSES[:-1], note="old"))
-    cluster.client.delete_passage("lease#0")  # Its return shows that the amendment has started.
-    with start_long_write(cluster) as write:
-        response = cluster.client.send_request("POST", "/v1/delete", {"filter": {"note": "old"}})
-        assert response.expect_json() == {"deleted_count": 0}
-        assert write.result().expect_json()["errors"] == []
-    assert cluster.client.count_passages() == len(LONG_CLAUSES)
-
-
-@contextlib.contextmanager
-def pause_during_update(cluster):
-    """Yield the future response of gateway 1, which is paused after it has set state=first on a passage."""
-    write_documents(cluster, make_document("a", LONG_CLAUSES, client="acme"), LONG_DOCUMENT)
-    body = {"filter": {"document": {"exists": True}}, "set": {"state": "first"}}
-    with ThreadPoolExecutor() as executor:
-        update = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/update", body)
-        wait_until(lambda: cluster.client.count_passages({"state": "first"}), "an update", interval_s=0)
-        cluster.pause_processes("gateway-1")
-        try:
-            yield update
-        finally:
-            cluster.resume_processes("gateway-1")
-
-
-def test_update_does_not_lock_other_documents(start_cluster):
-    cluster = start_cluster()
-    with pause_during_update(cluster) as update:
-        # A write that waited for the paused gateway would revoke its lock, and so fail the update.
-        assert write_documents(cluster, make_document("0", make_clauses(3)))["errors"] == []
-    assert update.result().expect_json() == {"updated_count": 2 * len(LONG_CLAUSES)}
-
-
-def test_paused_update_writes_nothing_after_the_next_one(start_cluster):
-    cluster = start_cluster()
-    with pause_during_update(cluster) as update:
-        body = {"filter": {"document": {"exists": True}}, "set": {"state": "second"}}
-        cluster.client.send_request("POST", "/v1/update", body).expect_json()
-    assert update.result().status in (200, 503)
-    assert cluster.client.count_passages({"state": "second"}) == 2 * len(LONG_CLAUSES)
+    passages = cluster.client.list_passages()
+    assert [passage["id"] for passage in passages] == [*expected_ids, "other"]
+    assert all(passage["metadata"]["client"] == "acme" for passage in passages[:-1])
 
 
 @pytest.mark.parametrize(
-    ("is_stored", "index"),
-    [(False, len(LONG_CLAUSES) - 1), (True, len(LONG_CLAUSES) - 1), (True, len(LONG_CLAUSES))],
-    ids=["new_passage", "stored_passage", "removed_passage"],
+    ("stored", "edited", "index"),
+    [({}, {"client": "acme"}, 1), ({}, {"client": "acme"}, 7), ({"client": "acme"}, {}, 1)],
+    ids=["added_field", "added_passage", "removed_field"],
 )
-@pytest.mark.parametrize("metadata", [{}, {"client": "acme"}], ids=["text_edit", "wall"])
-def test_amendment_drops_no_field_that_a_concurrent_put_adds(start_cluster, is_stored, index, metadata):
-    cluster = start_cluster()
-    last_id = f"lease#{index}"
-    if is_stored:
-        cluster.client.put_passage(last_id, "Stored.", {"document": "lease"})
-    with start_long_write(cluster) as write:
-        cluster.client.put_passage(last_id, "Edited.", metadata)
-        status = write.result().status
-    assert status in ((200, 503) if metadata else (200,))
-    assert cluster.client.count_passages({"client": "acme"}) == len(metadata)
-    cluster.client.send_request("GET", "/v1/document?id=lease&limit=1").expect_json()
-    assert cluster.client.count_passages(contains=["Vendor"]) >= len(LONG_CLAUSES) - 1
-    if status == 503:
-        assert [error["status"] for error in write_documents(cluster, LONG_DOCUMENT)["errors"]] == [409]
-        write_documents(cluster, LONG_DOCUMENT | metadata)
-        assert cluster.client.count_passages(metadata) == len(LONG_CLAUSES)
+def test_amendment_undoes_no_field_of_a_put_between_its_read_and_its_entry(
+    start_cluster, stored, edited, index
+):
+    cluster = start_cluster(shards=1)
+    write_documents(cluster, make_document("lease", make_clauses(3), **stored))
+    passage = (f"lease#{index}", "Edited.", edited | {"document": "lease"})
+    reply = send_after_uncommitted_put(
+        cluster, passage, "/v1/documents", make_document("lease", ["Amended."])
+    )
+    assert [error["status"] for error in reply["errors"]] == [409]
+    assert cluster.client.get_passage(passage[0])["metadata"] == passage[2]
+    assert cluster.client.count_passages(contains=["Amended"]) == 0
 
 
-def test_amendment_restores_no_field_that_a_concurrent_put_removes(start_cluster):
-    cluster = start_cluster()
-    last_id = f"lease#{len(LONG_CLAUSES) - 1}"
-    cluster.client.put_passage(last_id, "Stored.", {"document": "lease", "office": "paris"})
-    with start_long_write(cluster):
-        cluster.client.put_passage(last_id, "Edited.", {"document": "lease"})
-    assert "office" not in cluster.client.get_passage(last_id)["metadata"]
-
-
-def test_many_concurrent_amendments_all_succeed_and_leave_one_version(start_cluster):
+def test_concurrent_amendments_all_succeed_and_each_keeps_the_fields_of_the_others(start_cluster):
     cluster = start_cluster()
     versions = [make_clauses(20 + 7 * index, f"Party{index}") for index in range(8)]
 
     def write_version(index):
         with contextlib.closing(Client(cluster.urls[index % 2])) as client:
-            document = make_document("lease", versions[index], draft=index)
+            document = make_document("lease", versions[index], draft=index, **{f"reviewer{index}": True})
             return client.send_request("POST", "/v1/documents", document).expect_json()["errors"]
 
     with ThreadPoolExecutor(len(versions)) as executor:
         assert not any(list(executor.map(write_version, range(len(versions)))))
     draft = cluster.client.get_passage("lease#0")["metadata"]["draft"]
-    check_document(cluster, "lease", versions[draft], draft=draft)
+    reviewers = {f"reviewer{index}": True for index in range(len(versions))}
+    check_document(cluster, "lease", versions[draft], draft=draft, **reviewers)
+
+
+def count_parties(passages):
+    assert all(passage["metadata"]["party"] in passage["text"] for passage in passages)
+    return collections.Counter(passage["metadata"]["party"] for passage in passages)
+
+
+def count_hit_parties(answer):
+    return None if answer["partial"] else count_parties(answer["hits"])
+
+
+def count_group_parties(reply):
+    return {group["value"]: group["count"] for group in reply["groups"]}
+
+
+# Each request, and a function that returns the number of passages by party in its reply.
+READS = {
+    "search": (("POST", "/v1/search", {"query": "report on lot", "k": 200}), count_hit_parties),
+    "phrase search": (
+        ("POST", "/v1/search", {"query": "duty", "k": 200, "contains": ["shall deliver"]}),
+        count_hit_parties,
+    ),
+    "count": (("POST", "/v1/count", {"group_by": "party"}), count_group_parties),
+    "phrase count": (
+        ("POST", "/v1/count", {"group_by": "party", "contains": ["shall deliver"]}),
+        count_group_parties,
+    ),
+    "list": (("POST", "/v1/list", {"limit": 100}), lambda page: count_parties(page["passages"])),
+    "read": (("GET", "/v1/document?id=lease"), lambda page: count_parties(page["passages"])),
+}
+
+
+def test_no_read_sees_a_part_of_an_amendment_whatever_fails(start_cluster):
+    cluster = start_cluster(shards=8)
+    documents = [
+        make_document("lease", make_clauses(size, party), party=party)
+        for party, size in VERSION_SIZES.items()
+    ]
+    write_documents(cluster, documents[0])
+    shard_index = cluster.client.get_passage("lease#0")["shard"]
+    stop_event, counts = threading.Event(), collections.Counter()
+
+    def send_requests(url, requests, record_reply):
+        with contextlib.closing(Client(url)) as client:
+            for request in itertools.takewhile(lambda _: not stop_event.is_set(), itertools.cycle(requests)):
+                with contextlib.suppress(*CONNECTION_ERRORS):
+                    if (response := client.send_request(*request)).status not in (429, 503):
+                        record_reply(response.expect_json())
+                        continue
+                time.sleep(0.05)
+
+    def check_read(name, reply):
+        if (parties := READS[name][1](reply)) is not None:
+            assert parties in [{party: size} for party, size in VERSION_SIZES.items()], name
+            counts[name] += 1
+
+    def count_write(reply):
+        counts["write"] += reply["acknowledged"]
+
+    def wait_for_progress():
+        initial_counts = counts.copy()
+        wait_until(
+            lambda: (
+                any(task.done() for task in tasks)
+                or all(counts[name] >= initial_counts[name] + 20 for name in [*READS, "write"])
+            ),
+            "all kinds of requests succeed",
+        )
+
+    with ThreadPoolExecutor(len(READS) + 1) as executor:
+        writes = [("POST", "/v1/documents", document) for document in documents]
+        tasks = [executor.submit(send_requests, cluster.urls[0], writes, count_write)] + [
+            executor.submit(
+                send_requests, cluster.urls[1], [request], lambda reply, name=name: check_read(name, reply)
+            )
+            for name, (request, _) in READS.items()
+        ]
+        try:
+            wait_for_progress()
+            for name in (find_replica_node(cluster, shard_index, is_primary=True), "gateway-0"):
+                cluster.kill_processes(name)
+                time.sleep(0.5)  # The reads see what the interrupted write has left.
+                cluster.start_processes(name)
+                wait_for_progress()
+        finally:
+            stop_event.set()
+    for task in tasks:
+        task.result()

@@ -79,6 +79,14 @@ def test_nothing_changes_while_the_intent_cannot_be_synced(cluster, faults, secr
     assert "unrecorded" not in str(observer.send_request("GET", "/v1/keys").expect_json())
 
 
+def test_amendment_and_delete_of_a_document_record_the_passages_that_they_remove(cluster, secret):
+    client = connect(cluster, secret)
+    for line in ({"passages": ["a", "b", "c"]}, {"passages": ["d"]}, {"delete": True}):
+        client.send_request("POST", "/v1/documents", {"id": "lease"} | line).expect_json()
+    for field in ("intended_deletes", "deleted_ids"):
+        assert collect_ids(read_audit_lines(cluster, "root"), field) == ["lease#1", "lease#2", "lease#0"]
+
+
 @pytest.mark.parametrize("path", ["/v1/bulk", "/v1/documents"])
 def test_killed_gateway_has_recorded_every_stored_passage(cluster, secret, path):
     client, observer = connect(cluster, secret), connect(cluster, secret, 1)
@@ -160,33 +168,19 @@ def test_line_repeats_the_refusal_of_a_dry_run(cluster, secret, path, fields):
     assert read_audit_lines(cluster, "root")[-1]["refusal"] == refusal
 
 
-def test_line_repeats_the_messages_of_failed_lines(cluster, secret, tmp_path):
+def test_line_repeats_the_messages_of_failed_lines(cluster, secret):
     client = connect(cluster, secret)
     document = {"id": "merger", "text": "A clause.", "metadata": {"client": "acme"}}
     client.send_request("POST", "/v1/documents", document).expect_json()
-    (tmp_path / "copy.txt").write_text(document["text"])
-    result = cluster.run_command(
-        "load", "--documents", "copy.txt", "--api-key", secret, cwd=tmp_path, check=False
-    )
-    (message,) = collect_ids(read_audit_lines(cluster, "root"), "line_errors")
-    assert '"merger"' in message and message in result.stderr
+    client.put_passage("merger#1", "Edited.", {"client": "globex"})
+    (error,) = client.send_request("POST", "/v1/documents", document | {"metadata": {}}).expect_json()[
+        "errors"
+    ]
+    assert '"globex"' in error["message"]
+    assert collect_ids(read_audit_lines(cluster, "root"), "line_errors") == [error["message"]]
     body = encode_json_lines([{"id": "valid", "text": "notice"}, {"id": "invalid"}])
     (error,) = client.send_request("POST", "/v1/bulk", body).expect_json()["errors"]
     assert read_audit_lines(cluster, "root")[-1]["line_errors"] == [error["message"]]
-
-
-def test_check_of_files_is_recorded_without_a_change(cluster, secret, tmp_path):
-    document = {"id": "merger", "text": "A clause.", "metadata": {"client": "acme"}}
-    connect(cluster, secret).send_request("POST", "/v1/documents", document).expect_json()
-    earlier_count = len(read_audit_lines(cluster, "root"))
-    names = ["first.txt", "second.txt"]
-    for name in names:
-        (tmp_path / name).write_text(document["text"])
-    cluster.run_command("load", "--documents", *names, "--api-key", secret, cwd=tmp_path, check=False)
-    (line,) = [line for line in read_audit_lines(cluster, "root")[earlier_count:] if line["method"] == "POST"]
-    assert (line["path"], line["status"]) == ("/v1/documents/check", 200)
-    assert set(names) <= set(line["documents"]) and set(line["copied_ids"]) == {"merger"}
-    assert len(line["line_errors"]) == 2
 
 
 def test_stored_key_keeps_its_secret_if_its_outcome_cannot_be_recorded(cluster, faults, secret):

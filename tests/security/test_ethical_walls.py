@@ -175,7 +175,7 @@ def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
     reply = walled.send_request("POST", "/v1/delete", {"filter": {"client": ["acme", "other"]}}).expect_json()
     assert reply == {"deleted_count": 1} and secured.admin.count_passages() == len(VISIBLE + HIDDEN)
     reader = secured.connect(secured.create_key("unrestricted-reader"))
-    for path in ("/v1/delete", "/v1/documents", "/v1/documents/check", "/v1/update"):
+    for path in ("/v1/delete", "/v1/documents", "/v1/update"):
         reader.send_request("POST", path, {"filter": {"office": "paris"}}).expect_error(403)
 
 

@@ -128,8 +128,8 @@ def test_member_certificate_can_write_documents_without_a_lease(start_cluster):
     )
 
     assert not write_document("license", "The licensee may use the software.")
-    # A wall that the gateway has missed may hide the first document by its ID.
-    (error,) = write_document(["copy"], text, metadata={"client": "acme"}, possible_duplicates=["lease"])
+    # A wall that the gateway has missed may use a field that a file lacks.
+    (error,) = write_document(["file"], text, metadata={"client": "acme", "document_source": "file"})
     assert "cannot verify that it knows every wall" in str(error)
     assert not write_document("lease", "The tenant pays yearly.")
     assert member.get_passage("lease#0")["metadata"]["client"] == "acme"

@@ -24,8 +24,6 @@ constexpr size_t kLineOverheadBytes = 256;
 // text. It works on one document at a time.
 constexpr size_t kSplitterExpansionFactor = 6;
 constexpr size_t kSplitterLineBytes = 64;
-// Each possible duplicate gets a DocumentChange and two copies of its ID.
-constexpr size_t kPossibleDuplicateBytes = 512;
 
 // The filter bytes that one request may have in flight to shards, and how often a call copies them.
 constexpr size_t kMaxFanOutBytes = size_t{2} << 20;
@@ -49,25 +47,12 @@ size_t estimate_splitter_bytes(std::string_view body) {
          kSplitterLineBytes * line_break_count;
 }
 
-size_t count_json_strings(std::string_view body) {
-  size_t quote_count = 0;
-  for (size_t offset = 0; offset < body.size(); offset += body[offset] == '\\' ? 2 : 1) {
-    quote_count += body[offset] == '"' ? 1 : 0;
-  }
-  return quote_count / 2;
-}
-
 }  // namespace
-
-size_t estimate_duplicate_bytes(std::string_view body) {
-  const bool has_duplicates = body.find(R"("possible_duplicates")") != std::string_view::npos;
-  return has_duplicates ? kPossibleDuplicateBytes * count_json_strings(body) : 0;
-}
 
 RouteLimiter::RouteLimiter(const GatewayContext& context, const Route& route)
     : context_(context),
       has_line_bodies_(route.max_body_bytes > kMaxJsonBodyBytes),
-      splits_documents_(route.path.starts_with("/v1/documents")),
+      splits_documents_(route.path == "/v1/documents"),
       route_hash_(hash_bytes(route.method + route.path)),
       admission_(has_line_bodies_ ? kLineRouteBudgetBytes : kJsonRouteBudgetBytes, kAdmissionTimeout) {}
 
@@ -103,8 +88,7 @@ size_t RouteLimiter::estimate_working_bytes(const ApiRequest& request) const {
   const std::string& body = request.http.body;
   if (has_line_bodies_) {
     return kRequestOverheadBytes + kLineExpansionFactor * body.size() +
-           kLineOverheadBytes * count_lines(body) +
-           (splits_documents_ ? estimate_splitter_bytes(body) + estimate_duplicate_bytes(body) : 0);
+           kLineOverheadBytes * count_lines(body) + (splits_documents_ ? estimate_splitter_bytes(body) : 0);
   }
   const size_t fan_out_bytes =
       std::min(kMaxFanOutBytes, count_filter_bytes(request) * kMaxConcurrentReadCount);

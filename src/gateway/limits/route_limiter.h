@@ -7,9 +7,6 @@
 
 namespace driftless {
 
-// Charges every JSON string of body as a possible duplicate. Returns 0 if body lists none.
-size_t estimate_duplicate_bytes(std::string_view body);
-
 // Each route has a budget of its own, so that a flood of one kind of request keeps out no other kind.
 class RouteLimiter {
  public:

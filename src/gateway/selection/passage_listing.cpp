@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "gateway/selection/shard_selection.h"
 
@@ -14,41 +15,96 @@ constexpr size_t kConcurrentExistenceReadCount = 8;
 // Sorting more matches would delay the loop's other requests.
 constexpr size_t kMaxInlineSortCount = 2048;
 
+// The first matches of one shard, all from one state of it.
+struct ShardMatches {
+  std::vector<proto::SelectedPassage> passages;
+  uint32_t limit = 0;
+
+  bool may_have_more() const { return passages.size() == limit; }
+};
+using MatchesByShard = std::map<ShardId, ShardMatches>;
+
+std::vector<proto::SelectedPassage*> sort_matches(MatchesByShard& matches) {
+  std::vector<proto::SelectedPassage*> sorted;
+  for (auto& [shard, shard_matches] : matches) {
+    for (proto::SelectedPassage& passage : shard_matches.passages) {
+      sorted.push_back(&passage);
+    }
+  }
+  std::ranges::sort(sorted, {}, &proto::SelectedPassage::id);
+  return sorted;
+}
+
+// Returns the shards that may have unreported matches among the first match_count, and raises their limits.
+std::vector<ShardId> raise_short_limits(MatchesByShard& matches, size_t match_count) {
+  const std::vector<proto::SelectedPassage*> sorted = sort_matches(matches);
+  std::vector<ShardId> shards;
+  for (auto& [shard, shard_matches] : matches) {
+    if (!shard_matches.may_have_more()) {
+      continue;
+    }
+    const size_t known_count = std::ranges::upper_bound(sorted, shard_matches.passages.back().id(), {},
+                                                        &proto::SelectedPassage::id) -
+                               sorted.begin();
+    if (known_count < match_count) {
+      shard_matches.limit += match_count - known_count;
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+PassagePage build_page(MatchesByShard& matches, uint32_t limit) {
+  std::optional<std::string> last_complete_id;  // Some shard may have unreported matches after it.
+  for (const auto& [shard, shard_matches] : matches) {
+    if (shard_matches.may_have_more() &&
+        (!last_complete_id || shard_matches.passages.back().id() < *last_complete_id)) {
+      last_complete_id = shard_matches.passages.back().id();
+    }
+  }
+  const std::vector<proto::SelectedPassage*> sorted = sort_matches(matches);
+  PassagePage page{.is_last = !last_complete_id && sorted.size() <= limit};
+  for (proto::SelectedPassage* match : sorted) {
+    if (page.passages.size() == limit || (last_complete_id && match->id() > *last_complete_id)) {
+      break;
+    }
+    page.passages.emplace_back().set_id(std::move(*match->mutable_id()));
+    page.passages.back().set_version(match->version());
+  }
+  return page;
+}
+
 }  // namespace
 
 Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const std::string& filter,
                                            const std::string& after_id, uint32_t limit) {
-  // IDs are hashed to shards, so a shard's share of the page hardly ever exceeds this bound.
-  const double mean_count = (limit + 1.0) / context.topology_source.get_shard_count();
-  const uint32_t shard_limit = std::min<uint32_t>(limit + 1, mean_count + 6 * std::sqrt(mean_count) + 6);
-  std::vector<proto::SelectedPassage> matches;
-  std::optional<std::string> last_complete_id;  // Some shard may have unreported matches after it.
+  const ShardMap shard_map = context.topology_source.get_shard_map();
+  std::vector<ShardId> shards(shard_map.get_shards().begin(), shard_map.get_shards().end());
+  // Plain passages are hashed to shards, so a shard's share of the page hardly ever exceeds this bound. The
+  // shards whose documents do exceed it are asked again from the start, so that no document has two versions.
+  const double mean_count = (limit + 1.0) / static_cast<double>(shards.size());
+  MatchesByShard matches;
+  for (const ShardId shard : shards) {
+    matches[shard].limit = std::min<uint32_t>(limit + 1, mean_count + 6 * std::sqrt(mean_count) + 6);
+  }
+  size_t received_count = 0;
   const ShardVisitor select_matches = [&](ShardId shard) -> Task<Status> {
-    auto reply = co_await select_in_shard(context, shard, filter, after_id, shard_limit);
+    ShardMatches& shard_matches = matches.at(shard);
+    auto reply = co_await select_in_shard(context, shard, filter, after_id, shard_matches.limit);
     co_return reply.map([&](proto::SelectResponse& response) {
-      std::ranges::move(*response.mutable_passages(), std::back_inserter(matches));
-      if (std::cmp_equal(response.passages_size(), shard_limit) &&
-          (!last_complete_id || matches.back().id() < *last_complete_id)) {
-        last_complete_id = matches.back().id();
-      }
+      received_count += response.passages_size();
+      shard_matches.passages.assign(std::make_move_iterator(response.mutable_passages()->begin()),
+                                    std::make_move_iterator(response.mutable_passages()->end()));
     });
   };
-  const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, select_matches);
-  if (!status) {
-    co_return tl::unexpected(status.error());
+  const auto choose_queue = [&] { return received_count > kMaxInlineSortCount ? &context.workers : nullptr; };
+  Status status = co_await visit_shards(std::move(shards), kMaxConcurrentReadCount, select_matches);
+  if (status) {
+    shards = co_await run_work(choose_queue(), [&] { return raise_short_limits(matches, limit + 1); });
+    status = co_await visit_shards(std::move(shards), kMaxConcurrentReadCount, select_matches);
   }
-  co_return co_await run_work(matches.size() > kMaxInlineSortCount ? &context.workers : nullptr, [&] {
-    std::ranges::sort(matches, {}, &proto::SelectedPassage::id);
-    PassagePage page{.is_last = !last_complete_id && matches.size() <= limit};
-    for (proto::SelectedPassage& match : matches) {
-      if (page.passages.size() == limit || (last_complete_id && match.id() > *last_complete_id)) {
-        break;
-      }
-      page.passages.emplace_back().set_id(std::move(*match.mutable_id()));
-      page.passages.back().set_version(match.version());
-    }
-    return page;
-  });
+  co_return co_await run_work(choose_queue(),
+                              [&] { return status.map([&] { return build_page(matches, limit); }); });
 }
 
 Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter) {

@@ -104,14 +104,6 @@ TEST_F(RequestLimitsTest, ends_the_wait_of_a_disconnected_client) {
   EXPECT_FALSE(waiting.get());
 }
 
-TEST(DuplicateEstimateTest, counts_strings_and_not_the_escaped_quotes_in_them) {
-  const size_t expected_bytes = estimate_duplicate_bytes(R"({"text":"1,2","possible_duplicates":["a"]})");
-  EXPECT_EQ(estimate_duplicate_bytes(R"({"text":"\"1\",\"2\"","possible_duplicates":["a"]})"),
-            expected_bytes);
-  EXPECT_EQ(estimate_duplicate_bytes(R"({"text":"1\\","possible_duplicates":["a\\"]})"), expected_bytes);
-  EXPECT_GT(estimate_duplicate_bytes(R"({"text":"1,2","possible_duplicates":["a","b"]})"), expected_bytes);
-}
-
 TEST_F(RequestLimitsTest, skips_the_queued_work_of_a_disconnected_client) {
   std::latch worker_released(1);
   WorkQueue workers("worker", 1);

@@ -1,0 +1,172 @@
+#include <random>
+
+#include "common/passages/document_id.h"
+#include "replication/write_condition.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+// The text and the metadata of each passage of one document, by its index.
+using DocumentModel = std::map<uint64_t, std::pair<std::string, std::string>>;
+
+class DocumentStoreTest : public testing::Test, public TestStorage {
+ protected:
+  DocumentStoreTest() { commit(make_open_space(kFirstSpace)); }
+
+  // Without texts, it removes the document.
+  static proto::LogRecord make_document_write(const std::string& request_id, const std::string& id,
+                                              const std::vector<std::string>& texts,
+                                              const std::string& metadata = "") {
+    proto::LogRecord record = make_write(request_id, {});
+    proto::DocumentMutation& document = *record.mutable_write()->add_documents();
+    document.set_id(id);
+    document.add_lines()->set_passage_count(texts.size());
+    document.mutable_removal();
+    for (const std::string& text : texts) {
+      document.mutable_replacement()->set_metadata(metadata);
+      proto::Mutation& passage = *document.mutable_replacement()->add_passages();
+      passage.set_text(text);
+      passage.add_code_digests(1);
+    }
+    return record;
+  }
+
+  proto::DocumentState read_state(const std::string& id) const {
+    proto::DocumentStateRequest request;
+    request.add_document_ids(id);
+    return store->find_document_states(request).value().documents(0);
+  }
+
+  proto::DocumentPageResponse read_page(const std::string& id, uint64_t start_index, uint32_t limit,
+                                        const std::string& access_filter = "") const {
+    proto::DocumentPageRequest request;
+    request.set_document_id(id);
+    request.set_start_index(start_index);
+    request.set_limit(limit);
+    request.set_access_filter(access_filter);
+    return store->find_document_page(request).value();
+  }
+
+  // Applies one random entry to the document and to model.
+  void change_document(const std::string& id, DocumentModel& model, std::mt19937& random) {
+    const auto make_metadata = [&] {
+      return fmt::format(R"({{"side":"{}","note":{}}})", random() % 2 == 0 ? "a" : "b", random() % 7);
+    };
+    if (random() % 6 == 0) {
+      const std::string metadata = make_metadata();
+      std::vector<std::string> texts(random() % 3 == 0 ? 0 : random() % 80);
+      model.clear();
+      for (size_t index = 0; index < texts.size(); ++index) {
+        model[index] = {texts[index] = std::to_string(random()), metadata};
+      }
+      commit(make_document_write("", id, texts, metadata));
+      return;
+    }
+    proto::LogRecord record = make_write("", {});
+    for (size_t count = random() % 20; count > 0; --count) {
+      const uint64_t index = random() % 2 == 0 ? random() % 4 : random() % 120;
+      const std::string text = random() % 3 == 0 ? "" : std::to_string(random());
+      proto::Mutation& mutation = *record.mutable_write()->add_mutations() =
+          make_write("", {{format_passage_id({id, index}), text}}).write().mutations(0);
+      model.erase(index);
+      if (!text.empty()) {
+        mutation.set_metadata(make_metadata());
+        model[index] = {text, mutation.metadata()};
+      }
+    }
+    commit(record);
+  }
+
+  // Stores model under a new ID, with one entry of puts.
+  std::string copy_document(const DocumentModel& model) {
+    std::string id = fmt::format("copy-{}", store->get_state().applied_position());
+    proto::LogRecord record = make_write("", {});
+    for (const auto& [index, passage] : model) {
+      proto::Mutation& put = *record.mutable_write()->add_mutations() =
+          make_write("", {{format_passage_id({id, index}), passage.first}}).write().mutations(0);
+      put.set_metadata(passage.second);
+    }
+    commit(record);
+    return id;
+  }
+};
+
+TEST_F(DocumentStoreTest, reads_agree_with_a_model_under_random_writes) {
+  std::mt19937 random(1);
+  DocumentModel stored;
+  for (int step = 0; step < 300; ++step) {
+    change_document("lease", stored, random);
+    std::set<std::string> expected_metadata;
+    for (const auto& [index, passage] : stored) {
+      expected_metadata.insert(passage.second);
+    }
+    ASSERT_THAT(read_state("lease").metadata(), testing::UnorderedElementsAreArray(expected_metadata));
+
+    const bool has_wall = random() % 2 == 0;
+    DocumentModel visible = stored;
+    std::erase_if(visible, [&](const auto& passage) {
+      return has_wall && passage.second.second.find("\"b\"") != std::string::npos;
+    });
+    const uint64_t start_index = random() % 100;
+    const uint32_t limit = 1 + random() % 30;
+    const proto::DocumentPageResponse page =
+        read_page("lease", start_index, limit, has_wall ? R"({"side":"a"})" : "");
+    auto expected = visible.lower_bound(start_index);
+    for (const proto::StoredPassage& passage : page.passages()) {
+      ASSERT_NE(expected, visible.end());
+      ASSERT_EQ(passage.id(), format_passage_id({"lease", expected->first}));
+      ASSERT_EQ(std::pair(passage.text(), passage.metadata()), expected++->second);
+    }
+    ASSERT_EQ(page.has_more(), expected != visible.end());
+    ASSERT_TRUE(!page.has_more() || std::cmp_equal(page.passages_size(), limit));
+    // The digest reveals neither hidden passages nor earlier writes.
+    ASSERT_EQ(page.digest(), read_page(copy_document(visible), 0, 1).digest());
+    ASSERT_EQ(page.digest().empty(), visible.empty());
+  }
+}
+
+TEST_F(DocumentStoreTest, skips_a_document_whose_metadata_has_changed_since_its_read) {
+  commit(make_document_write("", "lease", {"one", "two"}, R"({"client":"acme"})"));
+  proto::LogRecord amendment = make_document_write("key", "lease", {"new"}, R"({"client":"acme"})");
+  proto::DocumentMutation& document = *amendment.mutable_write()->mutable_documents(0);
+  document.set_expected_metadata_digest(read_state("lease").metadata_digest());
+  commit(make_write("", {{"lease#1", "edited"}}));
+  EXPECT_THAT(commit(amendment).versions.value(), ElementsAre(kConditionFailedVersion));
+  EXPECT_THAT(store->find_line_outcomes("key").value().document_lines(), IsEmpty());
+
+  // Other texts under the same metadata are no conflict.
+  commit(make_document_write("", "lease", {"three", "four", "five"}, R"({"client":"acme"})"));
+  EXPECT_EQ(commit(amendment).changes.size(), 3);
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("lease#0", "new")));
+}
+
+TEST_F(DocumentStoreTest, applies_a_line_once) {
+  const proto::LogRecord record = make_document_write("key", "lease", {"one"});
+  commit(record);
+  commit(make_document_write("", "lease", {}));
+  EXPECT_THAT(commit(record).changes, IsEmpty());
+  EXPECT_EQ(store->find_line_outcomes("key").value().document_lines(0).passage_count(), 1);
+}
+
+TEST_F(DocumentStoreTest, rejects_a_batch_that_has_a_document_twice) {
+  proto::LogRecord record = make_document_write("", "lease", {"one"});
+  *record.mutable_write()->add_documents() = record.write().documents(0);
+  EXPECT_EQ(commit(record).versions.error().code, ErrorCode::kInvalidArgument);
+  EXPECT_THAT(read_all_texts(*store), IsEmpty());
+}
+
+TEST_F(DocumentStoreTest, keeps_the_texts_and_metadata_of_a_long_document_across_a_restart) {
+  commit(make_document_write("", "lease", std::vector<std::string>(100, "text"), R"({"client":"acme"})"));
+  reopen();
+  const proto::StoredPassage passage = store->find_passage("lease#99").value().value();
+  EXPECT_EQ(passage.text(), "text");
+  EXPECT_EQ(passage.metadata(), R"({"client":"acme"})");
+}
+
+}  // namespace
+}  // namespace driftless
