@@ -120,7 +120,10 @@ def measure_loads(gateway: Gateway, texts: Iterator[str]) -> Figures:
                 print(json.dumps(line), file=output)
             body["cursor"] = page["next_cursor"]
     passages_s = gateway.time_command("load", "passages.jsonl")
-    return {"file_passages_per_s": passage_count / files_s, "plain_passages_per_s": passage_count / passages_s}
+    return {
+        "file_passages_per_s": passage_count / files_s,
+        "plain_passages_per_s": passage_count / passages_s,
+    }
 
 
 def measure_small_files(gateway: Gateway, texts: Iterator[str]) -> Figures:
@@ -141,10 +144,17 @@ def measure_large_document(gateway: Gateway, texts: Iterator[str]) -> Figures:
 
     figures = {}
     for name in ("large_write", "large_amendment"):
-        text = make_text(texts, LARGE_DOCUMENT_BYTES // 100).encode()[:LARGE_DOCUMENT_BYTES].decode(errors="ignore")
+        text = (
+            make_text(texts, LARGE_DOCUMENT_BYTES // 100)
+            .encode()[:LARGE_DOCUMENT_BYTES]
+            .decode(errors="ignore")
+        )
         body, searches = encode_document("large", text, client="acme"), []
         with ThreadPoolExecutor(64) as executor:
-            write, start_time = executor.submit(gateway.measure_median_ms, "/v1/documents", [body]), time.monotonic()
+            write, start_time = (
+                executor.submit(gateway.measure_median_ms, "/v1/documents", [body]),
+                time.monotonic(),
+            )
             while not write.done():
                 searches.append(executor.submit(time_search, start_time))
                 start_time += SEARCH_INTERVAL_S
@@ -184,7 +194,14 @@ def main() -> None:
     texts = (f"{text} Ref {index}." for index, text in enumerate(itertools.cycle(source_texts)))
     with tempfile.TemporaryDirectory() as directory:
         gateway = Gateway(arguments.binary.resolve(), Path(directory), arguments.base_port)
-        options = ["--shards", arguments.shards, "--base-port", arguments.base_port, "--model", arguments.model.resolve()]
+        options = [
+            "--shards",
+            arguments.shards,
+            "--base-port",
+            arguments.base_port,
+            "--model",
+            arguments.model.resolve(),
+        ]
         try:
             gateway.time_command("cluster", "up", "--directory", "cluster", *options)
             figures: Figures = {}

@@ -36,4 +36,15 @@ void complete_document_passages(proto::WriteBatch& batch) {
   }
 }
 
+std::vector<std::string> list_deleted_ids(const proto::DocumentMutation& document) {
+  std::vector<std::string> ids;
+  const auto& bounds = document.deleted_index_bounds();
+  for (int bound = 0; bound + 1 < bounds.size(); bound += 2) {
+    for (uint32_t index = bounds[bound]; index < bounds[bound + 1]; ++index) {
+      ids.push_back(format_passage_id({document.id(), index}));
+    }
+  }
+  return ids;
+}
+
 }  // namespace driftless

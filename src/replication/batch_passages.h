@@ -15,4 +15,6 @@ std::vector<proto::Mutation*> list_batch_passages(proto::WriteBatch& batch);
 // Gives each passage of a document its ID and its metadata, as in a put.
 void complete_document_passages(proto::WriteBatch& batch);
 
+std::vector<std::string> list_deleted_ids(const proto::DocumentMutation& document);
+
 }  // namespace driftless

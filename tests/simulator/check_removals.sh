@@ -32,7 +32,21 @@ check_removal() {
   sed -n 's/^seed [0-9]*: \([^:]*\).*/\1/p' seeds.log | sort | uniq -c
   sed -n 's/^\[  FAILED  \] \([0-9]*\) tests\{0,1\}, .*/        and \1 scripted tests/p' tests.log
   missed_count=$((missed_count + 1 - status))
-  for file in src/{replication,replica/vectors,controller/{coordinator,planning}}/*.cpp; do
+  restore_sources
+}
+
+# The same for the simulation of document writes.
+check_document_removal() {
+  cmake --build build --target gateway_test >build.log || { cat build.log >&2; exit 2; }
+  local status=0
+  build/tests/gateway_test --gtest_filter='DocumentSimulation*' >tests.log 2>&1 || status=1
+  echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
+  missed_count=$((missed_count + 1 - status))
+  restore_sources
+}
+
+restore_sources() {
+  for file in src/{replication,replica/vectors,controller/{coordinator,planning},storage/shard,gateway/documents}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -163,5 +177,17 @@ check_removal "conditions of a rebuild grant"
 
 replace_text controller/planning/replica_moves.cpp 'std::max(counts[name], needed_count)' 'counts[name]'
 check_removal "counting the replicas that a node still stores after their moves"
+
+replace_text storage/shard/write_applier.cpp '!has_expected_state(document, *row)' '!has_expected_state(document, *row) && false'
+check_document_removal "comparing a document with the state that its gateway has read"
+
+replace_text storage/shard/write_applier.cpp 'decided_.mutable_document_lines()->MergeFrom(document.lines());' ''
+check_document_removal "recording the lines of a document request"
+
+replace_text storage/shard/write_applier.cpp 'if (document.is_redacted() || has_decided_line(recorded_, document)) {' 'if (document.is_redacted()) {'
+check_document_removal "skipping a late or duplicated document mutation"
+
+replace_text gateway/documents/document_decision.cpp ' && rules_.mandatory_filter.conditions.empty();' ';'
+check_document_removal "the condition of a delete by a caller with a wall"
 
 exit $((missed_count > 0))

@@ -65,9 +65,13 @@ Status parse_page_and_clause(const json::object& object, PassageLayout& layout) 
 
 // Adds the size of the passage's text to text_bytes.
 Result<std::string> parse_document_passage(const json::value& passage, size_t& text_bytes) {
+  if (passage.is_string()) {
+    return parse_document_passage(json::object{{"text", passage}}, text_bytes);
+  }
   const json::value* text = is_json_object(passage) ? passage.get_object().if_contains("text") : nullptr;
   if (text == nullptr || !text->is_string() || is_blank(text->get_string())) {
-    return make_error(ErrorCode::kInvalidArgument, "expected an object with a text that is not blank, got {}",
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected a text that is not blank, or an object with one, got {}",
                       abbreviate_json(passage));
   }
   for (const auto& [name, value] : passage.get_object()) {
@@ -150,7 +154,7 @@ void append_passages_member(std::string& output, std::span<const std::string> st
 
 Result<std::vector<std::string>> parse_passages_member(const json::value& passages) {
   if (!passages.is_array() || passages.get_array().empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "passages must be a list of at least one object, got {}",
+    return make_error(ErrorCode::kInvalidArgument, "passages must be a list of at least one passage, got {}",
                       abbreviate_json(passages));
   }
   std::vector<std::string> stored_texts;

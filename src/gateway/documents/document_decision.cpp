@@ -136,6 +136,10 @@ LineDecision DocumentDecider::decide_line(DocumentLine line) {
   document.is_changed = true;
   document.metadata.clear();
   mutation.mutable_removal();
+  mutation.clear_deleted_index_bounds();
+  for (const uint32_t bound : document.stored.index_bounds()) {
+    mutation.add_deleted_index_bounds(std::max<uint32_t>(bound, line.texts.size()));
+  }
   if (!line.texts.empty()) {
     proto::DocumentMutation::Replacement& replacement = *mutation.mutable_replacement();
     replacement.set_metadata(document.metadata.emplace_back(std::move(*metadata)));

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/passages/filter.h"
+#include "common/passages/passage.h"
 #include "proto/document.pb.h"
 
 namespace driftless {
@@ -33,10 +34,13 @@ inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
 
 // What the lines of one request are checked against.
 struct DocumentRules {
+  DateOrderRules date_order;
   Filter mandatory_filter;
   WallGuard* wall_guard = nullptr;    // Null without access control.
   bool allows_source_change = false;  // See kSourceChangeHeader.
   bool is_cancellation = false;
+  bool records_refusals = false;  // For a retry, which only a request with an idempotency key can have.
+  size_t remaining_excess_bytes = kMaxExcessBytes;
 };
 
 struct LineDecision {
@@ -47,14 +51,10 @@ struct LineDecision {
 class DocumentDecider {
  public:
   // rules must outlive it.
-  DocumentDecider(const DocumentRules& rules, size_t remaining_excess_bytes)
-      : rules_(rules), remaining_excess_bytes_(remaining_excess_bytes) {}
+  explicit DocumentDecider(const DocumentRules& rules) : rules_(rules) {}
 
   // Call it for each ID of a line before that line is decided.
   void add_stored_document(std::string id, proto::DocumentState state);
-  const proto::DocumentState& get_stored_document(const std::string& id) const {
-    return documents_.at(id).stored;
-  }
 
   // Call it for the lines in their order. Each sees the effects of those before it.
   //
@@ -89,7 +89,7 @@ class DocumentDecider {
   proto::DocumentMutation& prepare_mutation(const DocumentLine& line, const std::string& id);
 
   const DocumentRules& rules_;
-  size_t remaining_excess_bytes_;
+  size_t remaining_excess_bytes_ = rules_.remaining_excess_bytes;
   absl::node_hash_map<std::string, Document> documents_;
   std::vector<proto::DocumentMutation> mutations_;
 };

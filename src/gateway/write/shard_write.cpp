@@ -4,6 +4,7 @@
 
 #include "common/concurrency/coroutine.h"
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "gateway/routing/replica_call.h"
 #include "membership/view_store.h"
 #include "replication/batch_compression.h"
@@ -68,12 +69,14 @@ std::string format_intent_fields(const proto::WriteBatch& batch) {
     }
   }
   for (const proto::DocumentMutation& document : batch.documents()) {
-    if (document.change_case() != proto::DocumentMutation::CHANGE_NOT_SET) {
-      append_id(document.has_removal() ? delete_ids : put_ids, document.id());
+    for (uint64_t index = 0; std::cmp_less(index, document.replacement().passages_size()); ++index) {
+      append_id(put_ids, format_passage_id({document.id(), index}));
+    }
+    for (const std::string& id : list_deleted_ids(document)) {
+      append_id(delete_ids, id);
     }
   }
-  return fmt::format(R"(,"intended_{0}puts":[{1}],"intended_{0}deletes":[{2}])",
-                     batch.documents().empty() ? "" : "document_", put_ids, delete_ids);
+  return fmt::format(R"(,"intended_puts":[{}],"intended_deletes":[{}])", put_ids, delete_ids);
 }
 
 // Returns the addresses of the nodes that may act as the primary, starting with the one that the route names.

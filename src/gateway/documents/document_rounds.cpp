@@ -1,0 +1,140 @@
+#include "gateway/documents/document_rounds.h"
+
+#include <algorithm>
+
+#include "gateway/documents/document_plan.h"
+#include "replication/line_outcomes.h"
+
+namespace driftless {
+
+DocumentRounds::DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines) : rules_(rules) {
+  for (const InputLine& input : lines) {
+    lines_.push_back({input});
+  }
+}
+
+void DocumentRounds::begin_round() {
+  round_.emplace(Round());
+  absl::flat_hash_set<std::string_view> earlier_ids;
+  for (uint32_t index = 0; index < lines_.size(); ++index) {
+    const Line& line = lines_[index];
+    if (line.is_finished) {
+      continue;
+    }
+    if (combines_lines_ ||
+        std::ranges::none_of(line.ids, [&](const auto& id) { return earlier_ids.contains(id); })) {
+      round_->line_indexes.push_back(index);
+    }
+    earlier_ids.insert(line.ids.begin(), line.ids.end());
+  }
+}
+
+bool DocumentRounds::parse_next_line() {
+  Round& round = round_.value();
+  if (round.parsed_count == round.line_indexes.size()) {
+    return false;
+  }
+  const uint32_t index = round.line_indexes[round.parsed_count++];
+  Line& line = lines_[index];
+  if (Result<DocumentLine> document = parse_document_line(line.input.text, index, rules_.date_order)) {
+    line.ids = document->ids;
+    round.documents.push_back(std::move(*document));
+  } else {
+    finish_line(line, tl::unexpected(document.error()));
+  }
+  return true;
+}
+
+std::vector<std::string> DocumentRounds::list_document_ids() const {
+  std::vector<std::string> ids;
+  absl::flat_hash_set<std::string_view> seen_ids;
+  for (const DocumentLine& document : round_.value().documents) {
+    std::ranges::copy_if(document.ids, std::back_inserter(ids),
+                         [&](const std::string& id) { return seen_ids.insert(id).second; });
+  }
+  return ids;
+}
+
+void DocumentRounds::set_states(DocumentStates states) {
+  Round& round = round_.value();
+  round.outcomes = std::move(states.outcomes);
+  round.decider.emplace(rules_);
+  for (auto& [id, state] : states.documents) {
+    round.known_ids.insert(id);
+    round.decider->add_stored_document(id, std::move(state));
+  }
+}
+
+bool DocumentRounds::decide_next_line() {
+  Round& round = round_.value();
+  if (round.decided_count == round.documents.size()) {
+    return false;
+  }
+  DocumentLine document = std::move(round.documents[round.decided_count++]);
+  DocumentDecider& decider = round.decider.value();
+  Line& line = lines_[document.line_index];
+  const proto::DocumentLineOutcome* outcome = find_document_line(round.outcomes, document.line_index);
+  if (!std::ranges::all_of(line.ids, [&](const std::string& id) { return round.known_ids.contains(id); })) {
+    // The line waits for a retry of the request. The later lines of its other documents must not overtake it.
+    std::ranges::for_each(line.ids, [&](const std::string& id) { round.known_ids.erase(id); });
+  } else if (outcome == nullptr) {
+    line.decision = decider.decide_line(std::move(document));
+  } else if (outcome->error_code() == 0) {
+    finish_line(line, Status(), outcome->passage_count());
+  } else {
+    // A record has no message, because that may quote what an erasure has to remove.
+    const auto code = static_cast<ErrorCode>(outcome->error_code());
+    const Status refusal = decider.check_line(document);
+    finish_line(line,
+                !refusal && refusal.error().code == code
+                    ? refusal
+                    : make_error(code,
+                                 "an earlier request with this Idempotency-Key was refused or cancelled: "
+                                 "send the line with a new key"));
+  }
+  return true;
+}
+
+std::vector<proto::DocumentMutation> DocumentRounds::take_mutations() {
+  Round& round = round_.value();
+  std::vector<proto::DocumentMutation> mutations;
+  for (proto::DocumentMutation& mutation : round.decider.value().take_mutations()) {
+    if (mutation.change_case() == proto::DocumentMutation::CHANGE_NOT_SET && !rules_.records_refusals) {
+      finish_decided_lines(mutation.lines());
+    } else {
+      round.sent_lines.push_back(mutation.lines());
+      mutations.push_back(std::move(mutation));
+    }
+  }
+  return mutations;
+}
+
+Status DocumentRounds::record_result(size_t mutation_index, const Status& result) {
+  const LineOutcomeList& outcomes = round_.value().sent_lines[mutation_index];
+  if (result) {
+    finish_decided_lines(outcomes);
+  } else if (result.error().code == ErrorCode::kInvalidArgument && outcomes.size() == 1) {
+    finish_line(lines_[outcomes[0].line_index()], result);
+  } else if (result.error().code == ErrorCode::kInvalidArgument) {
+    combines_lines_ = false;
+  } else if (result.error().code != ErrorCode::kPreconditionFailed) {
+    return result;
+  }
+  return {};
+}
+
+void DocumentRounds::finish_decided_lines(const LineOutcomeList& outcomes) {
+  for (const proto::DocumentLineOutcome& outcome : outcomes) {
+    Line& line = lines_[outcome.line_index()];
+    finish_line(line, line.decision.status, outcome.passage_count());
+  }
+}
+
+void DocumentRounds::finish_line(Line& line, Status status, size_t passage_count) {
+  line.is_finished = true;
+  rules_.remaining_excess_bytes -=
+      std::min(rules_.remaining_excess_bytes, status ? line.decision.excess_bytes : 0);
+  finished_.push_back({line.input.number, std::move(status), passage_count});
+}
+
+}  // namespace driftless

@@ -1,0 +1,83 @@
+// The protocol that writes a group of document lines, as a state machine without I/O or clock.
+//
+// Each round parses the lines that have no outcome, takes the states of their documents, decides the lines,
+// and takes the shards' results for the mutations. The states may be of any age, and a mutation may be
+// delivered late or twice: its shard applies it only to the state from which it was decided, and only if none
+// of its lines is recorded. Otherwise the next round finds the line's record, or decides it again.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "common/passages/line_reader.h"
+#include "gateway/documents/document_decision.h"
+
+namespace driftless {
+
+struct DocumentStates {
+  // By ID. It lacks the documents of the shards that have failed.
+  absl::flat_hash_map<std::string, proto::DocumentState> documents;
+  proto::LineOutcomes outcomes;  // Of the group's request ID, on all those shards together.
+  Status status;                 // One of the failures.
+};
+
+struct FinishedLine {
+  uint64_t line_number = 0;
+  Status status;
+  size_t passage_count = 0;
+};
+
+class DocumentRounds {
+ public:
+  // rules and the texts of lines must outlive it. It takes what its lines use from
+  // rules.remaining_excess_bytes.
+  DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines);
+
+  bool is_finished() const { return finished_.size() == lines_.size(); }
+  const std::vector<FinishedLine>& get_finished_lines() const { return finished_; }
+
+  // A round calls these in order. The two steps that return false at their end do one line at a time.
+  void begin_round();
+  bool parse_next_line();
+  std::vector<std::string> list_document_ids() const;
+  void set_states(DocumentStates states);
+  bool decide_next_line();
+  std::vector<proto::DocumentMutation> take_mutations();
+  // Takes the result of that element of take_mutations(): kPreconditionFailed if its shard has skipped it,
+  // and kInvalidArgument if the shard has refused its metadata. Returns any other failure, which ends the
+  // request.
+  [[nodiscard]] Status record_result(size_t mutation_index, const Status& result);
+
+ private:
+  struct Line {
+    InputLine input;
+    std::vector<std::string> ids;  // Once it has been parsed.
+    LineDecision decision;         // Of its last round.
+    bool is_finished = false;
+  };
+  using LineOutcomeList = google::protobuf::RepeatedPtrField<proto::DocumentLineOutcome>;
+
+  struct Round {
+    std::vector<uint32_t> line_indexes;
+    size_t parsed_count = 0;
+    std::vector<DocumentLine> documents;  // Of the valid lines.
+    size_t decided_count = 0;
+    absl::flat_hash_set<std::string> known_ids;
+    proto::LineOutcomes outcomes;
+    std::optional<DocumentDecider> decider;
+    std::vector<LineOutcomeList> sent_lines;  // By mutation.
+  };
+
+  void finish_decided_lines(const LineOutcomeList& outcomes);
+  void finish_line(Line& line, Status status, size_t passage_count = 0);
+
+  DocumentRules& rules_;
+  std::vector<Line> lines_;  // By line index.
+  std::vector<FinishedLine> finished_;
+  // Cleared once a shard has refused the metadata that several lines leave, to find the line that is the
+  // cause.
+  bool combines_lines_ = true;
+  std::optional<Round> round_;
+};
+
+}  // namespace driftless
