@@ -23,7 +23,6 @@ constexpr size_t kMaxPassageValueCount = 65536;
 constexpr size_t kMaxDocumentValueCount = kMaxPassageValueCount + size_t{4} * 131072;
 constexpr size_t kMaxMetadataExpansion = 256;
 constexpr size_t kMaxListedIdCount = 8;
-constexpr std::string_view kPossibleDuplicatesField = "possible_duplicates";
 constexpr std::string_view kPassagesField = "passages";
 
 Result<json::value> parse_object(std::string_view text, json::memory_resource& memory,
@@ -85,10 +84,9 @@ Result<PassageLine> extract_ids(const json::object& object, const PassageSyntax&
   Result<std::vector<std::string>> ids = parse_id_list("id", *id, kMaxListedIdCount);
   DRIFTLESS_RETURN_IF_ERROR(ids);
   PassageLine line{.passage = {.id = ids->back()}, .listed_ids = std::move(*ids)};
-  if (const json::value* list = object.if_contains(kPossibleDuplicatesField)) {
-    auto duplicates = parse_id_list(kPossibleDuplicatesField, *list, kMaxPossibleDuplicateCount);
-    DRIFTLESS_RETURN_IF_ERROR(duplicates);
-    line.possible_duplicates = std::move(*duplicates);
+  // As an extra field, it would store the IDs of other documents in the metadata.
+  if (object.contains("possible_duplicates")) {
+    return make_error(ErrorCode::kInvalidArgument, "possible_duplicates is not supported: remove it");
   }
   return line;
 }
@@ -246,7 +244,6 @@ Result<std::string> extract_metadata(const json::object& object, const PassageSy
     for (const json::key_value_pair& member : object) {
       const std::string_view field = member.key();
       if (std::ranges::count(known_fields, field) == 0 &&
-          !(field == kPossibleDuplicatesField && has_id_list(object, syntax)) &&
           !(layout_syntax && is_layout_member(field, member.value(), *layout_syntax))) {
         DRIFTLESS_RETURN_IF_ERROR(
             append_extra_field(output, field, member.value(), metadata, syntax.date_order));

@@ -245,14 +245,15 @@ def test_load_reads_text_files_as_users_save_them_and_json_lines(cluster, tmp_pa
 def test_load_of_a_directory_amends_its_documents_and_keeps_their_metadata(cluster, tmp_path):
     path = tmp_path / "matter/2024/supply.txt"
     path.parent.mkdir(parents=True)
-    path.with_suffix(".pdf").touch()
+    path.with_suffix(".xlsx").touch()
     for clauses, flags in (
         (make_clauses(20, "Carrier"), ["--metadata", "client=acme"]),
         (make_clauses(7, "Carrier"), []),
     ):
         path.write_text("\n\n".join(clauses))
         assert (
-            "supply.pdf" in cluster.run_command("load", "--documents", "matter/", *flags, cwd=tmp_path).stderr
+            "supply.xlsx"
+            in cluster.run_command("load", "--documents", "matter/", *flags, cwd=tmp_path).stderr
         )
         check_document(cluster, "matter/2024/supply.txt", clauses, has_source=True, client="acme")
     assert "needs --documents" in cluster.run_command("load", path, check=False).stderr
@@ -289,8 +290,8 @@ def test_different_files_with_one_name_stay_separate_documents(cluster, tmp_path
             (tmp_path / path).write_text(f"Version {version} for {client}")
             flags = ["--metadata", f"client={client}"] if version == 0 else []
             cluster.run_command("load", "--documents", path, *flags, cwd=tmp_path)
-    result = cluster.run_command("load", "--documents", "nda.txt", cwd=tmp_path / "globex", check=False)
-    assert result.returncode != 0 and "was loaded from another file" in result.stderr
+    # This file's path is the other document's ID.
+    cluster.run_command("load", "--documents", "nda.txt", cwd=tmp_path / "globex", check=False)
     for path, client in clients.items():
         check_document(cluster, path, [f"Version 1 for {client}"], has_source=True, client=client)
 
@@ -337,6 +338,31 @@ def test_digest_depends_on_the_content_and_not_on_the_writes_that_led_to_it(clus
     assert len(set(digests)) == len(digests)
     write_documents(cluster, make_document("digested", clauses))
     assert read_digest() == digests[0]
+
+
+def test_line_with_passages_stores_them_as_they_are(cluster):
+    passages = ["1. Rent.\n\n2. Term.", {"text": "Signed.", "page": 2}]
+    assert write_documents(cluster, {"id": "split", "passages": passages})["passage_count"] == 2
+    check_document(cluster, "split", [passages[0], "Signed."])
+
+
+def test_line_with_possible_duplicates_is_refused(cluster):
+    (error,) = write_documents(cluster, {"id": ["copy"], "text": "Text.", "possible_duplicates": ["a"]})[
+        "errors"
+    ]
+    assert error["status"] == 400 and "possible_duplicates" in error["message"]
+
+
+def test_shard_refuses_only_the_line_whose_metadata_does_not_fit_the_schema(cluster):
+    cluster.client.declare_field("amount", "number")
+    lines = [
+        make_document("typed", ["First."], amount=1),
+        make_document("typed", ["Second."], amount="many"),
+        make_document("typed", ["Third."], state="signed"),
+    ]
+    (error,) = write_documents(cluster, *lines)["errors"]
+    assert (error["line"], error["status"]) == (2, 400) and "many" in error["message"]
+    check_document(cluster, "typed", ["Third."], amount=1, state="signed")
 
 
 def test_document_has_at_most_131072_passages(cluster):

@@ -99,9 +99,9 @@ def test_retry_without_the_date_order_header_keeps_a_later_put(cluster, path):
 def test_date_order_is_content_by_the_values_that_it_changes(cluster, path):
     document_id = uuid.uuid4().hex
     write_documents(cluster, make_document(document_id, ["First."]))
-    send_dated_write(cluster, path, document_id, "01/03/2024")
-    check_document(cluster, document_id, ["First."])
-    # The last request repeats the first that was accepted.
+    send_dated_write(cluster, path, document_id, "01/03/2024").expect_json()
+    check_document(cluster, document_id, ["First."], signed="01/03/2024")
+    # The last request has the same values as the first with a header.
     for order, expected in (("dmy", "2024-03-01"), ("mdy", "2024-01-03"), ("signed=dmy", "2024-01-03")):
         send_dated_write(cluster, path, document_id, "01/03/2024", **{"Date-Order": order}).expect_json()
         check_document(cluster, document_id, ["First."], signed=expected)

@@ -47,6 +47,7 @@ def test_write_follows_an_abandoned_one_that_is_logged_but_not_committed(
     start_cluster, path, body, expected_ids
 ):
     cluster = start_cluster(shards=1)
+    cluster.client.declare_field("client")
     send_after_uncommitted_put(
         cluster, ("lease#5", "Abandoned.", {"client": "acme", "document": "lease"}), path, body
     )

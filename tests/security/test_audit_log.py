@@ -90,6 +90,7 @@ def test_amendment_and_delete_of_a_document_record_the_passages_that_they_remove
 @pytest.mark.parametrize("path", ["/v1/bulk", "/v1/documents"])
 def test_killed_gateway_has_recorded_every_stored_passage(cluster, secret, path):
     client, observer = connect(cluster, secret), connect(cluster, secret, 1)
+    client.declare_field("run", "number")
     body = encode_json_lines([{"id": f"new-{index}", "text": "rent", "run": 1} for index in range(60_000)])
     with ThreadPoolExecutor(1) as executor:
         executor.submit(client.send_request, "POST", path, body)

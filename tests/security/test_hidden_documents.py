@@ -11,6 +11,7 @@ NOTE = {"text": "A note.", "metadata": {"office": "paris"}}
 
 @pytest.fixture(scope="module")
 def walled(secured):
+    secured.admin.declare_field("office")
     return secured.connect(secured.create_key("paris-writer", role="write", allow={"office": "paris"}))
 
 
@@ -65,3 +66,12 @@ def test_wall_on_document_tests_the_stored_field(secured):
         for search_filter in ({"test": "stored"}, {"document": "part"}):
             assert [passage["id"] for passage in reader.list_passages(search_filter)] == expected_ids
         assert [each for each in ("part#1", "part#2") if reader.get_passage(each)] == expected_ids
+
+
+def test_passage_that_is_added_to_a_document_keeps_its_wall(secured):
+    secured.admin.declare_field("client")
+    reader = secured.connect(secured.create_key("acme-denied", role="read", deny={"client": "acme"}))
+    write_document(secured.admin, "sealed", client="acme")
+    secured.admin.send_request("PUT", make_passage_path("sealed#9"), {"text": "An annex."}).expect_error(409)
+    secured.admin.put_passage("sealed#9", "An annex.", {"client": "acme"})
+    reader.send_request("GET", "/v1/document?id=sealed").expect_error(404)

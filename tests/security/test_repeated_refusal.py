@@ -11,6 +11,7 @@ NOTE = {"text": "A note.", "metadata": {"client": "globex"}}
 
 @pytest.fixture(scope="module")
 def walled_client(secured):
+    secured.admin.declare_field("client")
     return secured.connect(secured.create_key("acme-denied", role="write", deny={"client": "acme"}))
 
 

@@ -6,8 +6,6 @@
 
 namespace driftless {
 
-inline constexpr size_t kMaxPossibleDuplicateCount = 1000;  // In one line.
-
 // The metadata field that holds the source.
 inline constexpr std::string_view kSourceField = "document_source";
 // Identifies the directory or manifest through which the file was loaded.

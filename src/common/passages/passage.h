@@ -25,8 +25,6 @@ struct PassageLine {
   bool is_delete = false;
   // If the line's id is a list, its elements. passage.id is the last one.
   std::vector<std::string> listed_ids;
-  // The documents of which this one may be a copy, the most likely first.
-  std::vector<std::string> possible_duplicates;
   // The line is a passage as the API returns it.
   bool is_reply = false;
   // The stored texts of a document that has "passages" instead of "text". passage.text is then empty.
@@ -40,8 +38,8 @@ struct PassageSyntax {
   bool ignores_all_extra_fields = false;
   size_t max_text_bytes = kMaxTextBytes;
   DateOrderRules date_order;
-  bool allows_id_list = false;  // And the field possible_duplicates beside such a list.
-  bool is_restore = false;      // Stored metadata is exempt from check_metadata_expansion().
+  bool allows_id_list = false;
+  bool is_restore = false;  // Stored metadata is exempt from check_metadata_expansion().
 };
 
 // Checks that id is valid UTF-8 of 1 to kMaxIdBytes bytes.
