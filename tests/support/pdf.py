@@ -1,16 +1,24 @@
 """Writes minimal PDF files."""
 
 
+def format_text(x, y, text, size=12, direction="1 0 0 1"):
+    return f"BT/F {size} Tf {direction} {x} {y} Tm<{text.encode('cp1252').hex()}>Tj ET\n"
+
+
+def make_page(lines, line_height=14, x=72, y=700):
+    return [(x, y - line_height * index, line) for index, line in enumerate(lines)]
+
+
 def write_pdf(path, pages):
-    """Each page is a list of (x, y, text), in points. The text is ASCII, and is set in 12 pt Times."""
+    """Each page is a list of the arguments of format_text, in points and in drawing order. The font is Times."""
     children = " ".join(f"{4 + 2 * index} 0 R" for index in range(len(pages)))
     objects = [
         "<</Type/Catalog/Pages 2 0 R>>",
         f"<</Type/Pages/Count {len(pages)}/Kids[{children}]/MediaBox[0 0 612 792]>>",
-        "<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Times-Roman>>>>>>",
+        "<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Times-Roman/Encoding/WinAnsiEncoding>>>>>>",
     ]
     for page in pages:
-        stream = "".join(f"BT/F 12 Tf {x} {y} Td<{text.encode().hex()}>Tj ET\n" for x, y, text in page)
+        stream = "".join(format_text(*text) for text in page)
         objects.append(f"<</Type/Page/Parent 2 0 R/Resources 3 0 R/Contents {len(objects) + 2} 0 R>>")
         objects.append(f"<</Length {len(stream)}>>stream\n{stream}endstream")
     size = len(objects) + 1

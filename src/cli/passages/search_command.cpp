@@ -27,14 +27,26 @@ struct SearchOptions {
   bool prints_json = false;
 };
 
+// Returns "  clause 8.1, page 12", or the part of it that the hit has.
+std::string format_location(const json::object& hit) {
+  std::string location;
+  if (const json::value* clause = hit.if_contains("clause")) {
+    location = "  clause " + make_printable(clause->as_string());
+  }
+  if (const json::value* page = hit.if_contains("page")) {
+    location += fmt::format("{} page {}", location.empty() ? " " : ",", page->as_int64());
+  }
+  return location;
+}
+
 void print_answer(const json::object& answer) {
   size_t rank = 0;
   for (const json::value& hit : answer.at("hits").as_array()) {
     const json::value* copy_count = hit.as_object().if_contains("copy_count");
     const json::value* rerank_score = hit.as_object().if_contains("rerank_score");
-    fmt::print("{:>2}. {}  distance {}  score {:.4f}{}{}\n    {}\n", ++rank,
-               make_printable(hit.at("id").as_string()), hit.at("distance").as_int64(),
-               hit.at("score").to_number<double>(),
+    fmt::print("{:>2}. {}{}  distance {}  score {:.4f}{}{}\n    {}\n", ++rank,
+               make_printable(hit.at("id").as_string()), format_location(hit.as_object()),
+               hit.at("distance").as_int64(), hit.at("score").to_number<double>(),
                rerank_score == nullptr
                    ? ""
                    : fmt::format("  rerank score {:.4f}", rerank_score->to_number<double>()),

@@ -56,15 +56,16 @@ function createMetadata(metadata) {
   return [fields, control];
 }
 
-export function createHitRow({ id, score, text, metadata, copy_count: copyCount }, search) {
+export function createHitRow({ id, score, text, metadata, page, clause, copy_count: copyCount }, search) {
   const textElement = createText(text, search.isQueryWord, "hit-text");
   const neighbors = createNeighbors({ id, text }, search);
   const copies = copyCount > 1 ? ` · ${formatCount(copyCount)} copies` : "";
+  const location = `${clause ? ` · clause ${clause}` : ""}${page ? ` · page ${page}` : ""}`;
   return createElement(
     "li",
     { tabIndex: -1 },
     createElement("bdi", { className: "hit-id" }, id),
-    createElement("small", {}, ` · score ${score.toFixed(3)}${copies}`, ...createMetadata(metadata)),
+    createElement("small", {}, `${location} · score ${score.toFixed(3)}${copies}`, ...createMetadata(metadata)),
     neighbors?.above ?? "",
     textElement,
     neighbors?.below ?? "",

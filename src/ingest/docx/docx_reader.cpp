@@ -43,6 +43,20 @@ bool is_deleted(pugi::xml_node properties) {
          !properties.child("cellDel").empty();
 }
 
+// Returns null if anything but bookmarks and other empty markers comes first.
+pugi::xml_node find_next_paragraph(pugi::xml_node paragraph) {
+  pugi::xml_node next = paragraph.next_sibling();
+  while (!next.empty() && next.first_child().empty() && std::string_view(next.name()) != "p") {
+    next = next.next_sibling();
+  }
+  return std::string_view(next.name()) == "p" ? next : pugi::xml_node();
+}
+
+// Whether paragraph joins the next one.
+bool joins_next_paragraph(pugi::xml_node paragraph) {
+  return is_deleted(paragraph.child("pPr").child("rPr")) && !find_next_paragraph(paragraph).empty();
+}
+
 bool is_page_field(std::string_view instruction) {
   instruction = trim_white_space(instruction);
   const std::string name =
@@ -104,16 +118,8 @@ class StoryReader {
     const pugi::xml_node element = paragraph.child("pPr");
     const WordProperties outer_properties =
         std::exchange(paragraph_properties_, context_.styles.resolve_paragraph(paragraph));
-    // Without its mark, a paragraph joins the next one, and has no number of its own.
-    const bool has_deleted_mark = is_deleted(element.child("rPr"));
-    if (!std::exchange(joins_next_paragraph_, has_deleted_mark)) {
-      label_ = {};
-      has_paragraph_text_ = false;
-    }
-    if (!has_deleted_mark) {
-      label_ = context_.numbering.count_paragraph(paragraph_properties_);
-      label_.style.is_heading =
-          paragraph_properties_.outline_level.value_or(kBodyOutlineLevel) < kBodyOutlineLevel;
+    if (!std::exchange(joins_next_paragraph_, joins_next_paragraph(paragraph))) {
+      count_paragraph(paragraph);
     }
     if (is_switched_on(element.child("pageBreakBefore"))) {
       pages_.start_at_top_of_page();
@@ -131,6 +137,28 @@ class StoryReader {
       pages_.end_section();
     }
     paragraph_properties_ = outer_properties;
+  }
+
+  // A paragraph without its mark joins the next one, and takes that one's number and style.
+  void count_paragraph(pugi::xml_node paragraph) {
+    has_paragraph_text_ = false;
+    label_ = {};
+    // Word numbers no paragraph that holds only a section break.
+    const auto is_text = [](pugi::xml_node node) { return std::string_view(node.name()) == "t"; };
+    if (!paragraph.child("pPr").child("sectPr").empty() && paragraph.find_node(is_text).empty()) {
+      return;
+    }
+    while (joins_next_paragraph(paragraph)) {
+      paragraph = find_next_paragraph(paragraph);
+    }
+    // The mark of the last paragraph of a cell or before a table may be deleted too.
+    if (is_deleted(paragraph.child("pPr").child("rPr")) && paragraph.child("r").empty() &&
+        paragraph.child("ins").empty()) {
+      return;
+    }
+    const WordProperties properties = context_.styles.resolve_paragraph(paragraph);
+    label_ = context_.numbering.count_paragraph(properties);
+    label_.style.is_heading = properties.outline_level.value_or(kBodyOutlineLevel) < kBodyOutlineLevel;
   }
 
   void read_run(pugi::xml_node run) {
@@ -216,7 +244,6 @@ class StoryReader {
       read_children(cell);
       builder_.end_cell();
       pages_.end_cell();
-      joins_next_paragraph_ = false;
     }
   }
 

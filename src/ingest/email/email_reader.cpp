@@ -51,10 +51,12 @@ Result<std::string> decode_content(GMimePart* part) {
   if (!has_type(GMIME_OBJECT(part), "text", "*") || charset == nullptr) {
     return bytes;
   }
-  // As in browsers, these two names stand for the code page that extends them.
-  const char* name = g_mime_charset_iconv_name(charset);
+  // As in browsers, Latin-1 stands for the code page that extends it.
   const std::string canonical_name = absl::AsciiStrToLower(g_mime_charset_canon_name(charset));
-  name = canonical_name == "iso-8859-1" || canonical_name == "us-ascii" ? "WINDOWS-1252" : name;
+  const char* name = canonical_name == "iso-8859-1" ? "WINDOWS-1252" : g_mime_charset_iconv_name(charset);
+  if (canonical_name == "us-ascii" || canonical_name.find("unknown") != std::string::npos) {
+    return bytes;
+  }
   gsize size = 0;
   const std::unique_ptr<char, decltype(&g_free)> text(
       g_convert(bytes.data(), std::ssize(bytes), "UTF-8", name, nullptr, &size, nullptr), g_free);
@@ -72,7 +74,7 @@ std::string_view get_extension(GMimeObject* object) {
   if (has_type(object, "application", "pdf")) {
     return ".pdf";
   }
-  return has_type(object, "text", "plain") ? ".txt" : has_type(object, "message", "*") ? ".eml" : "";
+  return has_type(object, "text", "plain") ? ".txt" : GMIME_IS_MESSAGE_PART(object) ? ".eml" : "";
 }
 
 class MessageReader {

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 
 #include <cmath>
-#include <optional>
 
 #include "ingest/pdf/paragraph_writer.h"
 #include "ingest/text_builder.h"
@@ -29,9 +28,18 @@ bool is_below(const PdfLine& line, const PdfLine& other) {
   return line.box.top > other.box.get_middle();
 }
 
+std::string join_lines(std::span<PdfLine* const> lines) {
+  TextBuilder builder;
+  ParagraphWriter writer(builder);
+  for (const PdfLine* line : lines) {
+    writer.write_line(*line, /*right_edge=*/0);
+  }
+  return std::move(builder).flatten_text();
+}
+
 class PageFootnoteFinder {
  public:
-  explicit PageFootnoteFinder(PdfPage& page) : lines_(page.lines) {
+  explicit PageFootnoteFinder(PdfPage& page) : lines_(page.lines), page_height_(page.height) {
     for (PdfLine& line : lines_) {
       for (const PdfLine::Superscript& superscript : line.superscripts) {
         if (superscript.offset == 0 || !is_note_mark(superscript.text)) {
@@ -46,22 +54,18 @@ class PageFootnoteFinder {
 
   // footnotes has those of the earlier pages.
   void append_footnotes(std::vector<Footnote>& footnotes) {
-    const size_t earlier_count = footnotes.size();
-    std::optional<size_t> first_index;
-    for (size_t index = 0, end = 0; index < lines_.size() && (!references_.empty() || end == index);
-         ++index) {
-      PdfLine& line = lines_[index];
-      if (PdfLine* reference = take_reference(line)) {
-        first_index = first_index.value_or(index);
+    bool is_in_footnote = false;
+    for (PdfLine& line : lines_) {
+      PdfLine* reference = take_reference(line);
+      if (reference != nullptr) {
         footnotes.push_back({reference});
-      } else if (!first_index || end != index || !continues_footnote(footnotes.back(), line)) {
-        continue;
       }
-      footnotes.back().lines.push_back(&line);
-      end = index + 1;
-    }
-    if (earlier_count != 0) {
-      append_continuation(footnotes[earlier_count - 1], first_index.value_or(lines_.size()));
+      is_in_footnote = reference != nullptr ||
+                       (is_in_footnote ? continues_footnote(footnotes.back(), line)
+                                       : !footnotes.empty() && resumes_footnote(footnotes.back(), line));
+      if (is_in_footnote) {
+        footnotes.back().lines.push_back(&line);
+      }
     }
   }
 
@@ -88,31 +92,55 @@ class PageFootnoteFinder {
            line.box.top < last.bottom + 1.5F * last.get_height();
   }
 
-  // The rest of a footnote of the previous page precedes lines_[end].
-  void append_continuation(Footnote& footnote, size_t end) {
+  // An unfinished footnote goes on in its small print, below the text of the next column or page.
+  bool resumes_footnote(const Footnote& footnote, const PdfLine& line) const {
     const PdfLine& last = *footnote.lines.back();
-    const float height = footnote.lines.front()->box.get_height();
-    if (lines_.empty() || last.page + 1 != lines_.front().page ||
-        height > (1 - kHeightTolerance) * footnote.reference->box.get_height()) {
-      return;
-    }
-    size_t begin = end;
-    while (begin > 0 && std::abs(lines_[begin - 1].box.get_height() / height - 1) < kHeightTolerance / 2 &&
-           (begin == lines_.size() || is_below(lines_[begin], lines_[begin - 1]))) {
-      --begin;
-    }
-    // Small print at the end of a page is text of its own, unless a footnote follows or is unfinished.
-    if (begin != 0 && begin != end && (is_unfinished(last) || end != lines_.size()) &&
-        lines_[begin].box.top - lines_[begin - 1].box.bottom > height / 2) {
-      for (PdfLine& line : std::span(lines_).subspan(begin, end - begin)) {
-        footnote.lines.push_back(&line);
-      }
-    }
+    const float height = line.box.get_height();
+    const auto is_larger = [&](const PdfLine& other) {
+      return height < (1 - kHeightTolerance) * other.box.get_height();
+    };
+    // Some files draw the footnotes of a page before its text.
+    const bool is_below_text =
+        &line == lines_.data()
+            ? line.box.top > page_height_ / 3
+            : is_larger(*(&line - 1)) && line.box.top - (&line - 1)->box.bottom > height / 2;
+    return line.page <= last.page + 1 && is_unfinished(last) &&
+           std::abs(height / last.box.get_height() - 1) < kHeightTolerance / 2 &&
+           is_larger(*footnote.reference) && is_below_text;
   }
 
   std::vector<PdfLine>& lines_;
+  const float page_height_;
   absl::flat_hash_map<std::string, PdfLine*> references_;  // By mark, until its footnote is found.
 };
+
+// Removes a legend or an unmarked note at the foot of the page, if it would interrupt a sentence.
+void extract_interrupting_note(PdfPage& page, const PdfLine& next_page_line) {
+  constexpr size_t kMaxLineCount = 8;
+  constexpr size_t kMinBodyLineBytes = 25;
+  std::vector<PdfLine>& lines = page.lines;
+  for (size_t begin = lines.size(); begin-- > 1 && lines.size() - begin <= kMaxLineCount;) {
+    PdfLine& body = lines[begin - 1];
+    const std::span note = std::span(lines).subspan(begin);
+    const float height = body.box.get_height();
+    const bool is_small = std::ranges::all_of(note, [&](const PdfLine& line) {
+      return line.box.get_height() < (1 - 2 * kHeightTolerance) * height;
+    });
+    const bool is_apart = std::ranges::all_of(note, [&](const PdfLine& line) {
+      return line.box.top > body.box.bottom + (is_small ? height / 2 : 2 * height);
+    });
+    const bool is_resumed = continues_sentence(next_page_line) && !continues_sentence(note.front());
+    if (is_apart && is_unfinished(body) && body.text.size() >= kMinBodyLineBytes &&
+        (is_small ? is_resumed || std::abs(next_page_line.box.get_height() / height - 1) < kHeightTolerance
+                  : is_resumed && !is_unfinished(note.back()))) {
+      std::vector<PdfLine*> note_lines;
+      std::ranges::for_each(note, [&](PdfLine& line) { note_lines.push_back(&line); });
+      body.notes.push_back(join_lines(note_lines));
+      lines.resize(begin);
+      return;
+    }
+  }
+}
 
 }  // namespace
 
@@ -123,13 +151,7 @@ void extract_footnotes(std::span<PdfPage> pages) {
   }
   // A footnote may refer to a later one.
   for (auto footnote = footnotes.rbegin(); footnote != footnotes.rend(); ++footnote) {
-    TextBuilder builder;
-    ParagraphWriter writer(builder);
-    for (const PdfLine* line : footnote->lines) {
-      writer.write_line(*line, /*right_edge=*/0);
-    }
-    std::vector<std::string>& notes = footnote->reference->notes;
-    notes.push_back(std::move(builder).flatten_text());
+    footnote->reference->notes.push_back(join_lines(footnote->lines));
   }
   for (const Footnote& footnote : footnotes) {
     for (PdfLine* line : footnote.lines) {
@@ -140,6 +162,11 @@ void extract_footnotes(std::span<PdfPage> pages) {
     std::erase_if(page.lines, [](const PdfLine& line) { return line.text.empty(); });
     for (PdfLine& line : page.lines) {
       std::ranges::reverse(line.notes);
+    }
+  }
+  for (size_t index = 1; index < pages.size(); ++index) {
+    if (!pages[index].lines.empty()) {
+      extract_interrupting_note(pages[index - 1], pages[index].lines.front());
     }
   }
 }

@@ -12,6 +12,7 @@ constexpr float kEdgeTolerance = 1.5F;
 // What a gap exceeds the line pitch by, as a fraction of the text's height, if it ends a paragraph.
 constexpr float kMinParagraphGap = 0.25F;
 constexpr size_t kMinWrappedWordCount = 4;
+constexpr size_t kMinInterleavedColumnLineCount = 20;
 constexpr size_t kMaxCellCount = 64;
 
 // Whether the drawing moves to the right, and does not move down.
@@ -126,6 +127,7 @@ bool has_single_lines(const PageBlock& block) {
 // them.
 std::vector<PageBlock> merge_interleaved_rows(std::vector<PageBlock> blocks, float line_pitch) {
   std::vector<PageBlock> merged;
+  bool follows_merged_run = false;
   for (size_t begin = 0; begin < blocks.size();) {
     size_t end = begin + 1;
     size_t wrapped_count = 0;
@@ -139,9 +141,16 @@ std::vector<PageBlock> merge_interleaved_rows(std::vector<PageBlock> blocks, flo
     }
     const std::span run = std::span(blocks).subspan(begin, end - begin);
     const size_t row_count = std::ranges::count_if(run, &PageBlock::has_several_cells);
-    if (run.size() == 1 ||
-        (wrapped_count * 3 >= run.size() - 1 &&
-         std::cmp_greater_equal(std::ranges::count_if(run, has_single_lines) * 2, row_count))) {
+    const bool is_interleaved =
+        run.size() > 1 && wrapped_count * 3 >= run.size() - 1 &&
+        std::cmp_greater_equal(std::ranges::count_if(run, has_single_lines) * 2, row_count);
+    // The paragraphs of two columns may end together by chance, whereas a table has short rows.
+    if (std::exchange(follows_merged_run, is_interleaved) && is_interleaved &&
+        is_aligned(merged.back(), row) &&
+        std::max(merged.back().cells.front().lines.size(), row.cells.front().lines.size()) >=
+            kMinInterleavedColumnLineCount) {
+      append_cells(merged.back(), row);
+    } else if (run.size() == 1 || is_interleaved) {
       merged.push_back(std::move(row));
     } else {
       std::ranges::move(run, std::back_inserter(merged));

@@ -68,6 +68,37 @@ bool is_in_same_vertical_line(const PageBox& first, const PageBox& second) {
          gap < 2 * first.get_width();
 }
 
+// Returns the number of words at the start of words that could be one vertical line.
+size_t count_stacked_words(std::span<const WordBox> words) {
+  size_t count = 1;
+  while (count < words.size() && is_in_same_vertical_line(words[count - 1].box, words[count].box)) {
+    ++count;
+  }
+  return count;
+}
+
+// Poppler makes each letter of diagonal text a word. Returns how many of those words start with, or else 0.
+size_t count_diagonal_letters(std::span<const WordBox> words) {
+  constexpr float kMinSlope = 0.15F;
+  size_t count = 1;
+  std::pair<bool, bool> direction;
+  for (; count < words.size() && count_characters(words[count - 1].text) == 1 &&
+         count_characters(words[count].text) == 1;
+       ++count) {
+    const PageBox& previous = words[count - 1].box;
+    const float x_step = words[count].box.left - previous.left;
+    const float y_step = words[count].box.bottom - previous.bottom;
+    const auto [short_step, long_step] = std::minmax({std::abs(x_step), std::abs(y_step)});
+    const std::pair step_direction(x_step > 0, y_step > 0);
+    if (short_step <= kMinSlope * long_step ||
+        long_step > 2 * std::max(previous.get_height(), previous.get_width()) ||
+        (std::exchange(direction, step_direction) != step_direction && count > 1)) {
+      break;
+    }
+  }
+  return count >= kMinDirectedCharacterCount ? count : 0;
+}
+
 void rotate_page(PageWords& page) {
   ptrdiff_t downward_balance = 0;
   for (size_t index = 1; index < page.words.size(); ++index) {
@@ -97,24 +128,23 @@ std::vector<std::string> make_page_upright(PageWords& page) {
   if (std::ranges::count_if(page.words, is_vertical) > std::ranges::count_if(page.words, is_horizontal)) {
     rotate_page(page);
   }
-  std::vector<std::string> vertical_texts;
+  std::vector<std::string> texts;
   std::vector<WordBox> upright_words;
   upright_words.reserve(page.words.size());
-  for (auto begin = page.words.begin(); begin != page.words.end();) {
-    auto end = std::next(begin);
-    while (end != page.words.end() && is_in_same_vertical_line(std::prev(end)->box, end->box)) {
-      ++end;
-    }
-    if (std::any_of(begin, end, is_vertical)) {
-      std::string& text = vertical_texts.emplace_back();
-      std::for_each(begin, end, [&](const WordBox& word) { text += word.text + " "; });
+  for (std::span rest(page.words); !rest.empty();) {
+    const size_t diagonal_count = count_diagonal_letters(rest);
+    const std::span words = rest.first(diagonal_count != 0 ? diagonal_count : count_stacked_words(rest));
+    rest = rest.subspan(words.size());
+    if (diagonal_count != 0 || std::ranges::any_of(words, is_vertical)) {
+      std::string& text = texts.emplace_back();
+      std::ranges::for_each(
+          words, [&](const WordBox& word) { text.append(word.text).append(diagonal_count != 0 ? "" : " "); });
     } else {
-      std::move(begin, end, std::back_inserter(upright_words));
+      std::ranges::move(words, std::back_inserter(upright_words));
     }
-    begin = end;
   }
   page.words = std::move(upright_words);
-  return vertical_texts;
+  return texts;
 }
 
 bool mirror_right_to_left_page(PageWords& page) {

@@ -10,7 +10,7 @@
 namespace driftless {
 
 // Rotates the page if most of its text runs vertically. Removes and returns the texts that then still do,
-// such as a legend along the edge.
+// such as a legend along the edge, and the diagonal ones, such as a watermark.
 std::vector<std::string> make_page_upright(PageWords& page);
 
 // Puts the characters of each right-to-left word in reading order. If most words are such, also mirrors the

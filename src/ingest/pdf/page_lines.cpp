@@ -8,6 +8,7 @@
 
 #include "common/text.h"
 #include "ingest/pdf/page_direction.h"
+#include "ingest/splitting/clause_marker.h"
 #include "ingest/splitting/punctuation.h"
 
 namespace driftless {
@@ -15,6 +16,7 @@ namespace {
 
 // Distances are fractions of the text's height, which is about 1.15 times its font size.
 constexpr float kMaxLetterGap = 0.08F;
+constexpr float kMaxSpacedLetterGap = 0.19F;
 constexpr float kMinCellGap = 0.65F;
 constexpr float kMinIsolatedCellGap = 3;
 constexpr float kMinSuperscriptRise = 0.17F;
@@ -87,6 +89,52 @@ GapRelation relate_to_gap(const Row& other, float left, float right) {
                                                                            : GapRelation::kNone;
 }
 
+// True for "(a)", "[ x ]" and "Section 8.1".
+bool is_label(std::span<const WordBox> words) {
+  constexpr size_t kMaxLabelWordCount = 3;
+  if (words.size() > kMaxLabelWordCount) {
+    return false;
+  }
+  std::string joined;
+  std::ranges::for_each(words, [&](const WordBox& word) { joined += word.text; });
+  return is_list_label(joined) || (words.size() == 2 && is_list_label(words[1].text) &&
+                                   parse_clause_marker(words[0].text + " " + words[1].text));
+}
+
+// Whether the gaps from word_index on are equally wide, and stretch the row to the right edge of a nearby row
+// that has text above or below the first of them.
+bool is_justified_gap(std::span<const Row> rows, size_t row_index, size_t word_index) {
+  constexpr size_t kMaxRowDistance = 4;
+  const Row& row = rows[row_index];
+  const auto measure_gap = [&](size_t index) {
+    return row.words[index].box.left - row.words[index - 1].box.right;
+  };
+  const float tolerance = row.box.get_height() / 5;
+  for (size_t index = word_index + 1; index < std::min(row.words.size(), word_index + kMaxRowDistance);
+       ++index) {
+    if (measure_gap(index) > tolerance / 2 &&
+        std::abs(measure_gap(index) - measure_gap(word_index)) > tolerance) {
+      return false;
+    }
+  }
+  const size_t begin = row_index - std::min(row_index, kMaxRowDistance);
+  return std::ranges::any_of(
+      rows.subspan(begin, std::min(rows.size(), row_index + kMaxRowDistance + 1) - begin),
+      [&](const Row& other) {
+        return std::abs(other.box.right - row.box.right) < tolerance &&
+               other.box.left < row.words[word_index - 1].box.right &&
+               relate_to_gap(other, row.words[word_index - 1].box.right, row.words[word_index].box.left) ==
+                   GapRelation::kCrosses;
+      });
+}
+
+bool has_wrapped_sentence(const Row& row, const Row& next) {
+  const WordBox& word = next.words.front();
+  return next.box.top > row.box.top && classify_ending(row.words.back().text) != Ending::kSentence &&
+         starts_with_lowercase(word.text) && !is_list_label(word.text) &&
+         row.box.right + row.box.get_height() + word.box.get_width() > next.box.right;
+}
+
 // A wide gap also occurs in justified text, after a label, and as a blank in a form. Unlike those, the gap
 // between two cells or columns continues in the row above or below.
 bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index, size_t cell_begin,
@@ -96,10 +144,11 @@ bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index,
   const float right = row.words[word_index].box.left;
   const float height = row.box.get_height();
   if (right - left < std::max(kMinCellGap * height, 1.5F * space_width) ||
-      (word_index - cell_begin == 1 && is_list_label(row.words[cell_begin].text) &&
-       right - left < 8 * height)) {
+      (right - left < 8 * height && is_label(row.words.subspan(cell_begin, word_index - cell_begin))) ||
+      is_justified_gap(rows, row_index, word_index)) {
     return false;
   }
+  bool is_aligned = false;
   bool is_crossed = false;
   bool has_open_neighbor = false;
   for (const size_t index : {row_index - 1, row_index + 1}) {
@@ -107,15 +156,17 @@ bool starts_cell(std::span<const Row> rows, size_t row_index, size_t word_index,
       continue;
     }
     const GapRelation relation = relate_to_gap(rows[index], left, right);
-    if (relation == GapRelation::kAligns) {
-      return true;
-    }
+    is_aligned |= relation == GapRelation::kAligns;
     const bool is_near = std::abs(rows[index].box.top - row.box.top) < 3 * height;
+    if (is_near && relation == GapRelation::kCrosses &&
+        has_wrapped_sentence(rows[std::min(index, row_index)], rows[std::max(index, row_index)])) {
+      return false;
+    }
     is_crossed |= is_near && relation == GapRelation::kCrosses;
     has_open_neighbor |= is_near && relation == GapRelation::kNone;
   }
-  return right - left >= kMinIsolatedCellGap * height ? !is_crossed || has_open_neighbor
-                                                      : !is_crossed && has_open_neighbor;
+  return is_aligned || (right - left >= kMinIsolatedCellGap * height ? !is_crossed || has_open_neighbor
+                                                                     : !is_crossed && has_open_neighbor);
 }
 
 // Returns the gap that a quarter of the gaps between words do not exceed, or 0 if there are too few to tell.
@@ -147,8 +198,18 @@ float measure_letter_gap(std::span<const WordBox> words, float height) {
   if (letter_count < kMinSpacedLetterCount || letter_count * 3 < words.size() * 2) {
     return kMaxLetterGap * height;
   }
+  // Single letters and digits with only spaces between them are a list.
   const float gap = measure_space_width({.words = words});
-  return std::max(kMaxLetterGap * height, std::min(gap + height / 10, height / 2));
+  return gap < kMaxSpacedLetterGap * height ? std::max(kMaxLetterGap * height, gap + height / 20)
+                                            : kMaxLetterGap * height;
+}
+
+// Between two words of one size on one baseline, Poppler has seen a space, however narrow it is.
+bool is_same_word(const WordBox& previous, const WordBox& word, float letter_gap) {
+  const float gap = word.box.left - previous.box.right;
+  const bool has_same_font = previous.box.top == word.box.top && previous.box.bottom == word.box.bottom;
+  return gap < letter_gap &&
+         (!has_same_font || gap < 0 || is_single_character(previous) || is_single_character(word));
 }
 
 PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
@@ -158,7 +219,7 @@ PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
   const float letter_gap = measure_letter_gap(words, height);
   bool follows_superscript = false;
   for (const WordBox& word : words) {
-    const bool is_joined = &word != words.data() && word.box.left - (&word - 1)->box.right < letter_gap;
+    const bool is_joined = &word != words.data() && is_same_word(*(&word - 1), word, letter_gap);
     const bool is_superscript = word.box.get_height() < kMaxSuperscriptHeight * height &&
                                 word.box.bottom < line.box.bottom - kMinSuperscriptRise * height &&
                                 word.box.top < line.box.top + kMinSuperscriptRise * height / 2;

@@ -22,6 +22,8 @@ constexpr float kEdgeZone = 0.095F;
 // What a gap exceeds the line pitch by, as a fraction of the text's height.
 constexpr float kMinRecurringMarginGap = 0.25F;
 constexpr float kMinUniqueMarginGap = 0.6F;
+constexpr float kHeightTolerance = 0.03F;
+constexpr size_t kMinTextLineBytes = 60;
 
 enum Edge : uint8_t { kTop, kBottom };
 
@@ -36,12 +38,18 @@ struct EdgeRow {
   float gap = INFINITY;  // To the next row inward, in the unit of kMinRecurringMarginGap.
   bool is_in_edge_zone = false;
   bool is_recurring = false;
+  bool has_number_in_word = false;  // Directly after a letter, where no page number stands.
+  // These two need a line in the size of most lines of the page.
+  bool continues_sentence = false;
+  bool resembles_text = false;  // It continues a sentence, or is long.
 };
 // From the edge inward.
 using EdgeRows = std::vector<EdgeRow>;
 
 void parse_pattern(EdgeRow& row) {
-  if (row.text.size() < 10 && row.text.find_first_not_of("ivx-–() ") == std::string::npos) {
+  constexpr size_t kMaxRomanNumberBytes = 12;
+  if (row.text.size() <= kMaxRomanNumberBytes &&
+      row.text.find_first_not_of(row.is_in_edge_zone ? "ivx-–() " : "ivx-– ") == std::string::npos) {
     row.pattern = "#";  // A Roman page number.
     return;
   }
@@ -49,6 +57,7 @@ void parse_pattern(EdgeRow& row) {
     if (const std::string_view digits = consume_digits(rest); !digits.empty()) {
       std::from_chars(digits.data(), digits.data() + digits.size(), row.numbers.emplace_back());
       row.pattern += '#';
+      row.has_number_in_word |= digits.data() != row.text.data() && absl::ascii_isalpha(*(digits.data() - 1));
     } else {
       row.pattern.append(rest.front() == ' ' ? 0 : 1, rest.front());
       rest.remove_prefix(1);
@@ -60,6 +69,14 @@ bool is_bare_number(const EdgeRow& row) {
   return std::ranges::count(row.pattern, '#') == 1 &&
          row.pattern.find_first_not_of("#-–—[]|") == std::string::npos &&
          (row.numbers.empty() || row.numbers.front() < 1000);
+}
+
+float measure_text_height(const PdfPage& page) {
+  std::vector<float> heights;
+  std::ranges::transform(page.lines, std::back_inserter(heights),
+                         [](const PdfLine& line) { return line.box.get_height(); });
+  std::ranges::nth_element(heights, heights.begin() + std::ssize(heights) / 2);
+  return heights.empty() ? 0 : heights[heights.size() / 2];
 }
 
 EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
@@ -88,10 +105,17 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
     }
     rows.back().line_indexes.push_back(index);
   }
+  const float text_height = measure_text_height(page);
   for (EdgeRow& row : rows) {
     std::ranges::stable_sort(row.line_indexes, {}, [&](size_t index) { return page.lines[index].box.left; });
     for (const size_t index : row.line_indexes) {
       row.text.append(row.text.empty() ? "" : " ").append(page.lines[index].text);
+      const PdfLine& line = page.lines[index];
+      const bool has_text_size = std::abs(line.box.get_height() / text_height - 1) < kHeightTolerance;
+      row.continues_sentence |=
+          has_text_size && continues_sentence(line) && line.text.find(' ') != std::string::npos;
+      row.resembles_text |=
+          row.continues_sentence || (has_text_size && line.text.size() >= kMinTextLineBytes);
     }
     parse_pattern(row);
   }
@@ -101,14 +125,15 @@ EdgeRows find_edge_rows(const PdfPage& page, Edge edge, float line_pitch) {
 // Outside the edge zone, rows such as "Schedule 1" and "Schedule 2" or those of a price list are text.
 bool is_same_margin(const EdgeRow& row, const EdgeRow& later_row, int64_t page_distance, Edge edge) {
   if (row.pattern != later_row.pattern || row.numbers.size() != later_row.numbers.size()) {
-    return row.pattern == "#" && later_row.pattern == "#";
+    return false;
   }
   if (row.is_in_edge_zone && later_row.is_in_edge_zone &&
       std::abs(row.distance - later_row.distance) < row.height) {
     return true;
   }
   const bool is_heading = edge == kTop && row.numbers != later_row.numbers && parse_clause_marker(row.text);
-  return !is_heading &&
+  return !is_heading && !row.continues_sentence &&
+         (row.numbers == later_row.numbers || !row.has_number_in_word) &&
          std::ranges::equal(row.numbers, later_row.numbers, [&](int64_t number, int64_t later) {
            return later == number || later - number == page_distance;
          });
@@ -124,7 +149,7 @@ class EdgeAnalysis {
     for (const EdgeRows& rows : pages_) {
       const std::span<const EdgeRow> margin = find_separated_rows(rows);
       for (const EdgeRow& row : margin) {
-        separated_patterns_.insert(row.pattern);
+        separated_rows_.emplace(row.pattern, std::lround(row.distance));
       }
     }
     measure_text_distance();
@@ -136,8 +161,12 @@ class EdgeAnalysis {
     // On a full page, a known margin may be as close to the text as the next line would be.
     for (size_t index = 0; index < rows.size(); ++index) {
       const EdgeRow& row = rows[index];
-      const bool is_known = row.is_recurring && separated_patterns_.contains(row.pattern);
-      const bool is_beyond_text = row.is_in_edge_zone && row.distance + row.height / 2 < text_distance_;
+      const bool is_known =
+          row.is_recurring && std::ranges::any_of(std::array{-1, 0, 1}, [&](int step) {
+            return separated_rows_.contains(std::pair(row.pattern, std::lround(row.distance) + step));
+          });
+      const bool is_beyond_text =
+          row.is_in_edge_zone && !row.resembles_text && row.distance + row.height / 2 < text_distance_;
       if (!is_known && !is_beyond_text && !is_bare_number(row)) {
         break;
       }
@@ -172,8 +201,10 @@ class EdgeAnalysis {
   // Returns the outermost rows up to the last gap, as long as they could be margins.
   static std::span<const EdgeRow> find_separated_rows(const EdgeRows& rows) {
     size_t count = 0;
-    for (size_t index = 0; index < rows.size() && (rows[index].is_recurring || rows[index].is_in_edge_zone ||
-                                                   is_bare_number(rows[index]));
+    for (size_t index = 0;
+         index < rows.size() &&
+         (rows[index].is_recurring || (rows[index].is_in_edge_zone && !rows[index].resembles_text) ||
+          is_bare_number(rows[index]));
          ++index) {
       const bool is_last = index + 1 == rows.size() && rows.size() < kMaxMarginRowCount;
       const float min_gap = rows[index].is_recurring ? kMinRecurringMarginGap : kMinUniqueMarginGap;
@@ -197,13 +228,38 @@ class EdgeAnalysis {
 
   const Edge edge_;
   std::vector<EdgeRows> pages_;
-  absl::flat_hash_set<std::string> separated_patterns_;
+  absl::flat_hash_set<std::pair<std::string, int64_t>> separated_rows_;  // Patterns and distances.
   float text_distance_ = 0;  // From the edge to the nearest row of text on any page.
 };
+
+// A watermark is a very large line that the next or the previous page has too.
+void extract_watermarks(std::span<PdfPage> pages) {
+  constexpr float kMinHeightRatio = 3;
+  std::vector<absl::flat_hash_set<std::string>> large_texts(pages.size() + 2);  // By page number.
+  for (const PdfPage& page : pages) {
+    const float min_height = kMinHeightRatio * measure_text_height(page);
+    for (const PdfLine& line : page.lines) {
+      if (line.box.get_height() > min_height) {
+        large_texts[line.page].insert(line.text);
+      }
+    }
+  }
+  for (PdfPage& page : pages) {
+    std::erase_if(page.lines, [&](const PdfLine& line) {
+      const auto has_text = [&](size_t page_number) { return large_texts[page_number].contains(line.text); };
+      const bool is_watermark = has_text(line.page) && (has_text(line.page - 1) || has_text(line.page + 1));
+      if (is_watermark) {
+        page.margins.push_back(line.text);
+      }
+      return is_watermark;
+    });
+  }
+}
 
 }  // namespace
 
 void extract_margins(std::span<PdfPage> pages) {
+  extract_watermarks(pages);
   const float line_pitch = measure_line_pitch(pages);
   const std::array analyses{EdgeAnalysis(pages, kTop, line_pitch), EdgeAnalysis(pages, kBottom, line_pitch)};
   absl::flat_hash_set<std::string> kept_patterns;

@@ -63,7 +63,8 @@ void ParagraphWriter::write_separator(const PdfLine& line) {
     builder_.append_text("-");  // Some writers draw a real hyphen as a soft one.
   }
   // The splitter decides whether a number at the start of a line is a clause or a reference.
-  if (ends_with_any(previous_text, {"-", "\u00AD", "\u2010"}) || parse_clause_marker(line.text)) {
+  if (ends_with_any(previous_text, {"-", "\u00AD", "\u2010"}) ||
+      (line.text.find(' ') != std::string::npos && parse_clause_marker(line.text))) {
     builder_.start_line();
   } else if (!starts_unspaced(line.text)) {
     builder_.append_text(" ");

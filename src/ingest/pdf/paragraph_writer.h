@@ -17,6 +17,8 @@ class ParagraphWriter {
   void write_line(const PdfLine& line, float right_edge);
   // The next line starts a paragraph.
   void end_paragraph() { previous_ = nullptr; }
+  // Null at the start of a paragraph.
+  const PdfLine* get_previous_line() const { return previous_; }
 
  private:
   bool starts_paragraph(const PdfLine& line);

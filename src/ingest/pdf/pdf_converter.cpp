@@ -37,10 +37,11 @@ std::string read_memory_file(FILE* file) {
 
 // Returns the child's wait status.
 Result<int> run_converter(const StandardStreams& streams) {
-  // -raw keeps the order in which the file draws its words. Diagonal text is a watermark or a stamp.
+  // -raw keeps the order in which the file draws its words. -nodiag would also drop the word after a
+  // watermark.
   const std::string last_page = std::to_string(kMaxPdfPageCount + 1);
   const auto arguments = std::to_array<const char*>(
-      {"pdftotext", "-bbox", "-raw", "-nodiag", "-enc", "UTF-8", "-l", last_page.c_str(), "-", "-", nullptr});
+      {"pdftotext", "-bbox", "-raw", "-enc", "UTF-8", "-l", last_page.c_str(), "-", "-", nullptr});
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   for (int index = 0; index < std::ssize(streams); ++index) {

@@ -15,6 +15,9 @@ namespace {
 using Lines = std::span<const PdfLine* const>;
 
 constexpr size_t kMinColumnLineCount = 3;
+// A shorter line may fill its cell as a name or an amount.
+constexpr size_t kMinWrappedLineBytes = 25;
+constexpr size_t kMinPageLineCount = 25;
 constexpr float kMaxColumnWidthRatio = 1.25F;
 // A table in a cell of a table in a column.
 constexpr size_t kMaxNestingDepth = 3;
@@ -25,6 +28,10 @@ uint32_t get_first_page(const PageBlock& block) {
   return std::ranges::min(block.cells, {}, [](const BlockCell& cell) { return cell.lines.front()->page; })
       .lines.front()
       ->page;
+}
+
+bool is_wrapped(const PdfLine& line, const PdfLine& next) {
+  return is_unfinished(line) && continues_sentence(next) && line.text.size() >= kMinWrappedLineBytes;
 }
 
 bool is_interrupted(const BlockCell& cell, const PdfLine& next) {
@@ -95,8 +102,8 @@ bool continues_row(const PageBlock& row, const PageBlock& next) {
            const BlockCell& upper = row.cells[find_cell_index(row, cell.box)];
            const PdfLine& line = *cell.lines.front();
            return is_interrupted(upper, line) &&
-                  (continues_sentence(line) ||
-                   (upper.lines.size() > 1 && upper.lines.back()->text.size() > 25));
+                  (continues_sentence(line) || upper.lines.size() >= kMinColumnLineCount ||
+                   (upper.lines.size() > 1 && upper.lines.back()->text.size() >= kMinWrappedLineBytes));
          });
 }
 
@@ -177,8 +184,11 @@ class OrderWriter {
            is_aligned(blocks[end - 1], blocks[end])) {
       ++end;
     }
-    const bool is_in_stack = (begin != 0 && is_stacked(blocks[begin - 1], blocks[begin])) ||
-                             (end < blocks.size() && is_stacked(blocks[end - 1], blocks[end]));
+    // Columns may end above a table, whereas the first row of a table rarely fills a page.
+    const bool is_in_stack =
+        (begin != 0 && is_stacked(blocks[begin - 1], blocks[begin])) ||
+        (end < blocks.size() && is_stacked(blocks[end - 1], blocks[end]) &&
+         (end == begin + 1 || blocks[begin].cells.front().lines.size() < kMinPageLineCount));
     if (is_read_as_columns(blocks.subspan(begin, end - begin), is_in_stack)) {
       for (const PageBlock& block : blocks.subspan(begin, end - begin)) {
         std::ranges::for_each(block.cells,
@@ -204,12 +214,25 @@ class OrderWriter {
           is_continued && !next.has_several_cells() && !blocks[end - 1].has_several_cells() &&
           find_cell_index(row, next.box) == find_cell_index(row, blocks[end - 1].box) &&
           is_aligned(row, next);
-      if (starts_page ? !continues_row(row, next) : !is_in_same_cell) {
+      if (starts_page ? continues_row(row, next) : is_in_same_cell) {
+        append_cells(row, next);
+        is_continued = true;
+      } else if (const PdfLine* line = next.cells.front().lines.front();
+                 !next.has_several_cells() && is_wrapped(*row.cells.back().lines.back(), *line)) {
+        row.cells.back().lines.push_back(line);
+      } else {
         break;
       }
-      append_cells(row, next);
-      is_continued = true;
     }
+    // The end of the sentence above may be as narrow as the first cell.
+    std::vector<const PdfLine*>& first_lines = row.cells.front().lines;
+    auto rest = first_lines.begin();
+    for (; rest + 1 != first_lines.end() && writer_.get_previous_line() != nullptr &&
+           is_wrapped(*writer_.get_previous_line(), **rest);
+         ++rest) {
+      writer_.write_line(**rest, row.box.right);
+    }
+    first_lines.erase(first_lines.begin(), rest);
     builder_.start_row();
     for (const BlockCell& cell : row.cells) {
       writer_.end_paragraph();

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from driftless.errors import BulkError
 from driftless.json_codec import encode_json
-from driftless.models import Deletion, Document, LineError, Passage
+from driftless.models import Deletion, Document, LineError, ListedPassage, Passage
 from driftless.transport import Request, Transport, is_retryable
 
 BATCH_BYTES = 4 << 20
@@ -31,7 +31,10 @@ class Batch:
 def encode_write(write: Write) -> bytes:
     if isinstance(write, Deletion):
         return encode_json({"id": write.id, "delete": True})
-    return encode_json({"id": write.id, "text": write.text, "metadata": dict(write.metadata)})
+    line: dict[str, object] = {"id": write.id, "text": write.text, "metadata": dict(write.metadata)}
+    if isinstance(write, ListedPassage) and (write.page or write.clause or write.layout):
+        line["layout"] = {"page": write.page, "clause": write.clause, **(write.layout or {})}
+    return encode_json(line)
 
 
 @dataclass

@@ -299,7 +299,7 @@ class Client:
         while True:
             page = self._send_selection("/v1/list", body)
             for passage in page["passages"]:
-                yield ListedPassage(passage["id"], passage["text"], passage["metadata"], passage["version"])
+                yield convert_reply(ListedPassage, passage)
             if page["next_cursor"] is None:
                 return
             body["cursor"] = page["next_cursor"]

@@ -36,7 +36,15 @@ class Passage:
 
 @dataclass(frozen=True)
 class ListedPassage(Passage):
+    """write_passages() keeps its page, its clause and its layout."""
+
     version: Version = None
+    page: int | None = None
+    """The page of its file on which the passage starts, from 1."""
+    clause: str | None = None
+    """The number of the clause in which it starts, such as "8.1"."""
+    layout: Mapping[str, list[int]] | None = None
+    """The positions of page margins within a text that release 0.2.0 has stored."""
 
 
 @dataclass(frozen=True)
@@ -63,6 +71,8 @@ class StoredPassage:
     space: str
     etag: str = ""
     """Pass it as if_match. Unlike version, it is also set for an API key with a filter."""
+    page: int | None = None
+    clause: str | None = None
 
 
 @dataclass(frozen=True)
@@ -77,6 +87,8 @@ class Hit:
     """With collapse=True, the number of matching passages that have this text."""
     rerank_score: float | None = None
     """With rerank=True, the value by which the hits are ordered, highest first."""
+    page: int | None = None
+    clause: str | None = None
 
 
 FieldType = Literal["keyword", "number", "date"]

@@ -1,0 +1,1 @@
+<page width="612" height="792"><word xMin="72" yMin="80" xMax="110.5" yMax="92">Control&amp;</word><word xMin="110.5" yMin="78" xMax="114" yMax="86">1</word><word xMin="72" yMin="700" xMax="76" yMax="708">1</word><word xMin="80" yMin="700" xMax="99" yMax="708">Note</word></page>

@@ -1,0 +1,6 @@
+<w:document><style styleId="H" default="1" type="paragraph"><name val="toc 1"/><basedOn val="B"/><pPr><numPr><numId val="1"/></numPr><outlineLvl val="0"/></pPr></style><style styleId="B"><rPr><vanish val="0"/></rPr></style>
+<abstractNum abstractNumId="0"><numStyleLink val="B"/><lvl ilvl="0"><start val="9"/><numFmt val="upperRoman"/><lvlText val="Article %1"/><pStyle val="H"/></lvl><lvl ilvl="1"><numFmt val="ordinalText"/><lvlRestart val="1"/><isLgl/><lvlText val="%2."/></lvl></abstractNum>
+<num numId="1"><abstractNumId val="0"/><lvlOverride ilvl="1"><startOverride val="21"/></lvlOverride></num><Pages>2</Pages>
+<footnotes><footnote id="1"><p><r><t>A note.</t></r></p></footnote></footnotes><hdr><p><fldSimple instr="PAGE"><r><t>3</t></r></fldSimple></p></hdr>
+<w:body><p><pPr><pStyle val="B"/><numPr><ilvl val="1"/><numId val="1"/></numPr><rPr><del/></rPr><pageBreakBefore/><sectPr/></pPr><r><t>It pays 1</t><footnoteReference id="1"/><br type="page"/><sym char="F0B7"/></r><r><rPr><vertAlign val="superscript"/></rPr><t>st</t></r></p>
+<tbl><tr><tc><p><r><lastRenderedPageBreak/><fldChar fldCharType="begin"/><instrText>REF</instrText><fldChar fldCharType="separate"/><t>4.2</t><fldChar fldCharType="end"/></r></p></tc><tc><p><r><txbxContent><p><r><t>Box</t></r></p></txbxContent></r></p></tc></tr></tbl></w:body></w:document>
