@@ -63,13 +63,14 @@ Result<std::string> FilterBinder::bind_filter(json::value filter, const DateOrde
       if (!declaration->type.get_format().empty()) {
         options[kFormatOption] = declaration->type.get_format();
       }
-    } else {
-      undeclared_fields_.push_back({std::string(field), has_only_folded_operators(operand)});
+    } else if (const bool is_folded = has_only_folded_operators(operand);
+               named_fields_
+                   .insert(find_equal_fields(field, is_folded ? TextMatch::kFolded : TextMatch::kCanonical))
+                   .second) {
+      undeclared_fields_.push_back({std::string(field), is_folded});
     }
   });
   DRIFTLESS_RETURN_IF_ERROR(status);
-  std::ranges::sort(undeclared_fields_);
-  undeclared_fields_.erase(std::ranges::unique(undeclared_fields_).begin(), undeclared_fields_.end());
   add_field_types(filter, field_types_);
   return parse_filter(filter).map(
       [&](const Filter& parsed) { return parsed.conditions.empty() ? "" : format_json(filter); });

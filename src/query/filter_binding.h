@@ -3,9 +3,11 @@
 
 #include <boost/json/object.hpp>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "schema/attribute.h"
 #include "schema/date_order.h"
 #include "schema/schema.h"
 
@@ -18,7 +20,6 @@ struct UndeclaredField {
 
   // Returns the filter text that accepts the passages with a value in the field.
   std::string format_existence_filter() const;
-  auto operator<=>(const UndeclaredField&) const = default;
 };
 
 // Binds the parts of one request to one schema.
@@ -39,7 +40,7 @@ class FilterBinder {
   const SchemaPointer& get_schema() const { return schema_; }
   // Whether a result or an error may have been another under another schema.
   bool has_used_schema() const { return has_used_schema_; }
-  // Of the filters. Sorted and distinct.
+  // Of the filters. No two stand for the same names.
   const std::vector<UndeclaredField>& get_undeclared_fields() const { return undeclared_fields_; }
   // The input of add_field_types() that has bound the filters.
   const boost::json::object& get_field_types() const { return field_types_; }
@@ -48,6 +49,7 @@ class FilterBinder {
   SchemaPointer schema_;
   bool has_used_schema_ = false;
   std::vector<UndeclaredField> undeclared_fields_;
+  std::set<AttributeInterval> named_fields_;  // Those of undeclared_fields_.
   boost::json::object field_types_;
 };
 

@@ -57,7 +57,9 @@ std::vector<FieldType> TypeSuggestion::list_types() const {
   std::vector<FieldType> types;
   std::set<uint64_t> reading_hashes;
   for (const Candidate& candidate : candidates_) {
-    if (reading_hashes.insert(candidate.reading_hash).second) {
+    // A number field without a format already refuses the values that leave a doubt.
+    const bool is_refinement = !types.empty() && types.back() == FieldType::parse("number");
+    if (!is_refinement && reading_hashes.insert(candidate.reading_hash).second) {
       types.push_back(candidate.type);
     }
   }

@@ -33,10 +33,6 @@ def send_delete(cluster, search_filter, **options):
 @pytest.mark.parametrize(
     ("search_filter", "cause", "match_count"),
     [
-        ({"clinet": {"none_of": "acme"}}, 'no passage has the field "clinet"', 11),
-        ({"clinet": "acme"}, 'no passage has the field "clinet"', 0),
-        ([{"matter": 3}, {"clinet": {"none_of_folded": "acme"}}], '"clinet"', 2),
-        ({"matter": {"gte": 0}, "note": {"exists": False}}, '"note"', 8),
         ({"client": {"none_of": "acme"}}, "only negative", 10),
         ([{"matter": {"none_of": [0, 1]}}, {"document": {"exists": False}}], "only negative", 5),
         ({"client": "Vandelay"}, 'client="vandelay", client="VANDELAY "', 2),
@@ -76,9 +72,35 @@ def test_plausible_filter_needs_no_confirmation(cluster, search_filter, match_co
     assert send_delete(cluster, search_filter).expect_json() == {"deleted_count": match_count}
 
 
+@pytest.mark.parametrize(
+    ("search_filter", "field"),
+    [
+        ({"clinet": {"none_of": "acme"}}, "clinet"),
+        ({"clinet": "acme"}, "clinet"),
+        ([{"matter": 3}, {"clinet": {"none_of_folded": "acme"}}], "clinet"),
+        ({"matter": {"gte": 0}, "note": {"exists": False}}, "note"),
+    ],
+    ids=str,
+)
+def test_no_confirmation_accepts_an_unknown_field(cluster, search_filter, field):
+    for options in ({}, {"dry_run": True}, {"confirm": True}):
+        message = send_delete(cluster, search_filter, **options).expect_error(400)
+        assert f'no passage has the field "{field}"' in message
+    assert cluster.client.count_passages() == len(PASSAGES)
+
+
+def test_the_retry_of_a_delete_succeeds_after_the_last_value_of_its_field_is_gone(cluster):
+    cluster.client.put_passage("draft", "Payment terms.", {"is_draft": True})
+    body, headers = {"filter": {"is_draft": True}}, {"Idempotency-Key": "drafts"}
+    for _ in range(2):
+        assert cluster.client.send_request("POST", "/v1/delete", body, headers).expect_json() == {
+            "deleted_count": 1
+        }
+
+
 def test_command_previews_refuses_and_confirms(cluster):
-    refused = cluster.run_command("delete", "--filter", "clinet!=acme", check=False)
-    assert refused.returncode == 1 and "clinet" in refused.stderr and "--confirm" in refused.stderr
+    refused = cluster.run_command("delete", "--filter", "client!=acme", check=False)
+    assert refused.returncode == 1 and "only negative" in refused.stderr and "--confirm" in refused.stderr
     preview = cluster.run_command("delete", "--filter", "client=Vandelay", "--dry-run")
     assert preview.stdout == "2 passages would be deleted\n" and "vandelay" in preview.stderr
     deletion = cluster.run_command("delete", "--filter", "client=Vandelay", "--any-spelling")

@@ -291,18 +291,14 @@ def test_another_gateway_ends_the_declaration_of_one_that_has_stopped(start_clus
     assert second_node != shards[0]["replicas"][0]["node"]
     first_id = next(each["id"] for each in passages if survivor.get_passage(each["id"])["shard"] == 0)
 
-    def is_write_delayed():
-        """Return whether the first shard holds back a write, as it does while a declaration is pending."""
-        try:
-            Client(cluster.urls[1], timeout_s=0.5).put_passage(first_id, "Payment terms.", {"fee": "n/a"})
-        except CONNECTION_ERRORS:
-            return True
-        return False
+    def is_write_refused():
+        body = {"text": "Payment terms.", "metadata": {"fee": "n/a"}}
+        return survivor.send_request("PUT", f"/v1/passages/{first_id}", body).status == 429
 
     cluster.pause_processes(second_node)
     with ThreadPoolExecutor() as pool:
         declaration = pool.submit(Client(cluster.urls[0]).declare_field, "fee", "number")
-        wait_until(is_write_delayed, "the declaration is pending")
+        wait_until(is_write_refused, "the declaration is pending")
         cluster.kill_processes("gateway-0")
         assert isinstance(declaration.exception(), CONNECTION_ERRORS)
     cluster.resume_processes(second_node)

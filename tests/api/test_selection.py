@@ -11,7 +11,13 @@ from support.oracle import compute_shard
 
 pytestmark = pytest.mark.xdist_group("selection")
 
-FILTERS = [None, {"matter": 3}, {"matter": {"none_of": [1, 2]}}, {"number": {"gte": 2990}}, {"absent": 1}]
+FILTERS = [
+    None,
+    {"matter": 3},
+    {"matter": {"none_of": [1, 2]}},
+    {"number": {"gte": 2990}},
+    {"matter": "absent"},
+]
 
 
 def make_passages(count):

@@ -10,6 +10,7 @@ from driftless import (
     Client,
     Deletion,
     Document,
+    FieldDeclaration,
     Group,
     PartialAnswerError,
     Passage,
@@ -114,10 +115,21 @@ def test_raises_for_a_partial_answer(start_cluster):
         assert {hit.id for hit in raised.value.partial_answer.hits} == surviving_ids
 
 
+def test_declares_lists_and_removes_a_field(start_cluster):
+    with Client(start_cluster(shards=2).urls) as client:
+        client.declare_field("signed on", "date", "dmy", required=True)
+        assert client.get_schema() == [FieldDeclaration("signed on", "date", "dmy", required=True)]
+        with pytest.raises(RequestError, match="soon"):
+            client.put_passage("a", "Rent.", {"signed on": "soon"})
+        client.remove_declaration("signed on")
+        assert client.get_schema() == []
+
+
 def test_uses_tls_and_an_api_key(start_cluster):
     cluster = start_cluster(shards=1, tls=True)
     tls_directory = cluster.directory / "tls"
     create_key = ["key", "create", "--tls-directory", tls_directory]
+    cluster.run_command("schema", "set", "client", "--type", "keyword", "--tls-directory", tls_directory)
     cluster.run_command(*create_key, "root", "--role", "admin")
     secret = cluster.run_command(
         *create_key, "ann", "--role", "write", "--deny", "client=acme"

@@ -18,6 +18,7 @@ def cluster(start_module_cluster):
 
 def test_version_of_a_walled_key_is_not_an_unconditional_write(start_cluster):
     cluster = start_cluster(shards=1)
+    cluster.client.declare_field("client")
     admin_secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
     arguments = ["--role", "write", "--deny", "client=globex", "--api-key", admin_secret]
     secret = cluster.run_command("key", "create", "ann", *arguments).stdout.strip()

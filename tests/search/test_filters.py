@@ -19,8 +19,8 @@ LABELS = ["lease", "Lease", "license", "", "合同", "a=b", "7", 7, True]
 
 def make_metadata(generator):
     metadata = {
-        "amount": generator.choice([*NUMBERS, "10", "n/a"]),
-        "signed": generator.choice([*DATES, *TIMES, "unknown", 2024]),
+        "amount": generator.choice([*NUMBERS, "n/a"]),
+        "signed": generator.choice([*DATES, *TIMES, "unknown", 2022]),
         "label": generator.choice([*LABELS, None]),
         "parties": generator.sample(LABELS, generator.randrange(4)),
         "fees": generator.sample(NUMBERS, 2),
@@ -51,6 +51,7 @@ def make_conditions(generator):
 def test_filtered_answers_equal_exhaustive_scan(start_cluster, sample_passages, embedder, shard_count):
     generator = random.Random(shard_count)
     client = start_cluster(shards=shard_count).client
+    client.declare_field("absent")
     # The second load replaces every passage's metadata, so stale attributes would show.
     for _ in range(2):
         passages = [passage | {"metadata": make_metadata(generator)} for passage in sample_passages]

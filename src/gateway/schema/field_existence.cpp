@@ -8,7 +8,7 @@ namespace driftless {
 
 Task<Status> check_fields_exist(const GatewayContext& context, std::vector<UndeclaredField> fields) {
   for (const UndeclaredField& field : fields) {
-    std::string filter = field.format_existence_filter();
+    const std::string filter = field.format_existence_filter();
     const Result<bool> exists = co_await has_matching_passage(context, filter);
     if (!exists) {
       co_return tl::unexpected(exists.error());
@@ -21,7 +21,7 @@ Task<Status> check_fields_exist(const GatewayContext& context, std::vector<Undec
           "before any passage has a value in it, run `{}`",
           name, format_declaration_command(name, FieldType::parse("keyword").value()));
     }
-    context.schema_cache.add_known_field(std::move(filter));
+    context.schema_cache.add_known_field(filter);
   }
   co_return Status();
 }

@@ -1,5 +1,6 @@
 #include "gateway/schema/schema_cache.h"
 
+#include "common/hash.h"
 #include "schema/schema.h"
 
 namespace driftless {
@@ -24,16 +25,18 @@ void SchemaCache::update_schema(Schema schema) {
 }
 
 bool SchemaCache::is_field_known(const std::string& existence_filter) const {
+  const std::string digest = compute_sha256(existence_filter);
   const MutexLock lock(mutex_);
-  return existence_filters_.contains(existence_filter);
+  return known_digests_.contains(digest);
 }
 
-void SchemaCache::add_known_field(std::string existence_filter) {
+void SchemaCache::add_known_field(const std::string& existence_filter) {
+  std::string digest = compute_sha256(existence_filter);
   const MutexLock lock(mutex_);
-  if (existence_filters_.size() == kMaxKnownFieldCount) {
-    existence_filters_.clear();
+  if (known_digests_.size() == kMaxKnownFieldCount) {
+    known_digests_.clear();
   }
-  existence_filters_.insert(std::move(existence_filter));
+  known_digests_.insert(std::move(digest));
 }
 
 }  // namespace driftless

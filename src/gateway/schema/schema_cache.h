@@ -23,12 +23,12 @@ class SchemaCache {
 
   // existence_filter requires a value in one field. A field stays known after its last passage is deleted.
   bool is_field_known(const std::string& existence_filter) const;
-  void add_known_field(std::string existence_filter);
+  void add_known_field(const std::string& existence_filter);
 
  private:
   mutable Mutex mutex_;
   std::shared_ptr<const Schema> schema_ GUARDED_BY(mutex_);
-  std::set<std::string> existence_filters_ GUARDED_BY(mutex_);
+  std::set<std::string> known_digests_ GUARDED_BY(mutex_);
 };
 
 }  // namespace driftless
