@@ -65,7 +65,7 @@ void add_folded_spellings(Intervals& intervals, const Scalar& operand) {
     return;
   }
   const std::string digits = absl::StrReplaceAll(key, {{" ", "."}});
-  if (const Scalar number(json::value{json::string(digits)}); number.number) {
+  if (const Scalar number = Scalar(json::value(digits)); number.number) {
     add_attribute(intervals, make_number_attribute(classify_json_number(*number.number), *number.number));
     add_attribute(intervals, make_spelling_attribute(number, std::nullopt));
     add_attribute(intervals, make_spelling_attribute(Scalar(json::value("-" + digits)), std::nullopt));
@@ -81,6 +81,7 @@ void add_possible_dates(Intervals& intervals, const TimeInterval& times) {
   for (const DateOrder order : kDateOrders) {
     add_dates(dates, order, times);
   }
+  dates.accepted.push_back(find_all_attributes(kShortYearDate));
   add_unix_times(dates.accepted, kNanosecondsPerSecond, times);
   add_unix_times(dates.accepted, kNanosecondsPerSecond / 1000, times);
   std::ranges::move(dates.accepted, std::back_inserter(intervals));
@@ -96,6 +97,7 @@ void add_undeclared_number(Comparison& comparison, const Scalar& operand, const 
   if (const std::optional<int> year = operand.read_year(); year && is_usual_year(*year)) {
     Comparison dates;
     add_dates(dates, std::nullopt, make_year(*year));
+    dates.accepted.push_back(find_all_attributes(kShortYearDate));
     std::ranges::move(dates.accepted, std::back_inserter(comparison.undecided));
   }
 }

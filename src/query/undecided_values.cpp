@@ -4,6 +4,7 @@
 
 #include "common/json.h"
 #include "common/types.h"
+#include "common/unicode.h"
 #include "schema/attribute_layout.h"
 #include "schema/type_suggestion.h"
 
@@ -15,19 +16,17 @@ using enum AttributeType;
 // Returns the value of field that has attribute. A reading in some order does not tell its spelling.
 boost::json::value find_value(const FieldAttributes& field, const std::string& attribute) {
   const auto type = static_cast<AttributeType>(attribute.front());
+  const bool has_other_spelling = type > kDay && type != kMonth && type < kFourDigitNumber;
   for (const std::string& other : field.attributes) {
-    if (type <= kDay || type == kMonth || type >= kFourDigitNumber) {
-      break;
-    }
-    const boost::json::value value = decode_attribute(other);
-    const std::vector<FieldAttributes> readings =
-        extract_attributes(format_json(boost::json::object{{"", value}}));
-    if (other.front() >= to_underlying(kFourDigitNumber) && !readings.empty() &&
-        std::ranges::binary_search(readings.front().attributes, attribute)) {
-      return value;
+    if (has_other_spelling && other.front() >= to_underlying(kFourDigitNumber)) {
+      boost::json::value value = decode_attribute(other);
+      const auto readings = extract_attributes(format_json(boost::json::object{{"", value}}));
+      if (!readings.empty() && std::ranges::binary_search(readings.front().attributes, attribute)) {
+        return value;
+      }
     }
   }
-  return decode_attribute(attribute);
+  return type == kShortYearDate ? boost::json::value() : decode_attribute(attribute);
 }
 
 std::string explain_value(const Condition& condition, const FieldAttributes& field,

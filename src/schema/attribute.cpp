@@ -44,6 +44,9 @@ void append_attributes(std::vector<std::string>& attributes, const json::value& 
   }
   if (type == AttributeType::kTextWithDigit) {
     append_amounts(attributes, value);
+    if (has_short_year(value.folded)) {
+      attributes.emplace_back(1, to_underlying(AttributeType::kShortYearDate));
+    }
   }
   for (const DateOrder order : kDateOrders) {
     if (const std::optional<Date> reading = parse_ordered_date(value.get_date_text(), order)) {

@@ -130,12 +130,14 @@ class DateParser {
     }
   }
 
-  // Short names in other languages are common codes, as in "2024-gen-01", unless a day and a space precede.
+  // Other abbreviations are common codes, as in "2024-gen-01", unless they stand as in "12 gen 2024" or "gen.
+  // 2024".
   int read_month_name(bool follows_spaced_day) {
     const std::string_view name = peek_word();
     const std::optional<int> month = find_month_number(name);
-    is_valid_ &= month && (follows_spaced_day || is_usual_month_name(name));
     text_.remove_prefix(name.size());
+    is_valid_ &= month && (is_usual_month_name(name) || text_.starts_with(". ") ||
+                           (follows_spaced_day && text_.find_first_of(" .,") == 0));
     skip_separators();
     return month.value_or(0);
   }
@@ -377,14 +379,18 @@ bool has_four_digits(std::string_view text) {
 
 // Returns the day of "31.03.2024" or "5/5/2024", for which no two orders of day and month disagree.
 std::optional<Date> parse_day_with_one_order(std::string_view text) {
-  const std::string_view start = text.substr(0, text.find_first_not_of("0123456789"));
-  if (start.size() > 2 || text.find_first_of("/.-") == std::string_view::npos) {
+  // A weekday must agree with the day, but does not choose it.
+  const std::string_view digits = text.substr(text.find_first_of("0123456789"));
+  if (digits.find_first_of("/.-") > 2) {
     return std::nullopt;
   }
-  const std::optional<Date> day_first = DateParser(text).parse_ordered_date(DateOrder::kDayMonthYear);
-  const std::optional<Date> month_first = DateParser(text).parse_ordered_date(DateOrder::kMonthDayYear);
+  const std::optional<Date> day_first = DateParser(digits).parse_ordered_date(DateOrder::kDayMonthYear);
+  const std::optional<Date> month_first = DateParser(digits).parse_ordered_date(DateOrder::kMonthDayYear);
   const std::optional<Date> date = day_first ? day_first : month_first;
-  return date && !date->is_partial && month_first.value_or(*date) == date ? date : std::nullopt;
+  return date && !date->is_partial && month_first.value_or(*date) == date
+             ? DateParser(text).parse_ordered_date(day_first ? DateOrder::kDayMonthYear
+                                                             : DateOrder::kMonthDayYear)
+             : std::nullopt;
 }
 
 // Parses "fri mar 1 10:00:00 2024", as ctime writes it.
@@ -421,6 +427,17 @@ std::optional<Date> parse_date(std::string_view folded) {
 
 std::optional<Date> parse_ordered_date(std::string_view folded, DateOrder order) {
   return has_four_digits(folded) ? DateParser(folded).parse_ordered_date(order) : std::nullopt;
+}
+
+bool has_short_year(std::string_view folded) {
+  const bool has_first_part = !consume_digits(folded, 2).empty();
+  const std::optional<char> separator = consume_any_of(folded, "/.- ");
+  const std::string_view second_part = folded.substr(0, folded.find(separator.value_or('/')));
+  folded.remove_prefix(second_part.size());
+  std::string_view digits = second_part;
+  return has_first_part && separator && consume_any_of(folded, "/.- ") &&
+         consume_digits(folded).size() == 2 &&
+         ((!consume_digits(digits, 2).empty() && digits.empty()) || find_month_number(second_part));
 }
 
 bool is_usual_year(int year) {

@@ -49,6 +49,9 @@ std::optional<Date> parse_date(std::string_view folded);
 // kDayMonthYear reads none. Digits without separators need a year for which is_usual_year() holds.
 std::optional<Date> parse_ordered_date(std::string_view folded, DateOrder order);
 
+// True for "01/03/24" and "1-mar-24 10:00", which may be any date, since they lack a century.
+bool has_short_year(std::string_view folded);
+
 // True from 1800 to 2199, and for 9999, which stands for "never".
 bool is_usual_year(int year);
 

@@ -7,7 +7,6 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMinNameBytes = 3;
-constexpr size_t kMaxCodeBytes = 4;
 
 // English, German, French, Spanish, Italian, Portuguese and Dutch.
 constexpr std::array<std::array<std::string_view, 7>, 12> kMonthNames{{
@@ -59,8 +58,8 @@ bool is_foreign_weekday_name(std::string_view name) {
 }
 
 bool is_usual_month_name(std::string_view name) {
-  return name.size() > kMaxCodeBytes || std::ranges::any_of(kMonthNames, [&](const auto& names) {
-           return names.front().starts_with(name) || std::ranges::count(names, name) != 0;
+  return name == "sept" || std::ranges::any_of(kMonthNames, [&](const auto& names) {
+           return name == names.front().substr(0, kMinNameBytes) || std::ranges::count(names, name) != 0;
          });
 }
 

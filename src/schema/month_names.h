@@ -10,7 +10,7 @@ namespace driftless {
 // Returns 1 to 12 if name is a month's name, or at least three bytes that start the names of one month only.
 std::optional<int> find_month_number(std::string_view name);
 
-// For a name that find_month_number() accepts. False for the short ones outside English, such as "gen".
+// For a name that find_month_number() accepts. True for a full name, and for the usual English abbreviations.
 bool is_usual_month_name(std::string_view name);
 
 // Accepts an English name, or at least its first three letters.

@@ -127,7 +127,7 @@ def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
     ("value", "condition"),
     [("31.03.2024", "!=2024-03-31"), ("3/31/2024", "!=2024-03-31"), ("2024/3/1", "!=1 March 2024"),
      ("20240301", "!=2024-03-01"), ("2024-03-01", "!=01/03/2024"), ("2024-03-01", "!=2024"),
-     (1709251200, "!=2024-03-01"), ("2024-03-01", "!=2024-03")],
+     (1709251200, "!=2024-03-01"), ("1-Mar-24", "!=2024-03-01"), ("2024-03-01", "!=2024-03")],
 )  # fmt: skip
 def test_a_delete_keeps_an_excluded_date_in_another_format(cluster, value, condition):
     cluster.client.put_passage("spelled", "Payment terms.", {"spelled": value, "group": "spelled"})
@@ -155,8 +155,10 @@ def test_typography_and_weekdays_do_not_disguise_an_ambiguous_date(cluster, valu
     body = {"text": "Payment terms.", "metadata": {"typed": value}}
     cluster.client.send_request("PUT", "/v1/passages/typed", body).expect_json()
     count = cluster.client.send_request("POST", "/v1/count", {"filter": {"typed": "2024-03-01"}})
-    assert "--format dmy" in count.expect_error(400)
-    cluster.client.send_request("PUT", "/v1/passages/typed", body, {"Date-Order": "typed=dmy"}).expect_json()
+    assert "dmy" in count.expect_error(400)
+    cluster.client.send_request(
+        "PUT", "/v1/passages/typed", body, {"Date-Order": "typed=dmy:1950"}
+    ).expect_json()
     assert cluster.client.count_passages({"typed": "2024-03-01"}) == 1
 
 

@@ -77,7 +77,6 @@ def test_update_by_document_includes_a_passage_that_lost_the_field(cluster):
         ("list of field names", {"remove": "state"}),
         ("twice", {"set": {"state": 1}, "remove": ["state"]}),
         ("document", {"remove": ["document"]}),
-        ("01/03/2024", {"set": {"signed": "01/03/2024"}}),
         ('"invalid-99" would have', {"set": {"note": "x" * 1000}}),
         ("filter is empty", {"filter": {}, "set": {"state": 1}}),
         ("clinet", {"filter": {"clinet": {"none_of": "acme"}}, "set": {"state": 1}}),

@@ -200,6 +200,8 @@ TEST(FilterTest, deny_hides_variants_that_equality_keeps_apart) {
                                     {"7", R"(" 7.0 ")"},
                                     {R"("7")", R"("\uff17")"},
                                     {R"("007")", R"("007 ")"},
+                                    {R"("6081")", R"("-6081")"},
+                                    {R"("12 1999")", R"("12.1999")"},
                                     {"true", R"("True")"},
                                     {R"("2024-03")", R"("2024-03 ")"}}) {
     EXPECT_FALSE(matches_value("any_of", left, right)) << right;
