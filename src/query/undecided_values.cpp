@@ -48,6 +48,13 @@ std::string explain_value(const Condition& condition, const FieldAttributes& fie
   if (type == kDay || type == kMonth) {
     types.push_back(FieldType::parse("keyword").value());
   }
+  if (value.is_string() && has_short_year(fold_text(value.get_string()))) {
+    return fmt::format(
+        "{}, which may be a date without its century. Load it again with `--date-order FIELD=dmy:1950`, or "
+        "with "
+        "another order and first year. If it is no date, run {}",
+        abbreviate_json(value), format_suggested_commands(get_field_name(field.field), types));
+  }
   return fmt::format(
       "{}, which it cannot compare without a guess. Declare the field: {}{}", abbreviate_json(value),
       format_suggested_commands(get_field_name(field.field), types),

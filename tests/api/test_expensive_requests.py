@@ -51,6 +51,7 @@ def test_documents_of_short_lines_stay_within_the_memory_budget(cluster):
 
 def test_bulk_lists_every_failed_line_but_limits_the_messages(cluster):
     admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    admin.declare_field("client")
     wall = {"name": "ann", "role": "read", "deny": {"client": "acme"}}
     admin.send_request("POST", "/v1/keys", wall).expect_json()
     admin.put_passage("a", "Notice.", {"client": "acme"})
@@ -79,7 +80,7 @@ def test_short_filter_that_expands_is_parsed_by_the_workers(cluster, is_escaped)
     body = json.dumps(search, ensure_ascii=is_escaped).encode()
     initial_ticks = count_thread_ticks(cluster, "gateway-0")
     for _ in range(200):
-        cluster.client.send_request("POST", "/v1/search", body).expect_json()
+        assert "no passage has" in cluster.client.send_request("POST", "/v1/search", body).expect_error(400)
     ticks = count_thread_ticks(cluster, "gateway-0") - initial_ticks
     assert ticks["gateway-worker"] > ticks["gateway-http"] + ticks["gateway-search"], ticks
 
@@ -100,8 +101,8 @@ def test_costly_filter_below_32_kib_is_parsed_in_the_background(cluster, search_
         return count_thread_ticks(cluster, "gateway-0") + count_thread_ticks(cluster, "node-0")
 
     initial_ticks = count_ticks()
-    for _ in range(100):
-        cluster.client.send_request("POST", "/v1/search", body).expect_json()
+    for _ in range(100):  # The field is looked up after the search.
+        assert "no passage has" in cluster.client.send_request("POST", "/v1/search", body).expect_error(400)
     ticks = count_ticks() - initial_ticks
     shared_ticks = ticks["gateway-http"] + ticks["node-loop"] + ticks["scan"]
     assert ticks["gateway-worker"] + ticks["filter-parser"] > min_ratio * shared_ticks, ticks
@@ -111,6 +112,8 @@ def test_costly_filter_below_32_kib_is_parsed_in_the_background(cluster, search_
 def test_long_non_ascii_query_keeps_its_priority(cluster, fields):
     search = {"query": "계약의 해지는 서면으로 한다 " * 200, "timeout_ms": 60_000} | fields
     body = json.dumps(search).encode()
+
+    cluster.client.declare_field("client")
 
     def count_worker_wakeups():
         paths = Path(f"/proc/{cluster.get_process('gateway-0')['pid']}/task").glob("*/status")
@@ -134,7 +137,8 @@ def test_filter_that_expands_beyond_the_body_limit_is_refused(cluster, search_fi
 
 
 def test_date_order_folds_a_field_name_once_for_all_values(cluster):
-    body = {"filter": {"f" * 100_000: list(range(10_000))}}
+    cluster.client.put_passage("a", "Rent.", {"f": 1})
+    body = {"filter": {"f" + "." * 100_000: {"any_of_folded": list(range(10_000))}}}
     plain_ticks = measure_worker_ticks(cluster, "/v1/count", body)
     assert (
         measure_worker_ticks(cluster, "/v1/count", body, {"Date-Order": "signed=dmy"}) < 4 * plain_ticks + 50
@@ -152,7 +156,7 @@ def test_write_overtakes_the_queued_selections_of_counts(
     start_cluster, count_fields, node_thread, path, write
 ):
     cluster = start_cluster(shards=4, replicas=1, nodes=1, gateways=1, controllers=1, etcd_members=1)
-    cluster.client.put_passage("a", "Notice.", {"matter": "m-7"})
+    cluster.client.put_passage("a", "Notice.", {"matter": "m-7", "client": "globex"})
     body = {"filter": {"client": [f"{index}{LIGATURE * 2}" for index in range(10_000)]}} | count_fields
 
     def send_count():

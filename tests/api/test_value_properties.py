@@ -141,7 +141,7 @@ def test_equality_follows_the_reference(admin, seed):
             response = admin.send_request("POST", "/v1/count", body)
             # Only a date can need a guess, and it does if another value lies within it.
             has_inner_date = operand.start and any(
-                value.start and operand.start <= value.start < operand.end
+                value.start and operand.start <= value.start and value.end <= operand.end
                 for value in values
                 if value.text not in expected
             )

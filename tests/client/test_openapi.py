@@ -99,6 +99,10 @@ def test_every_operation_replies_as_described(api, cluster, other_model_path, st
 
 
 def call_passage_operations(api):
+    for operation_id in ("declareField", "getSchema", "removeDeclaration", "declareField"):
+        api.call_operation(operation_id)
+    for field in ("client", "contract_type", "matter", "x"):
+        api.call_operation("declareField", {"type": "keyword"}, field=field)
     for operation_id in (
         "checkLiveness",
         "checkReadiness",
