@@ -78,6 +78,7 @@ void ReplicaDriver::on_timer() {
   if (is_running()) {
     replica_->on_timer();
     write_next_pack();
+    poll_word_index();
     pack_tail_after_last_write();
     update_vector_role();
     schedule_actions();

@@ -42,6 +42,8 @@ struct ReplicaEnvironment {
   ThreadPool maintenance_pool{"maintenance", 2};
   // Purges and writes packs.
   ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2, set_background_priority};
+  // Apart from text_pool, because a load waits for its packs but never for its word index.
+  ThreadPool word_pool{"word-index", (options.thread_count + 1) / 2, set_background_priority};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.
@@ -141,6 +143,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void store_entries(LogSlice slice);
   void index_stored_batch();
   void write_next_pack();
+  void poll_word_index();
+  void build_word_segment();
   // Texts are slow to read until they are in a pack, so the end of a load does not wait for the next purge.
   void pack_tail_after_last_write();
 
@@ -187,6 +191,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   LogPosition last_seen_position_{};
   int64_t unchanged_intervals_ = 0;  // Of the timer, since last_seen_position_ changed.
   bool is_writing_pack_ = false;
+  bool is_building_word_index_ = false;
   bool is_indexing_ = false;
   bool is_handing_over_ = false;
   std::string logged_handover_error_;

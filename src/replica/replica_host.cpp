@@ -359,6 +359,7 @@ void ReplicaHost::stop() {
   environment_.maintenance_pool.stop();
   environment_.apply_pool.stop();
   environment_.text_pool.stop();
+  environment_.word_pool.stop();
   // The loop may have been handed the database until now.
   NodeStorage* storage = nullptr;
   run_on_loop(environment_.loop, [&] { storage = environment_.storage.get(); });

@@ -257,4 +257,24 @@ void ReplicaDriver::write_next_pack() {
   });
 }
 
+void ReplicaDriver::poll_word_index() {
+  if (data_ && !is_building_word_index_ && data_->store->poll_word_index()) {
+    build_word_segment();
+  }
+}
+
+void ReplicaDriver::build_word_segment() {
+  is_building_word_index_ = true;
+  run_storage_action(environment_.word_pool, [this, data = data_]() -> Result<Callback<void()>> {
+    const Result<bool> has_built = data->store->build_word_segment();
+    DRIFTLESS_RETURN_IF_ERROR(has_built);
+    return [this, has_built = *has_built] {
+      is_building_word_index_ = false;
+      if (has_built && data_) {
+        build_word_segment();
+      }
+    };
+  });
+}
+
 }  // namespace driftless

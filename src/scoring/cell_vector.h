@@ -16,8 +16,6 @@ namespace driftless {
 
 // Identifies a word, a stem or a word pair.
 using TermKey = uint32_t;
-// A passage satisfies a clause if it has one of its terms.
-using TermClauses = std::vector<std::vector<TermKey>>;
 
 inline constexpr size_t kMaxCellCount = 256;
 inline constexpr size_t kMaxAxisCount = 32;

@@ -14,6 +14,7 @@
 #include "storage/tables/row_cursor.h"
 #include "storage/tables/synced_prefix.h"
 #include "storage/tables/table_erasure.h"
+#include "storage/words/word_store.h"
 
 namespace driftless {
 namespace {
@@ -148,9 +149,11 @@ Status Database::remove_incomplete_shards() {
   return list_shards().and_then([this](const std::vector<ShardId>& shards) -> Status {
     std::set<std::filesystem::path> directories;
     for (const ShardId shard : shards) {
-      directories.insert({get_pack_directory(*tables_, shard), get_vector_directory(*tables_, shard)});
+      directories.insert({get_pack_directory(*tables_, shard), get_vector_directory(*tables_, shard),
+                          get_word_directory(*tables_, shard)});
     }
     DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_vector_root(*tables_), directories));
+    DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_word_root(*tables_), directories));
     return remove_other_files(*tables_, get_pack_root(*tables_), directories);
   });
 }
@@ -249,6 +252,7 @@ Status Database::remove_shard(ShardId shard) {
   DRIFTLESS_RETURN_IF_ERROR(sync());
   DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_pack_directory(*tables_, shard), {}));
   DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_vector_directory(*tables_, shard), {}));
+  DRIFTLESS_RETURN_IF_ERROR(remove_other_files(*tables_, get_word_directory(*tables_, shard), {}));
   ++shard_change_count_;
   return {};
 }

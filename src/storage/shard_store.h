@@ -19,6 +19,8 @@
 
 namespace driftless {
 
+class WordSegment;
+
 // The half-open interval [begin, end).
 struct VersionRange {
   Version begin = 0;
@@ -131,8 +133,18 @@ class ShardStore {
   // whether it had work.
   [[nodiscard]] virtual Result<bool> update_tail_pack() = 0;
 
+  // The word index, by ascending versions. It may lack any version. This counts as a request, which makes the
+  // index follow new writes closely.
+  virtual std::shared_ptr<const std::vector<std::shared_ptr<const WordSegment>>> acquire_word_segments()
+      const = 0;
+  // Call it several times a second. When it returns true, call build_word_segment until that returns false.
+  virtual bool poll_word_index() = 0;
+  // Builds one missing, outdated or damaged segment, which takes up to a second or two.
+  [[nodiscard]] virtual Result<bool> build_word_segment() = 0;
+
   // Returns false until the log is trimmed up to position. Then it purges the versions that were superseded
-  // up to there, and selects the packs that hold any part of a purged text for write_next_pack.
+  // up to there. It selects the packs that hold any part of a purged text for write_next_pack, and such word
+  // segments for build_word_segment. has_pack_to_rewrite is true until both are done.
   [[nodiscard]] virtual Result<bool> schedule_pack_erasure(LogPosition position) = 0;
   virtual bool has_pack_to_rewrite() const = 0;
 

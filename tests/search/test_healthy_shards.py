@@ -10,11 +10,12 @@ from threading import Event
 
 import pytest
 from support.client import Client
+from support.phrases import wait_for_word_index
 from support.preload import preload_library
 from support.waiting import wait_until
 
-# Each passage has the phrase's words, so each one is read.
-PHRASE_SEARCH = {"query": "rent", "contains": ["tenant landlord tenant landlord"]}
+# Each passage has the phrase's words and its pairs of words, so each one is read.
+PHRASE_SEARCH = {"query": "rent", "contains": ["pay the landlord"]}
 
 
 @contextmanager
@@ -69,6 +70,7 @@ def test_overload_does_not_make_a_phrase_search_invalid(start_cluster):
 def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
     cluster = start_cluster(shards=1, replicas=1)
     load_leases(cluster, 50_000)
+    wait_for_word_index(cluster)
     for timeout_ms in (1, 50):
         response = cluster.client.send_request(
             "POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": timeout_ms}

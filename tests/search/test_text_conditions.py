@@ -9,9 +9,8 @@ from support.binary import run_driftless
 from support.corpus import generate_passages, make_queries, write_passages
 from support.embedder import Embedder
 from support.filters import matches_filter
-from support.metrics import read_node_metric
 from support.oracle import Oracle
-from support.phrases import matches_phrases
+from support.phrases import matches_phrases, wait_for_word_index
 
 pytestmark = pytest.mark.xdist_group("text_conditions")
 
@@ -28,7 +27,7 @@ CONDITIONS = [
     {"contains": ["as is"]},
     {"contains": ["societe generale"]},
     {"contains": ["as is", "with all faults"], "excludes": ["has issued"]},
-    {"contains": ["2 b of the NON compete", "kruger l l"]},
+    {"contains": ["10.2 b of the NON compete", "kruger l l"]},
     {"excludes": ["as is", "notice"]},
     {"contains": ["generale societe"]},
     {"contains": ["compete"]},
@@ -54,13 +53,13 @@ def deployment(request, start_module_cluster, tmp_path_factory):
     ]
     deletes = [{"id": passage["id"], "delete": True} for passage in passages[:1000]]
     edits = [passage | {"text": generator.choice(texts)} for passage in passages[1000:2000]]
-    # The model knows the compounds of the sentences, whose parts have to be found too.
     shard_count, model_format = request.param
     directory = tmp_path_factory.mktemp("phrases")
     sample_path = write_passages(directory / "sample.jsonl", passages[:2000])
     run_driftless("model", "fit", sample_path, "--format", model_format, "--output", directory / "model")
     cluster = start_module_cluster(shards=shard_count, model=directory / "model")
     cluster.client.load_passages(passages + deletes + edits)
+    wait_for_word_index(cluster)
     return cluster, Oracle(Embedder(directory / "model"), edits + passages[2000:])
 
 
@@ -117,24 +116,6 @@ def test_search_pages_equal_the_exhaustive_ranking(deployment, conditions, colla
                 break
 
 
-def test_reads_few_texts_for_a_common_phrase_or_with_postings(deployment, request):
-    cluster, oracle = deployment
-
-    def count_reads():
-        series = "driftless_text_condition_reads_total"
-        return sum(read_node_metric(cluster, name, series) for name in cluster.list_names("node"))
-
-    for send_request in (
-        lambda: cluster.client.search("audit rights", excludes=["as is"]),
-        lambda: cluster.client.count_passages({"contract": 1}, contains=["as is"]),
-        lambda: cluster.client.count_passages(contains=["societe generale"]),
-        lambda: cluster.client.count_passages(excludes=["societe generale", "kruger"]),
-    )[: 2 if "format_2" in request.node.name else None]:
-        previous_count = count_reads()
-        send_request()
-        assert 0 < count_reads() - previous_count < len(oracle.passages) / 2
-
-
 def test_commands_take_repeated_phrases(deployment):
     cluster, oracle = deployment
     flags = ["--contains", "as is", "--contains", "with all faults", "--excludes", "has issued"]
@@ -149,6 +130,27 @@ def test_commands_take_repeated_phrases(deployment):
         cluster.run_command("search", "goods", "--k", 1000, "--timeout-ms", 30_000, "--json", *flags).stdout
     )
     assert sorted(hit["id"] for hit in answer["hits"]) == expected_ids
+
+
+def test_match_selects_before_the_top_k_through_each_interface(deployment):
+    cluster, oracle = deployment
+    match = '("with all fault!" OR société /1 générale) AND NOT "has issued"'
+    alternatives = [["with all faults"], ["societe generale"]]
+    expected_ids = [
+        passage["id"]
+        for passage, _ in oracle.rank_passages("goods", None)
+        if any(matches_phrases(passage["text"], phrases, ["has issued"]) for phrases in alternatives)
+    ]
+    assert len(expected_ids) > 100
+    assert [hit["id"] for hit in cluster.client.search("goods", k=50, match=match)["hits"]] == expected_ids[
+        :50
+    ]
+    assert [passage["id"] for passage in cluster.client.list_passages(match=match)] == sorted(expected_ids)
+    assert cluster.run_command("count", "--match", match).stdout == f"{len(expected_ids)}\n"
+    assert cluster.client.count_passages(match=match, excludes=["faults", "societe"]) == 0
+    for path, body in (("/v1/search", {"query": "goods"}), ("/v1/count", {}), ("/v1/list", {})):
+        response = cluster.client.send_request("POST", path, body | {"match": "goods AND (sold"})
+        assert "position 16" in response.expect_error(400)
 
 
 def test_rejects_invalid_phrases(deployment):

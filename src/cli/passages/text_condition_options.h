@@ -1,14 +1,16 @@
-// The flags --contains and --excludes, which search, count and list share.
+// The flags --contains, --excludes and --match, which search, count and list share.
 #pragma once
 
 #include <CLI/CLI.hpp>
 #include <boost/json.hpp>
+#include <optional>
 
 namespace driftless {
 
 struct TextConditionOptions {
   std::vector<std::string> required_phrases;
   std::vector<std::string> excluded_phrases;
+  std::optional<std::string> match;
 
   // This object must outlive command.
   void register_flags(CLI::App& command) {
@@ -16,6 +18,7 @@ struct TextConditionOptions {
         ->allow_extra_args(false);
     command.add_option("--excludes", excluded_phrases, "A phrase that the text must not have; repeatable")
         ->allow_extra_args(false);
+    command.add_option("--match", match, "Terms and connectors, such as 'indemnif! /5 negligence'");
   }
 
   void add_request_fields(boost::json::object& request) const {
@@ -24,6 +27,9 @@ struct TextConditionOptions {
     }
     if (!excluded_phrases.empty()) {
       request["excludes"] = boost::json::value_from(excluded_phrases);
+    }
+    if (match) {
+      request["match"] = *match;
     }
   }
 };

@@ -9,10 +9,10 @@
 #include "common/passages/filter.h"
 #include "common/passages/layout_json.h"
 #include "common/passages/passage.h"
-#include "embedding/phrases/text_conditions.h"
 #include "embedding/rerank.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/search_cursor.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {
@@ -79,10 +79,11 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
     return assign_result(request.timeout, parse_integer_field(field, value, 1, kMaxTimeoutMs));
   }
   // Ignoring a misspelled "filter" would give a wrong answer.
-  return make_error(ErrorCode::kInvalidArgument,
-                    "unknown field {}: expected query, k, filter, contains, excludes, collapse, rerank, "
-                    "cursor, allow_partial or timeout_ms",
-                    abbreviate_json(json::value(field)));
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "unknown field {}: expected query, k, filter, contains, excludes, match, collapse, rerank, "
+      "cursor, allow_partial or timeout_ms",
+      abbreviate_json(json::value(field)));
 }
 
 Status parse_rerank(const json::value& value, SearchRequest& request) {
@@ -155,7 +156,8 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
   if (binder.has_used_schema()) {
     request.schema_version = binder.get_schema()->get_version();
   }
-  request.filter = attach_text_conditions(text_conditions, combine_filters(request.filter, mandatory_filter));
+  request.filter = attach_text_conditions(
+      std::move(text_conditions), combine_filters(request.filter, mandatory_filter), mandatory_filter);
   if (has_text_conditions(request.filter) && request.timeout < kMinTextSearchTimeout) {
     return make_error(ErrorCode::kInvalidArgument,
                       "timeout_ms is {}: a search with text conditions needs at least {}",

@@ -5,7 +5,6 @@
 
 #include "common/hash.h"
 #include "common/json.h"
-#include "embedding/phrases/text_conditions.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/documents/change_state.h"
 #include "gateway/documents/filter_change.h"
@@ -15,6 +14,7 @@
 #include "gateway/selection/change_guard.h"
 #include "gateway/write/content_digest.h"
 #include "query/filter_cost.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {
@@ -112,8 +112,10 @@ Result<Selection> parse_body(const ApiRequest& request, std::span<const std::str
     DRIFTLESS_RETURN_IF_ERROR(parse_text_condition(field, value, text_conditions));
     selection.audit_fields.emplace_back(field, format_json(value));
   }
-  selection.filter = attach_text_conditions(
-      text_conditions, combine_filters(selection.requested_filter, request.caller.mandatory_filter));
+  selection.filter =
+      attach_text_conditions(std::move(text_conditions),
+                             combine_filters(selection.requested_filter, request.caller.mandatory_filter),
+                             request.caller.mandatory_filter);
   selection.schema = binder.get_schema();
   if (request.caller.mandatory_filter.empty()) {
     selection.undeclared_fields = binder.get_undeclared_fields();

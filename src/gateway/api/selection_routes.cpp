@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "common/json.h"
-#include "embedding/phrases/text_conditions.h"
 #include "gateway/api/count_request.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
@@ -10,12 +9,13 @@
 #include "gateway/api/selection_request.h"
 #include "gateway/documents/filtered_delete.h"
 #include "gateway/selection/passage_listing.h"
+#include "words/text/characters.h"
 
 namespace driftless {
 namespace {
 
 constexpr auto kListFields =
-    std::to_array<std::string_view>({"filter", "contains", "excludes", "limit", "cursor"});
+    std::to_array<std::string_view>({"filter", "contains", "excludes", "match", "limit", "cursor"});
 constexpr auto kDeleteFields = std::to_array<std::string_view>({"filter", "dry_run", "confirm"});
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
@@ -56,7 +56,7 @@ Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiR
 }  // namespace
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
-  get_phrase_characters();  // Builds the table before a request waits for it.
+  get_word_characters();  // Builds the table before a request waits for it.
   add_json_route(router, context, {"POST", "/v1/count", Role::kRead}, serve_count);
   add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
   add_json_route(router, context, {"POST", "/v1/delete", Role::kWrite}, serve_delete);

@@ -1,7 +1,7 @@
 #include "gateway/selection/shard_selection.h"
 
-#include "embedding/phrases/text_conditions.h"
 #include "gateway/routing/replica_call.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {

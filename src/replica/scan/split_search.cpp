@@ -5,7 +5,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "common/passages/filter_cost.h"
-#include "embedding/phrases/text_conditions.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {

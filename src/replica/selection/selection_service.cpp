@@ -4,6 +4,7 @@
 #include "replica/selection/document_listing.h"
 #include "replica/selection/text_selection.h"
 #include "replica/selection/value_counting.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {
@@ -36,7 +37,6 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
       return selection->get_matches();
     }
     after_id = rows.back().id;
-    selection->narrow_candidates();
   }
   return selection->read_all_candidates().map([&] { return selection->get_matches(); });
 }

@@ -1,6 +1,6 @@
 #include "replica/selection/text_budget.h"
 
-#include "embedding/phrases/text_conditions.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "words/text_conditions.h"
+
 namespace driftless {
 namespace {
 
@@ -75,10 +77,9 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
     if (!hits || nearest->size() < probe.k || are_hits_final(query, *hits, nearest->back().distance)) {
       return hits;
     }
-    selection->narrow_candidates();
   }
   DRIFTLESS_RETURN_IF_ERROR(selection->read_all_candidates());
-  return search_rows(query, selection->get_matches());
+  return selection->has_matches() ? search_rows(query, selection->get_matches()) : IndexHits();
 }
 
 }  // namespace

@@ -7,8 +7,8 @@
 #include "common/concurrency/parallel.h"
 #include "common/concurrency/work_queue.h"
 #include "drift/drift_service.h"
-#include "embedding/phrases/text_conditions.h"
 #include "replica/replica_host.h"
+#include "words/text/characters.h"
 
 namespace driftless {
 
@@ -22,8 +22,7 @@ class TextWorkers {
         core_count_(core_count),
         pool_("text-conditions", std::max<size_t>(2, core_count), lower_thread_priority),
         request_queue_("text-conditions", std::max(kMinThreadCount, 2 * core_count)) {
-    pool_.submit(get_phrase_characters);
-    pool_.submit(get_model_characters_checksum);
+    pool_.submit(get_word_characters);
   }
 
   // Fails with kOverloaded if too many requests are unfinished.

@@ -10,6 +10,7 @@
 #include "storage/shard/write_applier.h"
 #include "storage/storage_migration.h"
 #include "storage/tables/row_cursor.h"
+#include "storage/words/word_store.h"
 
 namespace driftless {
 namespace {
@@ -44,6 +45,7 @@ class TableShardStore final : public ShardStore {
 
   Status open_files() {
     DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
+    DRIFTLESS_RETURN_IF_ERROR(words_.open_segments(*this));
     DRIFTLESS_RETURN_IF_ERROR(update_vector_files(get_state()));
     proto::ShardState state = get_state();
     state.set_has_text_digests(state.has_text_digests() ||
@@ -216,10 +218,19 @@ class TableShardStore final : public ShardStore {
     for (const auto& [space, file] : get_vector_files()) {
       DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->clear_unreferenced_data()));
     }
+    DRIFTLESS_RETURN_IF_ERROR(words_.schedule_erasure());
     return texts_.schedule_erasure().map([] { return true; });
   }
 
-  bool has_pack_to_rewrite() const override { return texts_.has_pack_to_rewrite(); }
+  bool has_pack_to_rewrite() const override {
+    return texts_.has_pack_to_rewrite() || words_.has_segment_to_rebuild();
+  }
+
+  std::shared_ptr<const WordSegmentList> acquire_word_segments() const override {
+    return words_.acquire_segments();
+  }
+  bool poll_word_index() override { return words_.poll_due_segment(get_last_version()); }
+  Result<bool> build_word_segment() override { return words_.build_due_segment(*this); }
 
   Result<Version> check_texts(Version begin, size_t text_count) const override {
     return begin > get_last_version() ? 0 : texts_.check_texts(begin, text_count);
@@ -344,6 +355,7 @@ class TableShardStore final : public ShardStore {
     }
     DRIFTLESS_RETURN_IF_ERROR(erase_vectors(tables_, get_vector_files(), versions));
     DRIFTLESS_RETURN_IF_ERROR(texts_.purge_texts(versions, batch));
+    words_.record_purged_versions(versions);
     return batch.write();
   }
 
@@ -357,6 +369,7 @@ class TableShardStore final : public ShardStore {
 
   Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};
+  WordStore words_{tables_, shard_};
   LogPosition purge_begin_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
   LogPosition next_purge_end_position_ GUARDED_BY(maintenance_mutex_) = LogPosition{};
 };

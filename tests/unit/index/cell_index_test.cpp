@@ -7,7 +7,6 @@
 #include "index/cells/layout/cell_layout.h"
 #include "index/scan_engine.h"
 #include "index/selection.h"
-#include "index/term_selection.h"
 #include "unit/index/cell_corpus.h"
 
 namespace driftless {
@@ -245,34 +244,6 @@ TEST(CellIndexTest, groups_by_a_field_with_fewer_values_than_k) {
   const IndexQuery query{.vector = cells.corpus.generate_query(), .group_field = encode_field("part")};
   EXPECT_EQ(ScanEngine({}).search({cells.index.get_snapshot()}, {query}).value()[0],
             cells.search_expected(query));
-}
-
-TEST(CellIndexTest, retains_exactly_the_rows_with_all_terms) {
-  CellIndex cells;
-  cells.load_rows(6000);
-  for (int row = 0; row < 100; ++row) {
-    cells.put_random_row(std::to_string(row));
-  }
-  cells.index.publish();
-  const IndexSnapshotPointer snapshot = cells.index.get_snapshot();
-  for (const TermClauses& clauses :
-       {TermClauses(1, {0}), TermClauses{{0}, {1}, {2}}, TermClauses{{3}, {500}},
-        TermClauses{{1}, {1'000'000}}, TermClauses{{0, 1, 1'000'000}, {500, 3, 3}}}) {
-    SegmentRows rows = select_rows(*snapshot, {}, TimePoint::max()).value();
-    retain_rows_with_terms(*snapshot, clauses, rows);
-    std::vector<std::string> expected_ids;
-    for (CellPassage passage; const auto& [id, row] : cells.reference) {
-      ASSERT_TRUE(decode_cell_passage(row.vector, *cells.corpus.get_scorer()->find_cell_axes(), passage));
-      const auto is_satisfied = [&](const std::vector<TermKey>& clause) {
-        return std::ranges::find_first_of(clause, passage.terms) != clause.end();
-      };
-      if (std::ranges::all_of(clauses, is_satisfied)) {
-        expected_ids.push_back(id);
-      }
-    }
-    EXPECT_TRUE(
-        std::ranges::equal(list_visible_rows(*snapshot, rows, "", 6000), expected_ids, {}, &SelectedRow::id));
-  }
 }
 
 void remove_posting(const Partition& partition) {

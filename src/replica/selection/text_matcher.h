@@ -1,0 +1,43 @@
+// Evaluates the text conditions of one request on one shard.
+#pragma once
+
+#include "query/filter.h"
+#include "replica/replica_data.h"
+#include "replica/selection/text_budget.h"
+#include "words/rows/match_bounds.h"
+#include "words/text_conditions.h"
+
+namespace driftless {
+
+struct TextRequest {
+  TextConditions conditions;
+  Filter filter;               // It includes the wall.
+  std::optional<Filter> wall;  // Absent if it equals filter.
+  TextBudget budget;
+};
+
+// request and snapshot must outlive it. Its methods block on the disk.
+class TextMatcher {
+ public:
+  TextMatcher(const TextRequest& request, const IndexSnapshot& snapshot, ReplicaDataPointer data)
+      : request_(request), snapshot_(snapshot), rows_(snapshot), data_(std::move(data)) {}
+
+  const ShardRows& get_rows() const { return rows_; }
+
+  // Call it first. The result covers the rows that the filter accepts.
+  [[nodiscard]] Result<MatchBounds> compute_bounds();
+  // Reads the texts of visible candidates, and returns the matches among them. Thread-safe.
+  [[nodiscard]] Result<std::vector<ShardRow>> read_matches(std::vector<ShardRow> candidates) const;
+
+ private:
+  Result<RowBitmap> select_shard_rows(const Filter& filter) const;
+  Result<bool> evaluate_with_successors(ShardRow row, std::string_view stored_text) const;
+
+  const TextRequest& request_;
+  const IndexSnapshot& snapshot_;
+  ShardRows rows_;
+  ReplicaDataPointer data_;
+  std::unique_ptr<PassageLinks> links_;
+};
+
+}  // namespace driftless

@@ -1,0 +1,35 @@
+// Inverts the texts of a range of versions into a WordSegment.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "common/types.h"
+
+namespace driftless {
+
+class WordSegmentBuilder {
+ public:
+  // Two words get a pair term if one passage in this many has both. That share bounds the texts that a phrase
+  // of two words reads. journal/word-index.md has the size for other values.
+  static constexpr size_t kDefaultPairDivisor = 64;
+
+  explicit WordSegmentBuilder(Version begin, size_t pair_divisor = kDefaultPairDivisor);
+  ~WordSegmentBuilder();
+
+  // Versions ascend, and are below begin + kMaxWordSegmentVersionCount.
+  void add_passage(Version version, std::string_view stored_text);
+  // True once the texts have reached the size that bounds the builder's memory.
+  bool is_full() const;
+
+  // Returns the serialized segment of the versions before end. Fails if the character table was damaged.
+  [[nodiscard]] Result<std::string> serialize_segment(Version end);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace driftless

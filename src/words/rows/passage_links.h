@@ -1,0 +1,40 @@
+// Finds the passage that follows another in its document, among the rows of one snapshot.
+//
+// That is usually the next row. A snapshot has no table of IDs, so other links come from joining two sets of
+// rows.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "words/rows/shard_rows.h"
+
+namespace driftless {
+
+class PassageLinks {
+ public:
+  // A link leads only to one of permitted_rows.
+  PassageLinks(ShardRows rows, RowBitmap permitted_rows)
+      : rows_(rows), permitted_rows_(std::move(permitted_rows)) {}
+
+  const RowBitmap& get_permitted_rows() const { return permitted_rows_; }
+
+  // Visits each pair of visible rows in which one of successors follows one of predecessors.
+  void visit_links(const RowBitmap& predecessors, const RowBitmap& successors,
+                   absl::FunctionRef<void(ShardRow predecessor, ShardRow successor)> visitor);
+
+  // Knows each link that visit_links has visited, and some others. Thread-safe.
+  std::optional<ShardRow> find_successor(ShardRow row) const;
+
+ private:
+  // True if row is visible, and the next row is its visible successor.
+  bool is_followed_by_next_row(ShardRow row) const;
+
+  ShardRows rows_;
+  RowBitmap permitted_rows_;
+  absl::flat_hash_map<ShardRow, ShardRow> distant_successors_;
+};
+
+}  // namespace driftless

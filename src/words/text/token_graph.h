@@ -1,0 +1,84 @@
+// The tokens of one passage, or of successive ones, with their alternative readings.
+//
+// Token i leads from node i to node i + 1. A join is a further token that spans the parts of a hyphenated
+// word. A skip leads over a margin or an optional symbol without any token. A phrase matches along any path.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace driftless {
+
+// Raise it with each change of the tokens of any text, so that the word index is rebuilt.
+inline constexpr uint32_t kTokenizerVersion = 1;
+// The token of one or more successive kPhraseBarrier characters.
+inline constexpr std::string_view kBarrierToken = "\x01";
+
+using TokenNode = uint32_t;
+
+// Reuses its buffers between texts.
+class TokenGraph {
+ public:
+  void clear();
+  // Appends the tokens of a stored text. No token continues from the passage before.
+  void append_passage(std::string_view stored_text);
+
+  TokenNode get_last_node() const { return static_cast<TokenNode>(token_offsets_.size() - 1); }
+  // Returns the token from node to node + 1.
+  std::string_view get_token(TokenNode node) const {
+    return {bytes_.data() + token_offsets_[node], token_offsets_[node + 1] - token_offsets_[node]};
+  }
+  bool has_alternatives() const { return !joins_.empty() || !skips_.empty(); }
+  // No path from the first node to the last has fewer tokens.
+  size_t compute_min_token_count() const;
+
+  // Calls visit(token, end_node) for each token and each join that starts at node.
+  template <typename Visitor>
+  void visit_tokens(TokenNode node, const Visitor& visit) const {
+    if (node < get_last_node()) {
+      visit(get_token(node), node + 1);
+    }
+    for (auto join = std::ranges::lower_bound(joins_, node, {}, &Join::begin);
+         join != joins_.end() && join->begin == node; ++join) {
+      visit(std::string_view(join->token), join->end);
+    }
+  }
+
+  // Calls visit once with node, and with each node that skips alone reach from it.
+  template <typename Visitor>
+  void visit_skip_closure(TokenNode node, const Visitor& visit) const {
+    if (skips_.empty()) {
+      visit(node);
+    } else {
+      std::ranges::for_each(list_skip_closure(node), visit);
+    }
+  }
+
+ private:
+  class Tokenizer;
+
+  struct Join {
+    TokenNode begin = 0;
+    TokenNode end = 0;
+    uint32_t part_count = 0;
+    std::string token;
+  };
+  struct Skip {
+    TokenNode begin = 0;
+    TokenNode end = 0;
+  };
+
+  absl::InlinedVector<TokenNode, 4> list_skip_closure(TokenNode node) const;
+
+  std::vector<char> bytes_;  // It only grows, so it may extend past the last token.
+  std::vector<uint32_t> token_offsets_{0};
+  std::vector<Join> joins_;  // Ordered by begin.
+  std::vector<Skip> skips_;  // Ordered by begin.
+};
+
+}  // namespace driftless

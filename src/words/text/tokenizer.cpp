@@ -1,0 +1,334 @@
+// The rules of docs/phrases.md that divide a stored text into a TokenGraph.
+#include <absl/strings/ascii.h>
+#include <utf8proc.h>
+
+#include <array>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "common/passages/stored_text.h"
+#include "common/text.h"
+#include "words/text/characters.h"
+#include "words/text/token_graph.h"
+
+namespace driftless {
+namespace {
+
+// A hyphen at the end of a line joins two parts of a word only if each has this many bytes.
+constexpr size_t kMinWordPartBytes = 2;
+// These two keep the number of paths between neighboring words small.
+constexpr uint32_t kMaxWordPartCount = 4;
+constexpr size_t kMaxMarginCount = 64;
+
+constexpr int32_t kBarrierCodePoint = 0x2063;
+constexpr int32_t kPerMilleSign = 0x2030;
+// Unicode counts the radicals as symbols, but the text of a PDF has them in place of Han characters.
+constexpr int32_t kFirstRadical = 0x2E80;
+constexpr int32_t kLastRadical = 0x2FDF;
+
+// The lowercase form of each ASCII letter or digit, and zero for any other byte.
+constexpr std::array<char, 256> kWordBytes = [] {
+  std::array<char, 256> bytes{};
+  for (const char byte : std::string_view("abcdefghijklmnopqrstuvwxyz0123456789")) {
+    bytes[byte] = byte;
+    bytes[byte >= 'a' ? byte - 'a' + 'A' : byte] = byte;
+  }
+  return bytes;
+}();
+
+// False for the ASCII letters and digits, and for the bytes that only ever separate words.
+constexpr std::array<bool, 256> kNeedsRule = [] {
+  std::array<bool, 256> needs_rule{};
+  for (size_t byte = 0; byte < needs_rule.size(); ++byte) {
+    needs_rule[byte] = (byte < ' ' && byte != '\n') || byte >= 0x7F ||
+                       std::string_view("$%,-.").find(static_cast<char>(byte)) != std::string_view::npos;
+  }
+  return needs_rule;
+}();
+
+bool is_amount_sign(int32_t code_point) {
+  return code_point < 0x80
+             ? code_point == '$' || code_point == '%'
+             : code_point == kPerMilleSign || utf8proc_category(code_point) == UTF8PROC_CATEGORY_SC;
+}
+
+bool is_unspaced_mark(int32_t code_point) {
+  return utf8proc_category(code_point) == UTF8PROC_CATEGORY_MN &&
+         classify_code_point(code_point) == CharacterClass::kUnspaced;
+}
+
+bool is_letter_byte(char byte) {
+  return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte);
+}
+
+}  // namespace
+
+class TokenGraph::Tokenizer {
+ public:
+  explicit Tokenizer(TokenGraph& graph) : graph_(graph), byte_count_(graph.token_offsets_.back()) {}
+
+  void read_passage(std::string_view stored_text) {
+    const std::string_view text = remove_margins(stored_text);
+    const auto join_count = std::ssize(graph_.joins_);
+    const auto skip_count = std::ssize(graph_.skips_);
+    size_t offset = 0;
+    for (const std::vector<MarginRange> margins = decode_margins(stored_text);
+         const MarginRange& margin : margins | std::views::take(kMaxMarginCount)) {
+      read_text(text.substr(offset, margin.begin - offset));
+      read_margin(text.substr(margin.begin, margin.end - margin.begin));
+      offset = margin.end;
+    }
+    read_text(text.substr(offset));
+    end_token();
+    std::ranges::sort(graph_.joins_ | std::views::drop(join_count), {}, &Join::begin);
+    std::ranges::sort(graph_.skips_ | std::views::drop(skip_count), {}, &Skip::begin);
+  }
+
+ private:
+  enum class State {
+    kBetweenTokens,
+    kInWord,
+    kAfterSoftHyphen,      // The next word character continues the word, also after white space.
+    kAfterDigitSeparator,  // A digit continues the word, after digit_separator_.
+    kAfterUnspaced,        // Marks may follow.
+  };
+  // A word that a hyphen follows, and then only white space and margins.
+  struct HyphenatedWord {
+    TokenNode node = 0;
+    bool has_line_break = false;
+  };
+
+  void read_text(std::string_view text) {
+    while (!text.empty()) {
+      if (state_ == State::kBetweenTokens && !hyphenated_word_) {
+        read_plain_words(text);
+      }
+      if (!text.empty()) {
+        read_character(consume_code_point(text));
+      }
+    }
+  }
+
+  // A shortcut with the effect of read_character, up to the first byte to which a further rule may apply. No
+  // branch depends on the length of a word.
+  void read_plain_words(std::string_view& text) {
+    constexpr size_t kMaxStepBytes = 512;
+    const size_t size = std::min(text.size(), kMaxStepBytes);
+    char* const output = reserve_bytes(size + 1) - byte_count_;
+    std::array<uint32_t, kMaxStepBytes / 2 + 1>
+        token_ends;  // NOLINT(*-member-init): only written ones are read.
+    size_t token_count = 0;
+    size_t end = byte_count_;
+    size_t was_in_word = 0;
+    size_t index = 0;
+    for (; index < size && !kNeedsRule[static_cast<uint8_t>(text[index])]; ++index) {
+      const char byte = kWordBytes[static_cast<uint8_t>(text[index])];
+      const size_t is_in_word = byte != 0 ? 1 : 0;
+      output[end] = byte;
+      token_ends[token_count] = end;
+      token_count += was_in_word & (is_in_word ^ 1);
+      end += is_in_word;
+      was_in_word = is_in_word;
+    }
+    graph_.token_offsets_.insert(graph_.token_offsets_.end(), token_ends.data(),
+                                 token_ends.data() + token_count);
+    byte_count_ = end;
+    state_ = was_in_word != 0 ? State::kInWord : State::kBetweenTokens;
+    text.remove_prefix(index);
+  }
+
+  void read_margin(std::string_view text) {
+    if (state_ == State::kAfterSoftHyphen) {
+      end_hyphenated_word();
+    }
+    end_token();
+    const std::optional<HyphenatedWord> word = std::exchange(hyphenated_word_, std::nullopt);
+    const TokenNode begin = graph_.get_last_node();
+    read_text(text);
+    end_token();
+    add_skip(begin);
+    last_symbol_skip_.reset();
+    hyphenated_word_ = word ? std::optional(HyphenatedWord{word->node, true}) : std::nullopt;
+  }
+
+  void read_character(int32_t code_point) {
+    if (code_point >= ' ' && code_point < 0x80) {
+      read_normalized_character(
+          code_point, kWordBytes[code_point] != 0 ? CharacterClass::kWord : CharacterClass::kSeparator);
+    } else if (code_point == kInvalidCodePoint) {
+      read_separator(' ');
+    } else if (code_point == kBarrierCodePoint) {
+      read_barrier();
+    } else if (const CharacterClass character_class = characters_.get_class(code_point);
+               character_class != CharacterClass::kReplaced) {
+      read_normalized_character(code_point, character_class);
+    } else {
+      read_replaced_character(code_point);
+    }
+  }
+
+  // A symbol such as "№" or "₨" is no part of an adjacent word. A phrase may omit it, unless it is a currency
+  // sign.
+  void read_replaced_character(int32_t code_point) {
+    const utf8proc_category_t category = utf8proc_category(code_point);
+    const bool is_optional =
+        category == UTF8PROC_CATEGORY_SO && (code_point < kFirstRadical || code_point > kLastRadical);
+    const bool is_detached = is_optional || category == UTF8PROC_CATEGORY_SC;
+    if (is_detached) {
+      read_separator('*');
+    }
+    const TokenNode begin = graph_.get_last_node();
+    for (const uint32_t part : characters_.get_replacement(code_point)) {
+      read_normalized_character(static_cast<int32_t>(CharacterTable::decode_code_point(part)),
+                                CharacterTable::decode_class(part));
+    }
+    if (is_detached) {
+      read_separator('*');
+    }
+    if (is_optional) {
+      add_symbol_skip(begin);
+    }
+  }
+
+  void read_normalized_character(int32_t code_point, CharacterClass character_class) {
+    if (state_ == State::kAfterUnspaced && is_unspaced_mark(code_point)) {
+      marks_.push_back(code_point);
+    } else if (character_class == CharacterClass::kWord) {
+      read_word_character(code_point);
+    } else if (character_class == CharacterClass::kUnspaced || is_amount_sign(code_point)) {
+      read_separator('*');
+      append_code_point(code_point);
+      state_ = State::kAfterUnspaced;
+    } else {
+      read_separator(code_point);
+    }
+  }
+
+  void read_word_character(int32_t code_point) {
+    if (state_ == State::kAfterDigitSeparator && code_point >= '0' && code_point <= '9') {
+      append_code_point(digit_separator_);
+    } else if (state_ == State::kAfterDigitSeparator || state_ == State::kAfterUnspaced) {
+      end_token();
+    } else if (state_ == State::kBetweenTokens && hyphenated_word_ && !hyphenated_word_->has_line_break) {
+      hyphenated_word_.reset();
+    }
+    append_code_point(code_point < 0x80 ? kWordBytes[code_point] : code_point);
+    state_ = State::kInWord;
+  }
+
+  void read_separator(int32_t code_point) {
+    const bool is_line_break = code_point == CharacterTable::kLineBreak;
+    const bool is_space = code_point <= ' ' || is_line_break;
+    const bool is_in_word = state_ == State::kInWord || state_ == State::kAfterSoftHyphen;
+    if (is_in_word &&
+        (code_point == CharacterTable::kOptionalHyphen || (is_space && state_ != State::kInWord))) {
+      state_ = State::kAfterSoftHyphen;
+    } else if (is_in_word && (code_point == '.' || code_point == ',') &&
+               absl::ascii_isdigit(graph_.bytes_[byte_count_ - 1])) {
+      digit_separator_ = code_point;
+      state_ = State::kAfterDigitSeparator;
+    } else if (is_in_word && code_point == '-') {
+      end_hyphenated_word();
+    } else {
+      end_token();
+      // The table replaces a no-break space by an apostrophe.
+      if (!is_space && code_point != '\'') {
+        hyphenated_word_.reset();
+      } else if (hyphenated_word_ && is_line_break) {
+        hyphenated_word_->has_line_break = true;
+      }
+    }
+  }
+
+  void read_barrier() {
+    read_separator('*');
+    if (graph_.get_last_node() != last_barrier_end_) {
+      append_code_point(kBarrierToken.front());
+      graph_.token_offsets_.push_back(byte_count_);
+      last_barrier_end_ = graph_.get_last_node();
+    }
+  }
+
+  void end_hyphenated_word() {
+    end_token();
+    const TokenNode node = graph_.get_last_node() - 1;
+    if (const std::string_view word = graph_.get_token(node);
+        word.size() >= kMinWordPartBytes && is_letter_byte(word.back())) {
+      hyphenated_word_ = {node};
+    }
+  }
+
+  void end_token() {
+    if (std::exchange(state_, State::kBetweenTokens) == State::kBetweenTokens) {
+      return;
+    }
+    std::ranges::sort(marks_);  // A vowel and a tone mark look the same in either order.
+    std::ranges::for_each(marks_, [this](int32_t mark) { append_code_point(mark); });
+    marks_.clear();
+    graph_.token_offsets_.push_back(byte_count_);
+    if (hyphenated_word_) {
+      add_joins(std::exchange(hyphenated_word_, std::nullopt)->node);
+    }
+  }
+
+  // Joins the word at node, and each join that ends with it, to the last token.
+  void add_joins(TokenNode node) {
+    const TokenNode end = graph_.get_last_node();
+    const std::string part(graph_.get_token(end - 1));
+    if (part.size() < kMinWordPartBytes || !is_letter_byte(part.front())) {
+      return;
+    }
+    std::vector<Join>& joins = graph_.joins_;
+    for (size_t index = joins.size(); index > 0 && joins[index - 1].end > node; --index) {
+      if (const Join& join = joins[index - 1]; join.end == node + 1 && join.part_count < kMaxWordPartCount) {
+        joins.push_back({join.begin, end, join.part_count + 1, join.token + part});
+      }
+    }
+    joins.push_back({node, end, 2, std::string(graph_.get_token(node)) + part});
+  }
+
+  void add_skip(TokenNode begin) {
+    if (begin != graph_.get_last_node()) {
+      graph_.skips_.push_back({begin, graph_.get_last_node()});
+    }
+  }
+
+  // Successive symbols share one skip.
+  void add_symbol_skip(TokenNode begin) {
+    if (last_symbol_skip_ && graph_.skips_[*last_symbol_skip_].end == begin) {
+      graph_.skips_[*last_symbol_skip_].end = graph_.get_last_node();
+    } else if (begin != graph_.get_last_node()) {
+      last_symbol_skip_ = graph_.skips_.size();
+      add_skip(begin);
+    }
+  }
+
+  // Returns the end of the bytes so far.
+  char* reserve_bytes(size_t size_bytes) {
+    if (graph_.bytes_.size() < byte_count_ + size_bytes) {
+      graph_.bytes_.resize(2 * (byte_count_ + size_bytes));
+    }
+    return graph_.bytes_.data() + byte_count_;
+  }
+
+  void append_code_point(int32_t code_point) {
+    byte_count_ += utf8proc_encode_char(code_point, reinterpret_cast<utf8proc_uint8_t*>(reserve_bytes(4)));
+  }
+
+  const CharacterTable& characters_ = get_word_characters();
+  TokenGraph& graph_;
+  size_t byte_count_;  // Including those of the unfinished token.
+  State state_ = State::kBetweenTokens;
+  int32_t digit_separator_ = 0;
+  std::vector<int32_t> marks_;
+  std::optional<HyphenatedWord> hyphenated_word_;
+  std::optional<size_t> last_symbol_skip_;  // An index in skips_.
+  std::optional<TokenNode> last_barrier_end_;
+};
+
+void TokenGraph::append_passage(std::string_view stored_text) {
+  Tokenizer(*this).read_passage(stored_text);
+}
+
+}  // namespace driftless

@@ -1,0 +1,42 @@
+// The fields of a request that select passages by their words, and the form in which they reach a node.
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <chrono>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "proto/words.pb.h"
+
+namespace driftless {
+
+inline constexpr size_t kMaxPhraseCount = 64;  // In each of the two lists.
+inline constexpr size_t kMaxPhraseBytes = 4096;
+// A shorter search could end before a node has reported that it needs too many texts.
+inline constexpr std::chrono::milliseconds kMinTextSearchTimeout{10};
+
+// Its expression is absent, or the conjunction of all parsed fields.
+using TextConditions = proto::TextConditions;
+
+inline bool is_text_condition_field(std::string_view field) {
+  return field == "contains" || field == "excludes" || field == "match";
+}
+
+// Adds the condition of such a field. value is null, a string or, except for match, a list of strings.
+[[nodiscard]] Status parse_text_condition(std::string_view field, const boost::json::value& value,
+                                          TextConditions& conditions);
+
+// Between processes, the conditions travel in front of the filter's JSON text: "+", their size in decimal,
+// ":", and their serialized form. filter must already include wall, the caller's mandatory filter. The result
+// cannot be combined with a further filter.
+std::string attach_text_conditions(TextConditions conditions, std::string filter, std::string_view wall);
+
+inline bool has_text_conditions(std::string_view filter) {
+  return filter.starts_with('+');
+}
+
+// Removes the conditions from the front of filter, which leaves its JSON text.
+[[nodiscard]] Result<TextConditions> detach_text_conditions(std::string_view& filter);
+
+}  // namespace driftless

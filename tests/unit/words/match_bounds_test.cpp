@@ -1,0 +1,171 @@
+#include "words/rows/match_bounds.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "index/selection.h"
+#include "index/shard_index.h"
+#include "unit/words/plain_scan.h"
+#include "words/index/segment_builder.h"
+#include "words/text/evaluation.h"
+#include "words/text/match_parser.h"
+
+namespace driftless {
+namespace {
+
+Status ignore_deadline() {
+  return {};
+}
+
+// A shard with documents in every order of rows, with edits, deletes and hidden passages, and a word index
+// that lacks some versions.
+class GeneratedShard {
+ public:
+  explicit GeneratedShard(uint32_t seed) : generator_(seed) {
+    std::vector<std::string> ids;
+    for (size_t document = 0; document < 100; ++document) {
+      for (size_t index = 0, count = 1 + generator_.draw_below(12); index < count; ++index) {
+        ids.push_back(document % 10 == 0 ? fmt::format("p{}#0{}", document, index)
+                                         : fmt::format("d{}#{}", document, index));
+      }
+    }
+    std::shuffle(ids.begin(), ids.begin() + std::ssize(ids) * (seed % 3) / 2, std::mt19937(seed));
+    std::ranges::for_each(ids, std::bind_front(&GeneratedShard::put_passage, this));
+    for (size_t count = 0; count < 60; ++count) {
+      put_passage(ids[generator_.draw_below(ids.size())]);
+      const std::string& deleted_id = ids[generator_.draw_below(ids.size())];
+      index_.erase(deleted_id);
+      versions_.erase(deleted_id);
+    }
+    while (seed % 2 == 0 && index_.run_maintenance_step()) {
+    }
+    index_.publish();
+    snapshot_ = index_.get_snapshot();
+    for (Version begin = 0, end = 0; begin < passages_.size(); begin = end) {
+      end = std::min<Version>(passages_.size(), begin + 1 + generator_.draw_below(500));
+      WordSegmentBuilder builder(begin);
+      for (Version version = begin; version < end; ++version) {
+        if (generator_.draw_below(40) != 0) {
+          builder.add_passage(version, passages_[version].stored_text);
+        }
+      }
+      if (generator_.draw_below(6) != 0) {
+        segment_bytes_.push_back(builder.serialize_segment(end).value());
+      }
+    }
+  }
+
+  // Flips one bit of each segment.
+  void damage_segments() {
+    for (std::string& bytes : segment_bytes_) {
+      bytes[generator_.draw_below(bytes.size())] ^= static_cast<char>(1 << generator_.draw_below(8));
+    }
+  }
+
+  // Returns the number of matches and of candidates that have been read.
+  std::pair<size_t, size_t> check_expression(const GeneratedExpression& generated) {
+    SCOPED_TRACE(generated.match);
+    const proto::TextExpression expression = parse_match(generated.match).value();
+    WordSegmentList segments;
+    for (const std::string& bytes : segment_bytes_) {
+      WordSegment::open_bytes(bytes).map(
+          [&](const WordSegment::Pointer& segment) { segments.push_back(segment); });
+    }
+    const ShardRows rows(*snapshot_);
+    RowBitmap permitted_rows = rows.join_segments(select_rows(*snapshot_, {}, TimePoint::max()).value());
+    permitted_rows.retain_rows([&](ShardRow row) { return !is_hidden(rows.get_version(row)); });
+    RowBitmap selected_rows = permitted_rows;
+    selected_rows.retain_rows([&](ShardRow row) { return rows.get_version(row) % 7 != 0; });
+    PassageLinks links(rows, permitted_rows);
+    const MatchBounds bounds =
+        compute_match_bounds(expression, rows, selected_rows, segments, links, ignore_deadline).value();
+    EXPECT_EQ(bounds.matches.count_common_rows(selected_rows), bounds.matches.count_rows());
+    EXPECT_EQ(bounds.candidates.count_common_rows(selected_rows), bounds.candidates.count_rows());
+    std::pair<size_t, size_t> counts;
+    selected_rows.visit_rows([&](ShardRow row) {
+      if (rows.is_visible(row)) {
+        const bool is_match = bounds.candidates.contains(row) ? evaluate_row(expression, rows, links, row)
+                                                              : bounds.matches.contains(row);
+        EXPECT_EQ(is_match, generated.is_satisfied(list_chain(rows.get_id(row))))
+            << rows.get_id(row) << ": " << passages_[rows.get_version(row)].stored_text;
+        counts.first += is_match ? 1 : 0;
+        counts.second += bounds.candidates.contains(row) ? 1 : 0;
+      }
+    });
+    return counts;
+  }
+
+ private:
+  static bool is_hidden(Version version) { return version % 13 == 0; }
+
+  void put_passage(const std::string& id) {
+    versions_[id] = passages_.size();
+    passages_.push_back(generator_.draw_passage());
+    index_.put({id, {versions_[id]}, EncodedVector(sizeof(Code), 0), "{}"});
+  }
+
+  PassageChain list_chain(std::string_view id) const {
+    PassageChain chain{&passages_[versions_.at(std::string(id))]};
+    const size_t separator = id.find('#');
+    for (int index = std::stoi(std::string(id.substr(separator + 1))) + 1; id.starts_with('d'); ++index) {
+      const auto next = versions_.find(fmt::format("{}#{}", id.substr(0, separator), index));
+      if (next == versions_.end() || is_hidden(next->second)) {
+        break;
+      }
+      chain.push_back(&passages_[next->second]);
+    }
+    return chain;
+  }
+
+  bool evaluate_row(const proto::TextExpression& expression, const ShardRows& rows, const PassageLinks& links,
+                    ShardRow row) const {
+    const auto append_successor = [&](TokenGraph& graph) -> Result<bool> {
+      const std::optional<ShardRow> successor = links.find_successor(row);
+      if (successor) {
+        row = *successor;
+        graph.append_passage(passages_[rows.get_version(row)].stored_text);
+      }
+      return successor.has_value();
+    };
+    return evaluate_expression(expression, passages_[rows.get_version(row)].stored_text, append_successor,
+                               ignore_deadline)
+        .value();
+  }
+
+  TextGenerator generator_;
+  ShardIndex index_{SpaceId{1}, {.segment_capacity = 200}};
+  IndexSnapshotPointer snapshot_;
+  std::vector<GeneratedPassage> passages_;  // By version.
+  std::map<std::string, Version> versions_;
+  std::vector<std::string> segment_bytes_;
+};
+
+TEST(MatchBoundsTest, generated_expressions_equal_a_plain_scan) {
+  size_t match_count = 0;
+  for (uint32_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GeneratedShard shard(seed);
+    TextGenerator generator(seed);
+    for (int count = 0; count < 45 && !HasFailure(); ++count) {
+      match_count += shard.check_expression(generator.draw_expression(count % 3)).first;
+    }
+  }
+  EXPECT_GT(match_count, 5000);
+}
+
+TEST(MatchBoundsTest, a_flipped_bit_in_each_segment_changes_no_result) {
+  size_t added_read_count = 0;
+  for (uint32_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GeneratedShard shard(seed);
+    const GeneratedExpression expression = TextGenerator(seed).draw_expression(0);
+    const size_t read_count = shard.check_expression(expression).second;
+    shard.damage_segments();
+    added_read_count += shard.check_expression(expression).second - read_count;
+  }
+  EXPECT_GT(added_read_count, 300);
+}
+
+}  // namespace
+}  // namespace driftless

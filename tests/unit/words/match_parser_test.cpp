@@ -1,0 +1,106 @@
+#include "words/text/match_parser.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/words/text_matching.h"
+
+namespace driftless {
+namespace {
+
+using testing::HasSubstr;
+
+bool satisfies_match(const std::vector<std::string>& passages, std::string_view match) {
+  const Result<proto::TextExpression> expression = parse_match(match);
+  EXPECT_TRUE(expression) << expression.error().message;
+  return expression && satisfies_expression(passages, *expression);
+}
+
+TEST(MatchParserTest, applies_each_operator) {
+  const std::vector<std::string> passages{
+      "Supplier shall indemnify Buyer against gross negligence under 10.2(b), or pay $1,000 to a non-party.",
+      "Société Générale agrees."};
+  for (const std::string_view match : {"indemnif!",
+                                       "indemnif*",
+                                       "indemnify!",
+                                       "indemnif! /4 negligence",
+                                       "negligence w/4 indemnif!",
+                                       "buyer supplier",
+                                       "buyer AND NOT seller",
+                                       "buyer NOT seller",
+                                       "NOT seller",
+                                       "seller OR buyer",
+                                       "seller AND tenant OR buyer",
+                                       "(seller OR buyer) /2 \"gross neglig!\"",
+                                       "“shall indemnif* buyer”",
+                                       "$1,000",
+                                       "non-party",
+                                       "\"10.2(b), or\"",
+                                       "party /2 générale",
+                                       "NOT buyer /1 supplier",
+                                       "NOT(seller OR tenant)",
+                                       "NOTHING OR ORDER OR BUYER"}) {
+    EXPECT_TRUE(satisfies_match(passages, match)) << match;
+  }
+  for (const std::string_view match :
+       {"indemnif", "indemnif! /3 negligence", "buyer seller", "seller AND (tenant OR buyer)", "NOT buyer",
+        "buyer /9 buyer", "party-non", "générale", "générale /1 agrees"}) {
+    EXPECT_FALSE(satisfies_match(passages, match)) << match;
+  }
+}
+
+TEST(MatchParserTest, an_error_names_its_position_and_its_cause) {
+  const std::vector<std::tuple<std::string, int, std::string>> cases{
+      {"", 1, "expected a word"},
+      {"rent AND", 9, "expected a word"},
+      {"rent OR OR fee", 9, "expected a word"},
+      {"/5 rent", 1, "expected a word"},
+      {"NOT NOT rent", 5, "expected a word"},
+      {"résilié (rent", 14, "expected a connector or )"},
+      {"rent ) fee", 6, "expected a connector or the end"},
+      {"rent \"as is", 12, "closing quotation mark"},
+      {"rent \"\"", 7, "expected a word"},
+      {"rent & fee", 6, "expected a word"},
+      {"rent or fee", 6, "capitals"},
+      {"rent -fee", 6, "write AND, OR or NOT"},
+      {"rent % fee", 6, "write AND, OR or NOT"},
+      {"rent /s fee", 6, "the operators are"},
+      {"rent pre/2 fee", 6, "the operators are"},
+      {"wom*n", 1, "the operators are"},
+      {"\"rent /5 fee\"", 7, "the operators are"},
+      {"\"rent OR fee\"", 7, "the operators are"},
+      {"10.2(b)", 1, "quotation marks"},
+      {"rent /0 fee", 6, "from 1 to 255"},
+      {"rent /99999999999 fee", 6, "from 1 to 255"},
+      {"rent /5 fee /5 tax", 13, "each side"},
+      {"(rent AND fee) /5 tax", 16, "each side"},
+      {std::string(4000, '(') + "rent", 17, "16 levels"}};
+  for (const auto& [match, position, cause] : cases) {
+    const Result<proto::TextExpression> expression = parse_match(match);
+    ASSERT_FALSE(expression) << match;
+    EXPECT_THAT(expression.error().message,
+                AllOf(HasSubstr(fmt::format("position {},", position)), HasSubstr(cause)));
+  }
+}
+
+TEST(MatchParserTest, refuses_an_expression_beyond_its_limits) {
+  std::string match = "a";
+  for (size_t count = 1; count < kMaxMatchTermCount; ++count) {
+    match += " OR a";
+  }
+  EXPECT_TRUE(parse_match(match));
+  EXPECT_THAT(parse_match(match + " b").error().message, HasSubstr("128 terms"));
+  EXPECT_THAT(parse_match(std::string(kMaxMatchBytes + 1, 'a')).error().message, HasSubstr("8192"));
+}
+
+TEST(MatchParserTest, the_deepest_expression_can_be_sent) {
+  std::string match = "a OR b NOT c /2 d";
+  for (size_t depth = 0; depth < kMaxMatchDepth; ++depth) {
+    match = fmt::format("a OR b NOT ({})", match);
+  }
+  proto::TextConditions conditions;
+  *conditions.mutable_expression()->mutable_conjunction()->add_operands() = parse_match(match).value();
+  EXPECT_TRUE(conditions.ParseFromString(conditions.SerializeAsString()));
+}
+
+}  // namespace
+}  // namespace driftless
