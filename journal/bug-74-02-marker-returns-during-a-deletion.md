@@ -1,4 +1,4 @@
-# Bug 74.2: an erasure recreates the marker of a directory that is being deleted (open)
+# Bug 74.2: an erasure recreates the marker of a directory that is being deleted
 
 **Found by** an independent tester of the fixes for storage (a model).
 
@@ -7,6 +7,6 @@
 
 **Cause.** Since [bug 72.3](bug-72-03-unmarked-quarantine-of-a-release.md), an erasure marks a directory that has tables but no marker.
 
-**Why it is open.** There was no time to try a fix, which would refuse without writing the marker. Undoing that of 72.3 would lose data.
+**Fix.** The erasure refuses such a directory without writing the marker. A start, and a rename to make room for another quarantine, still write it.
 
-**Test.** `test_erasure_recreates_no_marker_while_the_operator_deletes_a_quarantine` is expected to fail.
+**Test.** `test_erasure_recreates_no_marker_while_the_operator_deletes_a_quarantine`, which failed before the fix.

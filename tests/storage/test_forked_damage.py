@@ -264,9 +264,6 @@ def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cl
     assert list(quarantine.parent.glob("database.*")) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like a directory that was moved back"
-)
 def test_erasure_recreates_no_marker_while_the_operator_deletes_a_quarantine(start_cluster):
     cluster = start_cluster(shards=1, controllers=1, gateways=1)
     quarantine = restart_with_released_quarantine(cluster)
@@ -274,9 +271,8 @@ def test_erasure_recreates_no_marker_while_the_operator_deletes_a_quarantine(sta
     cluster.wait_until_verified()
     for name in ("handed-over", "forked"):
         (quarantine / name).unlink()
-    is_erasure_blocked(cluster, "may hold acknowledged writes")
-    if (quarantine / "forked").exists():
-        pytest.fail("the new marker keeps the operator from removing the directory")
+    assert is_erasure_blocked(cluster, "may hold acknowledged writes")
+    assert not (quarantine / "forked").exists()
 
 
 def test_quarantine_of_a_release_is_retained_if_it_appears_after_the_start(start_cluster, tmp_path):

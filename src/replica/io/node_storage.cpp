@@ -53,13 +53,36 @@ void update_marker(const std::filesystem::path& path, bool is_set) {
   }
 }
 
+// Whether the directory has a table or a write-ahead log, or cannot be listed.
+bool may_hold_rows(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+       entry.increment(error)) {
+    const std::filesystem::path name = entry->path().filename();
+    if ((name.extension() == ".sst" || name.extension() == ".log") && is_database_entry(name)) {
+      return true;
+    }
+  }
+  return static_cast<bool>(error);
+}
+
+// Whether directory is a database.corrupt of an earlier release, with rows and without a marker. A running
+// database may have reused the target of a link, and no erasure deletes an unmarked target.
+bool is_unmarked_legacy_quarantine(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  return !is_file_missing(directory) && !needs_fork_check(directory) &&
+         !has_marker(directory / kHandoverMarker) && !has_marker(directory / kForkMarker) &&
+         !is_symlink(directory, ignored) && may_hold_rows(directory);
+}
+
 Status remove_corrupt_database(const std::filesystem::path& directory) {
   std::error_code error;
-  // A release's directory may have been inaccessible or absent at the node's start.
-  if (!has_marker(directory / kForkMarker) && !exists(directory / kPublishedFileName, error) && !error) {
-    DRIFTLESS_RETURN_IF_ERROR(retain_released_quarantine(directory));
-  }
-  if (!error && exists(directory / kForkMarker, error)) {
+  // A release's directory may have been inaccessible or absent at the node's start. This writes no marker,
+  // which would get in the way of an operator who is deleting the directory.
+  const bool is_legacy = !has_marker(directory / kForkMarker) &&
+                         !exists(directory / kPublishedFileName, error) && !error &&
+                         is_unmarked_legacy_quarantine(directory);
+  if (is_legacy || (!error && exists(directory / kForkMarker, error))) {
     return make_error(ErrorCode::kConflict,
                       "{} may hold acknowledged writes that no other node has: delete it to give them up",
                       directory.string());
@@ -77,19 +100,6 @@ Status move_directory(const std::filesystem::path& source, const std::filesystem
     return make_error(ErrorCode::kIoError, "cannot move {}: {}", source.string(), error.message());
   }
   return {};
-}
-
-// Whether the directory has a table or a write-ahead log, or cannot be listed.
-bool may_hold_rows(const std::filesystem::path& directory) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
-       entry.increment(error)) {
-    const std::filesystem::path name = entry->path().filename();
-    if ((name.extension() == ".sst" || name.extension() == ".log") && is_database_entry(name)) {
-      return true;
-    }
-  }
-  return static_cast<bool>(error);
 }
 
 // check_progress runs before each chunk, and its error ends the copy.
@@ -132,6 +142,7 @@ Status quarantine_directory(const std::filesystem::path& data_directory,
     const std::string retained_path =
         fmt::format("{}-{:016x}", quarantine_path.string(), generate_random_id());
     spdlog::warn("keeping the earlier damaged database as {}: {}", retained_path, status.error().message);
+    DRIFTLESS_RETURN_IF_ERROR(retain_released_quarantine(quarantine_path));
     DRIFTLESS_RETURN_IF_ERROR(move_directory(quarantine_path, retained_path));
   } else {
     DRIFTLESS_RETURN_IF_ERROR(status);
@@ -226,10 +237,7 @@ void salvage_published_points(const std::filesystem::path& database_directory,
 }
 
 Status retain_released_quarantine(const std::filesystem::path& directory) {
-  // A running database may have reused the target of a link. No erasure deletes an unmarked target.
-  if (std::error_code ignored;
-      is_file_missing(directory) || needs_fork_check(directory) || has_marker(directory / kHandoverMarker) ||
-      has_marker(directory / kForkMarker) || is_symlink(directory, ignored) || !may_hold_rows(directory)) {
+  if (!is_unmarked_legacy_quarantine(directory)) {
     return {};
   }
   spdlog::error(
