@@ -7,9 +7,9 @@
 
 namespace driftless {
 
-// inherited is the predecessor that owner has reported. Returns it instead of owner if it is the node's
-// in-sync incarnation in activated, and owner has recorded its shutdown: a copy of the directory then holds
-// all that owner found and wrote.
+// inherited is the predecessor that owner has reported. If that is the node's in-sync incarnation in
+// activated, the result names it instead of owner. It has inherited's evidence only if owner has recorded its
+// shutdown: a copy of the directory then holds all that owner found and wrote.
 proto::Predecessor select_predecessor(const proto::Predecessor& owner, proto::Predecessor inherited,
                                       const proto::ActivatedEpoch& activated, std::string_view node);
 

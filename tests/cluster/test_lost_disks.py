@@ -16,7 +16,6 @@ from support.recovery import (
     NODES,
     assert_passage_ids,
     assert_shards_wait,
-    check_full_answer,
     copy_disks,
     erase_disks,
     restore_changed_files,
@@ -29,7 +28,7 @@ from support.recovery import (
     wait_for_blocked_shards,
     write_passages,
 )
-from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -247,18 +246,7 @@ def log_epoch_without_activation(cluster, node_faults):
     cluster.kill_processes("controller-0")
 
 
-@pytest.mark.parametrize(
-    "is_interrupted_again",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="a crashed owner passes on no evidence"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_interrupted_again", [False, True])
 def test_move_needs_no_operator_after_a_crash_during_an_activation(
     start_cluster, monkeypatch, tmp_path, is_interrupted_again
 ):
@@ -280,15 +268,7 @@ def test_move_needs_no_operator_after_a_crash_during_an_activation(
     copy_stopped_disks(cluster, tmp_path, NODES)
     restore_disks(cluster, tmp_path, NODES)
     cluster.start_processes("controller-0", *NODES)
-    try:
-        wait_until(
-            lambda: check_full_answer(cluster, expected_ids),
-            "a full answer",
-            timeout_s=15 if is_interrupted_again else DEFAULT_TIMEOUT_S,
-        )
-    except TimeoutError:
-        wait_for_blocked_shards(cluster, "unblock_command", "--lost")
-        pytest.fail("the shard waits for an operator")
+    assert_passage_ids(cluster, expected_ids)
 
 
 @pytest.mark.parametrize("first_signal", [signal.SIGTERM, signal.SIGKILL])

@@ -158,8 +158,14 @@ check_removal "waiting for a replica whose declaration may have ended"
 replace_text replication/closed_log.cpp 'state.predecessor.state() != proto::Predecessor::STATE_SHUT_DOWN' 'true'
 check_removal "counting a closed log that was copied after a shutdown"
 
-replace_text replication/predecessor.cpp 'return inherited;' 'return owner;'
+replace_text replication/predecessor.cpp 'owner.state() != proto::Predecessor::STATE_SHUT_DOWN' 'true'
 check_removal "evidence of a shutdown across an interrupted activation"
+
+replace_text replication/predecessor.cpp 'inherited.set_is_copy(owner.is_copy());' 'inherited = owner;'
+check_removal "naming the activated incarnation after a crash during an activation"
+
+replace_text replication/predecessor.cpp 'owner.state() != proto::Predecessor::STATE_SHUT_DOWN' 'false'
+check_removal "dropping the evidence of an owner that has not shut down"
 
 replace_text replication/configuration.cpp 'std::ranges::count(recovery.absent_nodes(), node) != 0' 'false'
 check_removal "keeping a damaged database whose published point is unknown"

@@ -157,6 +157,26 @@ TEST_F(LostDisk, shutdown_during_an_activation_needs_no_operator) {
   expect_recovery_with({"initial"});
 }
 
+TEST_F(LostDisk, crash_and_then_shutdown_during_activations_need_no_operator) {
+  get_node("c").cut_power();
+  const Epoch epoch{get_configuration().activated().epoch()};
+  for (int crash_count = 0; crash_count < 2; ++crash_count) {
+    const std::set<uint64_t> earlier_owners{get_image("a").owner.incarnation(),
+                                            get_image("b").owner.incarnation()};
+    restart_node("a");
+    restart_node("b");
+    const auto has_new_owner = [&](const std::string& node) {
+      return !earlier_owners.contains(get_node(node).get_disk().get_durable_image().owner.incarnation());
+    };
+    ASSERT_TRUE(cluster->run_until([&] { return has_new_owner("a") && has_new_owner("b"); }, seconds(30)));
+    ASSERT_EQ(Epoch{get_configuration().activated().epoch()}, epoch);
+  }
+  start_on_file_copy("a", proto::Predecessor::STATE_SHUT_DOWN);
+  start_on_file_copy("b", proto::Predecessor::STATE_SHUT_DOWN);
+  wait_for_serving_nodes({"a", "b"});
+  expect_recovery_with({"initial"});
+}
+
 TEST_F(LostDisk, owner_without_a_shutdown_passes_on_no_observation) {
   move_during_activation(proto::Predecessor::STATE_UNKNOWN);
   expect_no_service();
