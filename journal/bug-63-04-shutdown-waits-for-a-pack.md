@@ -8,6 +8,7 @@
 
 **Fix.** A shutdown ends the step after its current fetch. The copies so far are stored, as after a timeout, and the next start fetches the rest.
 
-**Limit.** The step still occupies a repair thread, so on a node with few threads the repair of a drifted replica can wait for it.
+**Repairs of drift waited too,** because the step occupied a repair thread. Two threads of their own now repair the texts. Ending each step after a second was rejected: every step
+writes a patch of its pack, and a single fetch can take 15 s. A node now fetches at most two packs at a time.
 
-**Test.** `test_shutdown_interrupts_the_repair_of_a_pack`, which failed before the fix. The simulator has no packs.
+**Tests.** `test_shutdown_interrupts_the_repair_of_a_pack` and `test_drift_is_repaired_while_packs_are_copied_over_a_slow_link`. The simulator has no packs.

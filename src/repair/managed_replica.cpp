@@ -55,7 +55,6 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, Mainten
   bool has_worked = false;
   if (scope != MaintenanceScope::kHeavy) {
     propose_space_change(settings);
-    has_worked = text_repair_.run_step(text_scrubber_.has_finished_pass());
   }
   // A drifted replica restores no vector before its embedder is reinstalled.
   const bool is_repair_held = Clock::now() < repair_hold_end_time_.load();
@@ -97,6 +96,11 @@ bool ManagedReplica::run_scrub_step() {
   const auto run_scrubber = [](const auto& space) { return space->scrubber.run_step(*space->vectors); };
   return activity &&
          (source_comparison_.run_comparison_step() || std::ranges::any_of(refresh_tasks(), run_scrubber));
+}
+
+bool ManagedReplica::run_text_repair_step() {
+  const Activity activity(*this);
+  return activity && text_repair_.run_step(text_scrubber_.has_finished_pass());
 }
 
 bool ManagedReplica::run_text_scrub_step() {

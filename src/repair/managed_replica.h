@@ -30,6 +30,8 @@ class ManagedReplica final : public VectorReplica {
   bool run_tree_build_step();
   bool run_scrub_step();
   bool run_text_scrub_step();
+  // Blocks until the other replicas have sent the damaged texts of one pack.
+  bool run_text_repair_step();
   // As of the last work step. It takes no lock.
   bool has_heavy_work() const { return has_heavy_work_; }
 

@@ -22,6 +22,7 @@ constexpr int kScrubIntervalFactor = 10;
 // The poller takes heavy work if its workers finish no step for this long.
 constexpr Duration kMaxHeavyStepGap = std::chrono::milliseconds(100);
 constexpr Duration kMetricsInterval = std::chrono::milliseconds(500);
+constexpr size_t kTextRepairThreadCount = 2;
 constexpr size_t kMaxQueuedRequestCount = 1024;
 
 }  // namespace
@@ -51,6 +52,9 @@ class VectorManager::State {
     for (size_t index = 0; index < options_.thread_count; ++index) {
       workers_.emplace_back([this] { run_worker(MaintenanceScope::kLight); });
       workers_.emplace_back([this] { run_worker(MaintenanceScope::kHeavy); });
+    }
+    for (size_t index = 0; index < kTextRepairThreadCount; ++index) {
+      workers_.emplace_back([this] { run_text_repair_worker(); });
     }
     std::move(stop_on_failure).Cancel();
   }
@@ -96,6 +100,7 @@ class VectorManager::State {
       node_.is_stopping = true;
     }
     work_condition_.notify_all();
+    stop_condition_.notify_all();
     workers_.clear();
     request_pool_.stop();
     loop_.stop();
@@ -176,6 +181,26 @@ class VectorManager::State {
     }
   }
 
+  // A pack can take minutes on a slow link, so these steps have threads that no vector waits for.
+  void run_text_repair_worker() {
+    set_thread_name("text-repair");
+    if (options_.is_throttled) {
+      set_background_priority();
+    }
+    while (!node_.is_stopping) {
+      bool has_worked = false;
+      for (const auto& replica : list_replicas()) {
+        if (replica->run_text_repair_step()) {
+          has_worked = true;
+          wake_workers();  // A vector may have waited for its text.
+        }
+      }
+      if (MutexLock lock(mutex_); !has_worked) {
+        stop_condition_.wait_for(lock, 2 * kPollInterval, [this] { return node_.is_stopping.load(); });
+      }
+    }
+  }
+
   void enable_idle_workers(bool is_enabled) {
     if (are_idle_workers_enabled_.exchange(is_enabled) != is_enabled) {
       are_idle_workers_enabled_.notify_all();
@@ -252,6 +277,7 @@ class VectorManager::State {
 
   Mutex mutex_;
   std::condition_variable work_condition_;
+  std::condition_variable stop_condition_;
   uint64_t wake_count_ GUARDED_BY(mutex_) = 0;
   std::shared_ptr<const proto::SpaceSettings> settings_ GUARDED_BY(mutex_) =
       std::make_shared<const proto::SpaceSettings>();

@@ -156,3 +156,32 @@ def test_deleted_pack_is_repaired_on_a_slow_link(cluster):
             proxy.response_bytes_per_s = 120_000
         cluster.start_processes("node-2")
         wait_for_pack_repair(cluster)
+
+
+def test_drift_is_repaired_while_packs_are_copied_over_a_slow_link(start_cluster):
+    """The node has fewer threads for repairs than missing packs."""
+    cluster = start_cluster(shards=2, controllers=1, node_threads=1)
+    generator = random.Random(1)
+    passages = [
+        {"id": f"p{index}", "text": "supplier " + generator.randbytes(30).hex(" ", 4)}
+        for index in range(17_400)
+    ]
+    with proxy_source_nodes(cluster) as proxies:
+        cluster.client.load_passages(passages)
+        second_pack_path = get_database(cluster, "node-2") / "texts/1/000000.pack"
+        wait_until(second_pack_path.exists, "the pack of shard 1 exists")
+        load_and_delete_pack(cluster, passages[:1])
+        second_pack_path.unlink()
+        for proxy in proxies:
+            proxy.response_bytes_per_s = 30_000  # The packs take about a minute.
+        cluster.start_processes("node-2")
+        wait_until(
+            lambda: all(
+                f"texts/{shard}/000000.pack" in cluster.read_current_log("node-2") for shard in (0, 1)
+            ),
+            "node-2 misses both packs",
+        )
+        cluster.wait_until_verified()
+        cluster.client.inject_fault(kind="weights", shard=0, replica=2, stored_fraction=0)
+        wait_until(lambda: "repaired shard 0" in cluster.read_current_log("node-2"), "the drift is repaired")
+        assert not is_pack_repaired(cluster.read_current_log("node-2"))
