@@ -8,7 +8,7 @@ one, that was a bug. The README's known issues have those that are open.
 | Z1 to Z3 | Repeated document writes, updates and deletes | Bug 1.3 |
 | Z4 | A restore of etcd together with a lost disk or a wrong clock | Bugs 1.8 and 1.20 |
 | Z5 | Wrong answers after a flipped bit or outdated disks | Bugs 1.18 and 1.21 |
-| Z6 | A replica answers while it builds its index | It does so only once all its vectors are verified, so the answer is exact. The manual used "verified" both for that and for the displayed state, which also needs the index. Refusing would only make exact answers partial. The README lists it, with `test_unverified_replica_answers_no_search`. |
+| Z6 | A replica answers while it builds its index | It does so only once all its vectors are verified, so the answer is exact. The manual used "verified" both for that and for the displayed state, which also needs the index. Refusing would only make exact answers partial. Such a replica is now shown as `indexing`, which `test_replica_that_answers_while_it_builds_its_index_is_shown_as_indexing` checks. |
 | Z7 | Load causes partial answers | Bug 4.10. A shard whose replicas all still build their index is unverified or under repair, so P3 leaves it out. |
 | Z8 | An acknowledged write on a replica that is slow to index | The timeout only makes the write visible on the others. The acknowledgement waits for the slow replica or its eviction, as `ScanFence.visibility_timeout_acknowledges_no_write_that_an_in_sync_member_has_not_indexed` shows. A drifted replica answers no search without the write, so P4 holds. The overview of the architecture said "searchable", which cannot hold while a drift stops no write. That statement is corrected, and `test_drifted_replica_takes_a_write_and_gives_no_full_answer_without_it` checks what holds. |
 | Z9 | A restarted node without a controller | Bug 4.2 |

@@ -17,8 +17,9 @@ void set_gauge(const std::string& name, const std::string& help, Number value,
 }
 
 void publish_shard_metrics(const ClusterModel& model) {
-  std::map<std::string_view, size_t> state_counts{{"recovering", 0}, {"unverified", 0}, {"verified", 0},
-                                                  {"drifted", 0},    {"repairing", 0},  {"unreachable", 0}};
+  std::map<std::string_view, size_t> state_counts{{"recovering", 0}, {"unverified", 0}, {"indexing", 0},
+                                                  {"verified", 0},   {"drifted", 0},    {"repairing", 0},
+                                                  {"unreachable", 0}};
   std::map<std::string_view, size_t> condition_counts;
   size_t grant_count = 0;
   for (const ShardState& shard : model.shards) {

@@ -35,6 +35,9 @@ std::string_view get_state_name(const proto::ReplicaRoute& replica) {
   if (!replica.is_reachable()) {
     return "unreachable";
   }
+  if (replica.is_indexing()) {
+    return "indexing";
+  }
   switch (replica.state()) {
     case proto::REPLICA_UNVERIFIED:
       return "unverified";

@@ -8,7 +8,7 @@
 
 namespace driftless {
 
-// Returns "recovering", "unverified", "verified", "drifted", "repairing" or "unreachable".
+// Returns "recovering", "unverified", "indexing", "verified", "drifted", "repairing" or "unreachable".
 std::string_view get_state_name(const proto::ReplicaRoute& replica);
 
 // Returns the formatted ID, or null for zero.

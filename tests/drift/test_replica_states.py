@@ -1,9 +1,7 @@
 """What a replica does while its reported state is not "verified"."""
 
-import contextlib
 from pathlib import Path
 
-import pytest
 from support.cluster import list_replicas
 from support.preload import preload_library
 from support.waiting import wait_until
@@ -26,8 +24,9 @@ def test_drifted_replica_takes_a_write_and_gives_no_full_answer_without_it(start
     assert answer["partial"] and answer["hits"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an exact scan needs no layout")
-def test_unverified_replica_answers_no_search(start_cluster, tmp_path, monkeypatch):
+def test_replica_that_answers_while_it_builds_its_index_is_shown_as_indexing(
+    start_cluster, tmp_path, monkeypatch
+):
     passage_count = 21_000  # Below min_warmed_row_count, a replica is verified without a layout.
     # With 8 threads, PlainScanLimiter admits a scan of passage_count rows.
     cluster = start_cluster(shards=1, replicas=1, nodes=1, node_threads=8)
@@ -47,14 +46,10 @@ def test_unverified_replica_answers_no_search(start_cluster, tmp_path, monkeypat
         response = cluster.client.send_request("POST", "/v1/search", body)
         return response.status == 200 and response.parse_json()
 
-    answer = None
-    with contextlib.suppress(TimeoutError):
-        answer = wait_until(find_full_answer, "an answer is full")
     cluster.wait_for_state(
-        lambda state: list_replicas(state)[0]["state"] == "unverified", "shard 0 is unverified"
+        lambda state: list_replicas(state)[0]["state"] == "indexing", "shard 0 is indexing"
     )
+    assert wait_until(find_full_answer, "an answer is full")["hits"] == expected_hits
+    assert list_replicas(cluster.client.get_cluster_state())[0]["state"] == "indexing"
     block_path.unlink()
     cluster.wait_until_verified()
-    if answer:
-        assert answer["hits"] == expected_hits
-        pytest.fail("an unverified replica gave a full answer")

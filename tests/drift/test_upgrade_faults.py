@@ -148,21 +148,7 @@ def test_restarted_node_serves_without_a_controller(start_cluster):
     wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=10)
 
 
-@pytest.mark.parametrize(
-    "role",
-    [
-        "node",
-        "controller",
-        pytest.param(
-            "gateway",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=TimeoutError,
-                reason="A gateway without the model would fail its searches",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("role", ["node", "controller", "gateway"])
 def test_upgrade_switches_despite_one_hung_disk(start_cluster, other_model_path, role):
     cluster = start_cluster(shards=1, controllers=2, gateways=2 if role == "gateway" else 1, etcd_members=1)
     name = max(set(cluster.list_names(role)) - {cluster.wait_until_verified()["active_controller"]})
@@ -201,3 +187,34 @@ def test_restarted_majority_answers_nothing_without_a_controller_and_the_third_r
         time.sleep(0.2)
     cluster.start_processes("controller-0")
     assert_passage_ids(cluster, expected_ids)
+
+
+def test_gateway_with_a_hung_disk_is_unready_until_it_has_the_model(start_cluster, other_model_path):
+    cluster = start_cluster(shards=1, controllers=1, gateways=2, etcd_members=1)
+    expected_ids = write_passages(cluster, "old")
+    hung_client = cluster.get_client(1)
+    with DiskFaults(cluster, "gateway-1") as faults:
+        wait_until(lambda: hung_client.send_request("GET", "/readyz").status == 200, "gateway-1 is ready")
+        faults.set_rule("sync", ".model")
+        cluster.run_command("space", "upgrade", "--model", other_model_path, "--wait")
+        hung_client.send_request("GET", "/readyz").expect_error(503)
+        hung_client.send_request("POST", "/v1/search", {"query": "clause"}).expect_error(503)
+        assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
+        faults.clear_rule()
+        wait_until(
+            lambda: hung_client.send_request("GET", "/readyz").status == 200, "gateway-1 has the model"
+        )
+        assert hung_client.search("clause")["space"] == get_model_space(other_model_path)
+
+
+def test_upgrade_waits_for_the_only_gateway_although_its_disk_hangs(start_cluster, other_model_path):
+    cluster = start_cluster(shards=1, controllers=2, gateways=1, etcd_members=1)
+    with DiskFaults(cluster, "gateway-0") as faults:
+        active_name = cluster.wait_until_verified()["active_controller"]
+        faults.set_rule("sync", ".model")
+        cluster.client.send_request("POST", "/v1/space/upgrade", other_model_path.read_bytes()).expect_json()
+        wait_until(lambda: "counts its disk as hung" in cluster.read_log(active_name), "the disk is hung")
+        time.sleep(1)
+        assert cluster.client.get_cluster_state()["upgrade"]["stage"] == "preparing"
+        assert cluster.client.send_request("GET", "/readyz").status == 200
+        assert_passage_ids(cluster, write_passages(cluster, "new"))

@@ -49,6 +49,7 @@ proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
   settings.set_is_fault_injection_enabled(options_.is_fault_injection_enabled);
   if (role == proto::ROLE_GATEWAY) {
     *settings.mutable_removed_nodes() = model_.cluster.removed_nodes();
+    settings.set_is_target_published(model_.cluster.is_target_published());
   }
   return settings;
 }

@@ -161,6 +161,7 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     replica.set_measured_space(report == nullptr ? 0 : report->measured_space());
     replica.set_is_serving(is_serving_member(configuration, node, status->log().incarnation()));
     replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
+    replica.set_is_indexing(replica.is_serving() && report != nullptr && report->is_indexing());
   }
   withdraw_hung_replicas(*this, route);
   return route;

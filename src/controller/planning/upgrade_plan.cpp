@@ -71,14 +71,21 @@ std::string find_member_without_settings(const ClusterModel& model) {
   return {};
 }
 
-// A gateway cannot serve without the model, so it is awaited even if its disk hangs. A controller only keeps
-// a copy, which it can fetch later, as it does after a restart.
+// A member whose disk hangs fetches the model later, as it does after a restart. A gateway is unready until
+// then, so it is skipped only if another one can serve.
 std::string find_member_without_model(const ClusterModel& model, uint64_t space) {
+  const auto has_model = [&](const MemberState& state) {
+    return is_verified(find_space_report(state.embedder.spaces(), space));
+  };
+  const bool has_ready_gateway = std::ranges::any_of(model.members, [&](const auto& entry) {
+    const MemberState& state = entry.second;
+    return state.member.role() == proto::ROLE_GATEWAY && state.member.is_alive() && has_model(state);
+  });
   for (const auto& [name, state] : model.members) {
-    const bool is_awaited = state.member.role() == proto::ROLE_GATEWAY ||
-                            (state.member.role() == proto::ROLE_CONTROLLER && !state.has_hung_disk);
-    if (state.member.is_alive() && is_awaited &&
-        !is_verified(find_space_report(state.embedder.spaces(), space))) {
+    const proto::MemberRole role = state.member.role();
+    const bool is_skipped = role == proto::ROLE_NODE ||
+                            (state.has_hung_disk && (role == proto::ROLE_CONTROLLER || has_ready_gateway));
+    if (state.member.is_alive() && !is_skipped && !has_model(state)) {
       return fmt::format("{} has not loaded the model", name);
     }
   }

@@ -72,9 +72,15 @@ void handle_readiness(const GatewayContext& context, const ControlClient& contro
   }
   respond(make_json_response(context.topology_source.get_topology().and_then(
       [&](const TopologyPointer& topology) -> Result<std::string> {
-        if (!context.drift.is_ready(topology->search_space)) {
-          return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded yet",
-                            format_space_id(topology->search_space));
+        const proto::ClusterSettings& settings = topology->view->settings;
+        const SpaceId write_space = settings.is_target_published()
+                                        ? SpaceId{settings.spaces().target().space()}
+                                        : topology->search_space;
+        for (const SpaceId space : {topology->search_space, write_space}) {
+          if (!context.drift.is_ready(space)) {
+            return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded yet",
+                              format_space_id(space));
+          }
         }
         return access_control.check_readiness().map([] { return std::string(R"({"status":"ready"})"); });
       })));

@@ -1,7 +1,7 @@
 // The shard grid and the progress of repairs.
 import { createElement, formatCount, getElement, renderList } from "./elements.js";
 
-const STATES = ["verified", "unverified", "recovering", "drifted", "repairing", "unreachable"];
+const STATES = ["verified", "indexing", "unverified", "recovering", "drifted", "repairing", "unreachable"];
 const MAX_NUMBERED_SHARD_COUNT = 100;
 
 const grid = getElement("shard-grid");

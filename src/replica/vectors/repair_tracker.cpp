@@ -121,6 +121,7 @@ proto::SpaceReport RepairTracker::get_report(bool may_repair) const {
   report.set_state(get_state(may_repair));
   if (report.state() == proto::REPLICA_VERIFIED && warm_up_progress_ < 1) {
     report.set_state(has_drifted_ ? proto::REPLICA_REPAIRING : proto::REPLICA_UNVERIFIED);
+    report.set_is_indexing(true);
   }
   report.set_remaining_count(get_remaining_count());
   report.set_total_count(total_count_);
