@@ -80,9 +80,12 @@ cores, which compilers and other tests also used.
 partial. A shard whose replicas are cut off gets a 429 while one of their nodes is overloaded. Each change of the report changes the routes.
 
 **Still open.** A node that cannot even send a heartbeat does exactly what a paused one does, and G4 and G5 require leaving that one out after a second.
-So no fix can serve both. The report also needs an active controller.
+So no fix can serve both, and the fault model states it.
 
-**Test.** `tests/search/test_healthy_shards.py`, with strict expected failures for a node without any processor time, and for a starved one without a controller.
+**Without a controller,** the node's heartbeat thread sends the report to every gateway, at most twice a second. A second port for probes was rejected, because
+every firewall would need it. `test_starved_node_is_not_left_out_without_a_controller` got partial answers before.
+
+**Test.** `tests/search/test_healthy_shards.py`.
 `test_starved_node_is_not_left_out` got only partial answers in all three cases before the fix. `tests/unit/node/loop_monitor_test.cpp` has the limits.
 `tests/unit/search/coordinator_test.cpp` has the pause and
 the added replica, and `tests/unit/gateway/search_test.cpp` the end of a move. The workers' stall is random, so a test checks their class.

@@ -16,6 +16,7 @@
 #include "drift/drift_service.h"
 #include "embedding/model/model_builder.h"
 #include "membership/control_client.h"
+#include "proto/membership.pb.h"
 
 namespace driftless {
 namespace {
@@ -104,6 +105,9 @@ class Controller::State {
     control_.register_methods(server_);
     register_admin_methods(
         server_, [this] { return find_tenure(); }, drift_, bundle_worker_, takeover_monitor_);
+    server_.register_method<proto::ControllerIdentityRequest, proto::ControllerIdentityResponse>(
+        [this](const auto& /*request*/, auto respond) { respond(describe_identity()); });
+    server_.allow_without_membership<proto::ControllerIdentityRequest>();  // Before its own first view.
     server_.allow_without_membership<proto::HeartbeatRequest>();
     server_.allow_without_membership<proto::ClusterStateRequest>();  // For `cluster up`.
     server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>([this](auto request,
@@ -123,6 +127,22 @@ class Controller::State {
       }
       respond(std::move(response));
     });
+  }
+
+  proto::ControllerIdentityResponse describe_identity() const {
+    proto::ControllerIdentityResponse identity;
+    identity.set_address(address_);
+    const MutexLock lock(tenure_mutex_);
+    identity.set_leader_address(leader_address_);
+    return identity;
+  }
+
+  void follow_leader(const std::string& address) {
+    {
+      const MutexLock lock(tenure_mutex_);
+      leader_address_ = address;
+    }
+    control_.set_controller_addresses({address});
   }
 
   bool is_foreign_cluster(const std::string& cluster_id) const {
@@ -197,7 +217,7 @@ class Controller::State {
         takeover_monitor_.clear_refusals();
       }
       if (result) {
-        control_.set_controller_addresses({result->leader.address()});
+        follow_leader(result->leader.address());
         if (result->has_won) {
           serve_tenure(stop, election, *result);
         }
@@ -282,6 +302,7 @@ class Controller::State {
 
   mutable Mutex tenure_mutex_;
   std::shared_ptr<ActiveTenure> tenure_ GUARDED_BY(tenure_mutex_);  // Null on a standby.
+  std::string leader_address_ GUARDED_BY(tenure_mutex_);
   std::jthread election_thread_;
 };
 

@@ -89,6 +89,7 @@ Gateway::Gateway(GatewayOptions options)
   control_client_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);
   scan_aggregator_.register_methods(rpc_server_);
+  topology_source_.register_methods(rpc_server_, rpc_loop_);
   register_fault_method(rpc_server_, context_);
 }
 

@@ -12,6 +12,7 @@
 #include "membership/cluster_identity.h"
 #include "membership/cluster_state.h"
 #include "membership/controller_addresses.h"
+#include "membership/controller_discovery.h"
 #include "membership/report_encoder.h"
 #include "proto/access.pb.h"
 #include "proto/admin.pb.h"
@@ -34,6 +35,8 @@ constexpr Duration kNodeRelayDelay = 4s;
 constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kDisconnectionTimeout = 3s;
 constexpr Duration kClusterStateTimeout = 1s;
+// How long no controller has answered before an overloaded node tells the gateways, and between its notices.
+constexpr Duration kOverloadNoticeDelay = 500ms;
 constexpr Duration kKeyTimeout = 2s;
 // A revision is announced after one or two intervals. A running gateway has it by then, and a change waits
 // longer for one that does not confirm it.
@@ -162,6 +165,24 @@ class ControlClient::State {
                     });
   }
 
+  std::vector<std::string> list_controller_addresses() const {
+    std::vector<std::string> addresses = options_.controller_addresses;
+    std::ranges::copy(known_addresses_.get_discovered_addresses(), std::back_inserter(addresses));
+    return addresses;
+  }
+
+  void discover_controllers() {
+    if (view_ && !leader_address_.empty() && options_.role != proto::ROLE_CONTROLLER) {
+      discovery_.update_addresses(*view_, leader_address_);
+    }
+  }
+
+  void select_controller(const std::string& address) {
+    const std::vector<std::string> addresses = list_controller_addresses();
+    failure_count_ = std::ranges::find(addresses, address) - addresses.begin();
+    active_address_ = address;
+  }
+
   // Replaces the timer that is pending. interval counts from the start of the last heartbeat.
   void schedule_heartbeat(Duration interval) {
     loop_.post_after(std::max(Duration::zero(), last_heartbeat_time_ + interval - Clock::now()),
@@ -176,13 +197,16 @@ class ControlClient::State {
     is_idle_ = false;
     is_heartbeat_requested_ = false;
     last_heartbeat_time_ = Clock::now();
-    const std::vector<std::string>& addresses = options_.controller_addresses;
+    const std::vector<std::string> addresses = list_controller_addresses();
     if (addresses.empty()) {
       schedule_heartbeat(kRetryInterval);
       return;
     }
     const uint64_t round = round_;
     proto::MemberReport report = options_.collect_report ? options_.collect_report() : proto::MemberReport();
+    if (is_node() && report.has_probes() && !report.probes().is_responsive()) {
+      send_overload_notices();
+    }
     report.set_oldest_file_operation_id(FileOperation::get_oldest_id());
     proto::HeartbeatRequest request = encoder_.encode_report(std::move(report));
     *request.mutable_member() = member_;
@@ -211,6 +235,20 @@ class ControlClient::State {
             handle_failure(address, is_relayed, status.error());
           }
         });
+  }
+
+  // Without a controller, the gateways would take this node's silence for a failure.
+  void send_overload_notices() {
+    const TimePoint now = Clock::now();
+    if (!view_ || now - std::max(last_success_time_, last_overload_notice_time_) < kOverloadNoticeDelay) {
+      return;
+    }
+    last_overload_notice_time_ = now;
+    proto::NodeOverloadNotice notice;
+    notice.set_node(options_.name);
+    for (const auto& [name, address] : view_->list_member_addresses(proto::ROLE_GATEWAY)) {
+      rpc_.send(format_peer_address(name, address), notice);
+    }
   }
 
   Status apply_response(const proto::HeartbeatResponse& response) {
@@ -310,26 +348,23 @@ class ControlClient::State {
   // Leaves the relay once the active controller answers directly. A request for a ticket changes nothing
   // there.
   void probe_controllers() {
-    for (const std::string& address : options_.controller_addresses) {
+    for (const std::string& address : list_controller_addresses()) {
       // A takeover helps this node only if the standby answers within kHeartbeatTimeout.
       proto::CommandTicketRequest request;
       request.set_relayed_node(is_node() && responsive_standbys_.contains(address) ? options_.name : "");
-      rpc_.call<proto::CommandResponse>(
-          address, request, kHeartbeatTimeout,
-          [this, address](const Result<proto::CommandResponse>& response) {
-            if (!response && response.error().code == ErrorCode::kNotPrimary) {
-              responsive_standbys_.insert(address);
-            } else {
-              responsive_standbys_.erase(address);
-            }
-            if (response && !relay_address_.empty()) {
-              const std::vector<std::string>& addresses = options_.controller_addresses;
-              failure_count_ = std::ranges::find(addresses, address) - addresses.begin();
-              active_address_ = address;
-              relay_address_.clear();
-              request_heartbeat();
-            }
-          });
+      rpc_.call<proto::CommandResponse>(address, request, kHeartbeatTimeout,
+                                        [this, address](const Result<proto::CommandResponse>& response) {
+                                          if (!response && response.error().code == ErrorCode::kNotPrimary) {
+                                            responsive_standbys_.insert(address);
+                                          } else {
+                                            responsive_standbys_.erase(address);
+                                          }
+                                          if (response && !relay_address_.empty()) {
+                                            select_controller(address);
+                                            relay_address_.clear();
+                                            request_heartbeat();
+                                          }
+                                        });
     }
   }
 
@@ -337,8 +372,10 @@ class ControlClient::State {
     if (std::exchange(last_success_address_, address) != address || !is_connected_) {
       spdlog::info("the active controller is {}{}", is_relayed ? "reachable only through " : "", address);
     }
+    leader_address_ = advertised_address;
+    discover_controllers();
     if (!is_relayed) {
-      active_address_ = address;
+      select_controller(address);
     } else if (!relay_address_.empty()) {
       active_address_.clear();
       probe_controllers();
@@ -360,6 +397,7 @@ class ControlClient::State {
   void handle_failure(const std::string& address, bool is_relayed, const Error& error) {
     const TimePoint now = Clock::now();
     known_addresses_.record_failure(address, error);
+    discover_controllers();
     if (now - last_success_time_ > kDisconnectionTimeout) {
       set_connected(false);
       if (!view_ && options_.role == proto::ROLE_GATEWAY) {
@@ -377,7 +415,7 @@ class ControlClient::State {
       return;
     }
     ++failure_count_;
-    const bool has_tried_all = ++consecutive_failure_count_ >= options_.controller_addresses.size();
+    const bool has_tried_all = ++consecutive_failure_count_ >= list_controller_addresses().size();
     if (has_tried_all) {
       consecutive_failure_count_ = 0;
       relay_address_ = choose_relay_address();
@@ -413,6 +451,7 @@ class ControlClient::State {
   bool has_received_view_ = false;
   std::string active_address_;  // Empty while a node relays the heartbeats.
   std::string last_success_address_;
+  std::string leader_address_;  // The advertised address in the last reply.
   // The node that forwards the heartbeats of a member that reaches no controller, or empty.
   std::string relay_address_;
   // The addresses at which a standby refused the last completed probe before its timeout.
@@ -425,10 +464,12 @@ class ControlClient::State {
   TimePoint last_heartbeat_time_;
   TimePoint last_success_time_ = Clock::now();
   TimePoint last_direct_success_time_ = Clock::now();
+  TimePoint last_overload_notice_time_;
   std::map<std::string, TimePoint> next_log_times_;
 
   EventLoop loop_{"control"};
   RpcClient rpc_{loop_, options_.credentials};
+  ControllerDiscovery discovery_{rpc_, known_addresses_};
 };
 
 ControlClient::ControlClient(ControlClientOptions options)

@@ -44,9 +44,15 @@ Status ControllerAddresses::load(std::string_view cluster_id, bool is_confirmed_
         confirmed_addresses_.push_back(address);
       } else if (kind == "last") {
         last_controller_address_ = address;
+      } else if (kind == "discovered") {
+        discovered_addresses_.push_back(address);
       } else {
         foreign_addresses_.insert(address);
       }
+    }
+    // A copied directory that is pointed at other controllers must not call those of the original.
+    if (confirmed_addresses_ != addresses_) {
+      discovered_addresses_.clear();
     }
   });
 }
@@ -102,6 +108,29 @@ std::string ControllerAddresses::get_last_controller_address() const {
   return last_controller_address_;
 }
 
+std::vector<std::string> ControllerAddresses::get_discovered_addresses() const {
+  const MutexLock lock(mutex_);
+  return discovered_addresses_;
+}
+
+bool ControllerAddresses::add_discovered_address(const std::string& address) {
+  const MutexLock lock(mutex_);
+  if (!is_loaded_ || std::ranges::count(discovered_addresses_, address) != 0) {
+    return false;
+  }
+  discovered_addresses_.push_back(address);
+  file_.schedule_write();
+  return true;
+}
+
+void ControllerAddresses::retain_discovered_addresses(const std::set<std::string>& retained_addresses) {
+  const MutexLock lock(mutex_);
+  if (std::erase_if(discovered_addresses_,
+                    [&](const std::string& address) { return !retained_addresses.contains(address); }) != 0) {
+    file_.schedule_write();
+  }
+}
+
 std::string ControllerAddresses::serialize_state() const {
   const MutexLock lock(mutex_);
   std::string content;
@@ -110,6 +139,9 @@ std::string ControllerAddresses::serialize_state() const {
   }
   for (const std::string& address : foreign_addresses_) {
     content += fmt::format("foreign {}\n", address);
+  }
+  for (const std::string& address : discovered_addresses_) {
+    content += fmt::format("discovered {}\n", address);
   }
   if (!last_controller_address_.empty()) {
     content += fmt::format("last {}\n", last_controller_address_);

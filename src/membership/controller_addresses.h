@@ -35,6 +35,13 @@ class ControllerAddresses {
   // Returns the advertised_address of the last success, also before a restart, or an empty string.
   std::string get_last_controller_address() const;
 
+  const std::vector<std::string>& get_listed_addresses() const { return addresses_; }
+  // Returns those that ControllerDiscovery has added, also before a restart with the same listed addresses.
+  std::vector<std::string> get_discovered_addresses() const;
+  // Returns false if it is known already.
+  bool add_discovered_address(const std::string& address);
+  void retain_discovered_addresses(const std::set<std::string>& retained_addresses);
+
  private:
   std::string serialize_state() const;
 
@@ -45,6 +52,7 @@ class ControllerAddresses {
   // The addresses as of the last success, and those at which another cluster has answered since.
   std::vector<std::string> confirmed_addresses_ GUARDED_BY(mutex_);
   std::set<std::string> foreign_addresses_ GUARDED_BY(mutex_);
+  std::vector<std::string> discovered_addresses_ GUARDED_BY(mutex_);
   std::string last_controller_address_ GUARDED_BY(mutex_);
   TimePoint grace_end_time_ GUARDED_BY(mutex_);
   StateFile file_;

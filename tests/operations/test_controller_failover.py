@@ -161,3 +161,24 @@ def test_standby_takes_over_for_half_of_the_nodes_once_a_node_fails(start_cluste
     )
     if failed_node == "node-2":
         assert wait_for_controller(cluster, excluded_name=active_name) == standby_name
+
+
+def test_controller_at_an_unlisted_address_takes_over_also_for_restarted_members(start_cluster):
+    cluster = start_cluster(shards=2, controllers=2, gateways=1)
+    members = cluster.list_names("node", "gateway")
+    cluster.kill_processes("controller-1", *members)
+    for name in members:
+        set_argument(cluster, name, "--controllers", cluster.get_process("controller-0")["address"])
+    cluster.start_processes(*members)
+    cluster.wait_until_verified()
+    cluster.start_processes("controller-1")
+    address = cluster.get_process("controller-1")["address"]
+    for name in members:
+        path = cluster.get_data_directory(name) / "controllers"
+        wait_until(lambda path=path: address.encode() in path.read_bytes(), f"{name} has stored {address}")
+
+    cluster.kill_processes("controller-0", "node-0")
+    wait_until(cluster.can_write_all_shards, "controller-1 has failed over node-0")
+    cluster.kill_processes(*filter(cluster.is_running, members))
+    cluster.start_processes(*members)
+    assert cluster.wait_until_verified()["active_controller"] == "controller-1"

@@ -136,11 +136,6 @@ def test_node_without_any_processor_time_is_left_out_by_name_until_it_runs(start
     cluster.wait_for_full_answers()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="only a controller tells a gateway that a silent node is overloaded",
-)
 def test_starved_node_is_not_left_out_without_a_controller(start_cluster, starve_nodes):
     cluster = start_cluster(replicas=1)
     starvation_path = starve_nodes(cluster, ["node-0"])
@@ -150,9 +145,7 @@ def test_starved_node_is_not_left_out_without_a_controller(start_cluster, starve
         deadline = time.monotonic() + 15
         wait_until(lambda: "partial" in outcomes or time.monotonic() > deadline, "the searches have ended")
     starvation_path.unlink()
-    if "partial" in outcomes:
-        pytest.fail("a shard of node-0 was left out")
-    assert 429 in outcomes, Counter(outcomes)
+    assert 429 in outcomes and "partial" not in outcomes, Counter(outcomes)
 
 
 def test_no_thread_of_a_node_is_in_the_idle_class(start_cluster):

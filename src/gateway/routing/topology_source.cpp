@@ -4,12 +4,18 @@
 
 #include <algorithm>
 
+#include "proto/membership.pb.h"
+#include "rpc/server.h"
 #include "search/aggregation_tier.h"
 
 namespace driftless {
 namespace {
 
 using NodeIndexMap = absl::flat_hash_map<std::string, uint32_t>;
+
+// A node sends its next notice after at most one heartbeat's timeout.
+constexpr Duration kOverloadNoticeLifetime = std::chrono::milliseconds(2500);
+constexpr Duration kOverloadExpiryInterval = std::chrono::milliseconds(250);
 
 proto::ExclusionReason get_state_exclusion(proto::ReplicaState state) {
   switch (state) {
@@ -91,14 +97,43 @@ TopologySource::TopologySource(std::string own_name, AggregationOptions aggregat
       aggregation_(aggregation),
       request_refresh_(std::move(request_refresh)) {}
 
+void TopologySource::register_methods(RpcServer& server, EventLoop& loop) {
+  server.register_notification<proto::NodeOverloadNotice>(
+      [this](const proto::NodeOverloadNotice& notice) { record_overload(notice.node()); });
+  loop.post_periodically(kOverloadExpiryInterval, [this] { expire_overloads(); });
+}
+
+void TopologySource::record_overload(const std::string& node) {
+  const MutexLock lock(update_mutex_);
+  if (view_ && overload_end_times_.insert_or_assign(node, Clock::now() + kOverloadNoticeLifetime).second) {
+    publish_topology();
+  }
+}
+
+void TopologySource::expire_overloads() {
+  const MutexLock lock(update_mutex_);
+  if (std::erase_if(overload_end_times_, [](const auto& entry) { return entry.second <= Clock::now(); }) !=
+      0) {
+    publish_topology();
+  }
+}
+
 void TopologySource::update(const ClusterViewPointer& view, bool is_controller_connected) {
   if (!view || view->routes.empty() || view->routes.size() != view->settings.shard_count()) {
     return;
   }
+  const MutexLock lock(update_mutex_);
+  view_ = view;
+  is_controller_connected_ = is_controller_connected;
+  publish_topology();
+}
+
+void TopologySource::publish_topology() {
+  const ClusterViewPointer& view = view_;
   auto topology = std::make_shared<Topology>();
   topology->view = view;
   topology->shard_map = view->shard_map;
-  topology->is_controller_connected = is_controller_connected;
+  topology->is_controller_connected = is_controller_connected_;
   const proto::SpaceSettings& spaces = view->settings.spaces();
   topology->search_space = SpaceId{spaces.active().space()};
   for (const uint64_t space : {spaces.active().space(), spaces.target().space(), spaces.previous().space()}) {
@@ -109,10 +144,13 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   const NodeIndexMap node_indexes = add_nodes(*topology);
   for (const proto::ShardRoute& route : view->routes) {
     add_shard(*topology, route, node_indexes);
-    if (is_controller_connected) {
+    if (is_controller_connected_) {
       topology->shards.back().expected_exclusion = predict_exclusion(route);
-      if (!topology->shards.back().expected_exclusion &&
-          std::ranges::any_of(route.replicas(), &proto::ReplicaRoute::is_node_overloaded)) {
+    }
+    for (const proto::ReplicaRoute& replica : route.replicas()) {
+      const bool is_overloaded = (is_controller_connected_ && replica.is_node_overloaded()) ||
+                                 overload_end_times_.contains(replica.node());
+      if (is_overloaded && !topology->shards.back().expected_exclusion) {
         topology->overloaded_shards.insert(ShardId{route.shard()});
       }
     }

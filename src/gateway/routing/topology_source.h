@@ -1,6 +1,7 @@
 // Turns each cluster view into a Topology.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "common/concurrency/mutex.h"
@@ -9,12 +10,19 @@
 
 namespace driftless {
 
+class EventLoop;
+class RpcServer;
+
 // Holds the current topology. Thread-safe.
 class TopologySource {
  public:
   // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
   TopologySource(std::string own_name, AggregationOptions aggregation,
                  Callback<void() const> request_refresh);
+
+  // Receives the notices of overloaded nodes. Stop loop, which is the server's, before destroying this
+  // object.
+  void register_methods(RpcServer& server, EventLoop& loop);
 
   void update(const ClusterViewPointer& view, bool is_controller_connected);
   // Fails with kUnavailable until a view with shards has arrived.
@@ -25,9 +33,18 @@ class TopologySource {
   void request_refresh() const { request_refresh_(); }
 
  private:
+  void record_overload(const std::string& node);
+  void expire_overloads();
+  void publish_topology() EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
+
   const std::string own_name_;
   const AggregationOptions aggregation_;
   const Callback<void() const> request_refresh_;
+  Mutex update_mutex_;
+  ClusterViewPointer view_ GUARDED_BY(update_mutex_);
+  bool is_controller_connected_ GUARDED_BY(update_mutex_) = false;
+  // The nodes that have sent a NodeOverloadNotice.
+  std::map<std::string, TimePoint> overload_end_times_ GUARDED_BY(update_mutex_);
   mutable Mutex mutex_;
   TopologyPointer topology_ GUARDED_BY(mutex_);
 };
