@@ -54,10 +54,10 @@ void measure_segment(const std::vector<std::string>& texts, size_t pair_divisor)
   fmt::print("pair divisor {:4}: {:.1f} us and {:.1f} bytes a passage; postings of", pair_divisor,
              build_time.count() / passage_count, static_cast<double>(bytes.size()) / passage_count);
   const WordSegment::Pointer segment = WordSegment::open_bytes(std::move(bytes)).value();
-  for (const auto& [kind, name] : {std::pair{TermKind::kWord, "words"},
-                                   {TermKind::kPair, "pairs"},
-                                   {TermKind::kFirstWord, "first words"},
-                                   {TermKind::kLastWord, "last words"}}) {
+  for (const auto& [kind, name] : {std::pair{WordTermKind::kWord, "words"},
+                                   {WordTermKind::kPair, "pairs"},
+                                   {WordTermKind::kFirstWord, "first words"},
+                                   {WordTermKind::kLastWord, "last words"}}) {
     size_t size_bytes = 0;
     DRIFTLESS_CHECK(
         segment->visit_postings(make_term(kind), /*is_prefix=*/true,

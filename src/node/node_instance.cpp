@@ -58,7 +58,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
                std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
       write_service_(host_, loop_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
-      text_workers_(host_, drift_, options_.scan.thread_count),
+      text_workers_(host_, options_.scan.thread_count),
       selection_service_(host_, text_workers_, options_.scan.thread_count),
       schema_service_(host_, options_.scan.thread_count),
       export_service_(host_, options_.scan.thread_count) {}

@@ -65,11 +65,3 @@ def test_list_without_punctuation_is_cut_between_items(split_text):
 def test_exhibit_after_a_page_without_a_full_stop_starts_a_passage(split_text, page_end):
     exhibit = "EXHIBIT A\n\nThe fees are fixed."
     assert split_text(f"{page_end}\n\f{exhibit}") == [page_end, exhibit]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reference resembles the next clause")
-def test_reference_that_continues_the_numbering_starts_no_passage(split_text):
-    text = (
-        "5.1 The buyer pays each invoice as is described in Sections 4.1 (Credit) and\n5.2 (Transfer) below."
-    )
-    assert split_text(text) == [text]

@@ -35,6 +35,14 @@ def test_phrase_is_found_at_each_cut_of_the_splitter(cluster):
             assert other_ids == sorted(other["id"] for other in passages if other != passage)
 
 
+def test_phrase_is_found_at_a_reference_that_resembles_the_next_clause(cluster):
+    text = (
+        "5.1 The buyer pays each invoice as is described in Sections 4.1 (Credit) and\n5.2 (Transfer) below."
+    )
+    write_document(cluster.client, "reference", text=text)
+    assert list_match_ids(cluster.client, contains=["4.1 (Credit) and 5.2 (Transfer)"]) == ["reference#0"]
+
+
 def test_phrase_spans_several_passages_in_any_order_of_writes(cluster):
     texts = ["It ends upon a swap", "* * *", "of", "ownership, as agreed."]
     for index in (2, 0, 3, 1):

@@ -6,7 +6,6 @@
 
 #include "common/concurrency/parallel.h"
 #include "common/concurrency/work_queue.h"
-#include "drift/drift_service.h"
 #include "replica/replica_host.h"
 #include "words/text/characters.h"
 
@@ -16,9 +15,8 @@ namespace driftless {
 // threads than cores. They have a low priority, so that ordinary searches keep their latency.
 class TextWorkers {
  public:
-  TextWorkers(const ReplicaHost& host, DriftService& drift, size_t core_count)
+  TextWorkers(const ReplicaHost& host, size_t core_count)
       : host_(host),
-        drift_(drift),
         core_count_(core_count),
         pool_("text-conditions", std::max<size_t>(2, core_count), lower_thread_priority),
         request_queue_("text-conditions", std::max(kMinThreadCount, 2 * core_count)) {
@@ -49,7 +47,6 @@ class TextWorkers {
   }
 
   const ReplicaHost& get_host() const { return host_; }
-  DriftService& get_drift() const { return drift_; }
   size_t get_core_count() const { return core_count_; }
   void stop() {
     request_queue_.stop();
@@ -61,7 +58,6 @@ class TextWorkers {
   static constexpr size_t kMaxRequestCount = 512;
 
   const ReplicaHost& host_;
-  DriftService& drift_;
   const size_t core_count_;
   std::atomic<size_t> request_count_ = 0;
   ThreadPool pool_;  // For run_tasks.

@@ -86,16 +86,16 @@ class WordSegmentBuilder::State {
     }
     passages_.push_back({offset, hash_bytes(stored_text), sequence_});
 
-    other_lists_[make_term(TermKind::kIndexed)].insert(offset);
+    other_lists_[make_term(WordTermKind::kIndexed)].insert(offset);
     if (const size_t token_count = graph_.compute_min_token_count();
         token_count <= kMaxLengthTermTokenCount) {
       other_lists_[make_length_term(token_count)].insert(offset);
     }
     visit_next_tokens(0, [&](std::string_view token, TokenNode /*end*/) {
-      other_lists_[make_term(TermKind::kFirstWord, token)].insert(offset);
+      other_lists_[make_term(WordTermKind::kFirstWord, token)].insert(offset);
     });
     if (graph_.get_last_node() > 0) {
-      other_lists_[make_term(TermKind::kLastWord, graph_.get_token(graph_.get_last_node() - 1))].insert(
+      other_lists_[make_term(WordTermKind::kLastWord, graph_.get_token(graph_.get_last_node() - 1))].insert(
           offset);
     }
   }
@@ -111,7 +111,7 @@ class WordSegmentBuilder::State {
           {std::move(term), list.get_offsets().size(), encode_postings(list.get_offsets(), version_count)});
     };
     for (WordId word = 0; word < words_.size(); ++word) {
-      add_term(make_term(TermKind::kWord, words_[word]), word_lists_[word]);
+      add_term(make_term(WordTermKind::kWord, words_[word]), word_lists_[word]);
     }
     for (const auto& [term, list] : other_lists_) {
       add_term(term, list);
@@ -159,7 +159,7 @@ class WordSegmentBuilder::State {
         graph_.visit_skip_closure(end, [&](TokenNode reached) {
           if (reached == graph_.get_last_node()) {
             add_word(token, offset);
-            other_lists_[make_term(TermKind::kLastWord, token)].insert(offset);
+            other_lists_[make_term(WordTermKind::kLastWord, token)].insert(offset);
           }
         });
       });

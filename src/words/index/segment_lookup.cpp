@@ -58,7 +58,7 @@ class PhraseConstraints {
     };
     for (int index = 0; index < std::min(phrase.words_size(), kMaxLookupWordCount); ++index) {
       const proto::PhraseWord& word = phrase.words(index);
-      Constraint constraint = read_constraint(make_term(TermKind::kWord, word.token()), word.is_prefix());
+      Constraint constraint = read_constraint(make_term(WordTermKind::kWord, word.token()), word.is_prefix());
       if (constraint.posting_count == 0) {
         break;
       }
@@ -177,7 +177,7 @@ class PhraseConstraints {
 
 OffsetSet SegmentLookup::find_indexed_passages() const {
   OffsetSet offsets;
-  insert_postings(make_term(TermKind::kIndexed), /*is_prefix=*/false, offsets);
+  insert_postings(make_term(WordTermKind::kIndexed), /*is_prefix=*/false, offsets);
   return offsets;
 }
 
@@ -199,7 +199,7 @@ OffsetSet SegmentLookup::find_continuations(const proto::Phrase& phrase) const {
   for (int index = 1; index < phrase.words_size(); ++index) {
     if (const proto::PhraseWord& word = phrase.words(index);
         words.emplace(word.token(), word.is_prefix()).second) {
-      insert_word(TermKind::kFirstWord, word, offsets);
+      insert_word(WordTermKind::kFirstWord, word, offsets);
     }
   }
   return offsets;
@@ -220,7 +220,7 @@ PhrasePostings SegmentLookup::find_phrase(const proto::Phrase& phrase) const {
     if (word_count == kMaxLookupWordCount) {
       offsets = postings.candidates;
     } else {
-      insert_word(TermKind::kLastWord, phrase.words(word_count - 1), offsets);
+      insert_word(WordTermKind::kLastWord, phrase.words(word_count - 1), offsets);
     }
     if (offsets && word_count > 1) {
       offsets = constraints.narrow_offsets(std::move(offsets), word_count);
@@ -240,7 +240,7 @@ void SegmentLookup::insert_postings(const std::string& term, bool is_prefix, Off
   });
 }
 
-void SegmentLookup::insert_word(TermKind kind, const proto::PhraseWord& word, OffsetSet& offsets) const {
+void SegmentLookup::insert_word(WordTermKind kind, const proto::PhraseWord& word, OffsetSet& offsets) const {
   insert_postings(make_term(kind, word.token()), word.is_prefix(), offsets);
 }
 

@@ -36,7 +36,7 @@ class SegmentLookup {
 
  private:
   void insert_postings(const std::string& term, bool is_prefix, OffsetSet& offsets) const;
-  void insert_word(TermKind kind, const proto::PhraseWord& word, OffsetSet& offsets) const;
+  void insert_word(WordTermKind kind, const proto::PhraseWord& word, OffsetSet& offsets) const;
 
   const WordSegment& segment_;
 };

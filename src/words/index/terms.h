@@ -9,7 +9,7 @@
 namespace driftless {
 
 // The first byte of a term. The values are part of the format.
-enum class TermKind : char {
+enum class WordTermKind : char {
   kLastWord = 'e',
   kIndexed = 'i',  // Every passage of the segment has it.
   kLength = 'l',   // One byte follows: the bit width of TokenGraph::compute_min_token_count().
@@ -23,16 +23,16 @@ enum class TermKind : char {
 // A longer passage has no length term.
 inline constexpr size_t kMaxLengthTermTokenCount = 255;
 
-inline std::string make_term(TermKind kind, std::string_view text = {}) {
+inline std::string make_term(WordTermKind kind, std::string_view text = {}) {
   return static_cast<char>(kind) + std::string(text);
 }
 
 inline std::string make_pair_term(std::string_view first_word, std::string_view second_word) {
-  return make_term(TermKind::kPair, first_word).append(" ").append(second_word);
+  return make_term(WordTermKind::kPair, first_word).append(" ").append(second_word);
 }
 
 inline std::string make_length_term(size_t token_count) {
-  return make_term(TermKind::kLength) + static_cast<char>(std::bit_width(token_count));
+  return make_term(WordTermKind::kLength) + static_cast<char>(std::bit_width(token_count));
 }
 
 }  // namespace driftless

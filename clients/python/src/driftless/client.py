@@ -62,13 +62,14 @@ def make_schema_path(field: str) -> str:
     return "/v1/schema/" + quote(field, safe="")
 
 
-def encode_phrases(contains: Phrases, excludes: Phrases) -> JsonObject:
+def encode_text_conditions(contains: Phrases, excludes: Phrases, match: str | None) -> JsonObject:
     """Returns the request fields of the text conditions."""
-    return {
+    fields: JsonObject = {
         name: [phrases] if isinstance(phrases, str) else list(phrases)
         for name, phrases in (("contains", contains), ("excludes", excludes))
         if phrases or isinstance(phrases, str)
     }
+    return fields if match is None else fields | {"match": match}
 
 
 def encode_conditions(conditions: Mapping[str, Condition | None]) -> dict[str, str]:
@@ -135,6 +136,7 @@ class Client:
         filter: Filter | None = None,
         contains: Phrases = (),
         excludes: Phrases = (),
+        match: str | None = None,
         collapse: bool | str = False,
         rerank: bool = False,
         cursor: str | None = None,
@@ -143,13 +145,16 @@ class Client:
         """Returns the exact top k over all shards.
 
         Only passages that match filter, and have every phrase of contains and none of excludes, are searched.
+        match adds terms and connectors, such as "indemnif! /5 negligence".
         collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
 
         Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
         """
         options = {"filter": filter, "collapse": collapse or None, "rerank": rerank or None, "cursor": cursor}
-        body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_phrases(contains, excludes)
+        body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_text_conditions(
+            contains, excludes, match
+        )
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_GRACE_PERIOD_S
         reply = self._transport.send_request(
@@ -262,13 +267,14 @@ class Client:
         *,
         contains: Phrases = (),
         excludes: Phrases = (),
+        match: str | None = None,
         distinct: str | None = None,
     ) -> int:
-        """Counts the passages that match filter, and have every phrase of contains and none of excludes.
+        """Counts the passages that satisfy filter and the text conditions, which are those of search.
 
         With distinct, counts the different values that they have in that metadata field instead.
         """
-        body = {"filter": filter, "distinct": distinct} | encode_phrases(contains, excludes)
+        body = {"filter": filter, "distinct": distinct} | encode_text_conditions(contains, excludes, match)
         return int(self._send_selection("/v1/count", body)["count"])
 
     def count_groups(
@@ -278,11 +284,12 @@ class Client:
         *,
         contains: Phrases = (),
         excludes: Phrases = (),
+        match: str | None = None,
         distinct: str | None = None,
     ) -> list[Group]:
         """Like count_passages, but for each value of the metadata field group_by. The largest group is first."""
-        body = {"filter": filter, "group_by": group_by, "distinct": distinct} | encode_phrases(
-            contains, excludes
+        body = {"filter": filter, "group_by": group_by, "distinct": distinct} | encode_text_conditions(
+            contains, excludes, match
         )
         return [convert_reply(Group, group) for group in self._send_selection("/v1/count", body)["groups"]]
 
@@ -292,10 +299,13 @@ class Client:
         *,
         contains: Phrases = (),
         excludes: Phrases = (),
+        match: str | None = None,
         page_size: int = 1000,
     ) -> Iterator[ListedPassage]:
         """Yields every match, ordered by ID. The caller may edit or delete passages meanwhile."""
-        body: JsonObject = {"filter": filter, "limit": page_size} | encode_phrases(contains, excludes)
+        body: JsonObject = {"filter": filter, "limit": page_size} | encode_text_conditions(
+            contains, excludes, match
+        )
         while True:
             page = self._send_selection("/v1/list", body)
             for passage in page["passages"]:
