@@ -15,7 +15,7 @@ def walled(secured):
     return secured.connect(secured.create_key("paris-writer", role="write", allow={"office": "paris"}))
 
 
-def write_document(client, document_id, **metadata):
+def write_document(client, document_id, /, **metadata):
     document = make_document(document_id, make_clauses(5), **metadata)
     return client.send_request("POST", "/v1/documents", document).expect_json()
 

@@ -35,6 +35,10 @@ class PinnedShardReader final : public SnapshotReader {
     if (slot_ == 0 && pack.get_dictionary()) {
       *chunk.mutable_dictionary() = pack.get_dictionary()->get_message();
       sent_ += summarize_row("", chunk.dictionary().SerializeAsString());
+      *chunk.mutable_metadata_runs() = pack.get_metadata_runs().encode_runs();
+      for (const proto::MetadataRun& run : chunk.metadata_runs()) {
+        sent_ += summarize_row("", run.SerializeAsString());
+      }
     }
     for (size_t size_bytes = 0; slot_ < pack.get_text_count() && size_bytes < max_bytes; ++slot_) {
       std::optional<std::string_view> row;

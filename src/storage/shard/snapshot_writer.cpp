@@ -25,6 +25,9 @@ class SnapshotWriter {
     if (chunk.has_dictionary()) {
       received_ += summarize_row("", chunk.dictionary().SerializeAsString());
     }
+    for (const proto::MetadataRun& run : chunk.metadata_runs()) {
+      received_ += summarize_row("", run.SerializeAsString());
+    }
     if (pack_writer_ && (!chunk.has_pack_index() || chunk.pack_index() != pack_writer_->get_pack_index())) {
       DRIFTLESS_RETURN_IF_ERROR(std::exchange(pack_writer_, nullptr)->finish());
     }
@@ -50,6 +53,7 @@ class SnapshotWriter {
       auto created = TextPackWriter::create(tables_, shard_, chunk.pack_index(), dictionary);
       DRIFTLESS_RETURN_IF_ERROR(created);
       pack_writer_ = std::move(*created);
+      pack_writer_->add_metadata_runs(MetadataRuns(chunk.metadata_runs()));
     }
     for (int index = 0; index < chunk.keys_size(); ++index) {
       DRIFTLESS_RETURN_IF_ERROR(

@@ -166,8 +166,9 @@ Status TextPack::load_patch() const {
   std::string row;
   for (size_t slot = 0; slot < (*patch)->get_text_count(); ++slot) {
     if (const Version version = (*patch)->get_version(slot); (*patch)->read_row(version, row)) {
+      const std::string_view stored_row = metadata_runs_.remove_field(version, row);
       const MutexLock lock(mutex_);
-      patched_rows_.try_emplace(version, compressor ? std::string(compressor->compress_row(row)) : row);
+      patched_rows_.try_emplace(version, compressor ? compressor->compress_row(stored_row) : stored_row);
       damaged_versions_.erase(version);
     }
   }
@@ -198,6 +199,7 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
     pack->relative_versions_.assign(directory.relative_versions().begin(),
                                     directory.relative_versions().end());
   }
+  pack->metadata_runs_ = MetadataRuns(directory.metadata_runs());
   pack->offsets_.reserve(directory.block_sizes_size());
   for (const uint32_t size_bytes : directory.block_sizes()) {
     pack->offsets_.append_block(size_bytes);
@@ -289,7 +291,7 @@ Status TextPack::read_row(Version version, std::string& row) const {
   }
   std::optional<std::string_view> content;
   DRIFTLESS_RETURN_IF_ERROR(read_stored_row(*slot, content));
-  return decode_row(*content, row) ? Status() : report_damage(version, "cannot decompress it");
+  return decode_row(version, *content, row) ? Status() : report_damage(version, "cannot decompress it");
 }
 
 tl::unexpected<Error> TextPack::report_damage(Version version, std::string_view cause) const {
@@ -324,11 +326,13 @@ void TextPack::prefetch_row(Version version) const {
   }
 }
 
-bool TextPack::decode_row(std::string_view content, std::string& row) const {
-  if (dictionary_) {
-    return dictionary_->decompress_row(content, row);
+bool TextPack::decode_row(Version version, std::string_view content, std::string& row) const {
+  if (!dictionary_) {
+    row = content;
+  } else if (!dictionary_->decompress_row(content, row)) {
+    return false;
   }
-  row = content;
+  row.append(metadata_runs_.find_field(version));
   return true;
 }
 
@@ -359,7 +363,7 @@ Status TextPack::read_intact_row(Version version, std::string& row) const {
   if (const Status status = read_stored_row(*slot, content); !status) {
     return content && is_text_damage(status.error()) ? Status() : status;
   }
-  if (!decode_row(*content, row)) {
+  if (!decode_row(version, *content, row)) {
     row.clear();
   }
   return {};
@@ -408,14 +412,16 @@ class TextPack::CachedRowReader {
       visit_batch(visitor);
     }
     const size_t size_bytes = pack.offsets_.get_size_bytes(slot);
-    rows_.push_back({&pack, slot, index, batch_bytes_, size_bytes});
+    const std::string_view metadata_field = pack.metadata_runs_.find_field(pack.get_version(slot));
+    __builtin_prefetch(metadata_field.data());
+    rows_.push_back({&pack, slot, index, batch_bytes_, size_bytes, metadata_field});
     batch_bytes_ += size_bytes;
   }
 
   void visit_batch(PassageRowVisitor visitor) {
     buffer_.resize(std::max(buffer_.size(), std::exchange(batch_bytes_, 0)));
     frames_.clear();
-    frame_indexes_.clear();
+    frame_rows_.clear();
     for (size_t begin = 0, end = 1; begin < rows_.size(); ++end) {
       if (end == rows_.size() || rows_[end].pack != rows_[begin].pack ||
           rows_[end].slot != rows_[end - 1].slot + 1) {
@@ -423,7 +429,11 @@ class TextPack::CachedRowReader {
         begin = end;
       }
     }
-    const auto visit_row = [&](size_t index, std::string_view row) { visitor(frame_indexes_[index], row); };
+    const auto visit_row = [&](size_t index, std::string_view content) {
+      const Row& row = *frame_rows_[index];
+      visitor(row.index,
+              row.metadata_field.empty() ? content : whole_row_.assign(content).append(row.metadata_field));
+    };
     if (!frames_.empty() && rows_[0].pack->dictionary_) {
       rows_[0].pack->dictionary_->decompress_rows(frames_, visit_row);
     } else {
@@ -441,6 +451,7 @@ class TextPack::CachedRowReader {
     size_t index;   // For the visitor.
     size_t offset;  // In buffer_.
     size_t size_bytes;
+    std::string_view metadata_field;
   };
 
   void read_adjacent_rows(std::span<const Row> rows) {
@@ -461,7 +472,7 @@ class TextPack::CachedRowReader {
       if (std::cmp_less_equal(row.offset + row.size_bytes - rows[0].offset, read_bytes) &&
           is_block_intact(block, pack.get_version(row.slot))) {
         frames_.push_back(get_block_content(block));
-        frame_indexes_.push_back(row.index);
+        frame_rows_.push_back(&row);
       }
     }
   }
@@ -470,7 +481,8 @@ class TextPack::CachedRowReader {
   size_t batch_bytes_ = 0;
   std::string buffer_;
   std::vector<std::string_view> frames_;
-  std::vector<size_t> frame_indexes_;
+  std::vector<const Row*> frame_rows_;
+  std::string whole_row_;
 };
 
 void TextPack::visit_cached_rows(std::span<const std::shared_ptr<const TextPack>> packs,

@@ -11,11 +11,12 @@
 
 #include "storage/tables/tables.h"
 #include "storage/texts/block_offsets.h"
+#include "storage/texts/metadata_runs.h"
 #include "storage/texts/text_dictionary.h"
 
 namespace driftless {
 
-inline constexpr uint32_t kPackFormatVersion = 2;
+inline constexpr uint32_t kPackFormatVersion = 3;
 // Pack n holds the versions from n * kPackVersionCount up to the next pack's.
 inline constexpr Version kPackVersionCount = 8192;
 // Each block ends with the hash of its content. A text's hash is seeded with its version.
@@ -79,6 +80,7 @@ class TextPack {
   std::optional<size_t> find_slot(Version version) const;
   // Null if the pack is empty, or uncompressed as in format version 1.
   const TextDictionaryPointer& get_dictionary() const { return dictionary_; }
+  const MetadataRuns& get_metadata_runs() const { return metadata_runs_; }
   // False if open could not read the file. The file may hold the only copy of its texts, so only a repair
   // replaces it.
   bool is_readable() const { return is_readable_; }
@@ -107,7 +109,7 @@ class TextPack {
   // read. It has no value after a read error of the disk, which leaves open whether the row is intact.
   [[nodiscard]] Status read_stored_row(size_t slot, std::optional<std::string_view>& content) const;
   // Converts the stored form of an intact row into the serialized StoredPassage.
-  bool decode_row(std::string_view content, std::string& row) const;
+  bool decode_row(Version version, std::string_view content, std::string& row) const;
   rocksdb::Status read_directory(proto::PackDirectory& directory) const;
 
  private:
@@ -134,6 +136,7 @@ class TextPack {
   TextDictionaryPointer dictionary_;
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
   BlockOffsets offsets_;
+  MetadataRuns metadata_runs_;
   bool is_readable_ = true;
   bool has_open_read_error_ = false;
   mutable std::atomic<bool> has_damaged_texts_ = false;

@@ -1,5 +1,7 @@
 #include "storage/texts/text_pack_writer.h"
 
+#include <algorithm>
+
 namespace driftless {
 namespace {
 
@@ -51,7 +53,7 @@ Status TextPackWriter::append_row(Version version, std::string_view row) {
   if (!compressor_) {
     compressor_.emplace(*dictionary_);
   }
-  return append_stored_row(version, compressor_->compress_row(row));
+  return append_stored_row(version, compressor_->compress_row(metadata_runs_.remove_field(version, row)));
 }
 
 Status TextPackWriter::append_stored_row(Version version, std::string_view content, bool is_damaged) {
@@ -77,7 +79,7 @@ Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
   if (status && pack.get_dictionary() == dictionary_) {
     return append_stored_row(version, *content);
   }
-  if (std::string row; status && pack.decode_row(*content, row)) {
+  if (std::string row; status && pack.decode_row(version, *content, row)) {
     return append_row(version, row);
   }
   return append_stored_row(version, *content, /*is_damaged=*/true);
@@ -97,6 +99,14 @@ Status TextPackWriter::flush_buffer() {
 Status TextPackWriter::finish() {
   if (dictionary_ && !directory_.block_sizes().empty()) {
     *directory_.mutable_dictionary() = dictionary_->get_message();
+  }
+  // An erasure removes a document's metadata with its last row.
+  const auto& versions = directory_.relative_versions();
+  for (proto::MetadataRun& run : metadata_runs_.encode_runs()) {
+    const auto first = std::ranges::lower_bound(versions, run.begin_version() % kPackVersionCount);
+    if (first != versions.end() && get_pack_index() * kPackVersionCount + *first < run.end_version()) {
+      *directory_.add_metadata_runs() = std::move(run);
+    }
   }
   const std::string directory = directory_.SerializeAsString();
   DRIFTLESS_RETURN_IF_ERROR(append_block(directory, 0));

@@ -22,9 +22,11 @@ class TextPackWriter {
   ~TextPackWriter();
 
   uint64_t get_pack_index() const { return directory_.pack_index(); }
+  // Call it before the rows of the runs are appended. A run without a row is not written.
+  void add_metadata_runs(const MetadataRuns& runs) { metadata_runs_.add_runs(runs); }
   // row is a serialized StoredPassage.
   [[nodiscard]] Status append_row(Version version, std::string_view row);
-  // content comes from a pack with the same dictionary.
+  // content comes from a pack with the same dictionary and metadata runs.
   [[nodiscard]] Status append_stored_row(Version version, std::string_view content, bool is_damaged = false);
   // A damaged row keeps its bytes and a wrong checksum, until a repair replaces it. After a read error of
   // the disk it appends nothing, and fails with kUnavailable.
@@ -49,6 +51,7 @@ class TextPackWriter {
   std::optional<TextCompressor> compressor_;
   std::unique_ptr<rocksdb::WritableFile> file_;
   std::string buffer_;
+  MetadataRuns metadata_runs_;
   proto::PackDirectory directory_;
 };
 

@@ -26,18 +26,52 @@ constexpr Duration kRewriteRetryDelay = std::chrono::seconds(2);
 // A tail pack is written when it would gain this many versions, and grow by an eighth.
 constexpr Version kMinTailGrowthCount = 256;
 
-Result<TextFrames> compress_group(const Tables& tables, ShardId shard, Version first_version,
-                                  const BlockList& blocks, TextCompressor& compressor) {
+// A pack holds the metadata of a run in memory.
+constexpr size_t kMinRunRowCount = 4;
+
+// rows are whole. Runs may span missing versions.
+MetadataRuns find_metadata_runs(const TextFrames& rows) {
+  MetadataRuns runs;
+  for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
+    const std::string_view field = find_metadata_field(rows[begin].second);
+    for (end = begin + 1; end < rows.size() && !field.empty() && rows[end].second.ends_with(field) &&
+                          find_metadata_field(rows[end].second) == field;) {
+      ++end;
+    }
+    if (end - begin >= kMinRunRowCount) {
+      runs.add_run(rows[begin].first, rows[end - 1].first + 1, field);
+    }
+  }
+  return runs;
+}
+
+struct CompressedGroup {
   TextFrames frames;
+  MetadataRuns metadata_runs;
+};
+
+Result<CompressedGroup> compress_group(const Tables& tables, ShardId shard, Version first_version,
+                                       const BlockList& blocks, TextCompressor& compressor,
+                                       bool shares_metadata) {
+  CompressedGroup group;
   RowCursor rows(tables, Table::kTexts, make_version_group_prefix(shard, first_version));
   for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
     if (const std::string* row = find_text_row(blocks, version)) {
-      frames.emplace_back(version, compressor.compress_row(*row));
+      group.frames.emplace_back(version, *row);
     } else if (rows.advance_to_version(version)) {
-      frames.emplace_back(version, compressor.compress_row(rows.get_value()));
+      group.frames.emplace_back(version, rows.get_value());
     }
   }
-  return rows.finish().map([&] { return std::move(frames); });
+  DRIFTLESS_RETURN_IF_ERROR(rows.finish());
+  if (shares_metadata) {
+    group.metadata_runs = find_metadata_runs(group.frames);
+  }
+  for (auto& [version, row] : group.frames) {
+    const size_t stored_bytes = row.size() - group.metadata_runs.find_field(version).size();
+    row = std::string(compressor.compress_row(std::string_view(row).substr(0, stored_bytes)));
+    row.shrink_to_fit();
+  }
+  return group;
 }
 
 }  // namespace
@@ -340,9 +374,10 @@ Result<bool> TextStore::update_tail_pack(Version last_version) {
   TextCompressor compressor(**dictionary);
   TextFrames frames;
   for (Version version = begin; version < end; version += kGroupVersionCount) {
-    Result<TextFrames> group = compress_group(tables_, shard_, version, {}, compressor);
+    Result<CompressedGroup> group =
+        compress_group(tables_, shard_, version, {}, compressor, /*shares_metadata=*/false);
     DRIFTLESS_RETURN_IF_ERROR(group);
-    std::ranges::move(*group, std::back_inserter(frames));
+    std::ranges::move(group->frames, std::back_inserter(frames));
   }
   // Later versions have been applied meanwhile, and the texts between them may be in blocks.
   std::erase_if(frames, [&](const auto& frame) { return frame.first >= end; });
@@ -436,11 +471,19 @@ Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
   if (own || (previous && previous->is_reusable() && pack_index % kPacksPerDictionaryTrial != 0)) {
     return own ? own : previous;
   }
+  // Metadata that the next row repeats is probably that of a run, which no compressed row has.
+  const auto read_stored_sample = [&](Version version) {
+    return read_sample(version).map([&](std::string row) {
+      const std::string_view field = find_metadata_field(row);
+      row.resize(row.size() - (read_sample(version + 1).value_or("").ends_with(field) ? field.size() : 0));
+      return row;
+    });
+  };
   return TextDictionary::build(
       pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount,
       [&](Version version) {
         return is_live(version).and_then(
-            [&](bool is_sample_live) { return is_sample_live ? read_sample(version) : ""; });
+            [&](bool is_sample_live) { return is_sample_live ? read_stored_sample(version) : ""; });
       },
       previous);
 }
@@ -455,18 +498,19 @@ Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
   const Version end = begin + kPackVersionCount;
   const std::shared_ptr<const BlockList> blocks = get_blocks();
   const TextCompressor prototype(**dictionary);
-  std::vector<Result<TextFrames>> groups(kPackVersionCount / kGroupVersionCount);
+  std::vector<Result<CompressedGroup>> groups(kPackVersionCount / kGroupVersionCount);
   const size_t groups_per_thread = groups.size() / (has_backlog ? kMaxPackThreadCount : 1);
   run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
     TextCompressor compressor = prototype.clone();
     for (size_t index = first; index < first + count; ++index) {
-      groups[index] =
-          compress_group(tables_, shard_, begin + index * kGroupVersionCount, *blocks, compressor);
+      groups[index] = compress_group(tables_, shard_, begin + index * kGroupVersionCount, *blocks, compressor,
+                                     /*shares_metadata=*/true);
     }
   });
-  for (const Result<TextFrames>& frames : groups) {
-    DRIFTLESS_RETURN_IF_ERROR(frames);
-    for (const auto& [version, frame] : *frames) {
+  for (const Result<CompressedGroup>& group : groups) {
+    DRIFTLESS_RETURN_IF_ERROR(group);
+    (*writer)->add_metadata_runs(group->metadata_runs);
+    for (const auto& [version, frame] : group->frames) {
       DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
       tables_.count_written_bytes(frame.size());
     }
@@ -538,6 +582,7 @@ Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& repl
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
+  (*writer)->add_metadata_runs(pack->get_metadata_runs());
   for (Version version = pack_index * kPackVersionCount; version < (pack_index + 1) * kPackVersionCount;
        ++version) {
     if (std::ranges::binary_search(purged->versions(), version)) {

@@ -2,6 +2,8 @@
 
 #include "common/passages/document_id.h"
 #include "replication/write_condition.h"
+#include "storage/texts/text_block.h"
+#include "storage/texts/text_pack.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -166,6 +168,103 @@ TEST_F(DocumentStoreTest, keeps_the_texts_and_metadata_of_a_long_document_across
   const proto::StoredPassage passage = store->find_passage("lease#99").value().value();
   EXPECT_EQ(passage.text(), "text");
   EXPECT_EQ(passage.metadata(), R"({"client":"acme"})");
+}
+
+// Two packs of documents whose metadata does not compress, with plain passages between them.
+class DocumentPackTest : public DocumentStoreTest {
+ protected:
+  static constexpr int kDocumentCount = 60;
+
+  DocumentPackTest() {
+    for (int number = 0; number < kDocumentCount; ++number) {
+      const std::string id = std::to_string(number);
+      commit(make_document_write("", id, std::vector<std::string>(number % 10 == 0 ? 2 : 330, "text"),
+                                 make_metadata(id)));
+      commit(make_write("", {{id, "plain"}}));
+    }
+    write_packs();
+  }
+
+  static std::string make_metadata(std::string_view document_id) {
+    return fmt::format(R"({{"source":"{}"}})", encode_hex(compute_sha256(document_id)));
+  }
+
+  void write_packs() {
+    while (store->has_pack_to_write()) {
+      ASSERT_TRUE(store->write_next_pack());
+    }
+  }
+
+  std::filesystem::path get_pack_path() const { return get_path() / "texts" / "255" / "000000.pack"; }
+
+  size_t count_in_pack(std::string_view bytes) const {
+    const std::string content = read_file(get_pack_path()).value();
+    size_t count = 0;
+    for (size_t offset = content.find(bytes); offset != std::string::npos;
+         offset = content.find(bytes, offset + 1)) {
+      ++count;
+    }
+    return count;
+  }
+
+  static void check_rows(const ShardStore& checked) {
+    std::map<Version, std::string> expected_rows;
+    ASSERT_TRUE(
+        checked.create_view()->visit_texts({}, [&](const PassageRecord& record, std::string_view text) {
+          const std::optional<PassageLocation> location = parse_passage_id(record.id);
+          EXPECT_EQ(record.metadata, location ? make_metadata(location->document_id) : "");
+          return expected_rows.emplace(record.version, encode_text_row(record, std::string(text))).second;
+        }));
+    std::vector<Version> versions;
+    std::string row;
+    for (const auto& [version, expected_row] : expected_rows) {
+      ASSERT_TRUE(checked.fetch_serialized_passage(versions.emplace_back(version), row));
+      ASSERT_EQ(row, expected_row);
+    }
+    checked.visit_cached_passages(versions, [&](size_t index, std::string_view cached_row) {
+      EXPECT_EQ(cached_row, expected_rows.at(versions[index]));
+    });
+  }
+};
+
+TEST_F(DocumentPackTest, stores_the_metadata_of_a_document_once) {
+  EXPECT_EQ(count_in_pack(make_metadata("7")), 1);
+  EXPECT_LT(file_size(get_pack_path()),
+            kPackVersionCount * (make_metadata("7").size() / 2 + kBlockChecksumBytes));
+  check_rows(*store);
+  reopen();
+  check_rows(*store);
+}
+
+TEST_F(DocumentPackTest, rewrite_drops_the_metadata_with_the_last_passage_of_its_document) {
+  Edits deletes;
+  for (int number = 1; number < 10; ++number) {
+    for (int index = number == 7 ? 1 : 0; index < 330; ++index) {
+      deletes.emplace_back(fmt::format("{}#{}", number, index), "");
+    }
+  }
+  commit(make_write("", deletes));
+  ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
+  write_packs();
+  EXPECT_EQ(count_in_pack(make_metadata("6")), 0);
+  EXPECT_EQ(count_in_pack(make_metadata("7")), 1);
+  check_rows(*store);
+}
+
+TEST_F(DocumentPackTest, repair_and_snapshot_keep_the_metadata) {
+  const Version version = store->find_passage("1#5").value().value().version();
+  std::string row;
+  ASSERT_TRUE(store->fetch_serialized_passage(version, row));
+  ASSERT_TRUE(store->replace_texts({{version, row}}));
+  check_rows(*store);
+
+  TestStorage copy;
+  copy.store.reset();
+  const std::unique_ptr<SnapshotReader> reader = store->create_snapshot_reader();
+  ASSERT_TRUE(copy.database->install_snapshot(kShard, [&] { return reader->read_chunk(4096); }));
+  copy.reopen();
+  check_rows(*copy.store);
+  EXPECT_EQ(copy.store->get_state().passage_count(), store->get_state().passage_count());
 }
 
 }  // namespace
