@@ -51,7 +51,7 @@ void RowBatch::remove_version_groups(Table table, ShardId shard, Version begin, 
                       .ok());
   // Range tombstones would slow down every lookup of a summary.
   for (Version version = begin; version < end; version += kGroupVersionCount) {
-    for (const std::string_view field : {kRowCountField, kDigestField}) {
+    for (const std::string_view field : {kRowCountField, kRowDigestField}) {
       remove(Table::kSummaries,
              make_summary_key(table, make_version_group_prefix(shard, version).view()).append(field));
     }
@@ -84,7 +84,7 @@ Status RowBatch::write(WriteKind kind) {
   for (uint32_t table = 0; table < kTableCount; ++table) {
     for (const auto& [prefix, change] : summary_changes_[table]) {
       for (const auto& [field, addend] :
-           {std::pair(kRowCountField, change.row_count), std::pair(kDigestField, change.digest)}) {
+           {std::pair(kRowCountField, change.row_count), std::pair(kRowDigestField, change.digest)}) {
         DRIFTLESS_CHECK(addend == 0 || batch_
                                            .Merge(tables_.get_family(Table::kSummaries),
                                                   make_summary_key(Table{table}, prefix).append(field),

@@ -39,7 +39,7 @@ Result<RowSummary> read_summary(const Tables& tables, Table table, const Key& gr
                                 const rocksdb::Snapshot* snapshot) {
   RowSummary summary;
   for (const auto& [field, sum] :
-       {std::pair(kRowCountField, &summary.row_count), std::pair(kDigestField, &summary.digest)}) {
+       {std::pair(kRowCountField, &summary.row_count), std::pair(kRowDigestField, &summary.digest)}) {
     rocksdb::PinnableSlice value;
     DRIFTLESS_RETURN_IF_ERROR(tables.read_row(
         Table::kSummaries, make_summary_key(table, group_prefix.view()).append(field), value, snapshot));

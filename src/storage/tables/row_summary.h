@@ -39,7 +39,7 @@ std::string_view get_group_prefix(Table table, std::string_view key);
 // little-endian, as RocksDB's merge operator uint64add requires.
 Key make_summary_key(Table table, std::string_view group_prefix);
 inline constexpr std::string_view kRowCountField = "c";
-inline constexpr std::string_view kDigestField = "d";
+inline constexpr std::string_view kRowDigestField = "d";
 
 [[nodiscard]] Result<RowSummary> read_summary(const Tables& tables, Table table, const Key& group_prefix,
                                               const rocksdb::Snapshot* snapshot = nullptr);
