@@ -22,6 +22,15 @@ not have returned, and only a new epoch decides those. Reads would be safe if al
 impossible. It needs a second read protocol, without incarnations, and was not built: it would help only a shard that was idle, and a mistake in it
 would turn a wait into wrong answers.
 
+A second review considered two designs, and built neither:
+
+| Option | Why not |
+|---|---|
+| All voters issue an epoch together | Epochs would have two sources, so a controller could issue the same number for another configuration. The checks of copied directories, forks and declared losses are in the planner, and would be needed twice. |
+| Reads whose fence finds equal, fully applied logs on all voters | Three disks that were rolled back together pass it. Today such a shard waits while etcd or any gateway knows of a later write, so every read would have to carry the gateway's last commit. Nodes would also act on a stored view, from which they now take no assignment. |
+
+Both trade a wait, which needs the loss of all controllers or of most of etcd, for new ways to a wrong answer.
+
 **Cost.** While no controller is active, each round of attempts includes one node, which takes up to 300 ms if that node is paused.
 Operators' commands are not relayed.
 

@@ -218,9 +218,9 @@ TEST(RecordFormatTest, refuses_other_version_and_misplaced_record) {
   proto::StoredRecord record = make_decision(1).written.front();
   EXPECT_TRUE(parse_record({make_record_key(record), serialize_record(record)}));
   EXPECT_FALSE(parse_record({"/driftless/state/nodes/a", serialize_record(record)}));
-  record.set_format_version(4);
+  record.set_format_version(5);
   EXPECT_THAT(parse_record({make_record_key(record), record.SerializeAsString()}).error().message,
-              testing::HasSubstr("format_version 4"));
+              testing::HasSubstr("format_version 5"));
 }
 
 }  // namespace
