@@ -81,6 +81,7 @@ Gateway::Gateway(GatewayOptions options)
   add_selection_routes(router_, context_);
   add_schema_routes(router_, context_, key_cache_);
   add_document_routes(router_, context_);
+  add_file_routes(router_, context_);
   add_status_routes(router_, context_, control_client_, access_control_);
   add_erasure_routes(router_, context_);
   add_fault_routes(router_, context_);

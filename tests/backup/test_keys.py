@@ -111,6 +111,7 @@ def make_largest_definition():
 
 def test_key_at_the_size_limit_is_restored(start_cluster, tmp_path):
     cluster, target = start_cluster(shards=1), start_cluster(shards=1)
+    cluster.client.declare_field("client")
     import_keys(cluster.client, [make_key("root", "admin")]).expect_json()
     key = connect(cluster, "root").send_request("POST", "/v1/keys", make_largest_definition()).expect_json()
     cluster.run_command("backup", tmp_path, "--api-key", "root")

@@ -114,6 +114,8 @@ def call_passage_operations(api):
         "getPassageByQuery",
         "deletePassageByQuery",
         "writeDocuments",
+        "findFiles",
+        "listFiles",
         "getDocument",
         "updatePassages",
         "countPassages",

@@ -13,6 +13,12 @@ pytestmark = pytest.mark.xdist_group("wall_removal")
 TEXT = "The supplier shall indemnify the buyer."
 
 
+@pytest.fixture(scope="module", autouse=True)
+def declare_fields(secured):
+    for field in ("client", "state", "embargo", "office"):
+        secured.admin.declare_field(field)
+
+
 @pytest.fixture(scope="module")
 def walled(secured):
     walls = {

@@ -2,7 +2,6 @@
 
 #include "common/backup_headers.h"
 #include "gateway/api/entity_tags.h"
-#include "gateway/api/file_routes.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/selection/change_audit.h"
@@ -83,7 +82,6 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
 void add_bulk_routes(Router& router, const GatewayContext& context) {
   router.add_route({"POST", "/v1/bulk", Role::kWrite, std::bind_front(handle_bulk, std::cref(context)),
                     kMaxRequestBodyBytes});
-  add_file_routes(router, context);
 }
 
 }  // namespace driftless

@@ -1,5 +1,4 @@
-#include "gateway/api/file_routes.h"
-
+// The routes by which `load` finds the documents of its earlier runs.
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 
@@ -8,6 +7,7 @@
 #include "common/passages/filter.h"
 #include "common/passages/passage.h"
 #include "gateway/api/json_routes.h"
+#include "gateway/api/routes.h"
 #include "gateway/documents/loaded_files.h"
 #include "gateway/selection/change_audit.h"
 

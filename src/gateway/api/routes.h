@@ -20,6 +20,7 @@ void add_bulk_routes(Router& router, const GatewayContext& context);
 void add_selection_routes(Router& router, const GatewayContext& context);
 void add_schema_routes(Router& router, const GatewayContext& context, KeyCache& keys);
 void add_document_routes(Router& router, const GatewayContext& context);
+void add_file_routes(Router& router, const GatewayContext& context);
 // Cluster state, metrics and health probes.
 void add_status_routes(Router& router, const GatewayContext& context, ControlClient& control_client,
                        const AccessControl& access_control);
