@@ -56,6 +56,7 @@ void add_folded_spellings(Intervals& intervals, const Scalar& operand) {
   }
   // The sign of a JSON number is no punctuation.
   if (operand.is_json_number && operand.text.starts_with('-')) {
+    add_attribute(intervals, append_text_key({to_underlying(kTextWithDigit)}, operand.folded, operand.text));
     return;
   }
   add_texts(kTextWithDigit);

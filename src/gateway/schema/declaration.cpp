@@ -95,7 +95,9 @@ Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclar
       action = driver->on_all_shards(status);
     }
   }
-  context.schema_cache.update_schema(decode_schema(driver->get_state()));
+  if (std::get<Driver::Finish>(action).status) {
+    context.schema_cache.update_schema(driver->get_state());
+  }
   co_return std::get<Driver::Finish>(action).status;
 }
 

@@ -27,8 +27,9 @@ Task<Result<proto::SchemaState>> read_schema_state(const GatewayContext& context
   request.set_shard(to_underlying(shard));
   Result<proto::SchemaState> state = co_await call_any_replica<proto::SchemaState>(
       context, shard, request, Clock::now() + timeout, kHedgeDelay);
-  if (state && state->version() > context.schema_cache.get_schema()->get_version()) {
-    context.schema_cache.update_schema(decode_schema(*state));
+  if (state && (shard == get_schema_shard(context) ||
+                state->version() > context.schema_cache.get_schema()->get_version())) {
+    context.schema_cache.update_schema(*state);
   }
   co_return state;
 }
@@ -38,7 +39,8 @@ Task<Result<SchemaPointer>> read_schema(const GatewayContext& context) {
     co_return tl::unexpected(topology.error());
   }
   const auto state = co_await read_schema_state(context, get_schema_shard(context), kShardReadTimeout);
-  co_return state.map([&](const proto::SchemaState&) { return context.schema_cache.get_schema(); });
+  co_return state.map(
+      [&](const proto::SchemaState& current) { return context.schema_cache.update_schema(current); });
 }
 
 Task<Status> refresh_schema(const GatewayContext& context) {

@@ -7,10 +7,6 @@
 
 namespace driftless {
 
-namespace proto {
-class SchemaState;
-}
-
 // The shard whose schema is authoritative.
 ShardId get_schema_shard(const GatewayContext& context);
 

@@ -1,7 +1,7 @@
 #include "gateway/schema/schema_cache.h"
 
 #include "common/hash.h"
-#include "schema/schema.h"
+#include "schema/schema_state.h"
 
 namespace driftless {
 namespace {
@@ -17,11 +17,13 @@ SchemaPointer SchemaCache::get_schema() const {
   return schema_;
 }
 
-void SchemaCache::update_schema(Schema schema) {
-  const MutexLock lock(mutex_);
-  if (schema.get_version() > schema_->get_version()) {
-    schema_ = std::make_shared<const Schema>(std::move(schema));
+SchemaPointer SchemaCache::update_schema(const proto::SchemaState& state) {
+  if (SchemaPointer cached = get_schema(); cached->get_version() == state.version()) {
+    return cached;
   }
+  auto schema = std::make_shared<const Schema>(decode_schema(state));
+  const MutexLock lock(mutex_);
+  return schema_ = std::move(schema);
 }
 
 bool SchemaCache::is_field_known(const std::string& existence_filter) const {

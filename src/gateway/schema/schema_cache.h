@@ -10,6 +10,9 @@
 namespace driftless {
 
 class Schema;
+namespace proto {
+class SchemaState;
+}
 
 // Thread-safe.
 class SchemaCache {
@@ -18,8 +21,9 @@ class SchemaCache {
 
   // It may be out of date. Never null.
   std::shared_ptr<const Schema> get_schema() const;
-  // Ignores a schema that is not newer.
-  void update_schema(Schema schema);
+  // Returns the schema of state, and keeps it. It may be older than the cached one, since a cluster can be
+  // recovered from old disks. The shards reject a search for which that matters.
+  std::shared_ptr<const Schema> update_schema(const proto::SchemaState& state);
 
   // existence_filter requires a value in one field. A field stays known after its last passage is deleted.
   bool is_field_known(const std::string& existence_filter) const;
