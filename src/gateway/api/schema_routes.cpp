@@ -54,7 +54,7 @@ Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, 
   if (!declaration) {
     co_return make_error_response(declaration.error());
   }
-  const std::string reply = format_json(request.http.method == "DELETE"
+  std::string reply = format_json(request.http.method == "DELETE"
                                             ? json::object{{"field", declaration->field}, {"removed", true}}
                                             : format_declaration(*declaration));
   if (request.caller.audit) {
