@@ -149,7 +149,12 @@ def test_date_order_folds_a_field_name_once_for_all_values(cluster):
     ("count_fields", "node_thread", "path", "write"),
     [
         ({}, "selection", "/v1/update", {"filter": {"matter": "m-7"}, "set": {"client": "acme"}}),
-        ({"group_by": "matter"}, "text-conditions", "/v1/documents", {"id": "b", "text": "Rent is due."}),
+        (
+            {"group_by": "matter"},
+            "text-conditions",
+            "/v1/documents",
+            {"id": "b", "text": "Rent is due.", "client": "acme"},
+        ),
     ],
 )
 def test_write_overtakes_the_queued_selections_of_counts(

@@ -31,7 +31,7 @@ def cluster(start_module_cluster, sample_passages):
             {
                 "id": str(index),
                 "text": sample_passages[index // 2]["text"],
-                "metadata": {"document": index % 23, "year": 2000 + index % 20},
+                "metadata": {"document": index % 23, "year": 2000 + index % 20, "fee": f"${index % 23},000"},
             }
             for index in range(300)
         ]
@@ -39,6 +39,7 @@ def cluster(start_module_cluster, sample_passages):
     cluster.client.put_passage(
         "long", "Notices of termination. " + "Another clause. " * 200, {"kind": "long", "number": 2**53 + 1}
     )
+    cluster.client.declare_field("fee", "number")
     cluster.client.put_passage("mixed", MIXED_TEXT, {"kind": "mixed"})
     return cluster
 
@@ -64,10 +65,10 @@ def wait_for_hits(page, cluster, **fields):
 
 def test_filtered_search_has_pages_and_a_url(page, cluster):
     search_until(page, QUERY, "Full answer")
-    for row in [("year", "is", "2003"), ("year", "is", "2004"), ("document", "≥", "2")]:
+    for row in [("year", "is", "2003"), ("year", "is", "2004"), ("fee", "≥", "2k")]:
         add_filter(page, *row)
     search_until(page, QUERY, "Full answer")
-    conditions = {"year": [2003, 2004], "document": {"gte": 2}}
+    conditions = {"year": [2003, 2004], "fee": {"gte": 2000}}
     click_element(page, "#more-hits")
     wait_for_hits(page, cluster, filter=conditions, k=20)
     page.refresh()
@@ -78,6 +79,11 @@ def test_filtered_search_has_pages_and_a_url(page, cluster):
     add_filter(page, "year", "<", "1900")
     search_until(page, QUERY, "No results")
     assert not page.find_element(By.ID, "more-hits").is_displayed()
+
+
+def test_a_filter_that_needs_a_declaration_shows_the_command(page):
+    add_filter(page, "number", "≥", "2020")
+    search_until(page, QUERY, "driftless schema set number --type number")
 
 
 def test_more_results_continues_only_the_search_in_the_form(page, cluster):

@@ -66,6 +66,8 @@ def test_bad_key_definition_is_refused(secured, definition, status, expected_tex
 
 def test_commands_create_list_and_revoke_a_key(secured):
     credentials = ("--api-key", secured.admin_secret, "--ca-file", secured.tls_directory / "ca.crt")
+    secured.admin.declare_field("year", "date")
+    secured.admin.declare_field("client")
     walls = ("--allow", "year>=2020", "--deny", "client=a", "--deny", "client=b")
     secret = secured.cluster.run_command(
         "key", "create", "ann", "--role", "read", *walls, *credentials
@@ -91,6 +93,7 @@ def test_audit_log_records_key_query_space_and_ids(secured):
 
 
 def test_audit_log_records_the_ids_of_a_bulk_request(secured):
+    secured.admin.declare_field("client")
     client = secured.connect(secured.create_key("loader", "write", deny={"client": "acme"}))
     walled_line = {"id": "walled", "text": "venue", "metadata": {"client": "acme"}}
     client.send_bulk([{"id": 'put "1"', "text": "venue"}, {"id": "old", "delete": True}, walled_line, {}])

@@ -1,6 +1,7 @@
 """A restricted key learns nothing about the passages behind its wall."""
 
 import json
+from unittest.mock import ANY
 
 import pytest
 from support.client import encode_json_lines
@@ -150,7 +151,8 @@ def test_deny_expression_hides_its_value_or_is_refused(secured, walled):
             secured.connect(create_key(f"reader-{index}", expression).stdout.strip()).get_passage("hidden-0")
             is None
         )
-    assert "matches no stored passage" in create_key("misspelled", "clinet=acme").stderr
+    assert 'no passage has the field "clinet"' in create_key("unknown", "clinet=acme").stderr
+    assert "matches no stored passage" in create_key("misspelled", "client=amce").stderr
     assert create_key("spelled", "client=acme").stderr == ""
     for suffix in [
         "==acme",
@@ -170,7 +172,7 @@ def test_deny_expression_hides_its_value_or_is_refused(secured, walled):
 
 def test_count_list_and_delete_cover_only_visible_passages(secured, walled):
     assert walled.count_passages() == len(VISIBLE)
-    assert walled.list_passages() == [passage | {"version": None} for passage in VISIBLE]
+    assert walled.list_passages() == [passage | {"version": None, "shard": ANY} for passage in VISIBLE]
     walled.put_passage("deletable", TEXT, {"office": "paris", "client": "other"})
     reply = walled.send_request("POST", "/v1/delete", {"filter": {"client": ["acme", "other"]}}).expect_json()
     assert reply == {"deleted_count": 1} and secured.admin.count_passages() == len(VISIBLE + HIDDEN)
@@ -245,7 +247,9 @@ def test_document_read_leaves_out_hidden_passages(secured, walled):
     secured.admin.delete_passage("read#1")
     secured.admin.put_passage("read#0", TEXT, {"office": "paris"})
     assert page == {
-        "passages": [{"id": "read#0", "text": TEXT, "metadata": {"office": "paris"}, "version": None}],
+        "passages": [
+            {"id": "read#0", "text": TEXT, "metadata": {"office": "paris"}, "version": None, "shard": ANY}
+        ],
         "next_start": None,
         "digest": secured.admin.send_request("GET", "/v1/document?id=read").expect_json()["digest"],
     }
@@ -333,6 +337,8 @@ def test_no_other_endpoint_reveals_content_or_counts(secured, walled):
             assert counts <= {"drift_alarm_count", "replica_count"}, path
         elif path in ("/v1/passage", "/v1/document"):
             walled.send_request("GET", path + "?id=hidden-0").expect_error(404)
+        elif path == "/v1/schema":
+            assert response.expect_json() == {"fields": []}
         elif path == "/metrics" or path.startswith("/v1/"):
             response.expect_error(403)
 

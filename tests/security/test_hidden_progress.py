@@ -8,6 +8,7 @@ def test_walled_key_gets_no_progress_of_a_repair(start_cluster, sample_passages)
     cluster = start_cluster(shards=1)
     cluster.client.load_passages(sample_passages)
     admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    admin.declare_field("client")
     body = {"name": "walled", "role": "read", "deny": {"client": "acme"}}
     walled = connect(cluster, admin.send_request("POST", "/v1/keys", body).expect_json()["secret"])
 

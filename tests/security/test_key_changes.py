@@ -83,6 +83,7 @@ def test_documented_reset_replaces_a_lost_admin_key(start_cluster):
 def test_change_after_etcd_restore_sees_the_newer_keys(private_secured, tmp_path, change, expected_statuses):
     cluster = private_secured.cluster
     outdated_names = ["etcd-0", "gateway-0", *cluster.list_names("controller")]
+    private_secured.admin.declare_field("client")
     copy_disks(cluster, tmp_path, outdated_names)
     ann = private_secured.connect(private_secured.create_key("ann", "admin"))
     private_secured.create_key("walled", deny={"client": "acme"})

@@ -55,8 +55,8 @@ Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, 
     co_return make_error_response(declaration.error());
   }
   std::string reply = format_json(request.http.method == "DELETE"
-                                            ? json::object{{"field", declaration->field}, {"removed", true}}
-                                            : format_declaration(*declaration));
+                                      ? json::object{{"field", declaration->field}, {"removed", true}}
+                                      : format_declaration(*declaration));
   if (request.caller.audit) {
     request.caller.audit->add_json("declaration", reply);
   }
