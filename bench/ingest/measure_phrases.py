@@ -42,6 +42,8 @@ def read_tagged_paragraphs(path: Path) -> list[str]:
         .stdout.decode(errors="replace")
         .splitlines()
     )
+    if b"Chrome/" in subprocess.run(["pdfinfo", path], capture_output=True).stdout:
+        return []  # Its tags join the last word of each line to the next one.
     pieces = []
     for line in map(str.strip, lines):
         if line.startswith('"'):

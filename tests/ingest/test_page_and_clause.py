@@ -80,7 +80,7 @@ def test_page_beside_the_text_of_a_plain_line_stays_metadata(cluster):
     ("passages", "expected_message"),
     [
         ([], "passages must be a list"),
-        ([PASSAGE, {"text": " "}], "passages[1]: expected an object with a text"),
+        ([PASSAGE, {"text": " "}], "passages[1]: expected a text that is not blank"),
         ([PASSAGE | {"page": 0}], "page is 0, expected an integer from 1 to 99999"),
         ([PASSAGE | {"clause": "1" * 129}], "at most 128 bytes"),
         ([PASSAGE | {"client": "acme"}], 'unknown field "client"'),

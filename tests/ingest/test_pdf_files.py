@@ -235,6 +235,22 @@ def test_watermark_and_edge_legend_interrupt_no_sentence(load_pages):
     assert document.list_missed(["change of control", "envelope number 4711", "draft", "copy"]) == []
 
 
+def test_heading_label_and_superscript_that_are_drawn_last_take_their_places(load_pages):
+    body = [(100, 672, "It ends on the 1"), (184, 672, "day of the month after a change of")]
+    drawn_last = [(72, 700, "Termination"), (72, 672, "8.1"), (175.1, 676, "st", 8)]
+    document = load_pages([body + drawn_last, make_page(["control."], x=100)])
+    assert document.texts == [
+        "Termination\n\n8.1 It ends on the 1st day of the month after a change of control."
+    ]
+
+
+def test_text_below_a_large_heading_at_the_end_of_a_page_is_no_footnote(load_pages):
+    first_page = [(72, 130, "5. Termination of this Agreement", 16), (72, 100, f"5.1 {SENTENCE_START}")]
+    assert load_pages([first_page, make_page(["control."])]).texts == [
+        f"5. Termination of this Agreement\n\n5.1 {SENTENCE_START} control."
+    ]
+
+
 def test_rotated_text_is_read_in_order(load_pages):
     lines = textwrap.wrap(make_sentence("Buyer", 6), 60)
     page = [(72 + 14 * index, 100, line, 12, "0 1 -1 0") for index, line in enumerate(lines)]

@@ -12,7 +12,7 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxPatternBytes = 256;
+constexpr size_t kMaxLabelBytes = 128;
 constexpr int kMaxStartNumber = 32767;
 // Word's own limit is 2,047 definitions. Each list takes 700 bytes.
 constexpr size_t kMaxListCount = 100'000;
@@ -82,7 +82,7 @@ void WordNumbering::read_level(pugi::xml_node element, Levels& levels) {
   const pugi::xml_node fallback = element.child("AlternateContent").child("Fallback");
   levels[index] = {
       .format = get_child_value(fallback.empty() ? element : fallback, "numFmt"),
-      .pattern = get_child_value(element, "lvlText").substr(0, kMaxPatternBytes),
+      .pattern = get_child_value(element, "lvlText").substr(0, kMaxLabelBytes),
       .style_id = get_child_value(element, "pStyle"),
       .start = read_start(element.child("start")),
       .restarting_level_count = element.child("lvlRestart").attribute("val").as_uint(kLevelCount),
@@ -95,7 +95,7 @@ std::string WordNumbering::format_label(const List& list, const Counters& counte
     return level.pattern.empty() ? "" : "•";
   }
   std::string label;
-  for (std::string_view rest = level.pattern; !rest.empty(); rest.remove_prefix(1)) {
+  for (std::string_view rest = level.pattern; !rest.empty() && label.size() < kMaxLabelBytes; rest.remove_prefix(1)) {
     if (rest.size() < 2 || rest[0] != '%' || rest[1] < '1' || rest[1] > '9') {
       label += rest.front();
       continue;

@@ -130,9 +130,9 @@ void extract_interrupting_note(PdfPage& page, const PdfLine& next_page_line) {
       return line.box.top > body.box.bottom + (is_small ? height / 2 : 2 * height);
     });
     const bool is_resumed = continues_sentence(next_page_line) && !continues_sentence(note.front());
-    if (is_apart && is_unfinished(body) && body.text.size() >= kMinBodyLineBytes &&
-        (is_small ? is_resumed || std::abs(next_page_line.box.get_height() / height - 1) < kHeightTolerance
-                  : is_resumed && !is_unfinished(note.back()))) {
+    const bool has_text_size = std::abs(next_page_line.box.get_height() / height - 1) < kHeightTolerance;
+    if (is_apart && has_text_size && is_unfinished(body) && body.text.size() >= kMinBodyLineBytes &&
+        (is_small || (is_resumed && !is_unfinished(note.back())))) {
       std::vector<PdfLine*> note_lines;
       std::ranges::for_each(note, [&](PdfLine& line) { note_lines.push_back(&line); });
       body.notes.push_back(join_lines(note_lines));

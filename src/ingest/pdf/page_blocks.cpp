@@ -110,6 +110,18 @@ class BlockFinder {
   std::vector<BlockSpan> spans_;
 };
 
+// Headings and frames may be drawn before or after the text around them. If no two blocks stand side by side,
+// their order is that from top to bottom.
+std::vector<PageBlock> sort_stacked_blocks(std::vector<PageBlock> blocks) {
+  std::vector<PageBox> boxes;
+  std::ranges::transform(blocks, std::back_inserter(boxes), &PageBlock::box);
+  std::ranges::sort(boxes, {}, &PageBox::top);
+  if (std::ranges::adjacent_find(boxes, is_on_same_row) == boxes.end()) {
+    std::ranges::stable_sort(blocks, {}, [](const PageBlock& block) { return block.box.top; });
+  }
+  return blocks;
+}
+
 bool has_wrapped_sentence(const PageBlock& row, const PageBlock& next) {
   return std::ranges::any_of(next.cells, [&](const BlockCell& cell) {
     const PdfLine& last = *row.cells[find_cell_index(row, cell.box)].lines.back();
@@ -156,6 +168,14 @@ std::vector<PageBlock> merge_interleaved_rows(std::vector<PageBlock> blocks, flo
       std::ranges::move(run, std::back_inserter(merged));
     }
     begin = end;
+    // One column may be longer than the others.
+    const std::span rest = std::span(blocks).subspan(end);
+    if (is_interleaved && std::ranges::all_of(rest, [&](const PageBlock& block) {
+          return !block.has_several_cells() && is_aligned(merged.back(), block);
+        })) {
+      std::ranges::for_each(rest, [&](const PageBlock& block) { append_cells(merged.back(), block); });
+      break;
+    }
   }
   return merged;
 }
@@ -163,7 +183,8 @@ std::vector<PageBlock> merge_interleaved_rows(std::vector<PageBlock> blocks, flo
 }  // namespace
 
 std::vector<PageBlock> find_blocks(Lines lines, float line_pitch) {
-  return merge_interleaved_rows(BlockFinder(lines, line_pitch).find_all_blocks(), line_pitch);
+  return merge_interleaved_rows(sort_stacked_blocks(BlockFinder(lines, line_pitch).find_all_blocks()),
+                                line_pitch);
 }
 
 size_t find_cell_index(const PageBlock& row, const PageBox& box) {

@@ -4,6 +4,7 @@
 #include <utf8proc.h>
 
 #include <cmath>
+#include <numeric>
 #include <span>
 
 #include "common/text.h"
@@ -51,6 +52,52 @@ PageBox measure_words(std::span<const WordBox> words) {
 bool is_overprinted(const WordBox& first, const WordBox& second) {
   return first.text == second.text && second.box.left - first.box.left < first.box.get_width() / 3 &&
          std::abs(second.box.top - first.box.top) < first.box.get_height() / 4;
+}
+
+bool is_superscript_of(const PageBox& box, const PageBox& base) {
+  return box.get_height() < kMaxSuperscriptHeight * base.get_height() &&
+         box.bottom < base.bottom - kMinSuperscriptRise * base.get_height() &&
+         box.top < base.top + kMinSuperscriptRise * base.get_height() / 2;
+}
+
+// Browsers draw superscripts after all other text. Moves each directly after the word that it touches.
+void reorder_superscripts(std::vector<WordBox>& words) {
+  constexpr size_t kMaxSuperscriptBytes = 4;
+  constexpr size_t kMaxCandidateCount = 64;
+  const auto get_right = [&](size_t index) { return words[index].box.right; };
+  std::vector<size_t> by_right_edge(words.size());
+  std::iota(by_right_edge.begin(), by_right_edge.end(), 0);
+  std::vector<std::pair<size_t, size_t>> order;  // The index of the word to follow, and the word's own.
+  std::ranges::transform(by_right_edge, std::back_inserter(order),
+                         [](size_t index) { return std::pair(index, index); });
+  std::ranges::sort(by_right_edge, {}, get_right);
+  bool has_moved = false;
+  for (size_t index = 1; index < words.size(); ++index) {
+    const PageBox& box = words[index].box;
+    if (words[index].text.size() > kMaxSuperscriptBytes) {
+      continue;
+    }
+    const float tolerance = box.get_height() / 5;
+    const auto begin = std::ranges::lower_bound(by_right_edge, box.left - tolerance, {}, get_right);
+    const auto end =
+        begin + std::min<ptrdiff_t>(
+                    std::ranges::upper_bound(by_right_edge, box.left + tolerance, {}, get_right) - begin,
+                    kMaxCandidateCount);
+    const auto base = std::find_if(begin, end, [&](size_t other) {
+      return box.bottom > words[other].box.top && is_superscript_of(box, words[other].box);
+    });
+    if (base != end && *base + 1 < index) {
+      order[index].first = *base;
+      has_moved = true;
+    }
+  }
+  if (has_moved) {
+    std::ranges::sort(order);
+    std::vector<WordBox> reordered;
+    std::ranges::transform(order, std::back_inserter(reordered),
+                           [&](const auto& entry) { return std::move(words[entry.second]); });
+    words = std::move(reordered);
+  }
 }
 
 std::vector<Row> group_rows(std::span<WordBox> words, bool is_mirrored) {
@@ -220,9 +267,7 @@ PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
   bool follows_superscript = false;
   for (const WordBox& word : words) {
     const bool is_joined = &word != words.data() && is_same_word(*(&word - 1), word, letter_gap);
-    const bool is_superscript = word.box.get_height() < kMaxSuperscriptHeight * height &&
-                                word.box.bottom < line.box.bottom - kMinSuperscriptRise * height &&
-                                word.box.top < line.box.top + kMinSuperscriptRise * height / 2;
+    const bool is_superscript = is_superscript_of(word.box, line.box);
     if (!is_superscript) {
       line.text.append(line.text.empty() || is_joined ? "" : " ").append(word.text);
     } else if (follows_superscript) {
@@ -235,12 +280,47 @@ PdfLine make_line(std::span<const WordBox> words, uint32_t page_number) {
   return line;
 }
 
+// Browsers draw the labels of a list apart from its items. A bare number may count the lines of a pleading.
+void attach_separate_labels(std::vector<PdfLine>& lines) {
+  constexpr float kMaxLabelGap = 4;
+  constexpr size_t kMaxCandidateCount = 32;
+  std::vector<PdfLine*> by_height;
+  std::ranges::transform(lines, std::back_inserter(by_height), [](PdfLine& line) { return &line; });
+  const auto get_middle = [](const PdfLine* line) { return line->box.get_middle(); };
+  std::ranges::stable_sort(by_height, {}, get_middle);
+  for (PdfLine& label : lines) {
+    if (!is_list_label(label.text) || std::ranges::all_of(label.text, absl::ascii_isdigit) ||
+        !label.superscripts.empty()) {
+      continue;
+    }
+    const float height = label.box.get_height();
+    const auto begin =
+        std::ranges::lower_bound(by_height, label.box.get_middle() - height / 3, {}, get_middle);
+    const auto end = begin + std::min<ptrdiff_t>(by_height.end() - begin, kMaxCandidateCount);
+    const auto item = std::find_if(begin, end, [&](const PdfLine* line) {
+      const float gap = line->box.left - label.box.right;
+      return gap > 0 && gap < kMaxLabelGap * height && is_on_same_row(label.box, line->box) &&
+             line != &label + 1 && line->text.find(' ') != std::string::npos;
+    });
+    if (item != end) {
+      const std::string prefix = std::exchange(label.text, {}) + " ";
+      (*item)->text.insert(0, prefix);
+      (*item)->box.left = label.box.left;
+      for (PdfLine::Superscript& superscript : (*item)->superscripts) {
+        superscript.offset += prefix.size();
+      }
+    }
+  }
+  std::erase_if(lines, [](const PdfLine& line) { return line.text.empty(); });
+}
+
 }  // namespace
 
 PdfPage group_page_lines(PageWords words, uint32_t page_number) {
   PdfPage page{.margins = make_page_upright(words)};
   page.height = words.height;
   const bool is_mirrored = mirror_right_to_left_page(words);
+  reorder_superscripts(words.words);
   const std::vector<Row> rows = group_rows(words.words, is_mirrored);
   for (size_t row_index = 0; row_index < rows.size(); ++row_index) {
     const Row& row = rows[row_index];
@@ -253,6 +333,7 @@ PdfPage group_page_lines(PageWords words, uint32_t page_number) {
       }
     }
   }
+  attach_separate_labels(page.lines);
   return page;
 }
 

@@ -42,7 +42,7 @@ bool is_interrupted(const BlockCell& cell, const PdfLine& next) {
 int rate_mismatch(const BlockCell& cell, const BlockCell& next) {
   const PdfLine& line = *next.lines.front();
   if (continues_sentence(line)) {
-    return is_interrupted(cell, line) ? 0 : 2;
+    return is_interrupted(cell, line) ? 0 : is_unfinished(*cell.lines.back()) ? 1 : 2;
   }
   return is_interrupted(cell, line) ? 1 : 0;
 }
@@ -67,6 +67,8 @@ bool is_read_as_columns(std::span<const PageBlock> chain, bool is_in_stack) {
   int table_mismatch = 0;
   for (const PageBlock& block : chain) {
     const PageBlock* next = &block == &chain.back() ? nullptr : &block + 1;
+    // Few rows fill a page.
+    table_mismatch += !is_in_stack && block.cells.front().lines.size() >= kMinPageLineCount ? 1 : 0;
     for (const BlockCell& cell : block.cells) {
       const bool is_last = &cell == &block.cells.back();
       if (!is_last || next != nullptr) {

@@ -287,6 +287,18 @@ class OutlineFinder {
     if (line.clause.depth != 0) {
       kind = follows_title && !is_sibling ? BoundaryKind::kLine : BoundaryKind::kClause;
     }
+    // A heading without a number belongs to the clause below it.
+    const bool takes_heading = kind == BoundaryKind::kClause && line.clause.depth != 0 && !line.is_heading &&
+                               subheading_index_.has_value();
+    if (takes_heading) {
+      Boundary& boundary = outline_.boundaries[*subheading_index_];
+      boundary.kind = BoundaryKind::kClause;
+      add_clause_start(text_.substr(boundary.offset), "", /*follows_title=*/false);
+      kind = BoundaryKind::kLine;
+    }
+    const bool is_subheading = line.is_heading && line.row == nullptr && kind == BoundaryKind::kParagraph &&
+                               previous_.ending == Ending::kSentence;
+    subheading_index_ = is_subheading ? std::optional(outline_.boundaries.size()) : std::nullopt;
     if (kind == BoundaryKind::kClause || line.clause.depth != 0) {
       heading_ = line.clause;
       add_clause_start(line.text, line.clause.label, kind != BoundaryKind::kClause);
@@ -400,7 +412,8 @@ class OutlineFinder {
   bool is_title_ = false;
   ClauseMarker heading_;
   size_t clause_boundary_index_ = 0;
-  bool is_in_heading_list_ = false;  // That boundary follows a heading without a text.
+  std::optional<size_t> subheading_index_;  // Of the boundary before previous_, if that is such a heading.
+  bool is_in_heading_list_ = false;         // That boundary follows a heading without a text.
 };
 
 }  // namespace

@@ -82,6 +82,12 @@ TEST(DocumentSplitterTest, keeps_a_heading_with_the_indented_list_below_it) {
   EXPECT_THAT(list_clauses(text), ElementsAre("1.1", "1.2", "2.1"));
 }
 
+TEST(DocumentSplitterTest, keeps_a_heading_without_a_number_with_the_clause_below_it) {
+  const std::vector<std::string> clauses{"15.1 The buyer pays all costs of this agreement.", "Entire agreement\n\n15.2 " + kSentence};
+  EXPECT_EQ(split_document(absl::StrJoin(clauses, "\n\n")), clauses);
+  EXPECT_THAT(list_clauses(absl::StrJoin(clauses, "\n\n")), ElementsAre("15.1", "15.2"));
+}
+
 TEST(DocumentSplitterTest, counts_pages_only_in_a_text_with_form_feeds) {
   const std::vector<std::string> passages = split_document_for_storage("1. It pays.\n\f\f2. It ends.");
   ASSERT_EQ(passages.size(), 2);
