@@ -52,6 +52,18 @@ def test_clone_without_its_controller_does_not_join_the_original(start_cluster):
     assert_passage_ids(original, expected_ids | write_passages(original, "new"))
 
 
+def test_clone_does_not_call_a_standby_of_the_original(start_cluster):
+    original = start_cluster(**OPTIONS | {"controllers": 2})
+    expected_ids = write_passages(original, "old")
+    clone, names = start_clone(start_cluster, original, stopped_names=COPIED_NODES)
+    clone.start_processes(*names)
+    assert_passage_ids(clone, expected_ids)
+    address = original.get_process("controller-1")["address"]
+    assert address in [member["address"] for member in clone.client.get_cluster_state()["controllers"]]
+    for name in (*COPIED_NODES, "gateway-0"):
+        assert b"discovered" not in (clone.get_data_directory(name) / "controllers").read_bytes()
+
+
 def test_clone_of_running_nodes_waits_and_leaves_the_original_alone_without_a_declaration(start_cluster):
     original = start_cluster(**OPTIONS)
     expected_ids = write_passages(original, "old")

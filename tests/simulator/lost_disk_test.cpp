@@ -160,13 +160,15 @@ TEST_F(LostDisk, shutdown_during_an_activation_needs_no_operator) {
 TEST_F(LostDisk, crash_and_then_shutdown_during_activations_need_no_operator) {
   get_node("c").cut_power();
   const Epoch epoch{get_configuration().activated().epoch()};
-  for (int crash_count = 0; crash_count < 2; ++crash_count) {
+  // The first owners must survive a power loss. The second ones stop before they can report an activation.
+  for (const bool needs_sync : {true, false}) {
     const std::set<uint64_t> earlier_owners{get_image("a").owner.incarnation(),
                                             get_image("b").owner.incarnation()};
     restart_node("a");
     restart_node("b");
     const auto has_new_owner = [&](const std::string& node) {
-      return !earlier_owners.contains(get_node(node).get_disk().get_durable_image().owner.incarnation());
+      const DiskImage& image = needs_sync ? get_node(node).get_disk().get_durable_image() : get_image(node);
+      return !earlier_owners.contains(image.owner.incarnation());
     };
     ASSERT_TRUE(cluster->run_until([&] { return has_new_owner("a") && has_new_owner("b"); }, seconds(30)));
     ASSERT_EQ(Epoch{get_configuration().activated().epoch()}, epoch);
