@@ -173,15 +173,17 @@ def test_drift_is_repaired_while_packs_are_copied_over_a_slow_link(start_cluster
         load_and_delete_pack(cluster, passages[:1])
         second_pack_path.unlink()
         for proxy in proxies:
-            proxy.response_bytes_per_s = 30_000  # The packs take about a minute.
+            proxy.response_bytes_per_s = 10_000  # The packs take over two minutes.
         cluster.start_processes("node-2")
         wait_until(
-            lambda: all(
-                f"texts/{shard}/000000.pack" in cluster.read_current_log("node-2") for shard in (0, 1)
-            ),
-            "node-2 misses both packs",
+            lambda: cluster.read_current_log("node-2").count("of its pack await a copy") >= 2,
+            "the first attempts have timed out",
         )
+        time.sleep(2)  # The second ones begin, with a longer timeout.
         cluster.wait_until_verified()
         cluster.client.inject_fault(kind="weights", shard=0, replica=2, stored_fraction=0)
         wait_until(lambda: "repaired shard 0" in cluster.read_current_log("node-2"), "the drift is repaired")
         assert not is_pack_repaired(cluster.read_current_log("node-2"))
+        for proxy in proxies:
+            proxy.response_bytes_per_s = None
+        wait_for_pack_repair(cluster)

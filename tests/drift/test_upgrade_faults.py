@@ -196,8 +196,11 @@ def test_gateway_with_a_hung_disk_is_unready_until_it_has_the_model(start_cluste
     with DiskFaults(cluster, "gateway-1") as faults:
         wait_until(lambda: hung_client.send_request("GET", "/readyz").status == 200, "gateway-1 is ready")
         faults.set_rule("sync", ".model")
-        cluster.client.send_request("POST", "/v1/space/upgrade", other_model_path.read_bytes()).expect_json()
-        cluster.kill_processes("node-1", "node-2")  # The upgrade cannot switch without a majority.
+        with ThreadPoolExecutor(1) as executor:  # The reply waits for the hung gateway.
+            model = other_model_path.read_bytes()
+            executor.submit(cluster.get_client(0).send_request, "POST", "/v1/space/upgrade", model)
+            faults.wait_for_match()
+            cluster.kill_processes("node-1", "node-2")  # The upgrade cannot switch without a majority.
         wait_until(lambda: hung_client.send_request("GET", "/readyz").status == 503, "gateway-1 is unready")
         assert cluster.client.get_cluster_state()["upgrade"]["stage"] == "building"
         cluster.start_processes("node-1", "node-2")
