@@ -34,6 +34,8 @@ struct GatewayContext {
   ViewStore& view_store;
   SchemaCache& schema_cache;
   std::shared_ptr<WriteFailures> write_failures = std::make_shared<WriteFailures>();
+  // See gateway/changes/document_field_announcement.h. Used on the cluster loop.
+  mutable bool is_announcing_document_field = false;
 };
 
 // Texts up to this total size are embedded on an event loop, and larger ones by a worker.

@@ -56,12 +56,12 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
            .request_heartbeat = [this] { control_.request_heartbeat(); },
            .on_migrated_database =
                std::bind_front(&KeyReplica::report_previous_value_rules, &control_.get_keys())}),
-      write_service_(host_, loop_, options_.scan.thread_count),
+      write_service_(host_, loop_, change_runner_, options_.scan.thread_count),
       passage_service_(host_, loop_, options_.scan.thread_count),
       text_workers_(host_, options_.scan.thread_count),
       selection_service_(host_, text_workers_, options_.scan.thread_count),
       schema_service_(host_, options_.scan.thread_count),
-      export_service_(host_, options_.scan.thread_count) {}
+      export_service_(host_, loop_, options_.scan.thread_count) {}
 
 // The loop stops last, because the other threads may be waiting for its replies.
 NodeInstance::~NodeInstance() {
@@ -72,6 +72,8 @@ NodeInstance::~NodeInstance() {
   vector_manager_.stop();
   drift_.stop();
   write_service_.stop();
+  change_runner_.stop();
+  change_service_.stop();
   passage_service_.stop();
   selection_service_.stop();
   schema_service_.stop();
@@ -94,6 +96,7 @@ Result<std::string> NodeInstance::start() {
   vector_manager_.register_methods(server_);
   host_.register_methods(server_);
   write_service_.register_methods(server_);
+  change_service_.register_methods(server_);
   passage_service_.register_methods(server_);
   selection_service_.register_methods(server_);
   erasure_service_.register_methods(server_);

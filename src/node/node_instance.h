@@ -5,6 +5,7 @@
 #include "membership/control_client.h"
 #include "migration/moves/node_service.h"
 #include "migration/walls/field_value_service.h"
+#include "node/changes/change_service.h"
 #include "node/erasure_service.h"
 #include "node/export_service.h"
 #include "node/loop_monitor.h"
@@ -41,6 +42,8 @@ class NodeInstance {
   DriftService drift_;
   VectorManager vector_manager_;
   ReplicaHost host_;
+  ChangeRunner change_runner_{host_, loop_, options_.scan.thread_count};
+  ChangeService change_service_{host_, loop_, options_.scan.thread_count};
   WriteService write_service_;
   PassageService passage_service_;
   TextWorkers text_workers_;

@@ -21,6 +21,9 @@ Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch 
   if (Clock::now() > deadline) {
     return make_error(ErrorCode::kOverloaded, "the write's deadline passed before its digests were checked");
   }
+  if (batch.has_filter_change()) {
+    return encode_filter_change(data, std::move(*batch.mutable_filter_change()));
+  }
   proto::WriteBatch expanded = batch;
   DRIFTLESS_RETURN_IF_ERROR(expand_batch(expanded));
   DRIFTLESS_RETURN_IF_ERROR(data.vectors->check_digests(expanded));
@@ -38,8 +41,9 @@ uint64_t get_epoch(const ReplicaDriver& driver) {
 }  // namespace
 
 // One more thread than cores, because an arbitration blocks its thread.
-WriteService::WriteService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
-    : host_(host), loop_(loop), check_pool_("write-check", thread_count + 1) {}
+WriteService::WriteService(ReplicaHost& host, EventLoop& loop, ChangeRunner& change_runner,
+                           size_t thread_count)
+    : host_(host), loop_(loop), change_runner_(change_runner), check_pool_("write-check", thread_count + 1) {}
 
 void WriteService::register_methods(RpcServer& server) {
   server.register_method<proto::WriteTicketRequest, proto::WriteTicket>(
@@ -143,17 +147,16 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
   shards_.at(shard).pending_bytes += size_bytes;
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::chrono::milliseconds(request.timeout_ms());
-  if (request.batch().has_lock_change()) {
-    request.mutable_batch()->mutable_lock_change()->set_time_ms(start.time_since_epoch() /
-                                                                std::chrono::milliseconds(1));
-  }
 
-  auto on_applied = [this, shard, size_bytes, start,
+  auto on_applied = [this, shard, size_bytes, start, is_filter_change = request.batch().has_filter_change(),
                      mutation_count = list_batch_passages(request.batch()).size(),
                      respond = std::move(respond)](const WriteOutcome& outcome) mutable {
     pending_bytes_ -= size_bytes;
     shards_.at(shard).pending_bytes -= size_bytes;
     latency.Observe(get_elapsed_seconds(start));
+    if (is_filter_change) {
+      change_runner_.continue_changes(shard);
+    }
     respond(outcome.map([&](const AppliedWrite& applied) {
       mutation_counter.Increment(static_cast<double>(mutation_count));
       proto::WriteResponse response;

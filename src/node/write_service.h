@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/random_id.h"
+#include "node/changes/change_runner.h"
 #include "replica/replica_host.h"
 #include "replication/write_sequencer.h"
 
@@ -10,7 +11,7 @@ namespace driftless {
 // Used on the loop's thread, except for stop(). Writes are logged in ticket order.
 class WriteService {
  public:
-  WriteService(ReplicaHost& host, EventLoop& loop, size_t thread_count);
+  WriteService(ReplicaHost& host, EventLoop& loop, ChangeRunner& change_runner, size_t thread_count);
 
   void register_methods(RpcServer& server);
   void stop() { check_pool_.stop(); }
@@ -36,6 +37,7 @@ class WriteService {
 
   ReplicaHost& host_;
   EventLoop& loop_;
+  ChangeRunner& change_runner_;
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
   std::map<ShardId, ShardWrites> shards_;
   ThreadPool check_pool_;

@@ -98,8 +98,7 @@ std::string encode_write_payload(proto::WriteBatch batch) {
   }
   std::string payload = header.SerializeAsString();
   proto::LogRecord record;
-  const bool uses_lock = batch.has_lock_change() || batch.has_fencing_token() || !batch.progress_id().empty();
-  *(uses_lock ? record.mutable_legacy_write() : record.mutable_write()) = std::move(batch);
+  *record.mutable_write() = std::move(batch);
   record.AppendToString(&payload);
   return payload;
 }

@@ -15,9 +15,12 @@
 #include "common/types.h"
 #include "proto/document.pb.h"
 #include "proto/storage.pb.h"
+#include "storage/changes/change_source.h"
 #include "storage/passage_record.h"
 
 namespace driftless {
+
+class ChangeCache;
 
 class WordSegment;
 
@@ -28,13 +31,11 @@ struct VersionRange {
 };
 
 // An immutable view at one log position, except for the vectors. Thread-safe and cheap to create. It keeps
-// deleted rows on disk, so release it within minutes. Visitors get ascending versions of live passages,
-// may move from the record, and return false to stop. Reads block on the disk. A visit that
+// deleted rows on disk, and an erasure waits for it, so release it soon. Visitors get ascending versions of
+// live passages, may move from the record, and return false to stop. Reads block on the disk. A visit that
 // succeeds has skipped no passage, and each text has matched its record's hash.
-class ShardView {
+class ShardView : public ChangeSource {
  public:
-  virtual ~ShardView() = default;
-
   virtual const proto::ShardState& get_state() const = 0;
   [[nodiscard]] virtual Result<proto::SchemaState> read_schema() const = 0;
 
@@ -43,6 +44,9 @@ class ShardView {
   [[nodiscard]] virtual Result<std::optional<PassageRecord>> find_record(Version version) const = 0;
   [[nodiscard]] virtual Result<std::optional<StoredVector>> find_vector(SpaceId space,
                                                                         Version version) const = 0;
+
+  // See DocumentRow.is_incomplete.
+  [[nodiscard]] virtual Result<bool> is_document_incomplete(std::string_view document_id) const = 0;
 
   [[nodiscard]] virtual Status visit_records(VersionRange range,
                                              Callback<bool(PassageRecord&)> visitor) const = 0;
@@ -89,6 +93,7 @@ class ShardStore {
   virtual proto::ShardState get_state() const = 0;
   virtual std::shared_ptr<const ShardView> create_view() const = 0;
   virtual std::unique_ptr<SnapshotReader> create_snapshot_reader() const = 0;
+  virtual ChangeCache& get_change_cache() = 0;
 
   // Reads a live version, or a superseded one at least until it is purged.
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const = 0;

@@ -2,9 +2,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/backup/changed_documents.h"
 #include "cli/backup/key_backup.h"
-#include "cli/backup/passage_writer.h"
+#include "cli/backup/passage_export.h"
+#include "cli/backup/schema_backup.h"
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
 #include "common/files/file.h"
@@ -35,68 +35,12 @@ Status create_empty_directory(const fs::path& directory) {
   return sync_directory(fs::canonical(directory).parent_path());
 }
 
-// For the progress bar. Returns at least 1.
-double estimate_passage_count(GatewayClient& client) {
-  const Result<boost::json::object> state = client.request_json({.target = "/v1/cluster"});
-  return state && state->at("passage_count").is_number()
-             ? std::max(1.0, state->at("passage_count").to_number<double>())
-             : 1.0;
-}
-
-// Takes pages from several shards in rotation, so that a restore also writes to several shards at a time.
-Result<std::vector<PageRange>> export_pages(const ExportClient& client, uint32_t concurrency,
-                                            size_t shard_count, PassageFileWriter& writer,
-                                            Callback<void(uint64_t line_count)> on_page) {
-  std::vector<PageRange> ranges;
-  std::deque<std::future<Result<ExportPage>>> pages;
-  const auto request_page = [&](const ExportCursor& cursor) {
-    pages.push_back(std::async(std::launch::async, &ExportClient::fetch_page, &client, cursor));
-  };
-  uint32_t started_count = 0;
-  while (started_count < shard_count || !pages.empty()) {
-    while (started_count < shard_count && pages.size() < concurrency) {
-      request_page({.shard = ShardId{started_count++}});
-    }
-    Result<ExportPage> page = pages.front().get();
-    pages.pop_front();
-    DRIFTLESS_RETURN_IF_ERROR(page);
-    Version last_version = std::numeric_limits<Version>::max();
-    if (const std::optional<ExportCursor>& next = page->next) {
-      last_version = next->after_version;
-      request_page(*next);
-    }
-    if (const uint64_t line_count = std::ranges::count(page->lines, '\n'); line_count != 0) {
-      ranges.push_back({page->cursor.shard, page->cursor.after_version, last_version, line_count});
-      on_page(line_count);
-    }
-    DRIFTLESS_RETURN_IF_ERROR(writer.add_page(std::move(page->lines)));
-  }
-  return ranges;
-}
-
-Status save_passages(const ExportClient& client, const BackupOptions& options, double expected_count,
-                     ProgressBar& progress, BackupManifest& manifest) {
-  Result<ClusterWriteState> start = client.fetch_write_state();
-  DRIFTLESS_RETURN_IF_ERROR(start);
-  PassageFileWriter writer(options.directory);
-  auto pages = export_pages(
-      client, options.concurrency, start->last_versions.size(), writer, [&](uint64_t line_count) {
-        manifest.line_count += line_count;
-        progress.update(manifest.line_count, std::min(1.0, manifest.line_count / expected_count));
-      });
-  DRIFTLESS_RETURN_IF_ERROR(pages);
-  Result<ClusterWriteState> end = client.fetch_write_state();
-  DRIFTLESS_RETURN_IF_ERROR(end);
-
-  PassageExport exported{std::move(*start), std::move(*end), std::move(*pages)};
-  const Result<std::vector<BackupFile>> page_files = writer.finish();
-  DRIFTLESS_RETURN_IF_ERROR(page_files);
-  for (const BackupFile& file : *page_files) {
-    exported.files.push_back(options.directory / file.name);
-  }
-  DRIFTLESS_RETURN_IF_ERROR(export_changed_documents(client, exported, writer, manifest));
-  return writer.finish().map(
-      [&](std::vector<BackupFile> files) { manifest.passage_files = std::move(files); });
+Status save_passages(const ExportClient& client, const BackupOptions& options, ProgressBar& progress,
+                     BackupManifest& manifest) {
+  const double expected_count = std::max<double>(1, client.get_passage_count());
+  return export_passages(client, options.directory, options.concurrency, manifest, [&](uint64_t line_count) {
+    progress.update(line_count, std::min(1.0, line_count / expected_count));
+  });
 }
 
 Status save_keys(const ExportClient& client, const std::string& start_lines, const fs::path& directory,
@@ -118,16 +62,20 @@ Status save_model(const ExportClient& client, const fs::path& directory, BackupM
 }
 
 Status create_backup(GatewayClient& gateway, const BackupOptions& options) {
+  DRIFTLESS_RETURN_IF_ERROR(check_backup_location(options.directory));
   ProgressBar progress("passages");
   BackupManifest manifest{.start_time = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))};
   const Result<ExportClient> client = ExportClient::connect(gateway);
   DRIFTLESS_RETURN_IF_ERROR(client);
   const Result<std::string> start_key_lines = client->fetch_key_lines();
   DRIFTLESS_RETURN_IF_ERROR(start_key_lines);
+  const Result<boost::json::array> start_fields = fetch_declared_fields(gateway);
+  DRIFTLESS_RETURN_IF_ERROR(start_fields);
   DRIFTLESS_RETURN_IF_ERROR(create_empty_directory(options.directory));
 
   const Status exported =
-      save_passages(*client, options, estimate_passage_count(gateway), progress, manifest)
+      save_passages(*client, options, progress, manifest)
+          .and_then([&] { return save_schema(gateway, *start_fields, options.directory, manifest); })
           .and_then([&] { return save_keys(*client, *start_key_lines, options.directory, manifest); })
           .and_then([&] { return save_model(*client, options.directory, manifest); });
   progress.clear();
@@ -146,7 +94,7 @@ Status create_backup(GatewayClient& gateway, const BackupOptions& options) {
 void add_backup_command(CLI::App& app) {
   auto options = std::make_shared<BackupOptions>();
   CLI::App* command =
-      app.add_subcommand("backup", "Copy the passages, model and API keys of a running cluster");
+      app.add_subcommand("backup", "Copy the passages, schema, model and API keys of a running cluster");
   command->add_option("directory", options->directory, "A new or empty directory")->required();
   command->add_option("--concurrency", options->concurrency, "Shards that are read at a time")
       ->check(CLI::Range(1, 64))

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -14,36 +12,16 @@ namespace driftless {
 
 struct ExportCursor {
   ShardId shard{};
+  std::string snapshot = "new";
   Version after_version = 0;
-  uint64_t line_count = 0;  // Of the shard's earlier pages.
+  uint64_t line_count = 0;  // Of the snapshot's earlier pages.
 };
 
 struct ExportPage {
-  ExportCursor cursor;
   std::string lines;
-  // Unset on the shard's last page.
+  std::vector<std::string> incomplete_documents;  // As in BackupManifest.
+  // Unset on the snapshot's last page.
   std::optional<ExportCursor> next;
-};
-
-// The reply of GET /v1/export/state.
-struct ClusterWriteState {
-  std::vector<Version> last_versions;  // By shard.
-  // By shard: the highest version of a passage ID#0 that was deleted singly or by filter.
-  std::vector<Version> max_deleted_first_versions;
-  std::set<uint64_t> locked_id_hashes;
-  std::set<std::string> unfinished_id_digests;
-
-  bool has_open_writes() const { return !locked_id_hashes.empty() || !unfinished_id_digests.empty(); }
-  // Whether a write of the document was running or had failed.
-  bool has_open_write(std::string_view document_id) const;
-};
-
-// The reply of POST /v1/export/documents.
-struct ExportedDocumentPage {
-  std::vector<std::vector<uint64_t>> passage_indexes;  // By document.
-  std::vector<Version> exported_versions;
-  std::string lines;
-  std::vector<std::string> unfinished_documents;  // As in BackupManifest.
 };
 
 // Every call fails if its reply is damaged, or comes from another cluster than the first. None needs a
@@ -53,31 +31,28 @@ class ExportClient {
   // client must outlive the result.
   [[nodiscard]] static Result<ExportClient> connect(GatewayClient& client);
 
-  [[nodiscard]] Result<ClusterWriteState> fetch_write_state() const;
+  // These two are as of connect().
+  const std::vector<ShardId>& get_shards() const { return shards_; }
+  uint64_t get_passage_count() const { return passage_count_; }
+
   // Of the space that queries run in.
   [[nodiscard]] Result<ModelBundlePointer> fetch_model() const;
   [[nodiscard]] Result<std::string> fetch_key_lines() const;
-  // Fails with kCorruption if the page is the last one, and the shard has more passages than its pages had
-  // lines.
+  // Fails with kNotFound if the cursor's snapshot is lost, and with kCorruption if its pages end with another
+  // number of lines than it has passages.
   [[nodiscard]] Result<ExportPage> fetch_page(const ExportCursor& cursor) const;
-  // Returns the IDs of the live passages with a version above after_version and up to last_version.
-  [[nodiscard]] Result<std::set<std::string>> fetch_live_ids(ShardId shard, Version after_version,
-                                                             Version last_version) const;
-  // Returns the passages after exported_versions of one whole version of each document in a prefix of
-  // document_ids. If that is empty, it returns a part of the first document, and the versions that continue
-  // it.
-  [[nodiscard]] Result<ExportedDocumentPage> fetch_documents(std::span<const std::string> document_ids,
-                                                             const std::vector<Version>& exported_versions,
-                                                             size_t max_bytes) const;
 
  private:
   ExportClient(GatewayClient& client, std::string_view cluster_id)
       : client_(&client), cluster_id_(cluster_id) {}
 
+  Status check_response(std::string_view target, const HttpResponse& response) const;
   Result<HttpResponse> send_request(const HttpRequest& request) const;
 
   GatewayClient* client_;
   std::string cluster_id_;
+  std::vector<ShardId> shards_;
+  uint64_t passage_count_ = 0;
 };
 
 }  // namespace driftless

@@ -1,5 +1,9 @@
 #include "cli/backup/manifest.h"
 
+#include <absl/strings/escaping.h>
+
+#include <regex>
+
 #include "common/concurrency/parallel.h"
 #include "common/files/file.h"
 #include "common/hash.h"
@@ -27,12 +31,19 @@ BackupFile parse_file(const json::value& value) {
           json::value_to<std::string>(value.at("sha256"))};
 }
 
+// row is a protobuf message in Base64, whose first field is the document's digest.
+std::string parse_legacy_document_row(const std::string& row) {
+  std::string message;
+  absl::Base64Unescape(row, &message);
+  return encode_hex(message.substr(2, 16));
+}
+
 Result<BackupManifest> parse_manifest(std::string_view text) try {
   Result<json::value> document = parse_json(text);
   DRIFTLESS_RETURN_IF_ERROR(document);
   json::object& fields = document->as_object();
   const json::value version = fields.at("format_version");
-  if (version != 1 && version != 2 && version != kBackupFormatVersion) {
+  if (version != 1 && version != 2 && version != 3 && version != kBackupFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "format_version is {}, but this release reads 1 to {}",
                       abbreviate_json(version), kBackupFormatVersion);
   }
@@ -46,10 +57,14 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
                           .line_count = json::value_to<uint64_t>(fields.at("line_count")),
                           .model = parse_file(fields.at("model")),
                           .backup_id = hash_bytes(checksum.as_string().subview()) | 1,
-                          .has_value_rules = version == kBackupFormatVersion};
-  if (version == kBackupFormatVersion) {
-    manifest.unfinished_documents =
-        json::value_to<std::vector<std::string>>(fields.at("unfinished_documents"));
+                          .has_value_rules = version != 1 && version != 2};
+  if (version == 3) {
+    for (const json::value& row : fields.at("unfinished_documents").as_array()) {
+      manifest.incomplete_documents.insert(parse_legacy_document_row(json::value_to<std::string>(row)));
+    }
+  } else if (version == kBackupFormatVersion) {
+    manifest.incomplete_documents = json::value_to<std::set<std::string>>(fields.at("incomplete_documents"));
+    manifest.schema = parse_file(fields.at("schema"));
   }
   if (version != 1) {
     manifest.keys = parse_file(fields.at("keys"));
@@ -62,13 +77,15 @@ Result<BackupManifest> parse_manifest(std::string_view text) try {
   return make_error(ErrorCode::kCorruption, "a field is missing or has the wrong type");
 }
 
-Status verify_file(const std::filesystem::path& directory, const BackupFile& file) {
+}  // namespace
+
+Result<std::string> read_backup_file(const std::filesystem::path& directory, const BackupFile& file) {
   const std::filesystem::path path = directory / file.name;
   if (path.filename() != file.name) {
     return make_error(ErrorCode::kCorruption,
                       "the manifest lists \"{}\": expected a name without a directory", file.name);
   }
-  const Result<std::string> content = read_file(path);
+  Result<std::string> content = read_file(path);
   DRIFTLESS_RETURN_IF_ERROR(content);
   if (content->size() != file.size_bytes) {
     return make_error(ErrorCode::kCorruption, "{} is damaged: expected {} bytes, found {}", path.string(),
@@ -78,10 +95,18 @@ Status verify_file(const std::filesystem::path& directory, const BackupFile& fil
     return make_error(ErrorCode::kCorruption, "{} is damaged: expected checksum {}, found {}", path.string(),
                       file.sha256, checksum);
   }
-  return {};
+  return content;
 }
 
-}  // namespace
+Status check_backup_location(const std::string& location) {
+  if (std::regex_search(location, std::regex("^[A-Za-z][A-Za-z0-9+.-]*:/"))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is a URL, but a backup must be a local directory: copy that directory to or from "
+                      "the remote storage with the storage's own tool",
+                      location);
+  }
+  return {};
+}
 
 Result<BackupFile> write_backup_file(const std::filesystem::path& directory, std::string name,
                                      std::string_view content) {
@@ -100,14 +125,16 @@ Status write_manifest(const std::filesystem::path& directory, const BackupManife
                       {"line_count", manifest.line_count},
                       {"model", format_file(manifest.model)},
                       {"keys", format_file(manifest.keys.value())},
+                      {"schema", format_file(manifest.schema.value())},
                       {"passage_files", std::move(passage_files)},
-                      {"unfinished_documents", json::value_from(manifest.unfinished_documents)}};
+                      {"incomplete_documents", json::value_from(manifest.incomplete_documents)}};
   const std::string checksum = compute_checksum(json::serialize(fields));
   fields[kChecksumField] = checksum;
   return write_file_atomically(directory / kManifestName, json::serialize(fields) + '\n');
 }
 
 Result<BackupManifest> verify_backup(const std::filesystem::path& directory) {
+  DRIFTLESS_RETURN_IF_ERROR(check_backup_location(directory));
   const std::filesystem::path path = directory / kManifestName;
   const Result<std::string> text = read_file(path);
   if (!text) {
@@ -120,12 +147,14 @@ Result<BackupManifest> verify_backup(const std::filesystem::path& directory) {
   }
   std::vector<BackupFile> files = manifest->passage_files;
   files.push_back(manifest->model);
-  if (manifest->keys) {
-    files.push_back(*manifest->keys);
+  for (const std::optional<BackupFile>& file : {manifest->keys, manifest->schema}) {
+    if (file) {
+      files.push_back(*file);
+    }
   }
   std::vector<Status> outcomes(files.size());
   run_in_parallel(files.size(), 1, [&](size_t index, size_t /*count*/) {
-    outcomes[index] = verify_file(directory, files[index]);
+    outcomes[index] = read_backup_file(directory, files[index]).map([](const std::string& /*content*/) {});
   });
   for (const Status& outcome : outcomes) {
     DRIFTLESS_RETURN_IF_ERROR(outcome);

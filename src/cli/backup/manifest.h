@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@
 
 namespace driftless {
 
-inline constexpr uint32_t kBackupFormatVersion = 3;
+inline constexpr uint32_t kBackupFormatVersion = 4;
 
 struct BackupFile {
   std::string name;
@@ -26,17 +27,24 @@ struct BackupManifest {
   BackupFile model;
   // The API keys. Unset in format 1.
   std::optional<BackupFile> keys;
-  // In the order of loading: a later line for one ID replaces an earlier one.
+  // The reply of GET /v1/schema. Unset before format 4.
+  std::optional<BackupFile> schema;
+  // In the order of loading. Before format 4, a later line for one ID may replace an earlier one.
   std::vector<BackupFile> passage_files;
-  // For each document whose last write had failed, a proto::UnfinishedDocument in Base64. Empty before
-  // format 3.
-  std::vector<std::string> unfinished_documents;
+  // The compute_document_digest() of each document that a failed write of 0.2.0 has left incomplete.
+  std::set<std::string> incomplete_documents;
   // Derived from the manifest's checksum, and never zero. Set by verify_backup.
   uint64_t backup_id = 0;
   // False before format 3. Set by verify_backup.
   bool has_value_rules = true;
 };
 
+// Refuses a URL, which would otherwise pass for a relative path.
+[[nodiscard]] Status check_backup_location(const std::string& location);
+
+// Fails unless the content has the file's checksum.
+[[nodiscard]] Result<std::string> read_backup_file(const std::filesystem::path& directory,
+                                                   const BackupFile& file);
 // Writes the file durably.
 [[nodiscard]] Result<BackupFile> write_backup_file(const std::filesystem::path& directory, std::string name,
                                                    std::string_view content);

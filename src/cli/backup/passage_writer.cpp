@@ -2,6 +2,8 @@
 
 #include <zlib.h>
 
+#include <algorithm>
+
 #include "common/concurrency/thread_pool.h"
 
 namespace driftless {
@@ -31,15 +33,17 @@ std::string compress_page(std::string lines) {
 PassageFileWriter::PassageFileWriter(std::filesystem::path directory, size_t file_size_bytes)
     : directory_(std::move(directory)), file_size_bytes_(file_size_bytes) {}
 
-Status PassageFileWriter::add_page(std::string lines) {
+Status PassageFileWriter::add_page(std::string lines, uint64_t source) {
   if (!lines.empty()) {
-    compressed_pages_.push_back(std::async(std::launch::async, compress_page, std::move(lines)));
+    compressed_pages_.emplace_back(source, std::async(std::launch::async, compress_page, std::move(lines)));
   }
   return compressed_pages_.size() > get_core_count() ? append_oldest_page() : Status();
 }
 
 Status PassageFileWriter::append_oldest_page() {
-  open_file_content_ += compressed_pages_.front().get();
+  const std::string page = compressed_pages_.front().second.get();
+  pages_.back().push_back({compressed_pages_.front().first, page.size()});
+  open_file_content_ += page;
   compressed_pages_.pop_front();
   return open_file_content_.size() >= file_size_bytes_ ? write_open_file() : Status();
 }
@@ -50,15 +54,36 @@ Status PassageFileWriter::write_open_file() {
   DRIFTLESS_RETURN_IF_ERROR(file);
   files_.push_back(std::move(*file));
   open_file_content_.clear();
+  pages_.emplace_back();
   return {};
 }
 
-Result<std::vector<BackupFile>> PassageFileWriter::finish() {
+Status PassageFileWriter::drop_pages(size_t file_index, const std::set<uint64_t>& dropped_sources) {
+  const auto is_dropped = [&](const StoredPage& page) { return dropped_sources.contains(page.source); };
+  if (std::ranges::none_of(pages_[file_index], is_dropped)) {
+    return {};
+  }
+  BackupFile& file = files_[file_index];
+  const Result<std::string> content = read_backup_file(directory_, file);
+  DRIFTLESS_RETURN_IF_ERROR(content);
+  std::string remaining;
+  for (size_t offset = 0; const StoredPage& page : pages_[file_index]) {
+    remaining.append(*content, offset, is_dropped(page) ? 0 : page.size_bytes);
+    offset += page.size_bytes;
+  }
+  return write_backup_file(directory_, file.name, remaining.empty() ? compress_page("") : remaining)
+      .map([&](BackupFile written) { file = std::move(written); });
+}
+
+Result<std::vector<BackupFile>> PassageFileWriter::finish(const std::set<uint64_t>& dropped_sources) {
   while (!compressed_pages_.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(append_oldest_page());
   }
   if (!open_file_content_.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(write_open_file());
+  }
+  for (size_t file_index = 0; file_index < files_.size(); ++file_index) {
+    DRIFTLESS_RETURN_IF_ERROR(drop_pages(file_index, dropped_sources));
   }
   return files_;
 }

@@ -1,10 +1,10 @@
-#include <fmt/ranges.h>
-
 #include <CLI/CLI.hpp>
 
 #include "cli/admin/space_commands.h"
+#include "cli/backup/incomplete_documents.h"
 #include "cli/backup/key_backup.h"
 #include "cli/backup/manifest.h"
+#include "cli/backup/schema_backup.h"
 #include "cli/commands.h"
 #include "cli/passages/load_files.h"
 #include "cli/standard_streams.h"
@@ -84,7 +84,7 @@ Result<proto::KeyList> read_keys(const RestoreOptions& options, const BackupMani
 Status restore_passages(GatewayClient& client, const RestoreOptions& options, const BackupManifest& manifest,
                         uint64_t attempt_id) {
   FileLoadOptions load_options{.date_order = "keep"};
-  // A later line of the backup may stem from an update that removed a field.
+  // A later line of a legacy backup may stem from an update that removed a field.
   load_options.may_remove_walls = true;
   load_options.skips_invalid_lines = options.skips_invalid_lines;
   load_options.is_restore = true;
@@ -124,11 +124,13 @@ Status run_attempt(KeyInstaller& installer, const RestoreOptions& options, const
     fmt::print("a backup of format 1 holds no API keys{}\n",
                installer.is_cluster_open() ? ", and this cluster needs none" : "");
   }
+  DRIFTLESS_RETURN_IF_ERROR(restore_schema(installer.get_client(), options.directory, manifest));
   DRIFTLESS_RETURN_IF_ERROR(installer.install_keys(keys));
   DRIFTLESS_RETURN_IF_ERROR(restore_passages(installer.get_client(), options, manifest, attempt_id));
+  DRIFTLESS_RETURN_IF_ERROR(
+      mark_incomplete_documents(installer.get_client(), options.directory, manifest, attempt_id));
   DRIFTLESS_RETURN_IF_ERROR(installer.get_client().send_with_retries(
-      {"POST", fmt::format("/v1/restore/finish?attempt={}", attempt_id),
-       fmt::to_string(fmt::join(manifest.unfinished_documents, "\n"))}));
+      {"POST", fmt::format("/v1/restore/finish?attempt={}", attempt_id)}));
   return {};
 }
 
@@ -184,9 +186,7 @@ Status restore_backup(const RestoreOptions& options) {
 void add_restore_command(CLI::App& app) {
   auto options = std::make_shared<RestoreOptions>();
   CLI::App* command = app.add_subcommand("restore", "Verify a backup, and write it to an empty cluster");
-  command->add_option("directory", options->directory, "The directory that `backup` wrote")
-      ->required()
-      ->check(CLI::ExistingDirectory);
+  command->add_option("directory", options->directory, "The directory that `backup` wrote")->required();
   command->add_flag("--verify-only", options->is_verification_only, "Check the checksums; needs no cluster");
   command->add_flag("--merge", options->is_merge,
                     "Resume an interrupted restore of this backup; write nothing if it has finished");

@@ -38,9 +38,14 @@ Result<BulkPlan> add_restore_attempt(const ApiRequest& request, BulkPlan plan) {
   const Result<uint64_t> attempt_id =
       parse_integer_parameter(kRestoreAttemptHeader, text, 1, std::numeric_limits<uint64_t>::max());
   DRIFTLESS_RETURN_IF_ERROR(attempt_id);
+  const bool are_documents_incomplete =
+      !find_header(request.http.headers, kIncompleteDocumentsHeader).empty();
   for (std::vector<BulkBatch>& batches : plan.batches) {
     for (BulkBatch& planned : batches) {
       planned.batch.set_restore_attempt_id(*attempt_id);
+      for (proto::Mutation& mutation : *planned.batch.mutable_mutations()) {
+        mutation.set_is_document_incomplete(are_documents_incomplete);
+      }
     }
   }
   return plan;

@@ -2,14 +2,12 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/passages/filter_cost.h"
+#include "common/passages/passage.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
-#include "gateway/api/selection_request.h"
 #include "gateway/documents/document_write.h"
-#include "gateway/documents/metadata_update.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
 #include "proto/document.pb.h"
@@ -85,39 +83,6 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
   });
 }
 
-Result<MetadataChange> parse_metadata_change(const ApiRequest& request, const Selection& selection) {
-  if (request.caller.audit) {
-    for (const auto& [field, value] : selection.other_fields) {
-      request.caller.audit->add_json(field, format_json(value));
-    }
-  }
-  return parse_write_origin(request).and_then([&](const WriteOrigin& origin) {
-    return MetadataChange::parse(selection.other_fields, origin, *selection.schema);
-  });
-}
-
-Task<Result<std::string>> serve_update(const GatewayContext& context, const ApiRequest& request) {
-  const size_t body_bytes = estimate_filter_bytes(request.http.body);
-  static constexpr auto kFields =
-      std::to_array<std::string_view>({"filter", "set", "remove", "dry_run", "confirm"});
-  const Result<Selection> selection = co_await parse_change(context, request, kFields);
-  const Result<MetadataChange> change = co_await run_request_parser(context, body_bytes, [&] {
-    return selection.and_then(std::bind_front(parse_metadata_change, std::cref(request)));
-  });
-  if (!change) {
-    co_return tl::unexpected(change.error());
-  }
-  if (const auto reply = co_await review_change(context, request, *selection, &*change, "updated_count");
-      !reply || *reply) {
-    co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
-  }
-  ChangeAudit updates(request, "updated_ids");
-  const Result<uint64_t> updated_count =
-      co_await update_targets(context, request, selection->change_id, *selection->targets, *change, updates);
-  updates.finish_audit();
-  co_return updated_count.map([](uint64_t count) { return fmt::format(R"({{"updated_count":{}}})", count); });
-}
-
 }  // namespace
 
 void add_document_routes(Router& router, const GatewayContext& context) {
@@ -126,7 +91,6 @@ void add_document_routes(Router& router, const GatewayContext& context) {
                  serve_document, "document");
   add_json_route(router, context, {"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes},
                  write_documents);
-  add_json_route(router, context, {"POST", "/v1/update", Role::kWrite}, serve_update);
 }
 
 }  // namespace driftless

@@ -1,17 +1,14 @@
 // The reads from which `driftless backup` is made.
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-
 #include <limits>
+#include <random>
 
 #include "common/json.h"
+#include "common/random_id.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
-#include "gateway/backup/document_export.h"
+#include "gateway/backup/export_audit.h"
 #include "gateway/backup/export_response.h"
 #include "gateway/backup/shard_states.h"
-#include "gateway/documents/document_lock.h"
 #include "replication/restore_state.h"
 
 namespace driftless {
@@ -32,14 +29,18 @@ Result<TopologyPointer> authorize_export(const GatewayContext& context, const Ap
 }
 
 Result<proto::ExportRequest> parse_export_request(const std::string& query_string, size_t shard_count) {
-  const Result<QueryParameters> parameters = parse_query_parameters(query_string, {"shard", "after", "last"});
+  const Result<QueryParameters> parameters =
+      parse_query_parameters(query_string, {"shard", "after", "snapshot"});
   DRIFTLESS_RETURN_IF_ERROR(parameters);
   if (!parameters->contains("shard")) {
     return make_error(ErrorCode::kInvalidArgument, "shard is missing: expected shard=N[&after=CURSOR]");
   }
   proto::ExportRequest request;
-  request.set_last_version(std::numeric_limits<Version>::max() - 1);
   for (const auto& [name, text] : *parameters) {
+    if (name == "snapshot" && text == "new") {
+      request.set_new_snapshot_id(0);
+      continue;
+    }
     const auto value = parse_integer_parameter(name, text, 0, name == "shard" ? shard_count - 1 : kMaxCursor);
     DRIFTLESS_RETURN_IF_ERROR(value);
     if (name == "shard") {
@@ -47,25 +48,22 @@ Result<proto::ExportRequest> parse_export_request(const std::string& query_strin
     } else if (name == "after") {
       request.set_after_version(*value);
     } else {
-      request.set_last_version(*value);
+      request.set_snapshot_id(*value);
     }
-  }
-  if (request.last_version() < request.after_version()) {
-    return make_error(ErrorCode::kInvalidArgument, "last is {}: expected at least after={}",
-                      request.last_version(), request.after_version());
   }
   return request;
 }
 
 // Returns the addresses of the shard's replicas, in the order in which to try them. A drifted replica will
 // do, because drift changes no text. The primary comes last among the serving ones, since it also takes
-// writes.
+// writes. The order is otherwise random, so that a new snapshot can avoid a replica that has lost the last.
 std::vector<std::string> list_export_sources(const ClusterView& view, ShardId shard) {
   const proto::ShardRoute& route = view.routes[to_underlying(shard)];
   std::vector<const proto::ReplicaRoute*> replicas;
   for (const proto::ReplicaRoute& replica : route.replicas()) {
     replicas.push_back(&replica);
   }
+  std::ranges::shuffle(replicas, std::mt19937_64(generate_random_id()));
   std::ranges::stable_sort(replicas, {}, [&](const proto::ReplicaRoute* replica) {
     return std::pair(!replica->is_serving(), replica->node() == route.primary());
   });
@@ -78,10 +76,23 @@ std::vector<std::string> list_export_sources(const ClusterView& view, ShardId sh
   return addresses;
 }
 
+// The low bits of a snapshot's ID tell any gateway which node has it.
+uint64_t make_snapshot_id(uint64_t number, std::string_view address) {
+  constexpr uint64_t kNodeMask = 0xffff;
+  return (number & kMaxCursor & ~kNodeMask) | (hash_bytes(address) & kNodeMask);
+}
+
+// Chooses the ID of a new snapshot.
 Task<Result<proto::ExportResponse>> request_page(const GatewayContext& context, const ClusterView& view,
-                                                 const proto::ExportRequest& request) {
+                                                 proto::ExportRequest& request) {
   Error error{ErrorCode::kUnavailable, "none is known"};
   for (const std::string& address : list_export_sources(view, ShardId{request.shard()})) {
+    if (request.has_new_snapshot_id()) {
+      request.set_new_snapshot_id(make_snapshot_id(generate_random_id(), address));
+    } else if (request.has_snapshot_id() &&
+               request.snapshot_id() != make_snapshot_id(request.snapshot_id(), address)) {
+      continue;
+    }
     auto page = co_await await_callback<Result<proto::ExportResponse>>([&](auto on_reply) {
       context.write_client.call<proto::ExportResponse>(address, request, kPageTimeout, std::move(on_reply));
     });
@@ -90,24 +101,15 @@ Task<Result<proto::ExportResponse>> request_page(const GatewayContext& context, 
     }
     error = page ? Error{ErrorCode::kCorruption, "the page does not match its digest"} : page.error();
   }
+  if (request.has_snapshot_id() && error.code != ErrorCode::kOverloaded) {
+    co_return make_error(ErrorCode::kNotFound, "the snapshot of shard {} is lost, so start a new one: {}",
+                         request.shard(), error.message);
+  }
   co_return make_error(
       error.code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
       "no replica exported shard {}: {}", request.shard(), error.message);
 }
 
-// Each line is an ID as a JSON string, or the result of format_passage_line.
-void audit_exported_lines(const Caller& caller, const std::string& lines) {
-  if (!caller.audit) {
-    return;
-  }
-  std::vector<std::string> ids;
-  for (const absl::string_view line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
-    ids.emplace_back(absl::StripPrefix(line.substr(0, line.find(R"(,"text":)")), R"({"id":)"));
-  }
-  caller.audit->add_json("ids", fmt::format("[{}]", fmt::join(ids, ",")));
-}
-
-template <bool kListsOnlyIds>
 Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRequest& request,
                                       const Topology& topology) {
   Result<proto::ExportRequest> export_request =
@@ -115,18 +117,26 @@ Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRe
   if (!export_request) {
     co_return make_error_response(export_request.error());
   }
-  export_request->set_lists_only_ids(kListsOnlyIds);
   Result<proto::ExportResponse> page = co_await request_page(context, *topology.view, *export_request);
   if (!page) {
     co_return make_error_response(page.error());
   }
-  audit_exported_lines(request.caller, page->lines());
+  if (request.caller.audit) {
+    audit_exported_lines(*request.caller.audit, page->lines());
+  }
   HttpResponse response =
       make_export_response(context, std::move(*page->mutable_lines()), "application/x-ndjson");
   if (page->next_after_version() != 0) {
     response.headers.emplace_back(kNextCursorHeader, std::to_string(page->next_after_version()));
   } else {
     response.headers.emplace_back(kPassageCountHeader, std::to_string(page->passage_count()));
+  }
+  if (export_request->has_new_snapshot_id()) {
+    response.headers.emplace_back(kSnapshotHeader, std::to_string(export_request->new_snapshot_id()));
+  }
+  if (auto& ids = *page->mutable_incomplete_document_ids(); !ids.empty()) {
+    std::ranges::transform(ids, ids.begin(), compute_document_digest);
+    response.headers.emplace_back(kIncompleteDocumentsHeader, fmt::to_string(fmt::join(ids, ",")));
   }
   co_return response;
 }
@@ -146,14 +156,6 @@ Task<HttpResponse> handle_model_export(const GatewayContext& context, const ApiR
   co_return response;
 }
 
-std::string format_export_state(const ExportState& state) {
-  return format_json(
-      json::object{{"last_versions", json::value_from(state.last_versions)},
-                   {"max_deleted_first_versions", json::value_from(state.max_deleted_first_versions)},
-                   {"locked_id_hashes", json::value_from(state.locked_id_hashes)},
-                   {"unfinished_id_digests", json::value_from(state.unfinished_id_digests)}});
-}
-
 // The shards would refuse the export too, but with an error that a client retries.
 Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards) {
   if (std::ranges::any_of(shards, has_unfinished_restore, &proto::ShardStateResponse::state)) {
@@ -163,67 +165,19 @@ Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>&
 }
 
 Task<HttpResponse> handle_state_export(const GatewayContext& context, const ApiRequest& /*request*/,
-                                       const Topology& /*topology*/) {
+                                       const Topology& topology) {
   const auto shards = co_await read_shard_states(context);
   if (const Status status = shards.and_then(check_no_unfinished_restore); !status) {
     co_return make_error_response(status.error());
   }
-  const Result<ExportState> state = co_await read_export_state(context);
-  co_return make_export_response(context, state.map(format_export_state), "application/json");
-}
-
-Result<DocumentExportRequest> parse_document_export_request(std::string_view body, size_t shard_count) {
-  Result<json::value> fields = parse_json(body);
-  DRIFTLESS_RETURN_IF_ERROR(fields);
-  if (json::object* object = fields->if_object()) {
-    const auto ids = json::try_value_to<std::vector<std::string>>((*object)["ids"]);
-    const auto versions = json::try_value_to<std::vector<Version>>((*object)["exported_versions"]);
-    const auto max_bytes = json::try_value_to<size_t>(object->emplace("max_bytes", 0).first->value());
-    if (max_bytes && ids && !ids->empty() && ids->size() <= kMaxLockedDocumentCount && versions &&
-        versions->size() == shard_count) {
-      return DocumentExportRequest{*ids, *versions,
-                                   std::clamp(*max_bytes, kMinDocumentExportBytes, kMaxDocumentExportBytes)};
-    }
+  json::array shard_ids;
+  uint64_t passage_count = 0;
+  for (const ShardId shard : topology.shard_map.get_shards()) {
+    shard_ids.emplace_back(to_underlying(shard));
+    passage_count += (*shards)[to_underlying(shard)].state().passage_count();
   }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the body must have 1 to {} document IDs in ids, and {} integers in exported_versions, got {}",
-      kMaxLockedDocumentCount, shard_count, abbreviate_json(*fields));
-}
-
-std::string format_exported_documents(const ExportedDocuments& exported) {
-  json::array rows;
-  for (const proto::UnfinishedDocument& document : exported.unfinished_documents) {
-    rows.emplace_back(absl::Base64Escape(document.SerializeAsString()));
-  }
-  return format_json(json::object{{"passage_indexes", json::value_from(exported.passage_indexes)},
-                                  {"exported_versions", json::value_from(exported.exported_versions)},
-                                  {"lines", exported.lines},
-                                  {"unfinished_documents", std::move(rows)}});
-}
-
-Task<HttpResponse> handle_document_export(const GatewayContext& context, const ApiRequest& request,
-                                          const Topology& topology) {
-  const auto export_request = parse_document_export_request(request.http.body, topology.shards.size());
-  if (!export_request) {
-    co_return make_error_response(export_request.error());
-  }
-  if (request.caller.audit) {
-    request.caller.audit->add_json("documents", format_json(json::value_from(export_request->document_ids)));
-  }
-  const Result<ExportedDocuments> exported = co_await export_documents(context, request, *export_request);
-  // The router repeats this check only after an administrator's GET.
-  if (const auto& check_credentials = request.caller.check_credentials) {
-    if (const Status status = check_credentials(); !status) {
-      co_return make_error_response(status.error());
-    }
-  }
-  co_return co_await run_work(&context.workers, [&] {
-    if (exported) {
-      audit_exported_lines(request.caller, exported->lines);
-    }
-    return make_export_response(context, exported.map(format_exported_documents), "application/json");
-  });
+  const json::object state{{"shards", std::move(shard_ids)}, {"passage_count", passage_count}};
+  co_return make_export_response(context, format_json(state), "application/json");
 }
 
 Task<HttpResponse> run_export(const GatewayContext& context, ExportHandler handler, ApiRequest request) {
@@ -243,12 +197,9 @@ void add_export_routes(Router& router, const GatewayContext& context) {
     router.add_route(std::move(route));
   };
   add_route({.method = "GET", .path = "/v1/export/passages", .has_query_parameters = true},
-            handle_page_export<false>);
-  add_route({.method = "GET", .path = "/v1/export/ids", .has_query_parameters = true},
-            handle_page_export<true>);
+            handle_page_export);
   add_route({.method = "GET", .path = "/v1/export/model"}, handle_model_export);
   add_route({.method = "GET", .path = "/v1/export/state"}, handle_state_export);
-  add_route({.method = "POST", .path = "/v1/export/documents"}, handle_document_export);
 }
 
 }  // namespace driftless

@@ -1,14 +1,10 @@
 // The requests with which `driftless restore` closes a cluster to its clients, and opens it again.
-#include <absl/strings/escaping.h>
-
 #include <limits>
 
-#include "common/passages/line_reader.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/backup/restore_steps.h"
-#include "replication/document_locks.h"
 
 namespace driftless {
 namespace {
@@ -30,24 +26,6 @@ Result<RestoreAttempt> parse_restore_attempt(const std::string& query_string) {
   });
 }
 
-// Returns the batch that stores the rows on the lock shard. Each line of body is one row in Base64.
-Result<proto::WriteBatch> parse_unfinished_documents(std::string_view body) {
-  proto::WriteBatch batch;
-  proto::DocumentLockChange& change = *batch.mutable_lock_change();
-  change.set_kind(proto::DocumentLockChange::RELEASE);
-  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(body, [&](const InputLine& line) -> Status {
-    std::string row;
-    proto::UnfinishedDocument& document = *change.mutable_state_update()->add_unfinished_documents();
-    if (!absl::Base64Unescape(std::string(line.text), &row) || !document.ParseFromString(row) ||
-        document.id_digest().size() != kRequestIdBytes) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "line {} is not an element of a backup's unfinished_documents", line.number);
-    }
-    return {};
-  }));
-  return batch;
-}
-
 Task<Result<std::string>> serve_restore_begin(const GatewayContext& context, const ApiRequest& request) {
   const Result<RestoreAttempt> attempt = parse_restore_attempt(request.query_string);
   if (!attempt) {
@@ -65,11 +43,7 @@ Task<Result<std::string>> serve_restore_finish(const GatewayContext& context, co
   if (!attempt_id) {
     co_return tl::unexpected(attempt_id.error());
   }
-  Result<proto::WriteBatch> batch = parse_unfinished_documents(request.http.body);
-  if (!batch) {
-    co_return tl::unexpected(batch.error());
-  }
-  const Status status = co_await finish_restore(context, request, *attempt_id, std::move(*batch));
+  const Status status = co_await finish_restore(context, request, *attempt_id);
   co_return status.map([] { return std::string(R"({"finished":true})"); });
 }
 
@@ -80,13 +54,10 @@ void add_restore_routes(Router& router, const GatewayContext& context) {
       router, context,
       {.method = "POST", .path = "/v1/restore/begin", .role = Role::kAdmin, .has_query_parameters = true},
       serve_restore_begin);
-  add_json_route(router, context,
-                 {.method = "POST",
-                  .path = "/v1/restore/finish",
-                  .role = Role::kAdmin,
-                  .max_body_bytes = kMaxRequestBodyBytes,
-                  .has_query_parameters = true},
-                 serve_restore_finish);
+  add_json_route(
+      router, context,
+      {.method = "POST", .path = "/v1/restore/finish", .role = Role::kAdmin, .has_query_parameters = true},
+      serve_restore_finish);
 }
 
 }  // namespace driftless

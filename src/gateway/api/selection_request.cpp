@@ -6,13 +6,8 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "gateway/api/json_fields.h"
-#include "gateway/documents/change_state.h"
-#include "gateway/documents/filter_change.h"
-#include "gateway/documents/partial_change.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
-#include "gateway/selection/change_guard.h"
-#include "gateway/write/content_digest.h"
 #include "query/filter_cost.h"
 #include "words/text_conditions.h"
 
@@ -63,26 +58,8 @@ Status parse_field(std::string_view field, const json::value& value, const DateO
       (field == "dry_run" ? selection.is_dry_run : selection.is_confirmed) = is_set;
     });
   }
-  if (field == "set" || field == "remove") {
-    binder.mark_schema_used();
-  }
   selection.other_fields[field] = value;
   return {};
-}
-
-// For a body that parse_selection accepts. It does not depend on the schema, which may change before a retry.
-std::string describe_change_content(std::string_view body, const DateOrderRules& date_order) {
-  return canonicalize_json(body) + describe_date_order_effect(date_order, [&](const DateOrderRules& rules) {
-           json::object fields = parse_metadata(body);
-           const json::value& assignments = fields["set"];
-           const Result<std::string> metadata =
-               assignments.is_null() ? "" : serialize_metadata(assignments, rules);
-           json::value& filter = fields["filter"];
-           convert_operands(filter, rules);
-           return metadata.map([&](const std::string& text) {
-             return canonicalize_json(text) + canonicalize_json(format_json(filter));
-           });
-         });
 }
 
 Result<Selection> parse_body(const ApiRequest& request, std::span<const std::string_view> fields,
@@ -128,6 +105,8 @@ Result<Selection> parse_body(const ApiRequest& request, std::span<const std::str
   return selection;
 }
 
+}  // namespace
+
 Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiRequest& request,
                                        std::span<const std::string_view> fields) {
   const auto parse = [&](FilterBinder& binder) { return parse_body(request, fields, binder); };
@@ -140,23 +119,6 @@ Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiR
   }
   co_return selection;
 }
-
-Status prepare_change(const GatewayContext& context, const ApiRequest& request, Selection& selection) {
-  Result<WriteTargets> targets =
-      WriteTargets::create(context, selection.requested_filter, request.caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(targets);
-  selection.targets.emplace(std::move(*targets));
-  const Result<WriteOrigin> origin = parse_write_origin(request);
-  DRIFTLESS_RETURN_IF_ERROR(origin);
-  // No body is valid for both an update and a delete.
-  if (!selection.is_dry_run) {
-    selection.change_id =
-        compute_change_id(*origin, "filter", describe_change_content(request.http.body, origin->date_order));
-  }
-  return {};
-}
-
-}  // namespace
 
 std::string format_list_cursor(std::string_view last_id) {
   return absl::WebSafeBase64Escape(
@@ -172,76 +134,6 @@ Task<Result<Selection>> parse_selection(const GatewayContext& context, const Api
   const Status status =
       co_await check_fields_exist(context, list_unknown_fields(context, selection->undeclared_fields));
   co_return status.map([&] { return std::move(*selection); });
-}
-
-Task<Result<Selection>> parse_change(const GatewayContext& context, const ApiRequest& request,
-                                     std::span<const std::string_view> fields) {
-  Result<Selection> selection = co_await bind_selection(context, request, fields);
-  if (!selection) {
-    co_return selection;
-  }
-  const Status status = co_await run_request_parser(context, estimate_filter_bytes(request.http.body), [&] {
-    return prepare_change(context, request, *selection);
-  });
-  co_return status.map([&] { return std::move(*selection); });
-}
-
-Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
-                                                       const ApiRequest& request, const Selection& selection,
-                                                       const MetadataChange* metadata_change,
-                                                       std::string_view count_field) {
-  if (selection.requested_filter.empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "filter is empty: expected at least one condition");
-  }
-  // It must be recorded even if the original would be refused at present.
-  if (is_cancellation(request) && !selection.is_dry_run) {
-    co_return std::optional<std::string>();
-  }
-  if (const Status status = co_await check_fields_exist(context, selection.undeclared_fields); !status) {
-    // The first attempt may have removed the last values of a field.
-    const Result<bool> is_retry = co_await has_earlier_attempt(context, selection.change_id);
-    co_return is_retry.and_then([&](bool has_attempt) { return has_attempt ? Status() : status; }).map([] {
-      return std::optional<std::string>();
-    });
-  }
-  Result<std::optional<std::string>> mistake;
-  if (!selection.is_confirmed) {
-    mistake =
-        co_await find_likely_mistake(context, selection.requested_filter, request.caller.mandatory_filter);
-  }
-  if (!mistake || (!*mistake && !selection.is_dry_run && !selection.targets->can_be_undecided())) {
-    co_return mistake;
-  }
-  // Asked after the checks, because a concurrent attempt may be what has made them fail.
-  if (const Result<bool> is_repeated = co_await has_earlier_attempt(context, selection.change_id);
-      !is_repeated || *is_repeated) {
-    co_return is_repeated.map([](bool) { return std::optional<std::string>(); });
-  }
-  const Result<uint64_t> match_count = co_await selection.targets->count_targets();
-  if (!match_count) {
-    co_return tl::unexpected(match_count.error());
-  }
-  if (selection.is_dry_run) {
-    if (!*mistake) {
-      mistake = co_await find_partial_change(context, request, *selection.targets, metadata_change);
-    }
-    if (!mistake) {
-      co_return mistake;
-    }
-    if (const std::optional<std::string>& refusal = *mistake; refusal && request.caller.audit) {
-      request.caller.audit->add_string("refusal", *refusal);
-    }
-    co_return format_json(json::object{{count_field, *match_count},
-                                       {"dry_run", true},
-                                       {"refusal", *mistake ? json::value(**mistake) : json::value()}});
-  }
-  if (!*mistake) {
-    co_return mistake;
-  }
-  co_return make_error(ErrorCode::kInvalidArgument,
-                       "{}. Nothing was changed. The filter matches {} passages; if it is right, repeat the "
-                       "request with \"confirm\": true (--confirm)",
-                       **mistake, *match_count);
 }
 
 }  // namespace driftless

@@ -1,13 +1,12 @@
-// What the routes that select passages by a filter share: the request's body, and the checks before a change.
+// What the routes that select passages by a filter share: the request's body.
 #pragma once
 
 #include <boost/json/value.hpp>
-#include <optional>
+#include <span>
 #include <string>
 
 #include "gateway/api/router.h"
-#include "gateway/selection/metadata_change.h"
-#include "gateway/selection/write_targets.h"
+#include "gateway/gateway_context.h"
 #include "query/filter_binding.h"
 
 namespace driftless {
@@ -25,8 +24,6 @@ struct Selection {
   std::string after_id;
   bool is_dry_run = false;
   bool is_confirmed = false;
-  std::optional<WriteTargets> targets;                            // Set by parse_change.
-  std::string change_id;                                          // Likewise. See compute_change_id.
   std::vector<std::pair<std::string, std::string>> audit_fields;  // With their JSON, until they are recorded.
   boost::json::object other_fields;  // Accepted fields that are not among the above, for the route to parse.
 };
@@ -36,18 +33,10 @@ struct Selection {
 Task<Result<Selection>> parse_selection(const GatewayContext& context, const ApiRequest& request,
                                         std::span<const std::string_view> fields);
 
-// The same for a request that changes the matches. review_change() checks that its fields exist.
-Task<Result<Selection>> parse_change(const GatewayContext& context, const ApiRequest& request,
-                                     std::span<const std::string_view> fields);
+// The same without the check that its fields exist.
+Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiRequest& request,
+                                       std::span<const std::string_view> fields);
 
 std::string format_list_cursor(std::string_view last_id);
-
-// Call this before changing the matches. It refuses an empty filter, and an unconfirmed likely mistake. For a
-// dry run, it returns the whole reply, which has the number of matches under the name count_field.
-// metadata_change is null for a delete.
-Task<Result<std::optional<std::string>>> review_change(const GatewayContext& context,
-                                                       const ApiRequest& request, const Selection& selection,
-                                                       const MetadataChange* metadata_change,
-                                                       std::string_view count_field);
 
 }  // namespace driftless

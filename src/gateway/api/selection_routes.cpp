@@ -1,13 +1,13 @@
-// The routes that select passages by a filter: count, list and delete.
+// The routes that select passages by a filter: count, list, update and delete.
 #include <fmt/format.h>
 
 #include "common/json.h"
+#include "gateway/api/change_request.h"
 #include "gateway/api/count_request.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/selection_request.h"
-#include "gateway/documents/filtered_delete.h"
 #include "gateway/selection/passage_listing.h"
 #include "words/text/characters.h"
 
@@ -16,7 +16,6 @@ namespace {
 
 constexpr auto kListFields =
     std::to_array<std::string_view>({"filter", "contains", "excludes", "match", "limit", "cursor"});
-constexpr auto kDeleteFields = std::to_array<std::string_view>({"filter", "dry_run", "confirm"});
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await parse_selection(context, request, kListFields);
@@ -37,22 +36,6 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   });
 }
 
-Task<Result<std::string>> serve_delete(const GatewayContext& context, const ApiRequest& request) {
-  const Result<Selection> selection = co_await parse_change(context, request, kDeleteFields);
-  if (!selection) {
-    co_return tl::unexpected(selection.error());
-  }
-  if (const auto reply = co_await review_change(context, request, *selection, nullptr, "deleted_count");
-      !reply || *reply) {
-    co_return reply.map([](const std::optional<std::string>& dry_run_reply) { return *dry_run_reply; });
-  }
-  ChangeAudit deletions(request, "deleted_ids");
-  const Result<uint64_t> deleted_count =
-      co_await delete_targets(context, request, selection->change_id, *selection->targets, deletions);
-  deletions.finish_audit();
-  co_return deleted_count.map([](uint64_t count) { return fmt::format(R"({{"deleted_count":{}}})", count); });
-}
-
 }  // namespace
 
 void add_selection_routes(Router& router, const GatewayContext& context) {
@@ -60,6 +43,7 @@ void add_selection_routes(Router& router, const GatewayContext& context) {
   add_json_route(router, context, {"POST", "/v1/count", Role::kRead}, serve_count);
   add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
   add_json_route(router, context, {"POST", "/v1/delete", Role::kWrite}, serve_delete);
+  add_json_route(router, context, {"POST", "/v1/update", Role::kWrite}, serve_update);
 }
 
 }  // namespace driftless

@@ -1,9 +1,7 @@
 #include "gateway/backup/restore_steps.h"
 
 #include "gateway/backup/shard_states.h"
-#include "gateway/documents/document_lock.h"
 #include "gateway/selection/shard_selection.h"
-#include "replication/document_locks.h"
 #include "replication/restore_state.h"
 
 namespace driftless {
@@ -55,19 +53,6 @@ uint64_t select_restore_id(const ShardStates& shards, const RestoreAttempt& atte
   return restore_id;
 }
 
-// Locks all documents. A change that has read the cluster before the restore therefore ends, or has its
-// fencing token revoked, while the shards still reject its mutations.
-Task<Status> replace_unfinished_documents(const GatewayContext& context, const ApiRequest& request,
-                                          uint64_t attempt_id, proto::WriteBatch row_batch) {
-  row_batch.mutable_lock_change()->mutable_state_update()->set_restore_attempt_id(attempt_id);
-  const std::function<Task<Status>()> store_rows = [&] {
-    return commit_barrier(context, kLockShard, request, std::move(row_batch));
-  };
-  DocumentLock lock(context, /*document_ids=*/{});
-  // It outlasts every earlier waiter and the refused reads of the last one, so it never loses its position.
-  co_return co_await lock.run_locked(request, store_rows, 3 * kWriteTimeout);
-}
-
 }  // namespace
 
 Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
@@ -106,24 +91,13 @@ Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest
   co_return status.map([] { return false; });
 }
 
-Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id,
-                            proto::WriteBatch row_batch) {
-  const Result<ShardStates> shards = co_await read_shard_states(context);
-  if (!shards) {
-    co_return tl::unexpected(shards.error());
-  }
-  Status status;
-  // The lock shard checks this again. Checking first takes no lock in a cluster in use.
-  if (get_active_attempt_id((*shards)[to_underlying(kLockShard)].state()) == attempt_id) {
-    status = co_await replace_unfinished_documents(context, request, attempt_id, std::move(row_batch));
-  }
+Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id) {
   proto::RestoreState restore;
   restore.set_attempt_id(attempt_id);
-  // The lock shard finishes first, because it refuses that if it has ignored row_batch.
-  if (status) {
-    proto::WriteBatch batch = make_restore_batch(restore, proto::RestoreState::FINISHED);
-    status = co_await commit_barrier(context, kLockShard, request, std::move(batch));
-  }
+  // An attempt that another one is taking over opens no shard, once it has lost the first.
+  const ShardId first_shard = context.topology_source.get_shard_map().get_shards().front();
+  proto::WriteBatch batch = make_restore_batch(restore, proto::RestoreState::FINISHED);
+  Status status = co_await commit_barrier(context, first_shard, request, std::move(batch));
   if (status) {
     status = co_await commit_stage(context, request, restore, proto::RestoreState::FINISHED);
   }

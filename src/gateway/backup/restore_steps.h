@@ -18,9 +18,7 @@ struct RestoreAttempt {
 Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
                                  RestoreAttempt attempt);
 
-// Call it once all writes of the attempt are acknowledged. row_batch stores the backup's unfinished documents
-// on the lock shard.
-Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id,
-                            proto::WriteBatch row_batch);
+// Call it once all writes of the attempt are acknowledged.
+Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id);
 
 }  // namespace driftless

@@ -5,10 +5,12 @@
 #include "common/concurrency/coroutine.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "gateway/changes/document_field_announcement.h"
 #include "gateway/routing/replica_call.h"
 #include "membership/view_store.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
+#include "replication/document_field.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -205,12 +207,15 @@ class ShardWrite {
     *request_.mutable_ticket() = *ticket;
     request_.set_timeout_ms(std::chrono::ceil<milliseconds>(remaining).count());
     Result<proto::WriteResponse> reply = co_await call_primary<proto::WriteResponse>(request_, deadline_);
-    if (reply && !request_.batch().has_lock_change() && reply->versions_size() != get_element_count()) {
+    if (reply && reply->versions_size() != get_element_count()) {
       reply = make_error(ErrorCode::kInternal, "version count mismatch: expected={}, actual={}",
                          get_element_count(), reply->versions_size());
     }
     if (!reply) {
       record_failure(reply.error().code);
+    }
+    if (!reply && is_document_field_rejection(reply.error())) {
+      announce_document_field(context_);
     }
     co_return reply;
   }

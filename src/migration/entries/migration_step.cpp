@@ -54,6 +54,8 @@ Status add_document_rows(const EntryContext& context, const proto::MigrationStep
 Status change_rows(const EntryContext& context, const proto::MigrationStep& step,
                    proto::MigrationState& state) {
   if (step.has_freeze()) {
+    // Earlier releases did not record whether a plain passage has the field `document`.
+    context.state.set_document_field_use(proto::DOCUMENT_FIELD_SHARED);
     const auto id_digests = legacy::list_state_keys(context, StateRow::kUnfinishedDocument);
     DRIFTLESS_RETURN_IF_ERROR(id_digests);
     for (const std::string& id_digest : *id_digests) {

@@ -10,6 +10,7 @@
 #include "replication/recent_deletes.h"
 #include "replication/restore_state.h"
 #include "storage/shard/change_rows.h"
+#include "storage/shard/filter_change_rows.h"
 #include "storage/shard/passage_writer.h"
 #include "storage/shard/schema_rows.h"
 #include "storage/shard/write_applier.h"
@@ -90,8 +91,14 @@ void record_delete(proto::DocumentLockTable& table, const proto::WriteBatch& wri
 
 }  // namespace
 
-EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch)
-    : tables_(tables), shard_(shard), reader_(tables, shard), state_(state), batch_(batch) {}
+EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch,
+                           ChangeCache& change_cache)
+    : tables_(tables),
+      shard_(shard),
+      reader_(tables, shard),
+      state_(state),
+      batch_(batch),
+      change_cache_(change_cache) {}
 
 Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, DecodedEntry decoded) {
   DRIFTLESS_CHECK(entry.position == LogPosition{state_.applied_position()} + 1);
@@ -129,6 +136,8 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
       DRIFTLESS_RETURN_IF_ERROR(apply_schema_record(tables_, shard_, record.schema_change(), state_, batch_));
       break;
     case proto::LogRecord::kFilterChange:
+      DRIFTLESS_RETURN_IF_ERROR(apply_change_record(*record.mutable_filter_change()));
+      break;
     case proto::LogRecord::KIND_NOT_SET:
       if (!entry.payload.empty()) {
         return make_error(ErrorCode::kInternal, "log entry {} is of a kind that this release does not know",
@@ -143,12 +152,34 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
 }
 
 Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload) {
+  const Result<std::optional<Error>> admission =
+      admit_write(TableChangeSource(tables_, shard_, state_), change_cache_, state_, decoded.record.write());
+  DRIFTLESS_RETURN_IF_ERROR(admission);
+  if (const std::optional<Error>& rejection = *admission) {
+    applied_.versions = tl::unexpected(*rejection);
+    return {};
+  }
   WriteApplier write(tables_, shard_, state_, *this, decoded, applied_);
   DRIFTLESS_RETURN_IF_ERROR(write.apply_write());
   block_row_.mutable_versions()->Assign(write.get_text_versions().begin(), write.get_text_versions().end());
   write_texts(payload);
   return PassageWriter(tables_, shard_, state_, batch_)
       .write_changes(applied_.changes, write.get_document_marks());
+}
+
+Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
+  Result<ChangeEffects> effects =
+      apply_filter_change(TableChangeSource(tables_, shard_, state_), change_cache_, state_, record);
+  DRIFTLESS_RETURN_IF_ERROR(effects);
+  if (const std::optional<Error>& rejection = effects->rejection) {
+    applied_.versions = tl::unexpected(*rejection);
+    return {};
+  }
+  write_change_rows(shard_, record.change_id(), *effects, applied_.position, *this, batch_);
+  applied_.changes = std::move(effects->changes);
+  PassageWriter writer(tables_, shard_, state_, batch_);
+  writer.write_text_rows(applied_.changes);
+  return writer.write_changes(applied_.changes);
 }
 
 Status EntryApplier::apply_legacy_write(DecodedEntry& decoded, std::string_view payload) {

@@ -5,6 +5,7 @@
 
 #include "replication/deduplication.h"
 #include "replication/write_condition.h"
+#include "storage/changes/change_cache.h"
 #include "storage/shard/decoded_entry.h"
 #include "storage/shard/store_rows.h"
 #include "storage/texts/text_block.h"
@@ -16,7 +17,8 @@ namespace driftless {
 class EntryApplier final : private RequestStore {
  public:
   // state is the store's, and is updated in place.
-  EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch);
+  EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch,
+               ChangeCache& change_cache);
 
   // Call once. An error is a storage failure; a rejection is in AppliedEntry::versions.
   [[nodiscard]] Result<AppliedEntry> apply_entry(const CommittedEntry& entry, DecodedEntry decoded);
@@ -29,6 +31,7 @@ class EntryApplier final : private RequestStore {
   [[nodiscard]] Status remove_expired_request();
 
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
+  [[nodiscard]] Status apply_change_record(proto::FilterChangeRecord& record);
   [[nodiscard]] Status apply_legacy_write(DecodedEntry& decoded, std::string_view payload);
   [[nodiscard]] Result<proto::DocumentLockTable> read_lock_table() const;
   [[nodiscard]] Status change_document_lock(proto::DocumentLockChange change, Epoch epoch);
@@ -50,6 +53,7 @@ class EntryApplier final : private RequestStore {
   StoreReader reader_;
   proto::ShardState& state_;
   RowBatch& batch_;
+  ChangeCache& change_cache_;
   AppliedEntry applied_;
   proto::TextBlockRow block_row_;
   std::shared_ptr<TextBlock> text_block_;

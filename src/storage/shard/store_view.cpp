@@ -4,6 +4,8 @@
 
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
+#include "storage/shard/document_rows.h"
+#include "storage/shard/filter_change_rows.h"
 #include "storage/shard/schema_rows.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
@@ -47,6 +49,10 @@ class StoreView final : public ShardView {
     return visit_stored_vectors(space, {version, version + 1},
                                 [&](const StoredVector& vector) { found = vector; })
         .map([&] { return found; });
+  }
+
+  Result<bool> is_document_incomplete(std::string_view document_id) const override {
+    return read_document_row(tables_, shard_, document_id, snapshot_).map(&proto::DocumentRow::is_incomplete);
   }
 
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
@@ -125,6 +131,20 @@ class StoreView final : public ShardView {
     return status;
   }
 
+  Result<std::vector<PassageRecord>> read_document_records(std::string_view passage_id) const override {
+    return change_source_.read_document_records(passage_id);
+  }
+
+  Result<proto::FilterChangeOutcome> read_change_outcome(std::string_view change_id) const override {
+    return change_source_.read_change_outcome(change_id);
+  }
+
+  Result<proto::FilterChangeDefinition> read_change_definition(std::string_view change_id) const override {
+    return change_source_.read_change_definition(change_id);
+  }
+
+  Result<MetadataCheck> read_metadata_check() const override { return change_source_.read_metadata_check(); }
+
  private:
   // Keeps the last group, because callers read one group in several short ranges.
   Result<RecordGroupPointer> read_record_group(Version first_version) const {
@@ -172,6 +192,7 @@ class StoreView final : public ShardView {
   const ShardId shard_ = pinned_->shard;
   const rocksdb::Snapshot* snapshot_ = pinned_->snapshot.get();
   StoreReader reader_{tables_, shard_, snapshot_};
+  TableChangeSource change_source_{tables_, shard_, pinned_->state, snapshot_};
   mutable Mutex mutex_;
   mutable RecordGroupPointer last_group_ GUARDED_BY(mutex_);
 };

@@ -71,6 +71,8 @@ class TableShardStore final : public ShardStore {
     return driftless::create_snapshot_reader(pin_shard());
   }
 
+  ChangeCache& get_change_cache() override { return change_cache_; }
+
   Result<std::optional<proto::StoredPassage>> fetch_passage(Version version) const override {
     std::string row;
     DRIFTLESS_RETURN_IF_ERROR(texts_.read_row(version, row));
@@ -156,7 +158,7 @@ class TableShardStore final : public ShardStore {
       }
       proto::ShardState state = get_state();
       RowBatch batch(tables_, entries[index].payload.size() * 3);
-      EntryApplier applier(tables_, shard_, state, batch);
+      EntryApplier applier(tables_, shard_, state, batch, change_cache_);
       Result<AppliedEntry> applied = applier.apply_entry(entries[index], std::move(decoded));
       DRIFTLESS_RETURN_IF_ERROR(applied);
       const WriterLock write_lock(write_mutex_);
@@ -178,6 +180,7 @@ class TableShardStore final : public ShardStore {
   }
 
   Status purge_superseded_versions() override {
+    change_cache_.expire_entries();
     for (const auto& [space, file] : tables_.find_scarce_free_bytes() ? VectorFiles() : get_vector_files()) {
       DRIFTLESS_RETURN_IF_ERROR(tables_.check_status(file->compact_if_fragmented()));
     }
@@ -366,6 +369,8 @@ class TableShardStore final : public ShardStore {
   mutable Mutex state_mutex_;
   proto::ShardState state_ GUARDED_BY(state_mutex_);
   VectorFiles vector_files_ GUARDED_BY(state_mutex_);
+
+  ChangeCache change_cache_;
 
   Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};

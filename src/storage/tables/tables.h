@@ -34,6 +34,7 @@ enum class StateRow : char {
   kTextBlock = 'b',      // By log position.
   kDocument = 'd',       // By the digest of its ID.
   kSchema = 'f',
+  kFilterChange = 'j',  // By change ID.
   kDocumentLocks = 'k',
   kUnfinishedDocument = 'u',  // By the digest of its ID.
   kChangedDocuments = 'c',    // By a prefix of that digest.
@@ -43,7 +44,7 @@ inline constexpr std::array kSnapshotStateRows = {
     StateRow::kShardState,       StateRow::kRequestRecord, StateRow::kRequestId,
     StateRow::kSuperseded,       StateRow::kPack,          StateRow::kTextBlock,
     StateRow::kDocument,         StateRow::kDocumentLocks, StateRow::kUnfinishedDocument,
-    StateRow::kChangedDocuments, StateRow::kSchema};
+    StateRow::kChangedDocuments, StateRow::kSchema,        StateRow::kFilterChange};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

@@ -1,0 +1,101 @@
+#include "gateway/changes/change_attempt.h"
+
+namespace driftless {
+namespace {
+
+using Progress = proto::FilterChangeProgress;
+
+bool has_started(const proto::FilterChangeSurveyResponse& survey) {
+  const Progress::Stage stage = survey.outcome().progress().stage();
+  return stage == Progress::RUNNING || stage == Progress::FINISHED;
+}
+
+}  // namespace
+
+void ChangeAttempt::record_survey(ShardId shard, proto::FilterChangeSurveyResponse survey) {
+  surveys_[shard] = std::move(survey);
+}
+
+bool ChangeAttempt::is_retry() const {
+  return get_anchor_outcome().progress().stage() != Progress::UNKNOWN;
+}
+
+bool ChangeAttempt::is_cancelled() const {
+  return get_anchor_outcome().progress().stage() == Progress::CANCELLED;
+}
+
+std::vector<ShardId> ChangeAttempt::list_recorded_shards() const {
+  std::vector<ShardId> shards;
+  for (const proto::WriteCounters& counters : get_anchor_outcome().shard_counters()) {
+    shards.push_back(ShardId{counters.shard()});
+  }
+  return shards;
+}
+
+std::vector<ShardId> ChangeAttempt::list_unstarted_shards() const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, survey] : surveys_) {
+    if (!has_started(survey)) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+proto::FilterChangeRecord ChangeAttempt::make_start_record(
+    ShardId shard, const proto::FilterChangeDefinition& definition) const {
+  proto::FilterChangeRecord record;
+  record.set_change_id(change_id_);
+  proto::FilterChangeStart& start = *record.mutable_start();
+  *start.mutable_definition() = definition;
+  if (is_retry()) {
+    proto::WriteCounters& first_attempt = *start.mutable_first_attempt();
+    for (const proto::WriteCounters& counters : get_anchor_outcome().shard_counters()) {
+      if (ShardId{counters.shard()} == shard) {
+        first_attempt = counters;
+      }
+    }
+  } else if (shard == anchor_) {
+    for (const auto& [surveyed_shard, survey] : surveys_) {
+      *start.add_shard_counters() = survey.counters();
+    }
+  }
+  return record;
+}
+
+proto::FilterChangeRecord ChangeAttempt::make_cancellation_record() const {
+  proto::FilterChangeRecord record;
+  record.set_change_id(change_id_);
+  record.mutable_cancellation();
+  return record;
+}
+
+void ChangeAttempt::record_result(ShardId shard, const Progress& progress) {
+  passage_count_ += progress.passage_count();
+  has_own_effect_ |= progress.passage_count() != 0 && !has_started(surveys_.at(shard));
+  has_skipped_matches_ |= progress.has_skipped_matches();
+  has_cancelled_shard_ |= progress.stage() == Progress::CANCELLED;
+}
+
+Result<uint64_t> ChangeAttempt::get_result() const {
+  const ErrorCode code = has_own_effect_ ? ErrorCode::kUnavailable : ErrorCode::kConflict;
+  if (is_cancelled()) {
+    return make_error(code, "the request with this Idempotency-Key has been cancelled");
+  }
+  if (has_cancelled_shard_) {
+    return make_error(code,
+                      "the request with this Idempotency-Key was cancelled after it had changed {} passages: "
+                      "repeat it to change the other matches of that time",
+                      passage_count_);
+  }
+  if (has_skipped_matches_) {
+    return make_error(code,
+                      "the request has changed {} passages, and has left matches that were written after it "
+                      "began or that cannot be rewritten: check the remaining matches, and send a request "
+                      "with a new Idempotency-Key to change them",
+                      passage_count_);
+  }
+  return passage_count_;
+}
+
+}  // namespace driftless

@@ -1,0 +1,61 @@
+// The decisions of one attempt of an update or delete by filter. docs/internals/changes.md has the protocol.
+// Has no I/O or clock.
+//
+// An attempt surveys the shards, and then starts the change on one of them, its anchor, before all others.
+// That entry stores what the survey has read, so the anchor tells a retry whether the change exists, which
+// shards it covers, and which of their writes came later.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/result.h"
+#include "common/types.h"
+#include "proto/filter_change_status.pb.h"
+
+namespace driftless {
+
+class ChangeAttempt {
+ public:
+  ChangeAttempt(std::string change_id, ShardId anchor) : change_id_(std::move(change_id)), anchor_(anchor) {}
+
+  const std::string& get_change_id() const { return change_id_; }
+  ShardId get_anchor() const { return anchor_; }
+
+  // The anchor's survey comes first. A later one replaces the shard's earlier one.
+  void record_survey(ShardId shard, proto::FilterChangeSurveyResponse survey);
+  const std::map<ShardId, proto::FilterChangeSurveyResponse>& get_surveys() const { return surveys_; }
+  // Whether an earlier attempt has started or cancelled the change.
+  bool is_retry() const;
+  // Whether no attempt has started the change, and none will.
+  bool is_cancelled() const;
+  // For a retry: the shards that the change covers.
+  std::vector<ShardId> list_recorded_shards() const;
+
+  // The remaining functions need the surveys of all shards of the change.
+  // Returns the shards that have yet to start it. The anchor, if it is one, must do so before the others.
+  std::vector<ShardId> list_unstarted_shards() const;
+  proto::FilterChangeRecord make_start_record(ShardId shard,
+                                              const proto::FilterChangeDefinition& definition) const;
+  proto::FilterChangeRecord make_cancellation_record() const;
+
+  // progress is the shard's last, which has finished or is cancelled.
+  void record_result(ShardId shard, const proto::FilterChangeProgress& progress);
+  // Returns the number of passages of all attempts. Fails with kConflict if the change has ended without
+  // covering all its matches, or with kUnavailable if this attempt has changed passages before that.
+  [[nodiscard]] Result<uint64_t> get_result() const;
+
+ private:
+  const proto::FilterChangeOutcome& get_anchor_outcome() const { return surveys_.at(anchor_).outcome(); }
+
+  const std::string change_id_;
+  const ShardId anchor_;
+  std::map<ShardId, proto::FilterChangeSurveyResponse> surveys_;
+  uint64_t passage_count_ = 0;
+  bool has_own_effect_ = false;
+  bool has_skipped_matches_ = false;
+  bool has_cancelled_shard_ = false;
+};
+
+}  // namespace driftless

@@ -1,0 +1,48 @@
+// Makes the calls of a ChangeAttempt. The nodes do the work, so a change that has started on a shard ends
+// there whatever happens to this gateway or its client.
+#pragma once
+
+#include "gateway/api/router.h"
+#include "gateway/changes/change_attempt.h"
+#include "gateway/gateway_context.h"
+#include "gateway/selection/change_audit.h"
+
+namespace driftless {
+
+// Used on the cluster loop. The context must have a topology.
+class ChangeCoordinator {
+ public:
+  // If the definition has a document_id, its filter requires that document. The ID is dropped unless that
+  // document's shard has all matches.
+  ChangeCoordinator(const GatewayContext& context, const ApiRequest& request, std::string change_id,
+                    proto::FilterChangeDefinition definition, bool is_cancellation);
+
+  // Call it first. It changes nothing, unless the request is a cancellation.
+  Task<Status> survey_shards();
+  const ChangeAttempt& get_attempt() const { return attempt_; }
+  bool needs_one_shard() const { return !definition_.document_id().empty(); }
+  // Surveys the shards again if a concurrent attempt has started the change meanwhile.
+  Task<Status> detect_concurrent_attempt();
+
+  // Starts the change wherever it has not started, and waits for its end. Returns the number of passages of
+  // all attempts. After any error but kUnavailable, this attempt has changed nothing.
+  Task<Result<uint64_t>> run_change(ChangeAudit& matches);
+
+ private:
+  Task<Status> survey_shard(ShardId shard, bool checks_matches);
+  Task<Status> survey_other_shards();
+  Task<Status> record_intents();
+  Task<Status> commit_record(ShardId shard, proto::FilterChangeRecord record);
+  Task<Status> start_on_shard(ShardId shard);
+  Task<Status> wait_for_shard(ShardId shard, ChangeAudit& matches);
+  Task<Status> finish_on_shards(std::vector<ShardId> unstarted_shards, ChangeAudit& matches);
+
+  const GatewayContext& context_;
+  const ApiRequest& request_;
+  const bool is_cancellation_;
+  proto::FilterChangeDefinition definition_;
+  ChangeAttempt attempt_;
+  uint64_t unlisted_count_ = 0;  // Of the matches whose IDs no replica had in memory any more.
+};
+
+}  // namespace driftless

@@ -1,0 +1,73 @@
+#include "gateway/changes/metadata_update.h"
+
+#include <set>
+
+#include "common/json.h"
+#include "common/passages/document_id.h"
+#include "query/filter_cost.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+using FieldSet = std::set<std::string>;  // From encode_field().
+
+Status add_field(std::string_view field, FieldSet& fields) {
+  if (field == kDocumentField) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an update cannot change the field document, which holds the document's id");
+  }
+  if (!fields.insert(encode_field(field)).second) {
+    return make_error(ErrorCode::kInvalidArgument, "the field \"{}\" occurs twice in set and remove",
+                      abbreviate_text(field, 80));
+  }
+  return {};
+}
+
+// A target meets every condition before the update, and a condition depends only on its own fields.
+Status check_stays_visible(const proto::MetadataUpdate& update, const FieldSet& changed_fields,
+                           const std::string& mandatory_filter) {
+  Result<Filter> filter = parse_filter_text(mandatory_filter);
+  DRIFTLESS_RETURN_IF_ERROR(filter);
+  std::erase_if(filter->conditions, [&](const Condition& condition) {
+    return std::ranges::none_of(changed_fields,
+                                [&](const std::string& field) { return condition.fields.contains(field); });
+  });
+  return check_metadata_visible(update.assignments(), *filter);
+}
+
+}  // namespace
+
+Result<proto::MetadataUpdate> parse_metadata_update(const json::object& fields, const WriteOrigin& origin) {
+  proto::MetadataUpdate update;
+  if (const json::value* assignments = fields.if_contains("set")) {
+    const Result<std::string> metadata = serialize_metadata(*assignments, origin.date_order);
+    if (!metadata) {
+      return make_error(metadata.error().code, "set is invalid: {}", metadata.error().message);
+    }
+    update.set_assignments(*metadata);
+  }
+  FieldSet changed_fields;
+  for (const json::key_value_pair& member : parse_metadata(update.assignments())) {
+    DRIFTLESS_RETURN_IF_ERROR(add_field(member.key(), changed_fields));
+  }
+  if (const json::value* removals = fields.if_contains("remove")) {
+    if (!removals->is_array() || !std::ranges::all_of(removals->get_array(), &json::value::is_string)) {
+      return make_error(ErrorCode::kInvalidArgument, "remove is {}: expected a list of field names",
+                        abbreviate_json(*removals));
+    }
+    DRIFTLESS_RETURN_IF_ERROR(check_decomposed_length("remove", *removals));
+    for (const json::value& field : removals->get_array()) {
+      DRIFTLESS_RETURN_IF_ERROR(add_field(field.get_string(), changed_fields));
+      update.add_removed_fields(std::string(field.get_string()));
+    }
+  }
+  if (changed_fields.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "an update needs at least one field in set or remove");
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check_stays_visible(update, changed_fields, origin.caller.mandatory_filter));
+  return update;
+}
+
+}  // namespace driftless

@@ -1,0 +1,191 @@
+#include "node/changes/change_service.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "node/changes/indexed_matches.h"
+#include "storage/changes/change_queue.h"
+
+namespace driftless {
+namespace {
+
+using proto::FilterChangeStatusRequest;
+using proto::FilterChangeStatusResponse;
+using proto::FilterChangeSurveyRequest;
+using proto::FilterChangeSurveyResponse;
+using std::chrono::milliseconds;
+
+// Below the delay after which a gateway asks a second replica.
+constexpr milliseconds kMaxStatusWait{150};
+constexpr milliseconds kStatusCheckInterval{2};
+constexpr size_t kCheckedMatchCount = 32768;
+
+// Looks for a match that cannot take its new metadata, in one page of the ascending versions.
+Status check_new_metadata(const ShardView& view, const ChangeRule& rule, std::span<const Version> versions,
+                          FilterChangeSurveyResponse& response) {
+  if (versions.size() > kCheckedMatchCount) {
+    versions = versions.first(kCheckedMatchCount);
+    response.set_next_after_version(versions.back());
+  }
+  const Result<MetadataCheck> check = view.read_metadata_check();
+  DRIFTLESS_RETURN_IF_ERROR(check);
+  std::optional<std::string> checked_metadata;
+  for (const Version version : versions) {
+    Result<std::optional<PassageRecord>> found = view.find_record(version);
+    DRIFTLESS_RETURN_IF_ERROR(found);
+    std::optional<PassageRecord>& record = *found;
+    if (!record || record->metadata == checked_metadata) {
+      continue;
+    }
+    if (const Result<std::string> metadata = rule.update_metadata(record->id, record->metadata, *check);
+        !metadata) {
+      if (metadata.error().code != ErrorCode::kInvalidArgument) {
+        return tl::unexpected(metadata.error());
+      }
+      response.set_metadata_error(metadata.error().message);
+      response.clear_next_after_version();
+      break;
+    }
+    checked_metadata = std::move(record->metadata);
+  }
+  return {};
+}
+
+Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
+                                                const FilterChangeSurveyRequest& request,
+                                                TimePoint deadline) {
+  DRIFTLESS_RETURN_IF_ERROR(data.check_restore_finished());
+  const auto view = create_shard_view(data);
+  DRIFTLESS_RETURN_IF_ERROR(view);
+  const proto::ShardState& state = (*view)->get_state();
+  Result<proto::FilterChangeOutcome> outcome = find_change(**view, state, request.change_id());
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  FilterChangeSurveyResponse response;
+  *response.mutable_outcome() = std::move(*outcome);
+  response.mutable_counters()->set_shard(request.shard());
+  response.mutable_counters()->set_last_version(state.last_version());
+  response.mutable_counters()->set_confirmation_count(state.confirmation_count());
+  response.set_document_field_use(state.document_field_use());
+  if (!request.has_definition() ||
+      response.outcome().progress().stage() != proto::FilterChangeProgress::UNKNOWN) {
+    return response;
+  }
+  const Result<ChangeRulePointer> rule = ChangeRule::parse(request.definition());
+  DRIFTLESS_RETURN_IF_ERROR(rule);
+  const Result<IndexedMatches> matches = list_indexed_matches(data, (*rule)->get_filter(), deadline);
+  if (!matches && matches.error().code == ErrorCode::kInvalidArgument) {
+    response.set_filter_error(matches.error().message);
+    return response;
+  }
+  DRIFTLESS_RETURN_IF_ERROR(matches);
+  const std::vector<Version>& versions = matches->versions;
+  response.set_match_count(versions.size());
+  if ((*rule)->is_update()) {
+    DRIFTLESS_RETURN_IF_ERROR(check_new_metadata(
+        **view, **rule, {std::ranges::upper_bound(versions, request.after_version()), versions.end()},
+        response));
+  }
+  return response;
+}
+
+Result<FilterChangeStatusResponse> read_status(const ReplicaData& data,
+                                               const FilterChangeStatusRequest& request) {
+  const auto view = create_shard_view(data);
+  DRIFTLESS_RETURN_IF_ERROR(view);
+  const auto outcome = find_change(**view, (*view)->get_state(), request.change_id());
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  FilterChangeStatusResponse response;
+  *response.mutable_progress() = outcome->progress();
+  if (const auto& running = (*view)->get_state().filter_changes(); !running.empty()) {
+    *response.mutable_oldest_progress() = running[0];
+  }
+  if (request.has_first_id_index()) {
+    MatchIds matches =
+        data.store->get_change_cache().list_match_ids(request.change_id(), request.first_id_index());
+    response.set_next_id_index(matches.ids.empty()
+                                   ? std::max(request.first_id_index(), outcome->progress().passage_count())
+                                   : matches.first_index + matches.ids.size());
+    std::ranges::move(matches.ids, google::protobuf::RepeatedFieldBackInserter(response.mutable_ids()));
+  }
+  return response;
+}
+
+// Whether a reply would tell the gateway nothing that it can use yet.
+bool should_wait(const proto::ShardState& state, const FilterChangeStatusRequest& request) {
+  return std::ranges::any_of(state.filter_changes(), [&](const proto::FilterChangeProgress& progress) {
+    return progress.change_id() == request.change_id() &&
+           (!request.has_first_id_index() || progress.passage_count() <= request.first_id_index());
+  });
+}
+
+}  // namespace
+
+ChangeService::ChangeService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
+    : host_(host), loop_(loop), readers_("change-read", thread_count) {}
+
+void ChangeService::register_methods(RpcServer& server) {
+  server.register_method<FilterChangeSurveyRequest, FilterChangeSurveyResponse>(
+      std::bind_front(&ChangeService::handle_survey, this));
+  server.register_method<FilterChangeStatusRequest, FilterChangeStatusResponse>(
+      std::bind_front(&ChangeService::handle_status, this));
+}
+
+template <typename Response>
+void ChangeService::run_after_fence(uint32_t shard, Responder<Response> respond,
+                                    Callback<void(ReplicaDataPointer, Responder<Response>)> on_fenced) {
+  ReplicaDriver* driver = host_.find_replica(ShardId{shard});
+  if (driver == nullptr) {
+    respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", shard));
+    return;
+  }
+  driver->fence([respond = driver->withhold_until_stable(std::move(respond)),
+                 on_fenced = std::move(on_fenced)](Result<ReplicaDataPointer> data) mutable {
+    if (data) {
+      on_fenced(std::move(*data), std::move(respond));
+    } else {
+      respond(tl::unexpected(data.error()));
+    }
+  });
+}
+
+void ChangeService::handle_survey(FilterChangeSurveyRequest request,
+                                  Responder<FilterChangeSurveyResponse> respond) {
+  const uint32_t shard = request.shard();
+  const TimePoint deadline = Clock::now() + milliseconds(request.timeout_ms());
+  run_after_fence<FilterChangeSurveyResponse>(
+      shard, std::move(respond),
+      [this, deadline, request = std::move(request)](ReplicaDataPointer data, auto reply) mutable {
+        const FlowId flow_id{hash_bytes(request.change_id())};
+        readers_.submit(
+            [deadline, data = std::move(data), request = std::move(request),
+             reply = std::move(reply)]() mutable { reply(survey_shard(*data, request, deadline)); },
+            flow_id);
+      });
+}
+
+void ChangeService::handle_status(FilterChangeStatusRequest request,
+                                  Responder<FilterChangeStatusResponse> respond) {
+  const uint32_t shard = request.shard();
+  const TimePoint deadline = Clock::now() + kMaxStatusWait;
+  run_after_fence<FilterChangeStatusResponse>(
+      shard, std::move(respond),
+      [this, deadline, request = std::move(request)](ReplicaDataPointer data, auto reply) mutable {
+        wait_for_progress(std::move(data), std::move(request), deadline, std::move(reply));
+      });
+}
+
+void ChangeService::wait_for_progress(ReplicaDataPointer data, FilterChangeStatusRequest request,
+                                      TimePoint deadline, Responder<FilterChangeStatusResponse> respond) {
+  if (Clock::now() < deadline && should_wait(data->store->get_state(), request)) {
+    loop_.post_after(kStatusCheckInterval,
+                     [this, deadline, data = std::move(data), request = std::move(request),
+                      respond = std::move(respond)]() mutable {
+                       wait_for_progress(std::move(data), std::move(request), deadline, std::move(respond));
+                     });
+    return;
+  }
+  readers_.submit([data = std::move(data), request = std::move(request),
+                   respond = std::move(respond)]() mutable { respond(read_status(*data, request)); });
+}
+
+}  // namespace driftless

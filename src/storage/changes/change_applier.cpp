@@ -1,0 +1,325 @@
+#include "storage/changes/change_applier.h"
+
+#include <algorithm>
+
+#include "common/hash.h"
+#include "common/passages/document_id.h"
+#include "replication/document_field.h"
+#include "replication/restore_state.h"
+#include "storage/changes/change_queue.h"
+
+namespace driftless {
+namespace {
+
+using Action = PassageVerdict::Action;
+using Progress = proto::FilterChangeProgress;
+
+// Each running change is evaluated for every write of the shard.
+constexpr int kMaxRunningChangeCount = 32;
+
+ChangeEffects make_rejection(Error error) {
+  return {.rejection = std::move(error)};
+}
+
+// Yields true only the first time for each document. A plain passage may have the ID of a document.
+class DocumentSet {
+ public:
+  bool insert_passage(std::string_view passage_id) {
+    const std::optional<PassageLocation> location = parse_passage_id(passage_id);
+    return keys_.emplace(location ? location->document_id : passage_id, location.has_value()).second;
+  }
+
+ private:
+  absl::flat_hash_set<std::pair<std::string_view, bool>> keys_;
+};
+
+struct EvaluatedDocument {
+  std::vector<PassageRecord> records;
+  DocumentVerdict verdict;
+};
+
+class StepApplier {
+ public:
+  StepApplier(ChangeQueue& queue, proto::ShardState& state, proto::FilterChangeStep& step)
+      : queue_(queue), state_(state), step_(step), match_ids_(queue.get_changes().size()) {}
+
+  // Returns false, and changes nothing, if the step is out of date.
+  Result<bool> apply_step(const ChangeSource& source, ChangeCache& cache, std::string_view change_id,
+                          std::vector<PassageChange>& changes) {
+    const std::optional<size_t> change_index = queue_.find_ready_change(change_id);
+    if (!change_index || !is_current(queue_.get_changes()[*change_index])) {
+      return false;
+    }
+    Result<std::vector<EvaluatedDocument>> documents = evaluate_documents(source);
+    DRIFTLESS_RETURN_IF_ERROR(documents);
+    if (!std::ranges::all_of(*documents, std::bind_front(&StepApplier::has_texts, this))) {
+      return false;
+    }
+    for (EvaluatedDocument& document : *documents) {
+      count_matches(document, *change_index);
+      rewrite_document(document, changes);
+    }
+    report_match_ids(cache);
+    Progress& progress = queue_.get_changes()[*change_index].progress;
+    progress.set_cursor(step_.end_cursor());
+    progress.set_has_skipped_matches(progress.has_skipped_matches() || step_.omits_document());
+    if (progress.cursor() >= progress.start_version()) {
+      progress.set_stage(Progress::FINISHED);
+    }
+    return true;
+  }
+
+ private:
+  bool is_current(const RunningChange& change) const {
+    return step_.begin_cursor() == change.progress.cursor() && step_.end_cursor() >= step_.begin_cursor() &&
+           step_.text_versions_size() == step_.texts_size() &&
+           (!change.rule->get_document_id().empty() ||
+            step_.listed_version() >= change.progress.start_version());
+  }
+
+  Result<std::vector<EvaluatedDocument>> evaluate_documents(const ChangeSource& source) const {
+    std::vector<EvaluatedDocument> documents;
+    DocumentSet visited;
+    for (const std::string& passage_id : step_.passage_ids()) {
+      if (visited.insert_passage(passage_id)) {
+        Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
+        DRIFTLESS_RETURN_IF_ERROR(records);
+        DocumentVerdict verdict = queue_.evaluate_document(*records);
+        documents.push_back({std::move(*records), std::move(verdict)});
+      }
+    }
+    return documents;
+  }
+
+  std::string* find_text(Version version) const {
+    const auto& versions = step_.text_versions();
+    const auto found = std::ranges::lower_bound(versions, version);
+    return found == versions.end() || *found != version
+               ? nullptr
+               : step_.mutable_texts(static_cast<int>(found - versions.begin()));
+  }
+
+  // False if a change has started, or the document was written, since the step was planned.
+  bool has_texts(const EvaluatedDocument& document) const {
+    for (size_t index = 0; index < document.records.size(); ++index) {
+      if (document.verdict.passages[index].action == Action::kRewrite) {
+        const std::string* text = find_text(document.records[index].version);
+        if (text == nullptr || hash_bytes(*text) != document.records[index].text_hash) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  // A match that keeps its version is counted when its change's cursor passes it, and so only once.
+  void count_matches(const EvaluatedDocument& document, size_t stepping_index) {
+    for (const auto& [change_index, passage_index, is_modification] : document.verdict.matches) {
+      auto& [progress, rule] = queue_.get_changes()[change_index];
+      const PassageRecord& record = document.records[passage_index];
+      const bool is_last_visit = document.verdict.passages[passage_index].action != Action::kKeep ||
+                                 (change_index == stepping_index && record.version <= step_.end_cursor());
+      if (is_modification || (is_last_visit && record.version > progress.cursor())) {
+        progress.set_passage_count(progress.passage_count() + 1);
+        if (rule->reports_ids()) {
+          match_ids_[change_index].push_back(record.id);
+        }
+      }
+    }
+    for (const size_t change_index : document.verdict.skipping_change_indexes) {
+      queue_.get_changes()[change_index].progress.set_has_skipped_matches(true);
+    }
+  }
+
+  void rewrite_document(EvaluatedDocument& document, std::vector<PassageChange>& changes) {
+    for (size_t index = 0; index < document.records.size(); ++index) {
+      PassageVerdict& verdict = document.verdict.passages[index];
+      if (verdict.action == Action::kKeep) {
+        continue;
+      }
+      state_.set_last_version(state_.last_version() + 1);
+      PassageChange& change = changes.emplace_back(PassageChange{std::move(document.records[index])});
+      if (verdict.action == Action::kRewrite) {
+        const PassageRecord& previous = *change.previous;
+        change.text = std::move(*find_text(previous.version));
+        change.current = {.version = state_.last_version(),
+                          .id = previous.id,
+                          .metadata = std::move(verdict.metadata),
+                          .text_hash = previous.text_hash,
+                          .digests = previous.digests,
+                          .text_digest = previous.text_digest};
+      }
+    }
+  }
+
+  void report_match_ids(ChangeCache& cache) {
+    for (size_t index = 0; index < match_ids_.size(); ++index) {
+      if (std::vector<std::string>& ids = match_ids_[index]; !ids.empty()) {
+        const Progress& progress = queue_.get_changes()[index].progress;
+        const uint64_t first_index = progress.passage_count() - ids.size();
+        cache.add_match_ids(progress.change_id(), {first_index, std::move(ids)});
+      }
+    }
+  }
+
+  ChangeQueue& queue_;
+  proto::ShardState& state_;
+  proto::FilterChangeStep& step_;
+  std::vector<std::vector<std::string>> match_ids_;  // Parallel to the queue.
+};
+
+// Returns the progress of the change, which leaves the state if it has finished.
+Progress store_queue(const ChangeQueue& queue, std::string_view change_id, proto::ShardState& state) {
+  Progress found;
+  state.clear_filter_changes();
+  for (const RunningChange& change : queue.get_changes()) {
+    if (change.progress.stage() == Progress::RUNNING) {
+      *state.add_filter_changes() = change.progress;
+    }
+    if (change.progress.change_id() == change_id) {
+      found = change.progress;
+    }
+  }
+  return found;
+}
+
+Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cache, proto::ShardState& state,
+                                   const std::string& change_id, proto::FilterChangeStart& start) {
+  const Result<proto::FilterChangeOutcome> earlier = find_change(source, state, change_id);
+  DRIFTLESS_RETURN_IF_ERROR(earlier);
+  const Progress::Stage stage = earlier->progress().stage();
+  if (stage == Progress::RUNNING || stage == Progress::FINISHED) {
+    return ChangeEffects();
+  }
+  // A cancellation stops only a delayed first attempt, because a retry undoes no later write anyway.
+  if (stage == Progress::CANCELLED && !start.has_first_attempt()) {
+    return make_rejection({ErrorCode::kPreconditionFailed, "the request has been cancelled"});
+  }
+  if (has_unfinished_restore(state)) {
+    return make_rejection({ErrorCode::kConflict, std::string(kUnfinishedRestoreMessage)});
+  }
+  if (state.filter_changes_size() >= kMaxRunningChangeCount && start.definition().document_id().empty()) {
+    return make_rejection({ErrorCode::kOverloaded,
+                           fmt::format("{} updates and deletes by filter are running, which is the limit",
+                                       kMaxRunningChangeCount)});
+  }
+  Result<ChangeQueue> queue = ChangeQueue::load(source, cache, state);
+  DRIFTLESS_RETURN_IF_ERROR(queue);
+  if (const Status status = queue->add_change(change_id, start); !status) {
+    return make_rejection(status.error());
+  }
+  state.set_confirmation_count(state.confirmation_count() + (start.definition().has_update() ? 1 : 0));
+  ChangeEffects effects;
+  if (start.has_first_step()) {
+    DRIFTLESS_RETURN_IF_ERROR(StepApplier(*queue, state, *start.mutable_first_step())
+                                  .apply_step(source, cache, change_id, effects.changes));
+  }
+  proto::FilterChangeOutcome& outcome = effects.outcome.emplace();
+  *outcome.mutable_progress() = store_queue(*queue, change_id, state);
+  *outcome.mutable_shard_counters() = start.shard_counters();
+  if (outcome.progress().stage() == Progress::RUNNING) {
+    effects.added_definition = &start.definition();
+  }
+  return effects;
+}
+
+Result<ChangeEffects> continue_change(const ChangeSource& source, ChangeCache& cache,
+                                      proto::ShardState& state, const std::string& change_id,
+                                      proto::FilterChangeStep& step) {
+  Result<ChangeQueue> queue = ChangeQueue::load(source, cache, state);
+  DRIFTLESS_RETURN_IF_ERROR(queue);
+  ChangeEffects effects;
+  const Result<bool> is_applied =
+      StepApplier(*queue, state, step).apply_step(source, cache, change_id, effects.changes);
+  DRIFTLESS_RETURN_IF_ERROR(is_applied);
+  if (!*is_applied) {
+    return make_rejection({ErrorCode::kConflict, "the step of a change by filter is out of date"});
+  }
+  if (Progress progress = store_queue(*queue, change_id, state); progress.stage() == Progress::FINISHED) {
+    Result<proto::FilterChangeOutcome> outcome = source.read_change_outcome(change_id);
+    DRIFTLESS_RETURN_IF_ERROR(outcome);
+    *outcome->mutable_progress() = std::move(progress);
+    effects.outcome = std::move(*outcome);
+    effects.removes_definition = true;
+  }
+  return effects;
+}
+
+Result<ChangeEffects> cancel_change(const ChangeSource& source, const proto::ShardState& state,
+                                    const std::string& change_id) {
+  return find_change(source, state, change_id).map([](const proto::FilterChangeOutcome& earlier) {
+    ChangeEffects effects;
+    if (earlier.progress().stage() == Progress::UNKNOWN) {
+      effects.outcome.emplace().mutable_progress()->set_stage(Progress::CANCELLED);
+    }
+    return effects;
+  });
+}
+
+// Returns one passage ID for each document of the write that a running change has yet to modify.
+Result<std::vector<std::string>> list_blocked_ids(const ChangeSource& source, const ChangeQueue& queue,
+                                                  const proto::WriteBatch& write) {
+  std::vector<std::string> passage_ids;
+  for (const proto::Mutation& mutation : write.mutations()) {
+    passage_ids.push_back(mutation.id());
+  }
+  for (const proto::DocumentMutation& document : write.documents()) {
+    passage_ids.push_back(format_passage_id({document.id(), 0}));
+  }
+  std::vector<std::string> blocked_ids;
+  DocumentSet visited;
+  for (const std::string& passage_id : passage_ids) {
+    if (visited.insert_passage(passage_id)) {
+      const Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
+      DRIFTLESS_RETURN_IF_ERROR(records);
+      if (queue.evaluate_document(*records).has_modification()) {
+        blocked_ids.push_back(passage_id);
+      }
+    }
+  }
+  return blocked_ids;
+}
+
+}  // namespace
+
+Result<ChangeEffects> apply_filter_change(const ChangeSource& source, ChangeCache& cache,
+                                          proto::ShardState& state, proto::FilterChangeRecord& record) {
+  switch (record.kind_case()) {
+    case proto::FilterChangeRecord::kStart:
+      return start_change(source, cache, state, record.change_id(), *record.mutable_start());
+    case proto::FilterChangeRecord::kStep:
+      return continue_change(source, cache, state, record.change_id(), *record.mutable_step());
+    case proto::FilterChangeRecord::kCancellation:
+      return cancel_change(source, state, record.change_id());
+    case proto::FilterChangeRecord::kDocumentFieldUse:
+      state.set_document_field_use(std::max(state.document_field_use(), record.document_field_use()));
+      return ChangeEffects();
+    case proto::FilterChangeRecord::KIND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInternal, "a change by filter has a kind that this release does not know");
+}
+
+Result<std::optional<Error>> admit_write(const ChangeSource& source, ChangeCache& cache,
+                                         proto::ShardState& state, const proto::WriteBatch& write) {
+  if (const Status status = check_document_field(write, state); !status) {
+    return status.error();
+  }
+  if (!state.filter_changes().empty()) {
+    const auto blocked_ids = ChangeQueue::load(source, cache, state).and_then([&](const ChangeQueue& queue) {
+      return list_blocked_ids(source, queue, write);
+    });
+    DRIFTLESS_RETURN_IF_ERROR(blocked_ids);
+    for (const std::string& passage_id : *blocked_ids) {
+      cache.add_blocked_id(passage_id);
+    }
+    if (!blocked_ids->empty()) {
+      return Error{ErrorCode::kConflict,
+                   "an earlier update or delete by filter has not reached a passage yet"};
+    }
+  }
+  state.set_confirmation_count(state.confirmation_count() + (write.documents().empty() ? 0 : 1));
+  return std::nullopt;
+}
+
+}  // namespace driftless

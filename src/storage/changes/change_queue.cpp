@@ -1,0 +1,144 @@
+#include "storage/changes/change_queue.h"
+
+#include <algorithm>
+
+namespace driftless {
+namespace {
+
+using Action = PassageVerdict::Action;
+
+// The passages of a document nearly always have the same metadata, so a rule is evaluated once for them.
+struct EvaluatedMetadata {
+  std::string_view metadata;
+  bool is_match = false;
+  Result<std::string> updated_metadata;
+};
+
+EvaluatedMetadata evaluate_metadata(const ChangeRule& rule, std::string_view id, std::string_view metadata,
+                                    const MetadataCheck& check) {
+  EvaluatedMetadata evaluated{.metadata = metadata, .is_match = rule.matches_passage(id, metadata)};
+  if (evaluated.is_match && rule.is_update()) {
+    evaluated.updated_metadata = rule.update_metadata(id, metadata, check);
+  }
+  return evaluated;
+}
+
+bool names_document(const RunningChange& change) {
+  return !change.rule->get_document_id().empty();
+}
+
+}  // namespace
+
+bool DocumentVerdict::has_modification() const {
+  return std::ranges::any_of(matches, &PassageMatch::is_modification);
+}
+
+Result<ChangeQueue> ChangeQueue::load(const ChangeSource& source, ChangeCache& cache,
+                                      const proto::ShardState& state) {
+  Result<MetadataCheck> check = source.read_metadata_check();
+  DRIFTLESS_RETURN_IF_ERROR(check);
+  ChangeQueue queue(state, std::move(*check));
+  for (const proto::FilterChangeProgress& progress : state.filter_changes()) {
+    Result<ChangeRulePointer> rule = cache.load_rule(source, progress.change_id());
+    DRIFTLESS_RETURN_IF_ERROR(rule);
+    queue.changes_.push_back({progress, std::move(*rule)});
+  }
+  return queue;
+}
+
+Status ChangeQueue::add_change(const std::string& change_id, const proto::FilterChangeStart& start) {
+  Result<ChangeRulePointer> rule = ChangeRule::parse(start.definition());
+  DRIFTLESS_RETURN_IF_ERROR(rule);
+  proto::FilterChangeProgress progress;
+  progress.set_change_id(change_id);
+  progress.set_stage(proto::FilterChangeProgress::RUNNING);
+  progress.set_start_version(state_->last_version());
+  if (!start.has_first_attempt()) {
+    progress.set_max_version(state_->last_version());
+  } else if (start.first_attempt().confirmation_count() == state_->confirmation_count()) {
+    // Otherwise it stays zero, because versions do not show which documents a later write has confirmed.
+    progress.set_max_version(start.first_attempt().last_version());
+  }
+  changes_.push_back({std::move(progress), std::move(*rule)});
+  return {};
+}
+
+DocumentVerdict ChangeQueue::evaluate_document(std::span<const PassageRecord> records) const {
+  DocumentVerdict verdict{.passages = std::vector<PassageVerdict>(records.size())};
+  for (size_t change_index = 0; change_index < changes_.size(); ++change_index) {
+    evaluate_change(change_index, records, verdict);
+  }
+  return verdict;
+}
+
+void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRecord> records,
+                                  DocumentVerdict& verdict) const {
+  const auto& [progress, rule] = changes_[change_index];
+  std::vector<PassageMatch> matches;
+  std::vector<std::pair<size_t, PassageVerdict>> modifications;
+  bool is_refused = false;
+  bool has_later_passage = false;
+  std::optional<EvaluatedMetadata> last;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const PassageRecord& record = records[index];
+    const PassageVerdict& passage = verdict.passages[index];
+    has_later_passage |= record.version > progress.max_version();
+    if (passage.action == Action::kDelete || record.version > progress.start_version()) {
+      continue;
+    }
+    const std::string& metadata = passage.action == Action::kKeep ? record.metadata : passage.metadata;
+    if (!last || last->metadata != metadata) {
+      last = evaluate_metadata(*rule, record.id, metadata, check_);
+    }
+    if (!last->is_match) {
+      continue;
+    }
+    if (!last->updated_metadata) {
+      is_refused = true;
+      continue;
+    }
+    const bool is_modification = !rule->is_update() || *last->updated_metadata != metadata;
+    matches.push_back({change_index, index, is_modification});
+    if (is_modification) {
+      modifications.push_back(
+          {index, {rule->is_update() ? Action::kRewrite : Action::kDelete, *last->updated_metadata}});
+    }
+  }
+  if (is_refused || (has_later_passage && !modifications.empty())) {
+    verdict.skipping_change_indexes.push_back(change_index);
+    return;
+  }
+  verdict.matches.insert(verdict.matches.end(), matches.begin(), matches.end());
+  for (auto& [index, passage] : modifications) {
+    verdict.passages[index] = std::move(passage);
+  }
+}
+
+std::optional<size_t> ChangeQueue::find_ready_change(std::string_view change_id) const {
+  for (size_t index = 0; index < changes_.size(); ++index) {
+    if (changes_[index].progress.change_id() == change_id &&
+        (index == 0 || names_document(changes_[index]))) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+size_t ChangeQueue::choose_next_change() const {
+  const auto named = std::ranges::find_if(changes_, names_document);
+  return named == changes_.end() ? 0 : named - changes_.begin();
+}
+
+Result<proto::FilterChangeOutcome> find_change(const ChangeSource& source, const proto::ShardState& state,
+                                               std::string_view change_id) {
+  return source.read_change_outcome(change_id).map([&](proto::FilterChangeOutcome outcome) {
+    for (const proto::FilterChangeProgress& progress : state.filter_changes()) {
+      if (progress.change_id() == change_id) {
+        *outcome.mutable_progress() = progress;
+      }
+    }
+    return outcome;
+  });
+}
+
+}  // namespace driftless

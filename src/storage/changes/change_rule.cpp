@@ -1,0 +1,65 @@
+#include "storage/changes/change_rule.h"
+
+#include "common/json.h"
+#include "common/passages/document_id.h"
+#include "common/passages/passage.h"
+#include "schema/document_attributes.h"
+
+namespace driftless {
+
+namespace json = boost::json;
+
+Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition& definition) {
+  Result<Filter> filter = parse_filter_text(definition.filter());
+  DRIFTLESS_RETURN_IF_ERROR(filter);
+  if (definition.operation_case() == proto::FilterChangeDefinition::OPERATION_NOT_SET) {
+    return make_error(ErrorCode::kInvalidArgument, "a change by filter is neither an update nor a delete");
+  }
+  auto rule = std::make_shared<ChangeRule>();
+  rule->filter_ = std::move(*filter);
+  rule->document_id_ = definition.document_id();
+  rule->is_update_ = definition.has_update();
+  rule->reports_ids_ = definition.reports_ids();
+  rule->assignments_ = parse_metadata(definition.update().assignments());
+  for (const json::key_value_pair& assignment : rule->assignments_) {
+    rule->changed_fields_.insert(encode_field(assignment.key()));
+  }
+  for (const std::string& field : definition.update().removed_fields()) {
+    rule->changed_fields_.insert(encode_field(field));
+  }
+  return rule;
+}
+
+bool ChangeRule::matches_passage(std::string_view id, std::string_view metadata) const {
+  if (!document_id_.empty()) {
+    const std::optional<PassageLocation> location = parse_passage_id(id);
+    if (!location || location->document_id != document_id_) {
+      return false;
+    }
+  }
+  return filter_.matches(extract_passage_attributes(id, metadata));
+}
+
+Result<std::string> ChangeRule::update_metadata(std::string_view id, std::string_view metadata,
+                                                const MetadataCheck& check) const {
+  json::object fields;
+  for (const auto& [field, value] : parse_metadata(metadata)) {
+    // An assigned field keeps its position, so that an update that changes no value yields the same text.
+    if (assignments_.contains(field) || !changed_fields_.contains(encode_field(field))) {
+      fields[field] = value;
+    }
+  }
+  for (const auto& [field, value] : assignments_) {
+    fields[field] = value;
+  }
+  std::string text = fields.empty() ? "" : format_json(std::move(fields));
+  if (text.size() > kMaxMetadataBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the metadata of passage \"{}\" would have {} bytes, the limit is {} (16 KiB)", id,
+                      text.size(), kMaxMetadataBytes);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(check.check_metadata(text));
+  return text;
+}
+
+}  // namespace driftless

@@ -1,0 +1,43 @@
+// What one update or delete by filter does to one passage.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <boost/json/object.hpp>
+#include <memory>
+
+#include "proto/filter_change.pb.h"
+#include "query/filter.h"
+#include "schema/schema_state.h"
+
+namespace driftless {
+
+// A parsed FilterChangeDefinition. Immutable.
+class ChangeRule {
+ public:
+  [[nodiscard]] static Result<std::shared_ptr<const ChangeRule>> parse(
+      const proto::FilterChangeDefinition& definition);
+
+  bool matches_passage(std::string_view id, std::string_view metadata) const;
+  // Returns the new metadata of an update's match, in the form of Passage::metadata. Fails if that exceeds
+  // kMaxMetadataBytes, or does not pass check.
+  [[nodiscard]] Result<std::string> update_metadata(std::string_view id, std::string_view metadata,
+                                                    const MetadataCheck& check) const;
+
+  const Filter& get_filter() const { return filter_; }
+  // See FilterChangeDefinition for these three.
+  const std::string& get_document_id() const { return document_id_; }
+  bool is_update() const { return is_update_; }
+  bool reports_ids() const { return reports_ids_; }
+
+ private:
+  Filter filter_;
+  std::string document_id_;
+  bool is_update_ = false;
+  bool reports_ids_ = false;
+  boost::json::object assignments_;
+  absl::flat_hash_set<std::string> changed_fields_;  // From encode_field().
+};
+using ChangeRulePointer = std::shared_ptr<const ChangeRule>;
+
+}  // namespace driftless
