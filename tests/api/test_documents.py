@@ -204,6 +204,12 @@ def test_request_that_would_repeat_large_metadata_too_often_is_refused(cluster):
     )
 
 
+def test_document_whose_repeated_metadata_exceeds_128_mib_is_refused(cluster):
+    line = {"id": "repeated", "passages": ["a" * 500] * 9000, "metadata": {"note": "x" * 15_000}}
+    (error,) = write_documents(cluster, line)["errors"]
+    assert error["status"] == 400 and "128 MiB" in error["message"]
+
+
 def test_errors_keep_their_line_numbers_across_groups(cluster):
     lines = [json.dumps({"id": f"many-{index}", "text": "Text.", "test": "many"}) for index in range(5000)]
     lines[700], lines[701], lines[4900] = (

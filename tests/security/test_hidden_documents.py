@@ -73,5 +73,5 @@ def test_passage_that_is_added_to_a_document_keeps_its_wall(secured):
     reader = secured.connect(secured.create_key("acme-denied", role="read", deny={"client": "acme"}))
     write_document(secured.admin, "sealed", client="acme")
     secured.admin.send_request("PUT", make_passage_path("sealed#9"), {"text": "An annex."}).expect_error(409)
-    secured.admin.put_passage("sealed#9", "An annex.", {"client": "acme"})
+    secured.admin.put_passage("sealed#9", "An annex.", {"client": "acme", "document": "sealed"})
     reader.send_request("GET", "/v1/document?id=sealed").expect_error(404)

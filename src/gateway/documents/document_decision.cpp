@@ -236,6 +236,13 @@ Status DocumentDecider::check_file(const DocumentLine& line, const std::string& 
 
 Result<size_t> DocumentDecider::reserve_excess(const DocumentLine& line, size_t repeated_bytes,
                                                size_t metadata_bytes) {
+  if (line.texts.size() * repeated_bytes > kMaxRepeatedBytes) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "id and metadata have {} bytes, which is {} bytes for the {} passages; the limit is {} (128 MiB): "
+        "shorten the metadata, or divide the document",
+        repeated_bytes, line.texts.size() * repeated_bytes, line.texts.size(), kMaxRepeatedBytes);
+  }
   size_t input_bytes = metadata_bytes;
   for (const std::string& text : line.texts) {
     input_bytes += text.size();

@@ -204,6 +204,7 @@ class DocumentSimulation {
     attempt->rules.is_cancellation = is_cancellation;
     attempt->rules.records_refusals = true;
     std::vector<InputLine> lines;
+    lines.reserve(request.texts.size());
     for (const std::string& text : request.texts) {
       lines.push_back({lines.size(), text});
     }
@@ -306,7 +307,7 @@ class DocumentSimulation {
             << "overtaken";
       }
     }
-    finish_entry(shard, std::move(record), mutation.id());
+    finish_entry(shard, record, mutation.id());
     return is_applied;
   }
 
@@ -326,12 +327,12 @@ class DocumentSimulation {
     if (!text.empty()) {
       model_[id][index] = {text, fields};
     }
-    finish_entry(shard, std::move(record), id);
+    finish_entry(shard, record, id);
   }
 
-  void finish_entry(SimulatedShard& shard, proto::LogRecord record, const std::string& id) {
+  void finish_entry(SimulatedShard& shard, const proto::LogRecord& record, const std::string& id) {
     EXPECT_EQ(read_stored_document(*shard.primary.store, id), model_[id]);
-    shard.backlog.push_back({std::move(record), {{id, model_[id]}}});
+    shard.backlog.push_back({record, {{id, model_[id]}}});
   }
 
   static void advance_secondary(SimulatedShard& shard) {
