@@ -143,3 +143,13 @@ def test_load_ends_while_walled_keys_are_created(workspace, flags):
     for creator in creators:
         creator.result()
     assert workspace.admin.count_passages({"matter": "first"}) == 0
+
+
+def test_file_names_each_required_field(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1)
+    (tmp_path / "a.txt").write_text("Rent.")
+    cluster.run_command("schema", "set", "matter", "--type", "keyword", "--required")
+    for flags in (["--metadata", "matter=null"], ["--metadata", "matter=7"]):
+        result = cluster.run_command("load", "--documents", tmp_path / "a.txt", check=False)
+        assert result.returncode == 1 and "matter" in result.stderr
+        cluster.run_command("load", "--documents", tmp_path / "a.txt", *flags)

@@ -3,6 +3,7 @@
 import gzip
 
 import pytest
+from support.pdf import write_pdf
 
 pytestmark = pytest.mark.xdist_group("manifest")
 
@@ -113,3 +114,29 @@ def test_arguments_select_rows_and_need_them(workspace):
     result = workspace.load_files("export/sub", "--manifest", "export/list.csv", "--sync")
     assert "1 documents unchanged, 0 deleted" in result.stdout
     assert "has no row" in workspace.expect_refusal("export/unlisted.txt", "--manifest", "export/list.csv")
+
+
+def test_export_with_american_dates_and_amounts_needs_no_conversion(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2)
+    write_pdf(tmp_path / "lease.pdf", [[(72, 700, "The tenant shall pay the rent monthly.")]])
+    (tmp_path / "note.eml").write_text("Subject: Renewal\n\nThe lease is renewed.\n")
+    rows = [
+        "\ufeffDocNum,Path,Signed,Edited,Amount",
+        'D-1,lease.pdf,3/1/2024,03/01/2024 01:05:00 PM,"$6,220,000.00"',
+        "D-2,note.eml,1/3/2024,03/01/2024 09:05:00 AM,",
+    ]
+    cluster.client.declare_field("Signed", "date", "mdy")
+    cluster.client.declare_field("Edited", "date", "mdy")
+    cluster.client.declare_field("Amount", "number")
+
+    def sync_rows(row_count):
+        (tmp_path / "loadfile.csv").write_text("\r\n".join(rows[: 1 + row_count]))
+        flags = ["--manifest", tmp_path / "loadfile.csv", "--id-column", "DocNum", "--sync"]
+        return cluster.run_command("load", "--documents", *flags).stdout
+
+    assert "2 acknowledged" in sync_rows(2)
+    for field, bound in (("Signed", "2024-02-01"), ("Edited", "2024-03-01T12:00:00Z"), ("Amount", 6_000_000)):
+        assert [passage["id"] for passage in cluster.client.list_passages({field: {"gte": bound}})] == [
+            "D-1#0"
+        ]
+    assert "1 documents unchanged, 1 deleted" in sync_rows(1)

@@ -114,6 +114,8 @@ def test_gateway_that_missed_a_new_wall_does_not_remove_it(private_secured):
 
 def test_put_logs_no_long_list_of_walled_values(private_secured):
     secured = private_secured
+    for field in ("client", "matter"):
+        secured.admin.declare_field(field)
     for index in range(10):
         denied_values = [secrets.token_hex(20) for _ in range(2000)]
         secured.create_key(f"wall-{index}", deny={"client": denied_values})
@@ -135,6 +137,7 @@ def test_put_logs_no_long_list_of_walled_values(private_secured):
 
 
 def test_long_deny_list_refuses_no_put_that_exposes_nothing(private_secured):
+    private_secured.admin.declare_field("client")
     private_secured.create_key("long-wall", deny={"client": [f"client-{index}" for index in range(2000)]})
     private_secured.admin.put_passage("stored", TEXT, {"client": "globex"})
     assert send_put(private_secured, "stored", {}).status == 200
@@ -159,6 +162,7 @@ def test_long_deny_list_refuses_no_put_that_exposes_nothing(private_secured):
 def test_long_deny_list_refuses_no_put_after_a_delete_in_the_same_request(private_secured):
     values = [f"value-{index}" for index in range(2000)]
     for field in ("client", "office"):
+        private_secured.admin.declare_field(field)
         private_secured.create_key(f"{field}-wall", deny={field: values})
     private_secured.admin.put_passage("stored", TEXT, {"client": "value-7"})
     lines = [

@@ -77,8 +77,8 @@ class FileLoader {
       files = files.subspan(group.size());
     }
     report_.record_status(sender_.finish());
-    const Status status = report_.finish_report(sender_, options_.has_documents,
-                                                options_.skips_invalid_lines ? invalid_count_ : 0);
+    Status status = report_.finish_report(sender_, options_.has_documents,
+                                          options_.skips_invalid_lines ? invalid_count_ : 0);
     if (!options_.is_sync || has_failed()) {
       return status;
     }
