@@ -39,6 +39,13 @@ restore, so one background task serves both. It evaluates each condition under b
 condition's intervals can differ from an absent field, so the time is a sum and not a product of walls and values. Adding the offending values to
 the wall as exclusions would keep the key usable, but would also hide their equal spellings, and so give wrong counts without any message.
 
+## Measurements
+
+All on three busy cores. With 400 shards, alternately, 300 files took 0.54, 0.67 and 0.51 s, against 12.3, 12.0 and 11.3 s with 0.2.0. That includes
+the gain from keeping a document on one shard, which was not measured by itself. With 9,000 keys that each deny 50 values, a put that keeps its wall
+fields took 4 ms. One that drops a wall field took 57 ms (one run), because it is tested against each condition on that field. An index over all
+conditions would have to be rebuilt or updated for each new key, and was not built.
+
 ## What stays open
 
 A renamed file under `--sync` is a new document with its declared metadata, so a wall that rests on a later update does not follow it.

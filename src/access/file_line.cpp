@@ -1,8 +1,11 @@
 #include "access/file_line.h"
 
+#include <fmt/ranges.h>
+
 #include "common/json.h"
 #include "common/passages/document_source.h"
 #include "common/passages/passage.h"
+#include "common/unicode.h"
 
 namespace driftless {
 namespace {
@@ -37,6 +40,24 @@ size_t find_target_index(std::string_view line_metadata, std::span<const StoredD
         std::ranges::find_if(documents, [](const auto& document) { return document.metadata.has_value(); });
   }
   return target == documents.end() ? documents.size() - 1 : target - documents.begin();
+}
+
+std::string describe_missing_fields(std::string_view reason, const std::set<std::string>& fields) {
+  return fmt::format(
+      "the file needs a value for each field that {0}, and lacks {1}: pass --metadata {2}=VALUE, or {2}=null "
+      "if it "
+      "has none, or add a column to the manifest",
+      reason, fmt::join(fields, ", "), *fields.begin());
+}
+
+Status check_required_fields(std::string_view line_metadata, std::span<const std::string> required_fields) {
+  std::set<std::string> missing_fields(required_fields.begin(), required_fields.end());
+  for (const auto& member : parse_metadata(required_fields.empty() ? "" : line_metadata)) {
+    missing_fields.erase(normalize_text(member.key()));
+  }
+  return missing_fields.empty() ? Status()
+                                : make_error(ErrorCode::kInvalidArgument, "{}",
+                                             describe_missing_fields("is required", missing_fields));
 }
 
 bool needs_text_comparison(const StoredDocument& target) {

@@ -1,8 +1,11 @@
-// Keeps two different files from overwriting each other's document. Has no I/O.
+// Keeps two different files from overwriting each other's document, and makes each declare its fields. Has no
+// I/O.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "common/result.h"
@@ -21,6 +24,14 @@ bool is_file_line(bool has_id_list, std::string_view line_metadata);
 // documents has one element for each ID of a line. Returns the index of the one that the line changes: the
 // one with the line's source, or else the first that exists, or else the last.
 size_t find_target_index(std::string_view line_metadata, std::span<const StoredDocument> documents);
+
+// Returns the refusal of a file that does not name fields. reason continues "each field that".
+std::string describe_missing_fields(std::string_view reason, const std::set<std::string>& fields);
+
+// Fails with kInvalidArgument unless a file's line names each of required_fields, which are in NFC. The value
+// that an amendment would keep does not count, because its path may now hold another contract.
+[[nodiscard]] Status check_required_fields(std::string_view line_metadata,
+                                           std::span<const std::string> required_fields);
 
 // Whether the result of check_same_file depends on has_same_text.
 bool needs_text_comparison(const StoredDocument& target);

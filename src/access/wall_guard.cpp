@@ -1,7 +1,6 @@
 #include "access/wall_guard.h"
 
-#include <fmt/ranges.h>
-
+#include "access/file_line.h"
 #include "access/wall.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
@@ -34,10 +33,7 @@ Status WallGuard::check_file_fields(std::string_view line_metadata) const {
   if (missing_names.empty()) {
     return {};
   }
-  return make_error(ErrorCode::kConflict,
-                    "the file needs a value for each field that a wall uses, and lacks {}: pass --metadata "
-                    "{}=VALUE, or {}=null if it has none, or add a column to the manifest",
-                    fmt::join(missing_names, ", "), *missing_names.begin(), *missing_names.begin());
+  return make_error(ErrorCode::kConflict, "{}", describe_missing_fields("a wall uses", missing_names));
 }
 
 Status WallGuard::check_replacement(std::string_view stored_metadata, std::string_view new_metadata) {

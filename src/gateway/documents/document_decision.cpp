@@ -231,6 +231,7 @@ Status DocumentDecider::check_file(const DocumentLine& line, const std::string& 
                                               describe_source(id, document.metadata, line.metadata),
                                               has_same_text));
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_required_fields(line.metadata, rules_.required_fields));
   return rules_.wall_guard != nullptr ? rules_.wall_guard->check_file_fields(line.metadata) : Status();
 }
 

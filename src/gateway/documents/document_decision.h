@@ -43,6 +43,7 @@ struct DocumentRules {
   bool is_cancellation = false;
   bool records_refusals = false;  // For a retry, which only a request with an idempotency key can have.
   size_t remaining_excess_bytes = kMaxExcessBytes;
+  std::vector<std::string> required_fields;  // See check_required_fields().
 };
 
 struct LineDecision {

@@ -4,6 +4,7 @@
 #include "common/passages/document_source.h"
 #include "gateway/documents/document_plan.h"
 #include "gateway/documents/document_states.h"
+#include "gateway/schema/schema_access.h"
 #include "gateway/selection/change_audit.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
@@ -189,6 +190,12 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   if (!groups) {
     co_return tl::unexpected(groups.error());
   }
+  // Shards check the stored metadata against their own schema, so only the line of a file needs a current
+  // one.
+  if (body.find(kSourceField) != std::string::npos) {
+    std::ignore = co_await refresh_schema(context);
+  }
+  rules.required_fields = context.schema_cache.get_schema()->list_required_fields();
   DocumentWrite write(context, request, std::move(rules));
   co_return co_await write.write_groups(*groups);
 }
