@@ -149,6 +149,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void pack_tail_after_last_write();
 
   // These are in replica_removal.cpp.
+  // Blocks, on a worker thread, after close_data. After a failure, the replica opens again later.
+  bool retain_if_unproven(const ShardStore& store);
   void install_snapshot(const std::string& source_node);
   // store is the closed copy that the snapshot replaces.
   void prepare_snapshot(const std::shared_ptr<ShardStore>& store, const std::string& source_node);

@@ -83,9 +83,10 @@ bool ReplicaHost::may_hold_dropped_writes(const std::filesystem::path& database_
                                           ShardId shard) const {
   const auto assignment = environment_.view->assignments.find(shard);
   const std::map<ShardId, LogPoint> points = read_published_points(database_directory);
-  return assignment != environment_.view->assignments.end() &&
-         may_be_forked(assignment->second.configuration(), environment_.options.name,
-                       points.contains(shard) ? std::optional(points.at(shard)) : std::nullopt);
+  return has_unknown_history(database_directory) ||
+         (assignment != environment_.view->assignments.end() &&
+          may_be_forked(assignment->second.configuration(), environment_.options.name,
+                        points.contains(shard) ? std::optional(points.at(shard)) : std::nullopt));
 }
 
 Status ReplicaHost::retain_dropped_writes(const std::filesystem::path& database_directory,

@@ -8,6 +8,7 @@ namespace driftless {
 namespace {
 
 constexpr Duration kHandoverRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kRetentionRetryDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -79,8 +80,23 @@ void ReplicaDriver::hand_over_texts(std::shared_ptr<const ShardStore> store, Han
       });
 }
 
+bool ReplicaDriver::retain_if_unproven(const ShardStore& store) {
+  const Status status = retain_unproven_replica(environment_.options.data_directory,
+                                                *environment_.storage->database, store, is_stopped_);
+  if (!status) {
+    spdlog::error("shard {}: keeping the replica of release 0.1.0 until it can be copied: {}",
+                  to_underlying(shard_), status.error().message);
+    environment_.loop.post_after(kRetentionRetryDelay,
+                                 [self = shared_from_this()] { self->reopen_replica(); });
+  }
+  return status.has_value();
+}
+
 void ReplicaDriver::install_snapshot(const std::string& source_node) {
   close_data([this, store = data_->store, source_node] {
+    if (!retain_if_unproven(*store)) {
+      return;
+    }
     environment_.loop.post(
         [this, self = shared_from_this(), store, source_node] { prepare_snapshot(store, source_node); });
   });
@@ -138,7 +154,11 @@ void ReplicaDriver::remove_replica() {
   stop();
   // Without its log, this configuration is the node's only evidence that the shard has had later epochs.
   environment_.view_store.record_configuration(replica_->get_configuration());
-  close_data([this] { delete_shard([this] { environment_.on_removed(*this); }); });
+  close_data([this, store = data_->store] {
+    if (retain_if_unproven(*store)) {
+      delete_shard([this] { environment_.on_removed(*this); });
+    }
+  });
 }
 
 void ReplicaDriver::prepare_rebuild() {

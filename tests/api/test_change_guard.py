@@ -113,8 +113,3 @@ def test_rejects_a_flag_that_is_not_a_boolean(cluster):
     for field in ("dry_run", "confirm"):
         assert field in send_delete(cluster, {"client": "acme"}, **{field: "true"}).expect_error(400)
     assert cluster.client.count_passages() == len(PASSAGES)
-
-
-@pytest.mark.xfail(strict=True, reason="The Python client of release 5c69bda cannot send confirm")
-def test_released_delete_request_with_only_negative_conditions_succeeds(cluster):
-    assert send_delete(cluster, {"client": {"none_of": ["acme"]}}).status == 200

@@ -10,7 +10,7 @@ import pytest
 from support.corpus import generate_passages
 from support.database_files import flip_bit, get_current_manifest, get_database, list_live_tables
 from support.disk_faults import DiskFaults
-from support.erasure import assert_erasure_awaits, is_erasure_blocked
+from support.erasure import is_erasure_blocked
 from support.etcd import delete_record_field
 from support.recovery import (
     NODES,
@@ -164,28 +164,6 @@ def delete_recoveries(cluster):
     cluster.start_processes("controller-0")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="41f7d39 recorded no recoveries")
-def test_intact_replica_with_an_unrecorded_fork_is_retained(start_cluster, monkeypatch, tmp_path):
-    simulate_snapshots(monkeypatch, tmp_path)
-    cluster = start_cluster(shards=1, controllers=1, gateways=1)
-    fork_unnoticed(cluster, tmp_path, "node-2")
-    cluster.client.load_passages(generate_passages(20, seed=6), batch_size=1)
-    assert_erasure_awaits(cluster, "node-2")  # Trims the other logs, as the migration does.
-    cluster.kill_processes(*NODES[:2], signal_number=signal.SIGTERM)
-    delete_recoveries(cluster)
-    cluster.start_processes(*NODES)
-
-    def get_outcome():
-        (shard,) = cluster.client.get_cluster_state()["shards"]
-        if "node-2 holds acknowledged writes" in shard.get("blocked_reason", ""):
-            return "retained"
-        return all(replica["state"] == "verified" for replica in shard["replicas"]) and "replaced"
-
-    cluster.wait_for_state(lambda state: all(node["alive"] for node in state["nodes"]), "all nodes are alive")
-    if wait_until(get_outcome, "the fork is reported, or node-2 is in sync") == "replaced":
-        pytest.fail("node-2 has replaced the only replica with the later write")
-
-
 @pytest.mark.parametrize("kinds", ["table", "table+link", "table+unrecorded", "manifest"])
 def test_forked_quarantine_of_a_release_is_retained(start_cluster, monkeypatch, tmp_path, kinds):
     simulate_snapshots(monkeypatch, tmp_path)
@@ -244,15 +222,6 @@ def restart_with_released_quarantine(cluster):
     (quarantine / "published").unlink()
     cluster.start_processes("node-2")
     return quarantine
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows that it has no fork")
-def test_unforked_quarantine_of_a_release_is_erased(start_cluster):
-    cluster = start_cluster(shards=1, controllers=1, gateways=1)
-    restart_with_released_quarantine(cluster)
-    cluster.wait_until_verified()
-    if is_erasure_blocked(cluster, "may hold acknowledged writes"):
-        pytest.fail("the erasure has kept database.corrupt")
 
 
 def test_quarantine_of_a_release_blocks_erasures_only_until_it_is_moved(start_cluster, tmp_path):

@@ -23,6 +23,7 @@ constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 // Empty files in a database's directory.
 constexpr std::string_view kSuspectMarker = "suspect";
 constexpr std::string_view kForkMarker = "forked";
+constexpr std::string_view kUnknownHistoryMarker = "unknown-history";
 
 bool has_marker(const std::filesystem::path& path) {
   std::error_code ignored;
@@ -92,6 +93,29 @@ Status remove_corrupt_database(const std::filesystem::path& directory) {
   }
   DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_files(directory, get_database_path(directory.parent_path())));
   return remove_directory(directory);
+}
+
+Status check_free_space(const std::filesystem::path& data_directory) {
+  std::error_code ignored;  // An error gives the maximum.
+  if (const uint64_t free_bytes = space(data_directory, ignored).available;
+      free_bytes < kMinQuarantineFreeBytes) {
+    return make_error(ErrorCode::kIoError, "too little disk space: free_bytes={}, minimum={}", free_bytes,
+                      kMinQuarantineFreeBytes);
+  }
+  return {};
+}
+
+// Every release after 0.1.0 creates `synced` when it opens a database.
+Status mark_unknown_history(const std::filesystem::path& directory) {
+  const bool is_of_first_release = !is_file_missing(directory) && is_file_missing(directory / "synced") &&
+                                   is_file_missing(directory / kPublishedFileName) &&
+                                   may_hold_rows(directory);
+  return is_of_first_release ? write_file_atomically(directory / kUnknownHistoryMarker, "") : Status();
+}
+
+// A replica that has logged an entry of a current epoch has lost nothing to a recovery.
+bool has_rejoined(const Database& database, ShardId shard) {
+  return database.read_owner(shard).value_or(std::nullopt).has_value();
 }
 
 Status move_directory(const std::filesystem::path& source, const std::filesystem::path& destination) {
@@ -325,10 +349,17 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
   if (const Status status = remove_link_target_markers(directory); !status) {
     spdlog::warn("cannot remove the markers of link targets: {}", status.error().message);
   }
+  DRIFTLESS_RETURN_IF_ERROR(mark_unknown_history(directory));
   hooks.migration = options.migration;
   Result<std::unique_ptr<Database>> database = Database::open(directory, std::move(hooks));
   DRIFTLESS_RETURN_IF_ERROR(database);
   DRIFTLESS_RETURN_IF_ERROR((*database)->claim_identity(cluster_id, options.name));
+  if (has_unknown_history(directory)) {
+    const Result<std::vector<ShardId>> shards = (*database)->list_shards();
+    if (shards && std::ranges::all_of(*shards, std::bind_front(has_rejoined, std::cref(**database)))) {
+      update_marker(directory / kUnknownHistoryMarker, false);
+    }
+  }
   return database;
 }
 
@@ -378,24 +409,50 @@ void quarantine_shard(const std::filesystem::path& data_directory, const ShardSt
   const std::filesystem::path directory =
       get_differing_root(data_directory) / fmt::format("{}-{:016x}", shard, generate_random_id());
   spdlog::error("shard {}: moving the differing replica to {}, and rebuilding it", shard, directory.string());
-  const auto check_free_space = [&]() -> Status {
-    std::error_code ignored;  // An error gives the maximum.
-    if (const uint64_t free_bytes = space(data_directory, ignored).available;
-        free_bytes < kMinQuarantineFreeBytes) {
-      return make_error(ErrorCode::kIoError, "too little disk space: free_bytes={}, minimum={}", free_bytes,
-                        kMinQuarantineFreeBytes);
-    }
-    return {};
-  };
-  const Status status = check_free_space()
-                            .and_then([&] { return Database::open(directory); })
-                            .and_then([&](const std::unique_ptr<Database>& copy) {
-                              return copy_shard(store, *copy, is_stopped, check_free_space);
-                            });
+  const Status status =
+      check_free_space(data_directory)
+          .and_then([&] { return Database::open(directory); })
+          .and_then([&](const std::unique_ptr<Database>& copy) {
+            return copy_shard(store, *copy, is_stopped, std::bind_front(check_free_space, data_directory));
+          });
   if (!status) {
     spdlog::error("shard {}: cannot keep a copy of the differing replica: {}", shard, status.error().message);
     std::ignore = remove_directory(directory);
   }
+}
+
+bool has_unknown_history(const std::filesystem::path& database_directory) {
+  return has_marker(database_directory / kUnknownHistoryMarker);
+}
+
+Status retain_unproven_replica(const std::filesystem::path& data_directory, const Database& database,
+                               const ShardStore& store, const std::atomic<bool>& is_stopped) {
+  const ShardId shard = store.get_shard();
+  if (!has_unknown_history(get_database_path(data_directory)) || has_rejoined(database, shard) ||
+      store.get_state().applied_position() == 0) {
+    return {};
+  }
+  const std::filesystem::path directory =
+      data_directory / fmt::format("database.corrupt-{:016x}", generate_random_id());
+  const Status status =
+      check_free_space(data_directory)
+          .and_then([&] { return Database::open(directory); })
+          .and_then([&](const std::unique_ptr<Database>& copy) {
+            return copy_shard(store, *copy, is_stopped, std::bind_front(check_free_space, data_directory))
+                .and_then(
+                    [&] { return copy_published_entries(*database.open_log(shard), *copy->open_log(shard)); })
+                .and_then([&] { return copy->sync(); })
+                .and_then([&] { return set_fork_marker(directory); });
+          });
+  if (!status) {
+    std::ignore = remove_directory(directory);
+    return status;
+  }
+  spdlog::error(
+      "shard {}: the replica of release 0.1.0 may hold acknowledged writes that no other node has, so it is "
+      "kept in {}",
+      to_underlying(shard), directory.string());
+  return {};
 }
 
 Status remove_quarantined_database(const std::filesystem::path& data_directory) {

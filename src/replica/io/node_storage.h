@@ -85,6 +85,17 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
 void quarantine_shard(const std::filesystem::path& data_directory, const ShardStore& store,
                       const std::atomic<bool>& is_stopped);
 
+// Release 0.1.0 did not record when a shard continued from old disks, so a replica that it wrote last may
+// hold the only copy of a write. True for its databases until an opening finds that each replica has
+// rejoined.
+bool has_unknown_history(const std::filesystem::path& database_directory);
+
+// Call it before store is replaced or deleted. Unless the replica is known to be redundant, it copies it into
+// a database.corrupt-ID that only the operator deletes.
+[[nodiscard]] Status retain_unproven_replica(const std::filesystem::path& data_directory,
+                                             const Database& database, const ShardStore& store,
+                                             const std::atomic<bool>& is_stopped);
+
 // Deletes database.differing, database.corrupt and its retained predecessors, also behind symbolic links.
 [[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
 
