@@ -131,7 +131,7 @@ class BoundsEvaluator {
   }
 
   RowBitmap evaluate_proximity(const proto::Proximity& proximity, const RowBitmap& scope) {
-    const RowBitmap first = find_possible_starts(proximity.first());
+    RowBitmap first = find_possible_starts(proximity.first());
     if (is_empty(first)) {
       return first;
     }

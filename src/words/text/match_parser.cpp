@@ -187,6 +187,7 @@ const auto kOr = x3::lexeme["OR" >> !kWordByte];
 const auto kNot = x3::lexeme["NOT" >> !kWordByte];
 const auto kNear = x3::lexeme[-x3::char_("wW") >> '/' >> +x3::char_('0', '9') >> !kWordByte];
 
+// NOLINTBEGIN(bugprone-chained-comparison): a > b means that b must follow a.
 const auto kPhrase = x3::lexeme[kQuote > report_to<&ExpressionBuilder::add_phrase>(*(x3::char_ - kQuote)) >
                                 name_rule("a closing quotation mark", kQuote)];
 const auto kWord = !(kAnd | kOr | kNot | kNear) >>
@@ -204,6 +205,8 @@ const auto kConjunction = name_rule<class ConjunctionTag>(
 const auto kDisjunction_def =
     x3::omit[kConjunction >> *report_to<&ExpressionBuilder::add_disjunction>(kOr > kConjunction)];
 BOOST_SPIRIT_DEFINE(kDisjunction)
+const auto kExpression = x3::eps > kDisjunction > name_rule("a connector or the end", x3::eoi);
+// NOLINTEND(bugprone-chained-comparison)
 
 }  // namespace
 
@@ -213,10 +216,9 @@ Result<proto::TextExpression> parse_match(std::string_view text) {
                       kMaxMatchBytes);
   }
   ExpressionBuilder builder(text);
-  const auto grammar = x3::eps > kDisjunction > name_rule("a connector or the end", x3::eoi);
   try {
-    x3::phrase_parse(text.data(), text.data() + text.size(), x3::with<ExpressionBuilder>(builder)[grammar],
-                     kSpace);
+    x3::phrase_parse(text.data(), text.data() + text.size(),
+                     x3::with<ExpressionBuilder>(builder)[kExpression], kSpace);
   } catch (const x3::expectation_failure<const char*>& failure) {
     const std::string_view rest(failure.where(), text.data() + text.size());
     builder.report_error(rest.data() + std::min(rest.size(), rest.find_first_not_of(" \t\r\n")),
