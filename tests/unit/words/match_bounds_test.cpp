@@ -56,19 +56,15 @@ class GeneratedShard {
     }
   }
 
-  // Flips one bit of each segment.
-  void damage_segments() {
-    for (std::string& bytes : segment_bytes_) {
-      bytes[generator_.draw_below(bytes.size())] ^= static_cast<char>(1 << generator_.draw_below(8));
-    }
-  }
-
-  // Returns the number of matches and of candidates that have been read.
-  std::pair<size_t, size_t> check_expression(const GeneratedExpression& generated) {
+  // Returns the number of matches and of candidates that have been read. is_damaged flips a bit in each
+  // segment.
+  std::pair<size_t, size_t> check_expression(const GeneratedExpression& generated, bool is_damaged = false) {
     SCOPED_TRACE(generated.match);
     const proto::TextExpression expression = parse_match(generated.match).value();
     WordSegmentList segments;
-    for (const std::string& bytes : segment_bytes_) {
+    for (std::string bytes : segment_bytes_) {
+      bytes[generator_.draw_below(bytes.size())] ^=
+          static_cast<char>(is_damaged ? 1 << generator_.draw_below(8) : 0);
       WordSegment::open_bytes(bytes).map(
           [&](const WordSegment::Pointer& segment) { segments.push_back(segment); });
     }
@@ -156,13 +152,15 @@ TEST(MatchBoundsTest, generated_expressions_equal_a_plain_scan) {
 
 TEST(MatchBoundsTest, a_flipped_bit_in_each_segment_changes_no_result) {
   size_t added_read_count = 0;
-  for (uint32_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+  for (uint32_t seed = 0; seed < 4 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     GeneratedShard shard(seed);
-    const GeneratedExpression expression = TextGenerator(seed).draw_expression(0);
-    const size_t read_count = shard.check_expression(expression).second;
-    shard.damage_segments();
-    added_read_count += shard.check_expression(expression).second - read_count;
+    TextGenerator generator(seed);
+    for (int count = 0; count < 10; ++count) {
+      const GeneratedExpression expression = generator.draw_expression(0);
+      const size_t read_count = shard.check_expression(expression).second;
+      added_read_count += shard.check_expression(expression, /*is_damaged=*/true).second - read_count;
+    }
   }
   EXPECT_GT(added_read_count, 300);
 }
