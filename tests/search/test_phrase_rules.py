@@ -153,3 +153,11 @@ def test_phrase_of_one_symbol_is_refused(cluster):
     assert "one word" in cluster.client.send_request("POST", "/v1/count", {"contains": ["°"]}).expect_error(
         400
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tells the footer from the contract's words"
+)
+def test_count_finds_a_phrase_around_a_footer_in_plain_text(cluster):
+    write_contract(cluster.client, f"{SENTENCE_START}\n\n     Confidential\n\fcontrol of the buyer.")
+    assert count_contracts(cluster.client, "change of control") == 1

@@ -39,7 +39,7 @@ class CharacterTable {
   // letters and the digits of every script, and admits key literals.
   static CharacterTable build(uint32_t format_version = 3);
   // Unlike the table of format 3, it separates words at symbols, and keeps line breaks and the marks that are
-  // no accents. Apart from those marks, each of its runs is also a run under that table.
+  // no accents.
   static CharacterTable build_for_phrases();
 
   // Checks a table that was read from a file. The other methods require a valid table.

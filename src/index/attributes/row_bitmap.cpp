@@ -50,6 +50,9 @@ void RowBitmap::insert_slice(size_t first_row, const RowBitmap& other, size_t ot
     const uint64_t* source = &other.words_[(other_first_row + offset) / kWordBits];
     const size_t source_shift = other_first_row % kWordBits;
     uint64_t bits = source[0] >> source_shift | source[1] << 1 << (kWordBits - 1 - source_shift);
+    if (bits == 0) {
+      continue;
+    }
     bits &= ~uint64_t{0} >> (kWordBits - std::min(kWordBits, row_count - offset));
     uint64_t* target = &words_[(first_row + offset) / kWordBits];
     target[0] |= bits << (first_row % kWordBits);

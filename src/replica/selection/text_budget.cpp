@@ -6,7 +6,7 @@ namespace driftless {
 namespace {
 
 // Somewhat less than one core of an idle node reads from the page cache.
-constexpr size_t kReadsPerCoreMs = 125;
+constexpr size_t kReadsPerCoreMs = 100;
 
 }  // namespace
 

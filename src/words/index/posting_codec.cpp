@@ -9,6 +9,8 @@ namespace {
 // A bitmap is decoded a hundred times faster, so it is chosen unless the code has under this share of its
 // size.
 constexpr size_t kMaxCodePercent = 75;
+// The same for the few lists that have most offsets, whose code takes longest for its size.
+constexpr size_t kMaxDenseCodePercent = 10;
 
 size_t get_bitmap_bytes(size_t offset_limit) {
   return (offset_limit + 7) / 8;
@@ -113,7 +115,8 @@ std::string encode_postings(std::span<const uint16_t> offsets, size_t offset_lim
   Encoder encoder;
   encoder.write_offsets(offsets, 0, offset_limit);
   std::string code = encoder.take_bytes();
-  if (code.size() * 100 < get_bitmap_bytes(offset_limit) * kMaxCodePercent) {
+  const size_t max_percent = offsets.size() > offset_limit / 2 ? kMaxDenseCodePercent : kMaxCodePercent;
+  if (code.size() * 100 < get_bitmap_bytes(offset_limit) * max_percent) {
     return code;
   }
   RowBitmap bitmap(offset_limit);

@@ -66,20 +66,28 @@ class Evaluator {
  private:
   static bool matches_word(const proto::PhraseWord& word, std::string_view token) {
     const std::string_view expected = word.token();
-    return (word.is_prefix() ? token.size() >= expected.size() : token.size() == expected.size()) &&
-           token.front() == expected.front() && token.starts_with(expected);
+    // The first test rejects most tokens, so its branch is predictable.
+    return token.front() == expected.front() &&
+           (word.is_prefix() ? token.starts_with(expected) : token == expected);
   }
 
   // Returns the ends of the matches that start in the passage.
   Nodes start_phrase(const proto::Phrase& phrase) {
     Nodes ends;
     const proto::PhraseWord& word = phrase.words(0);
-    for (TokenNode node = 0; node < passage_end_; ++node) {
-      graph_.visit_tokens(node, [&](std::string_view token, TokenNode end) {
-        if (matches_word(word, token)) {
-          ends.push_back(end);
-        }
-      });
+    const auto offer_token = [&](std::string_view token, TokenNode end) {
+      if (matches_word(word, token)) {
+        ends.push_back(end);
+      }
+    };
+    if (graph_.has_alternatives()) {
+      for (TokenNode node = 0; node < passage_end_; ++node) {
+        graph_.visit_tokens(node, offer_token);
+      }
+    } else {
+      for (TokenNode node = 0, end = passage_end_; node < end; ++node) {
+        offer_token(graph_.get_token(node), node + 1);
+      }
     }
     count_steps(passage_end_);
     return continue_phrase(std::move(ends), phrase, 1);

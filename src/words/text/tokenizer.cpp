@@ -114,16 +114,17 @@ class TokenGraph::Tokenizer {
   // branch depends on the length of a word.
   void read_plain_words(std::string_view& text) {
     constexpr size_t kMaxStepBytes = 512;
-    const size_t size = std::min(text.size(), kMaxStepBytes);
-    char* const output = reserve_bytes(size + 1) - byte_count_;
+    // A copy, because each byte of output could otherwise alias text.
+    const std::string_view input = text.substr(0, kMaxStepBytes);
+    char* const output = reserve_bytes(input.size() + 1) - byte_count_;
     std::array<uint32_t, kMaxStepBytes / 2 + 1>
         token_ends;  // NOLINT(*-member-init): only written ones are read.
     size_t token_count = 0;
     size_t end = byte_count_;
     size_t was_in_word = 0;
     size_t index = 0;
-    for (; index < size && !kNeedsRule[static_cast<uint8_t>(text[index])]; ++index) {
-      const char byte = kWordBytes[static_cast<uint8_t>(text[index])];
+    for (; index < input.size() && !kNeedsRule[static_cast<uint8_t>(input[index])]; ++index) {
+      const char byte = kWordBytes[static_cast<uint8_t>(input[index])];
       const size_t is_in_word = byte != 0 ? 1 : 0;
       output[end] = byte;
       token_ends[token_count] = end;

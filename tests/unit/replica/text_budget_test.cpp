@@ -9,14 +9,14 @@ using std::chrono::milliseconds;
 
 TEST(TextBudget, LimitsTheReadsByTheTimeoutAndTheCores) {
   const TextBudget budget{.deadline = TimePoint() + milliseconds(1000)};
-  EXPECT_TRUE(budget.check_read_count(1'000'000, 8));
-  EXPECT_EQ(budget.check_read_count(1'000'001, 8).error().code, ErrorCode::kInvalidArgument);
-  EXPECT_EQ(budget.check_read_count(1'000'000, 7).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_TRUE(budget.check_read_count(800'000, 8));
+  EXPECT_EQ(budget.check_read_count(800'001, 8).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(budget.check_read_count(800'000, 7).error().code, ErrorCode::kInvalidArgument);
 }
 
 TEST(TextBudget, ReportsOverloadIfEarlierAttemptsHaveUsedTheTime) {
   const TextBudget budget{.deadline = TimePoint() + milliseconds(80), .client_timeout = milliseconds(1000)};
-  EXPECT_TRUE(budget.check_read_count(1'000'000, 8));
+  EXPECT_TRUE(budget.check_read_count(800'000, 8));
   EXPECT_EQ(budget.check_deadline().error().code, ErrorCode::kOverloaded);
 }
 
