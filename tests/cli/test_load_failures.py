@@ -27,6 +27,7 @@ def cluster(start_module_cluster):
     ids=["checksum", "truncated", "trailing_data"],
 )
 def test_damaged_gzip_file_changes_nothing(cluster, tmp_path, damage_content, is_pipe):
+    cluster.client.declare_field("run")
     lines = [
         {"id": f"p{index}", "text": "Fee. " * 200, "client": "globex", "run": str(tmp_path)}
         for index in range(1500)
@@ -54,6 +55,7 @@ def test_file_with_a_late_nul_byte_changes_nothing(cluster, tmp_path):
 
 def test_many_lines_that_the_gateway_rejects_do_not_stop_the_load(start_cluster):
     cluster = start_cluster(shards=64, nodes=1, replicas=1)
+    cluster.client.declare_field("signed", "number")
     lines = [{"id": index, "text": "Rent.", "signed": "01/03/2024"} for index in range(101_000)]
     content = encode_json_lines([*lines, {"id": "valid", "text": "Rent."}]).decode()
     assert (
