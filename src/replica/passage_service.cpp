@@ -81,8 +81,6 @@ void PassageService::register_methods(RpcServer& server) {
       [this](proto::GetRequest request, Responder<proto::GetResponse> respond) {
         handle_get(std::move(request), std::move(respond));
       });
-  server.register_method<proto::DocumentRequest, proto::DocumentResponse>(
-      std::bind_front(&PassageService::handle_document_request, this));
   register_store_read(server, &ShardStore::find_document_states);
   register_store_read(server, &ShardStore::find_document_page);
   register_store_read(server, &ShardStore::find_passage_metadata);
@@ -189,15 +187,6 @@ void PassageService::handle_fenced_fetch(std::string_view payload, Responder<std
                                   [this, references = fetch.SerializeAsString()](const ShardStore&) {
                                     return fetch_passages(host_, references);
                                   });
-}
-
-void PassageService::handle_document_request(proto::DocumentRequest request,
-                                             Responder<proto::DocumentResponse> respond) {
-  const ShardId shard{request.shard()};
-  submit_fenced_read<proto::DocumentResponse>(shard, std::move(respond),
-                                              [request = std::move(request)](const ShardStore& store) {
-                                                return store.find_document_passages(request, kFullReplyBytes);
-                                              });
 }
 
 }  // namespace driftless

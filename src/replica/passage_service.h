@@ -1,4 +1,4 @@
-// Serves GetRequest, DocumentRequest and FetchRequest, which read stored passages.
+// Serves GetRequest, FetchRequest and the requests of document.proto, which read stored passages.
 #pragma once
 
 #include "replica/replica_host.h"
@@ -23,7 +23,6 @@ class PassageService {
  private:
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
   void handle_fenced_fetch(std::string_view payload, Responder<std::string> respond);
-  void handle_document_request(proto::DocumentRequest request, Responder<proto::DocumentResponse> respond);
   template <typename Request, typename Response>
   void register_store_read(RpcServer& server, Result<Response> (ShardStore::*read)(const Request&) const);
   // Runs a linearizable read on a read thread.

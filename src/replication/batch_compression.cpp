@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "common/compression.h"
-#include "common/passages/value_rules.h"
 #include "proto/storage.pb.h"
 #include "replication/batch_passages.h"
 
@@ -91,7 +90,6 @@ size_t get_expanded_payload_size(std::string_view payload) {
 }
 
 std::string encode_write_payload(proto::WriteBatch batch) {
-  batch.set_value_rules(static_cast<uint32_t>(ValueRules::kCurrent));
   proto::LogRecord header;
   if (batch.has_compressed() || !batch.documents().empty()) {
     header.set_expanded_size_bytes(compute_expanded_size(batch));

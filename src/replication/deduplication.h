@@ -2,8 +2,6 @@
 // replica decides alike, whichever primaries logged them.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,18 +27,12 @@ class RequestStore {
   virtual void put_request(std::string_view request_id, const proto::RequestRecord& record) = 0;
 };
 
-// The hash of an ID or a field's name in the rows that describe a change. Unlike with hash_bytes, a collision
-// cannot be computed directly.
-uint64_t hash_identifier(std::string_view identifier);
-
 // Whether the store may delete record, at any later time, once applied_position is durably applied.
 bool is_request_expired(const proto::RequestRecord& record, LogPosition applied_position);
 
-// Returns the result of the first attempt with request_id. If the entry at position is that attempt, calls
-// apply_write and records its serialized result; an error is returned and not recorded. An empty request_id
-// is never a duplicate.
-[[nodiscard]] Result<std::string> apply_once(RequestStore& store, std::string_view request_id,
-                                             LogPosition position,
-                                             absl::FunctionRef<Result<std::string>()> apply_write);
+// Returns the record that an entry at position has to respect. An empty request_id has none.
+[[nodiscard]] Result<std::optional<proto::RequestRecord>> find_valid_request(RequestStore& store,
+                                                                             std::string_view request_id,
+                                                                             LogPosition position);
 
 }  // namespace driftless

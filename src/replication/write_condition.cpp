@@ -50,9 +50,6 @@ Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
 
 std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,
                                         const std::optional<CurrentPassage>& current) {
-  if (mutation.is_document_hidden()) {
-    return kHiddenPassageVersion;
-  }
   const proto::WriteCondition& condition = mutation.condition();
   const bool is_visible = current && is_accessible(filters, mutation.id(), *current);
   const auto matches = [&](const proto::PassageMatcher& matcher) {

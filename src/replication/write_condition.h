@@ -21,10 +21,6 @@ inline constexpr Version kWallFieldOmittedVersion = kConditionFailedVersion - 1;
 // The metadata does not fit the schema. No record stores it, since a retry may succeed.
 inline constexpr Version kRefusedVersion = kConditionFailedVersion - 2;
 
-inline bool is_skip_reason(Version version) {
-  return version == kHiddenPassageVersion || version >= kRefusedVersion;
-}
-
 // These two identify a passage's content to a caller that may not see versions. See PassageRecord for
 // text_hash and text_digest.
 inline uint64_t compute_content_hash(uint64_t text_hash, std::string_view metadata) {

@@ -109,9 +109,6 @@ class ShardStore {
   virtual void prefetch_passage(Version version) const = 0;
   [[nodiscard]] virtual Result<std::optional<proto::StoredPassage>> find_passage(
       std::string_view id) const = 0;
-  // The response is truncated at about max_bytes.
-  [[nodiscard]] virtual Result<proto::DocumentResponse> find_document_passages(
-      const proto::DocumentRequest& request, size_t max_bytes) const = 0;
   [[nodiscard]] virtual Result<proto::DocumentStateResponse> find_document_states(
       const proto::DocumentStateRequest& request) const = 0;
   [[nodiscard]] virtual Result<proto::DocumentPageResponse> find_document_page(

@@ -20,14 +20,18 @@ Version AppliedState::apply_entry(const proto::LogEntry& entry) {
   if (entry.payload().empty()) {
     return 0;
   }
-  const auto result = apply_once(*this, entry.payload(), point.position, [&]() -> Result<std::string> {
-    const uint64_t hash = hash_bytes(entry.payload());
-    const bool is_delete = (hash >> 32) % 4 == 0;
-    ++version;
-    live_versions[hash % live_versions.size()] = is_delete ? 0 : version;
-    return std::to_string(version);
-  });
-  return std::stoull(result.value());
+  if (const auto record = find_valid_request(*this, entry.payload(), point.position).value()) {
+    return std::stoull(record->result());
+  }
+  const uint64_t hash = hash_bytes(entry.payload());
+  const bool is_delete = (hash >> 32) % 4 == 0;
+  ++version;
+  live_versions[hash % live_versions.size()] = is_delete ? 0 : version;
+  proto::RequestRecord record;
+  record.set_position(to_underlying(point.position));
+  record.set_result(std::to_string(version));
+  put_request(entry.payload(), record);
+  return version;
 }
 
 const LogEntryPointer& DiskImage::get_entry(LogPosition position) const {

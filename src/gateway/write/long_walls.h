@@ -8,7 +8,7 @@ namespace driftless {
 
 // Sets checked_metadata_digest in each put that exposes nothing if it replaces the metadata that is stored
 // now. The shard's stricter check remains if that changes meanwhile, or cannot be read. Call it after
-// protect_walls. batches are those of one request, in their order.
+// complete_batch. batches are those of one request, in their order.
 Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller, ShardId shard,
                             std::span<proto::WriteBatch* const> batches);
 Task<> exempt_harmless_puts(const GatewayContext& context, const Caller& caller, BulkPlan& plan);

@@ -43,8 +43,7 @@ Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context
                                                    ClientConnection client_connection);
 
 // Commits a batch without mutations. A write that failed or was abandoned before the call is then visible to
-// reads, or is never applied. Any write that chooses its mutations by a read needs a barrier before that
-// read.
+// reads, or is never applied.
 Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
                             proto::WriteBatch barrier);
 

@@ -15,6 +15,24 @@ namespace {
 constexpr std::string_view kCancellationHeader = "Cancel-Request";
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
 
+void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
+  const WallGuard* guard = origin.caller.wall_guard.get();
+  if (guard == nullptr || guard->get_removal() == WallRemoval::kAllow ||
+      std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
+    return;
+  }
+  const WallFields& fields = guard->get_wall_fields();
+  if (fields && fields->empty()) {
+    return;
+  }
+  proto::WallProtection& protection = *batch.mutable_wall_protection();
+  protection.set_is_strict(guard->get_removal() == WallRemoval::kStrict);
+  protection.set_covers_all_fields(!fields);
+  if (fields) {
+    protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
+  }
+}
+
 }  // namespace
 
 bool is_cancellation(const ApiRequest& request) {
@@ -67,29 +85,6 @@ proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line) {
     mutation.set_metadata(std::move(line.passage.metadata));
   }
   return mutation;
-}
-
-void identify_batch(proto::WriteBatch& batch, const std::string& access_filter) {
-  batch.set_access_filter(access_filter);
-  batch.set_request_id(generate_random_bytes(kRequestIdBytes));
-}
-
-void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
-  const WallGuard* guard = origin.caller.wall_guard.get();
-  if (guard == nullptr || guard->get_removal() == WallRemoval::kAllow ||
-      std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
-    return;
-  }
-  const WallFields& fields = guard->get_wall_fields();
-  if (fields && fields->empty()) {
-    return;
-  }
-  proto::WallProtection& protection = *batch.mutable_wall_protection();
-  protection.set_is_strict(guard->get_removal() == WallRemoval::kStrict);
-  protection.set_covers_all_fields(!fields);
-  if (fields) {
-    protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
-  }
 }
 
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin) {

@@ -39,14 +39,8 @@ bool is_cancellation(const ApiRequest& request);
 // Appends line to batch, and returns its mutation.
 proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 
-// Sets the access filter, and a random request ID, under which the gateway's own retries are applied once.
-void identify_batch(proto::WriteBatch& batch, const std::string& access_filter);
-
-// Sets wall_protection, so that no put of batch changes a field that a wall uses. See long_walls.h.
-void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin);
-
 // For the mutations of a client's puts and deletes. Sets the request ID, the access filter and the wall
-// protection. For a cancellation, it makes each mutation fail its condition.
+// protection (see long_walls.h). For a cancellation, it makes each mutation fail its condition.
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin);
 
 // Sets the spaces and the digests of batch. Embeds on the calling thread.

@@ -107,7 +107,7 @@ Result<proto::DocumentStateResponse> read_document_states(const Tables& tables, 
   }
   auto outcomes = read_line_outcomes(tables, shard, request.request_id(), applied_position + 1);
   DRIFTLESS_RETURN_IF_ERROR(outcomes);
-  *response.mutable_outcomes() = std::move(*outcomes).value_or(proto::LineOutcomes());
+  *response.mutable_outcomes() = std::move(*outcomes);
   return response;
 }
 

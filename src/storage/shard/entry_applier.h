@@ -1,10 +1,7 @@
 // What a log entry means. Private to this module.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "replication/deduplication.h"
-#include "replication/write_condition.h"
 #include "storage/changes/change_cache.h"
 #include "storage/shard/decoded_entry.h"
 #include "storage/shard/store_rows.h"
@@ -32,16 +29,6 @@ class EntryApplier final : private RequestStore {
 
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
   [[nodiscard]] Status apply_change_record(proto::FilterChangeRecord& record);
-  [[nodiscard]] Status apply_legacy_write(DecodedEntry& decoded, std::string_view payload);
-  [[nodiscard]] Result<proto::DocumentLockTable> read_lock_table() const;
-  [[nodiscard]] Status change_document_lock(proto::DocumentLockChange change, Epoch epoch);
-  [[nodiscard]] Status apply_mutations(DecodedEntry& decoded, const BatchFilters& filters,
-                                       proto::DocumentLockTable& lock_table);
-  // Returns, by mutation index, the versions that are recorded for write.earlier_batches.
-  [[nodiscard]] Result<absl::flat_hash_map<uint32_t, Version>> find_earlier_versions(
-      const proto::WriteBatch& write);
-  [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(const std::string& id,
-                                                                         Version stored_version) const;
   void write_texts(std::string_view payload);
   bool accept_settings_revision(uint64_t revision);
   void open_space(const proto::OpenSpace& request);
@@ -57,8 +44,6 @@ class EntryApplier final : private RequestStore {
   AppliedEntry applied_;
   proto::TextBlockRow block_row_;
   std::shared_ptr<TextBlock> text_block_;
-  // For each ID that this entry has changed, the index of its last change in applied_.changes.
-  absl::flat_hash_map<std::string, size_t> last_changes_;
 };
 
 }  // namespace driftless

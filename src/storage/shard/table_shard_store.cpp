@@ -4,7 +4,6 @@
 #include "common/concurrency/parallel.h"
 #include "common/gradual_release.h"
 #include "storage/shard/document_queries.h"
-#include "storage/shard/document_reader.h"
 #include "storage/shard/entry_applier.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/write_applier.h"
@@ -111,11 +110,6 @@ class TableShardStore final : public ShardStore {
     return passage;
   }
 
-  Result<proto::DocumentResponse> find_document_passages(const proto::DocumentRequest& request,
-                                                         size_t max_bytes) const override {
-    return read_document_passages(tables_, shard_, request, max_bytes);
-  }
-
   Result<proto::DocumentStateResponse> find_document_states(
       const proto::DocumentStateRequest& request) const override {
     return read_document_states(tables_, shard_, request, LogPosition{get_state().applied_position()});
@@ -132,10 +126,7 @@ class TableShardStore final : public ShardStore {
   }
 
   Result<proto::LineOutcomes> find_line_outcomes(std::string_view request_id) const override {
-    return read_line_outcomes(tables_, shard_, request_id, LogPosition{get_state().applied_position()} + 1)
-        .map([](std::optional<proto::LineOutcomes> outcomes) {
-          return std::move(outcomes).value_or(proto::LineOutcomes());
-        });
+    return read_line_outcomes(tables_, shard_, request_id, LogPosition{get_state().applied_position()} + 1);
   }
 
   Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {

@@ -58,25 +58,16 @@ bool has_expected_state(const proto::DocumentMutation& document, const proto::Do
          (!document.has_expected_text_hash() || document.expected_text_hash() == row.text_hash());
 }
 
-// Replicas delete expired records at different times, so no decision may depend on their presence.
-Result<std::optional<proto::LineOutcomes>> parse_line_outcomes(
-    const Tables& tables, const std::optional<proto::RequestRecord>& record, LogPosition position) {
-  if (!record || is_request_expired(*record, position)) {
-    return std::nullopt;
-  }
-  return tables.parse_row<proto::LineOutcomes>(record->result());
-}
-
 }  // namespace
 
-Result<std::optional<proto::LineOutcomes>> read_line_outcomes(const Tables& tables, ShardId shard,
-                                                              std::string_view request_id,
-                                                              LogPosition position) {
+Result<proto::LineOutcomes> read_line_outcomes(const Tables& tables, ShardId shard,
+                                               std::string_view request_id, LogPosition position) {
   return tables
       .read_message<proto::RequestRecord>(Table::kState,
                                           Key(shard, StateRow::kRequestRecord).append(request_id))
       .and_then([&](const std::optional<proto::RequestRecord>& record) {
-        return parse_line_outcomes(tables, record, position);
+        return tables.parse_row<proto::LineOutcomes>(
+            record && !is_request_expired(*record, position) ? record->result() : "");
       });
 }
 
@@ -94,20 +85,20 @@ WriteApplier::WriteApplier(const Tables& tables, ShardId shard, proto::ShardStat
 
 Status WriteApplier::apply_write() {
   applied_.request_id = write_.request_id();
-  Result<std::optional<proto::RequestRecord>> found = requests_.find_request(write_.request_id());
+  const auto found = find_valid_request(requests_, write_.request_id(), applied_.position);
   DRIFTLESS_RETURN_IF_ERROR(found);
-  Result<std::optional<proto::LineOutcomes>> outcomes =
-      parse_line_outcomes(tables_, *found, applied_.position);
+  const std::optional<proto::RequestRecord>& earlier = *found;
+  Result<proto::LineOutcomes> outcomes =
+      tables_.parse_row<proto::LineOutcomes>(earlier ? earlier->result() : "");
   DRIFTLESS_RETURN_IF_ERROR(outcomes);
-  const bool has_record = outcomes->has_value();
-  recorded_ = std::move(*outcomes).value_or(proto::LineOutcomes());
+  recorded_ = std::move(*outcomes);
 
   const Result<proto::SchemaState> schema = read_schema_row(tables_, shard_, state_);
   DRIFTLESS_RETURN_IF_ERROR(schema);
 
   // A duplicate gets its outcome although the spaces or the restore have changed since.
   Result<BatchFilters> filters = BatchFilters();
-  if (!has_record || !is_duplicate()) {
+  if (!earlier || !is_duplicate()) {
     filters =
         validate_write()
             .and_then([&] { return check_schema(*schema); })
@@ -137,10 +128,10 @@ Status WriteApplier::apply_write() {
     first_passage += document.replacement().passages_size();
   }
 
-  if (!write_.request_id().empty() && (!has_record || decided_.ByteSizeLong() != 0)) {
+  if (!write_.request_id().empty() && (!earlier || decided_.ByteSizeLong() != 0)) {
     merge_line_outcomes(recorded_, decided_);
     proto::RequestRecord record;
-    record.set_position(has_record ? found->value().position() : to_underlying(applied_.position));
+    record.set_position(earlier ? earlier->position() : to_underlying(applied_.position));
     record.set_result(recorded_.SerializeAsString());
     requests_.put_request(write_.request_id(), record);
   }

@@ -10,11 +10,10 @@
 
 namespace driftless {
 
-// Returns nothing unless the shard has a record of the request that is valid at position.
-[[nodiscard]] Result<std::optional<proto::LineOutcomes>> read_line_outcomes(const Tables& tables,
-                                                                            ShardId shard,
-                                                                            std::string_view request_id,
-                                                                            LogPosition position);
+// Returns no line unless the shard has a record of the request that is valid at position.
+[[nodiscard]] Result<proto::LineOutcomes> read_line_outcomes(const Tables& tables, ShardId shard,
+                                                             std::string_view request_id,
+                                                             LogPosition position);
 
 // Decides the passage changes of one write, and records its lines. The result depends only on the entry and
 // on the applied state. The arguments must outlive it.

@@ -3,12 +3,6 @@
 #include "common/hash.h"
 
 namespace driftless {
-namespace {
-
-// Beyond this, a seek without an upper bound stops with an error, and the bounded seek decides.
-constexpr uint64_t kMaxSkippedTombstoneCount = 16;
-
-}  // namespace
 
 RowCursor::RowCursor(const Tables& tables, Table table, const Key& group_prefix,
                      const rocksdb::Snapshot* snapshot)
@@ -62,39 +56,6 @@ Status RowCursor::finish() {
                     encode_hex(begin_.view()), describe_mismatch(**expected_, actual_)));
   }
   return {};
-}
-
-KeyScanner::KeyScanner(const Tables& tables, Table table, const rocksdb::Snapshot* snapshot)
-    : tables_(tables) {
-  rocksdb::ReadOptions options;
-  options.snapshot = snapshot;
-  options.ignore_range_deletions = true;
-  rocksdb::ReadOptions lookahead_options = options;
-  lookahead_options.max_skippable_internal_keys = kMaxSkippedTombstoneCount;
-  lookahead_.reset(tables.get_database().NewIterator(lookahead_options, tables.get_family(table)));
-  options.iterate_upper_bound = &upper_bound_;
-  iterator_.reset(tables.get_database().NewIterator(options, tables.get_family(table)));
-}
-
-bool KeyScanner::is_known_empty(const Key& begin, const Key& end) const {
-  return lookahead_begin_ && *lookahead_begin_ <= begin.view() &&
-         (lookahead_->Valid() ? end.view() <= lookahead_->key().ToStringView() : lookahead_->status().ok());
-}
-
-Status KeyScanner::visit_keys(const Key& begin, const Key& end,
-                              absl::FunctionRef<bool(std::string_view key)> visit_key) {
-  if (!is_known_empty(begin, end)) {
-    lookahead_begin_ = begin.view();
-    lookahead_->Seek(begin);
-  }
-  if (is_known_empty(begin, end)) {
-    return {};
-  }
-  upper_bound_ = end;
-  for (iterator_->Seek(begin); iterator_->Valid() && visit_key(iterator_->key().ToStringView());) {
-    iterator_->Next();
-  }
-  return tables_.check_status(iterator_->status());
 }
 
 Status visit_rows(RowCursor&& rows, RowVisitor visitor) {

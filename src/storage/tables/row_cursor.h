@@ -44,31 +44,6 @@ class RowCursor {
   std::unique_ptr<rocksdb::Iterator> iterator_;
 };
 
-// Finds the keys in short ranges, which have no summary to be checked against. It ignores range deletions,
-// because RocksDB loses the error of a damaged file only where it merges those (facebook/rocksdb#11782). So
-// it misses no key, but the caller must confirm each by a point lookup.
-class KeyScanner {
- public:
-  KeyScanner(const Tables& tables, Table table, const rocksdb::Snapshot* snapshot);
-  KeyScanner(const KeyScanner&) = delete;
-  KeyScanner& operator=(const KeyScanner&) = delete;
-
-  // Visits the keys in [begin, end) in ascending order, until visit_key returns false.
-  [[nodiscard]] Status visit_keys(const Key& begin, const Key& end,
-                                  absl::FunctionRef<bool(std::string_view key)> visit_key);
-
- private:
-  bool is_known_empty(const Key& begin, const Key& end) const;
-
-  const Tables& tables_;
-  rocksdb::Slice upper_bound_;  // The iterator reads it at each seek, and skips no tombstone beyond it.
-  std::unique_ptr<rocksdb::Iterator> iterator_;
-  // Has no upper bound, so one seek can show that many ascending ranges are empty. If its status is OK, there
-  // is no key from lookahead_begin_ to its position.
-  std::unique_ptr<rocksdb::Iterator> lookahead_;
-  std::optional<std::string> lookahead_begin_;
-};
-
 using RowVisitor = absl::FunctionRef<Status(std::string_view key, std::string_view value)>;
 
 // Visits the rest of the cursor's rows, and finishes it.

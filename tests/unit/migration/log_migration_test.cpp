@@ -1,4 +1,5 @@
 #include "migration/storage_migration.h"
+#include "proto/legacy_write.pb.h"
 #include "storage/tables/row_batch.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -42,11 +43,11 @@ class LogMigrationTest : public testing::TestWithParam<uint32_t>, public TestSto
   }
 
   // Logs record under the earlier format, and applies it after the migration.
-  void replay_record(const proto::LogRecord& record) {
+  void replay_record(const proto::LogRecord& record, const proto::legacy::LogRecord& legacy_fields = {}) {
     constexpr LogPosition kPosition{3};
     auto entry = std::make_shared<proto::LogEntry>();
     entry->set_epoch(1);
-    entry->set_payload(make_legacy_record(record).SerializeAsString());
+    entry->set_payload(make_legacy_record(record).SerializeAsString() + legacy_fields.SerializeAsString());
     ASSERT_TRUE(log->write_entries({kPosition, {entry}}));
     reopen_from_earlier_format();
     reopen_from_earlier_format();  // As after a crash before the end of the migration.
@@ -63,15 +64,17 @@ TEST_P(LogMigrationTest, an_unapplied_entry_has_the_outcome_of_its_release) {
 TEST_P(LogMigrationTest, an_unapplied_put_may_name_another_spelling_of_a_wall_field) {
   proto::LogRecord record = make_write("reload", {{"lease", "reloaded"}});
   record.mutable_write()->mutable_mutations(0)->set_metadata(R"({"client":"pending"})");
-  record.mutable_write()->set_wall_filter(R"([{"client":{"none_of_folded":"acme"}}])");
-  replay_record(record);
+  proto::legacy::LogRecord walls;
+  walls.mutable_write()->set_wall_filter(R"([{"client":{"none_of_folded":"acme"}}])");
+  replay_record(record, walls);
   EXPECT_EQ(read_all_texts(*store).at("lease"), "reloaded");
 }
 
 TEST_P(LogMigrationTest, an_unapplied_put_may_not_omit_a_wall_field) {
   proto::LogRecord record = make_write("reload", {{"lease", "reloaded"}});
-  record.mutable_write()->add_wall_fields("client");
-  replay_record(record);
+  proto::legacy::LogRecord walls;
+  walls.mutable_write()->add_wall_fields("client");
+  replay_record(record, walls);
   EXPECT_EQ(read_all_texts(*store).at("lease"), "text");
 }
 

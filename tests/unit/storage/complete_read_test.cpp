@@ -109,14 +109,15 @@ TEST_F(CompleteReadTest, fails_a_document_read_at_a_damaged_first_block_of_an_id
     edits.emplace_back(fmt::format("{}#{}", document_id, index), "text");
   }
   commit(make_write("document", edits));
-  proto::DocumentRequest request;
-  request.add_document_ids(document_id);
+  proto::DocumentPageRequest request;
+  request.set_document_id(document_id);
+  request.set_limit(1000);
   const std::filesystem::path path = split_table(Table::kIds);
-  ASSERT_EQ(store->find_document_passages(request, SIZE_MAX).value().passages_size(), edits.size());
+  ASSERT_EQ(store->find_document_page(request).value().passages_size(), request.limit());
   close();
   flip_bit(path, 100);
   reopen();
-  const auto response = store->find_document_passages(request, SIZE_MAX);
+  const auto response = store->find_document_page(request);
   ASSERT_FALSE(response) << response->passages_size();
   EXPECT_EQ(response.error().code, ErrorCode::kCorruption);
 }
@@ -130,15 +131,16 @@ TEST_F(CompleteReadTest, finds_documents_between_absent_and_deleted_ones) {
   }
   commit(make_write("puts", puts));
   commit(make_write("deletes", deletes));
-  proto::DocumentRequest request;
-  // The passages of "f " sort before those of "f".
+  proto::DocumentStateRequest request;
   for (const char* id : {"a", "aa", "b", "c", "d", "e", "f", "f ", "g", "h"}) {
     request.add_document_ids(id);
   }
-  const proto::DocumentResponse response = store->find_document_passages(request, SIZE_MAX).value();
+  const proto::DocumentStateResponse response = store->find_document_states(request).value();
   std::vector<std::string> found_ids;
-  for (const proto::DocumentPassage& passage : response.passages()) {
-    found_ids.push_back(request.document_ids(static_cast<int>(passage.document_index())));
+  for (int index = 0; index < response.documents_size(); ++index) {
+    if (!response.documents(index).index_bounds().empty()) {
+      found_ids.push_back(request.document_ids(index));
+    }
   }
   EXPECT_THAT(found_ids, testing::ElementsAre("b", "d", "f", "f "));
 }
