@@ -8,6 +8,7 @@
 #include "common/passages/filter.h"
 #include "embedding/model/model_builder.h"
 #include "replication/batch_compression.h"
+#include "replication/line_outcomes.h"
 #include "search/merge.h"
 
 namespace driftless {
@@ -299,21 +300,24 @@ Result<proto::WriteTicket> FakeCluster::handle_ticket(size_t node, const proto::
 }
 
 Result<proto::WriteResponse> FakeCluster::handle_write(size_t node, const proto::WriteRequest& request) {
-  const auto [entry, is_new] = state_.applied_requests.try_emplace(
-      fmt::format("{} {}", request.ticket().shard(), request.batch().request_id()));
-  if (is_new) {
-    const Filter access_filter = parse_filter_text(request.batch().access_filter()).value();
-    proto::WriteBatch batch = request.batch();
-    DRIFTLESS_CHECK(expand_batch(batch));
-    for (const proto::Mutation& mutation : batch.mutations()) {
-      DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.ticket().shard()});
-      entry->second.add_versions(apply_mutation(mutation, access_filter));
+  const Filter access_filter = parse_filter_text(request.batch().access_filter()).value();
+  proto::WriteBatch batch = request.batch();
+  DRIFTLESS_CHECK(expand_batch(batch));
+  proto::WriteResponse response;
+  for (int index = 0; index < batch.mutations_size(); ++index) {
+    const proto::Mutation& mutation = batch.mutations(index);
+    DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.ticket().shard()});
+    const auto [line, is_new] =
+        state_.line_versions.try_emplace({batch.request_id(), get_line_index(batch, index)});
+    if (is_new) {
+      line->second = apply_mutation(mutation, access_filter);
     }
+    response.add_versions(line->second);
   }
   if (state_.behaviors[node].loses_write_replies) {
     return make_error(ErrorCode::kUnavailable, "injected loss of a reply");
   }
-  return entry->second;
+  return response;
 }
 
 Result<proto::GetResponse> FakeCluster::handle_get(size_t /*node*/, const proto::GetRequest& request) {

@@ -42,8 +42,8 @@ struct ClusterState {
   // All replicas share one copy of the data.
   std::map<std::string, proto::StoredPassage> passages;
   std::map<Version, proto::StoredPassage> history;
-  std::map<std::string, EncodedVector> vectors;  // By ID.
-  std::map<std::string, proto::WriteResponse> applied_requests;
+  std::map<std::string, EncodedVector> vectors;                       // By ID.
+  std::map<std::pair<std::string, uint32_t>, Version> line_versions;  // By request ID and line index.
   Version last_version = 0;
   std::map<std::string, int> distance_errors;  // By ID. Every replica adds it to the reported distance.
 

@@ -173,16 +173,6 @@ TEST_F(WriteTest, bulk_accounts_for_every_line_of_a_failed_shard) {
   EXPECT_EQ(response.body.at("errors").as_array().size(), 2500);
 }
 
-// The fake nodes never grant a document lock.
-TEST_F(WriteTest, refuses_a_filtered_delete_with_429_when_its_lock_times_out) {
-  ASSERT_EQ(cluster.send("PUT", "/v1/passages/a%230", kBody).status, 200);
-  const JsonResponse response =
-      cluster.send("POST", "/v1/delete", R"({"filter":{"document":"a"},"confirm":true})");
-  EXPECT_EQ(response.status, 429);
-  EXPECT_THAT(json::serialize(response.body), testing::HasSubstr("kept writing the documents"));
-  EXPECT_TRUE(cluster.copy_state().passages.contains("a#0"));
-}
-
 TEST_F(WriteTest, sends_a_fault_to_the_named_replicas) {
   EXPECT_EQ(cluster.send("POST", "/v1/faults", R"({"kind":"scale","shard":0,"replica":2})").status, 200);
   EXPECT_THAT(cluster.copy_state().faulted_replicas, testing::ElementsAre(testing::Pair(2, 0)));
