@@ -8,7 +8,7 @@
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
-#include "gateway/write/long_walls.h"
+#include "gateway/write/put_wall_check.h"
 
 namespace driftless {
 namespace {

@@ -1,12 +1,13 @@
 #include <iterator>
 
+#include "access/visibility.h"
 #include "common/json.h"
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/routing/replica_call.h"
-#include "gateway/write/long_walls.h"
+#include "gateway/write/put_wall_check.h"
 #include "gateway/write/request_identity.h"
 #include "gateway/write/shard_write.h"
 #include "replication/write_condition.h"

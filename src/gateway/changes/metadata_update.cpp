@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "access/visibility.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "query/filter_cost.h"

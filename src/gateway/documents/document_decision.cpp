@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "access/file_line.h"
+#include "access/visibility.h"
 #include "access/wall_guard.h"
 #include "common/json.h"
 #include "common/passages/document_hash.h"
@@ -19,10 +20,6 @@ namespace json = boost::json;
 
 // About what a passage's vector and rows take on a disk.
 constexpr size_t kPassageOverheadBytes = 256;
-
-bool is_visible(std::string_view metadata, const Filter& mandatory_filter) {
-  return mandatory_filter.conditions.empty() || mandatory_filter.matches(extract_attributes(metadata));
-}
 
 // Puts may have left several sources, or removed one from some passages.
 StoredDocument describe_source(std::string_view id, std::span<const std::string> metadata,
@@ -173,7 +170,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   const Document& document = documents_.at(id);
   const Filter& wall = rules_.mandatory_filter;
   if (!std::ranges::all_of(document.metadata,
-                           [&](const std::string& stored) { return is_visible(stored, wall); })) {
+                           [&](const std::string& stored) { return is_metadata_visible(stored, wall); })) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
   }
   if (line.texts.empty() && wall.conditions.empty()) {
@@ -200,9 +197,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   DRIFTLESS_RETURN_IF_ERROR(check_file(line, id));
   Result<std::string> metadata = build_metadata(line, id, document.metadata);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
-  if (!is_visible(*metadata, wall)) {
-    return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, wall));
   for (const std::string& stored :
        rules_.wall_guard != nullptr ? document.metadata : std::span<const std::string>()) {
     DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(stored, *metadata));

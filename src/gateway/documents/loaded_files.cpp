@@ -4,11 +4,11 @@
 
 #include <map>
 
+#include "access/visibility.h"
 #include "common/json.h"
 #include "common/passages/document_source.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/selection/shard_selection.h"
-#include "gateway/write/write_batch.h"
 #include "rpc/message.h"
 
 namespace driftless {
@@ -23,7 +23,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Fi
   }
   LoadedFile& file = files.emplace_back(LoadedFile{id});
   for (const std::string& metadata : state.metadata()) {
-    file.is_visible &= check_metadata_visible(metadata, mandatory_filter).has_value();
+    file.is_visible &= is_metadata_visible(metadata, mandatory_filter);
     if (file.source.empty()) {
       file.source = find_document_source(metadata);
       const boost::json::value digest = parse_metadata(metadata)[kDigestField];

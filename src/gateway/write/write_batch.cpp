@@ -69,13 +69,6 @@ Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
       });
 }
 
-Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter) {
-  if (!mandatory_filter.conditions.empty() && !mandatory_filter.matches(extract_attributes(metadata))) {
-    return make_error(ErrorCode::kForbidden, "metadata does not match the API key's filter");
-  }
-  return {};
-}
-
 proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line) {
   proto::Mutation& mutation = *batch.add_mutations();
   mutation.set_id(std::move(line.passage.id));

@@ -33,14 +33,11 @@ bool is_cancellation(const ApiRequest& request);
 // have timed out behind a proxy that keeps the connection open.
 [[nodiscard]] Result<WriteOrigin> parse_write_origin(const ApiRequest& request);
 
-// Fails with kForbidden unless metadata matches mandatory_filter.
-[[nodiscard]] Status check_metadata_visible(std::string_view metadata, const Filter& mandatory_filter);
-
 // Appends line to batch, and returns its mutation.
 proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 
 // For the mutations of a client's puts and deletes. Sets the request ID, the access filter and the wall
-// protection (see long_walls.h). For a cancellation, it makes each mutation fail its condition.
+// protection (see put_wall_check.h). For a cancellation, it makes each mutation fail its condition.
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin);
 
 // Sets the spaces and the digests of batch. Embeds on the calling thread.

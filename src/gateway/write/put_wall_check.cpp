@@ -1,4 +1,4 @@
-#include "gateway/write/long_walls.h"
+#include "gateway/write/put_wall_check.h"
 
 #include <absl/container/flat_hash_map.h>
 
