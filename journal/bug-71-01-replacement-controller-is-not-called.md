@@ -17,6 +17,9 @@ active, but no node or gateway called it, so there was no failover. `183e2a3` do
 The first version asked only after a successful heartbeat, and a controller refused the question until it had its first view. The finder's script, which kills the old
 controller as soon as `status` shows the new one, still failed. With both changed, it passed three runs of three.
 
+It also bypassed a listed proxy that failed or was slow at the first question, which two tests of relayed heartbeats showed. A heartbeat's reply now identifies its
+address too, and an unidentified address that times out postpones the decision.
+
 **Limit.** A member that has not seen the new controller while an old one was active cannot tell it from a copy's. It still reports through the nodes of its stored view.
 
 **Tests.** `test_controller_at_an_unlisted_address_takes_over_also_for_restarted_members`. `tests/operations/test_cloned_cluster.py` covers the copies.

@@ -372,6 +372,7 @@ class ControlClient::State {
     if (std::exchange(last_success_address_, address) != address || !is_connected_) {
       spdlog::info("the active controller is {}{}", is_relayed ? "reachable only through " : "", address);
     }
+    discovery_.record_reply(address, advertised_address);
     leader_address_ = advertised_address;
     discover_controllers();
     if (!is_relayed) {

@@ -11,21 +11,28 @@ constexpr Duration kProbeTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+void ControllerDiscovery::record_reply(const std::string& address, const std::string& advertised_address) {
+  if (std::ranges::count(addresses_.get_listed_addresses(), address) != 0) {
+    identified_addresses_.insert(address);
+    listed_aliases_.insert(advertised_address);
+  }
+}
+
 void ControllerDiscovery::update_addresses(const ClusterView& view, const std::string& leader_address) {
   std::set<std::string> member_addresses;
   std::set<std::string> candidates;
   for (const auto& [name, member] : view.members) {
     if (member.role() == proto::ROLE_CONTROLLER) {
       member_addresses.insert(member.address());
+      record_reply(member.address(), member.address());
       if (member.is_alive() && !listed_aliases_.contains(member.address())) {
         candidates.insert(member.address());
       }
     }
   }
   addresses_.retain_discovered_addresses(member_addresses);
-  for (const auto& known_addresses :
-       {addresses_.get_listed_addresses(), addresses_.get_discovered_addresses()}) {
-    std::ranges::for_each(known_addresses, [&](const std::string& address) { candidates.erase(address); });
+  for (const std::string& address : addresses_.get_discovered_addresses()) {
+    candidates.erase(address);
   }
   if (candidates.empty() || Clock::now() < next_probe_time_) {
     return;
@@ -49,10 +56,16 @@ void ControllerDiscovery::update_addresses(const ClusterView& view, const std::s
 void ControllerDiscovery::record_identities(const IdentitiesByAddress& identities,
                                             const std::set<std::string>& candidates,
                                             const std::string& leader_address) {
+  bool may_have_slow_alias = false;
   for (const std::string& address : addresses_.get_listed_addresses()) {
     if (const auto& identity = identities.at(address)) {
-      listed_aliases_.insert(identity->address());
+      record_reply(address, identity->address());
+    } else if (identity.error().code == ErrorCode::kTimeout && !identified_addresses_.contains(address)) {
+      may_have_slow_alias = true;
     }
+  }
+  if (may_have_slow_alias) {
+    return;
   }
   for (const std::string& address : candidates) {
     const auto& identity = identities.at(address);

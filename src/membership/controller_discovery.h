@@ -18,6 +18,8 @@ class ControllerDiscovery {
  public:
   ControllerDiscovery(RpcClient& rpc, ControllerAddresses& addresses) : rpc_(rpc), addresses_(addresses) {}
 
+  // Call it when the controller with advertised_address has answered at address.
+  void record_reply(const std::string& address, const std::string& advertised_address);
   // Call it after each heartbeat. leader_address is the advertised one of the last controller that answered.
   void update_addresses(const ClusterView& view, const std::string& leader_address);
 
@@ -31,6 +33,8 @@ class ControllerDiscovery {
   ControllerAddresses& addresses_;
   // The advertised addresses of the controllers that answer at a listed address, such as that of a proxy.
   std::set<std::string> listed_aliases_;
+  // The listed addresses that have answered, or were the advertised one of a controller.
+  std::set<std::string> identified_addresses_;
   TimePoint next_probe_time_;
 };
 
