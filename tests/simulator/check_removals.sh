@@ -35,18 +35,18 @@ check_removal() {
   restore_sources
 }
 
-# The same for the simulation of document writes.
+# The same for the simulations of document writes and of changes by filter.
 check_document_removal() {
   cmake --build build --target gateway_test >build.log || { cat build.log >&2; exit 2; }
   local status=0
-  build/tests/gateway_test --gtest_filter='DocumentSimulation*' >tests.log 2>&1 || status=1
+  build/tests/gateway_test --gtest_filter='DocumentSimulation*:FilterChangeSimulation*' >tests.log 2>&1 || status=1
   echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
   missed_count=$((missed_count + 1 - status))
   restore_sources
 }
 
 restore_sources() {
-  for file in src/{replication,replica/vectors,controller/{coordinator,planning},storage/shard,gateway/documents}/*.cpp; do
+  for file in src/{replication,replica/vectors,controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes}}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -195,5 +195,17 @@ check_document_removal "skipping a late or duplicated document mutation"
 
 replace_text gateway/documents/document_decision.cpp ' && rules_.mandatory_filter.conditions.empty();' ';'
 check_document_removal "the condition of a delete by a caller with a wall"
+
+replace_text storage/changes/change_applier.cpp 'if (verdict.has_modification()) {' 'if (false) {'
+check_document_removal "rejecting a write that a running change by filter precedes"
+
+replace_text storage/changes/change_applier.cpp 'step_.listed_version() >= change.progress.start_version()' 'true'
+check_document_removal "listing the matches of a change after its start"
+
+replace_text storage/changes/change_applier.cpp 'step_.begin_cursor() == change.progress.cursor()' 'true'
+check_document_removal "the cursor of a step"
+
+replace_text storage/changes/change_queue.cpp '!progress.is_outdated()' 'true'
+check_document_removal "keeping a retry of a change from undoing later writes"
 
 exit $((missed_count > 0))

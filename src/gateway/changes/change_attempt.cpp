@@ -26,8 +26,8 @@ bool ChangeAttempt::is_cancelled() const {
 
 std::vector<ShardId> ChangeAttempt::list_recorded_shards() const {
   std::vector<ShardId> shards;
-  for (const proto::WriteCounters& counters : get_anchor_outcome().shard_counters()) {
-    shards.push_back(ShardId{counters.shard()});
+  for (const proto::ShardVersion& version : get_anchor_outcome().shard_versions()) {
+    shards.push_back(ShardId{version.shard()});
   }
   return shards;
 }
@@ -49,15 +49,17 @@ proto::FilterChangeRecord ChangeAttempt::make_start_record(
   proto::FilterChangeStart& start = *record.mutable_start();
   *start.mutable_definition() = definition;
   if (is_retry()) {
-    proto::WriteCounters& first_attempt = *start.mutable_first_attempt();
-    for (const proto::WriteCounters& counters : get_anchor_outcome().shard_counters()) {
-      if (ShardId{counters.shard()} == shard) {
-        first_attempt = counters;
+    start.set_first_attempt_version(0);
+    for (const proto::ShardVersion& version : get_anchor_outcome().shard_versions()) {
+      if (ShardId{version.shard()} == shard) {
+        start.set_first_attempt_version(version.last_version());
       }
     }
   } else if (shard == anchor_) {
     for (const auto& [surveyed_shard, survey] : surveys_) {
-      *start.add_shard_counters() = survey.counters();
+      proto::ShardVersion& version = *start.add_shard_versions();
+      version.set_shard(to_underlying(surveyed_shard));
+      version.set_last_version(survey.last_version());
     }
   }
   return record;
@@ -90,9 +92,9 @@ Result<uint64_t> ChangeAttempt::get_result() const {
   }
   if (has_skipped_matches_) {
     return make_error(code,
-                      "the request has changed {} passages, and has left matches that were written after it "
-                      "began or that cannot be rewritten: check the remaining matches, and send a request "
-                      "with a new Idempotency-Key to change them",
+                      "the request has changed {} passages, and has left other matches, because it was "
+                      "interrupted before later writes, or because their new metadata is refused: check the "
+                      "remaining matches, and send a request with a new Idempotency-Key to change them",
                       passage_count_);
   }
   return passage_count_;

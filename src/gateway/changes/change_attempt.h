@@ -3,7 +3,7 @@
 //
 // An attempt surveys the shards, and then starts the change on one of them, its anchor, before all others.
 // That entry stores what the survey has read, so the anchor tells a retry whether the change exists, which
-// shards it covers, and which of their writes came later.
+// shards it covers, and which of them have been written since.
 #pragma once
 
 #include <map>

@@ -62,9 +62,7 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   DRIFTLESS_RETURN_IF_ERROR(outcome);
   FilterChangeSurveyResponse response;
   *response.mutable_outcome() = std::move(*outcome);
-  response.mutable_counters()->set_shard(request.shard());
-  response.mutable_counters()->set_last_version(state.last_version());
-  response.mutable_counters()->set_confirmation_count(state.confirmation_count());
+  response.set_last_version(state.last_version());
   response.set_document_field_use(state.document_field_use());
   if (!request.has_definition() ||
       response.outcome().progress().stage() != proto::FilterChangeProgress::UNKNOWN) {

@@ -37,7 +37,7 @@ Result<IndexedMatches> list_indexed_matches(const ReplicaData& data, const Filte
       Result<std::vector<Version>> versions = list_versions(*snapshot->index, filter, deadline);
       DRIFTLESS_RETURN_IF_ERROR(versions);
       if (snapshot->is_still_verified() && !data.is_discarded) {
-        return IndexedMatches{std::move(*versions), snapshot->position};
+        return IndexedMatches{std::move(*versions), snapshot->complete_position};
       }
     }
   }

@@ -8,7 +8,7 @@ namespace driftless {
 
 struct IndexedMatches {
   std::vector<Version> versions;  // Ascending.
-  LogPosition position{};         // The last entry that the index has applied.
+  LogPosition position{};         // The index has applied at least the entries up to this one.
 };
 
 // Fails with kUnavailable unless the index of some open space is verified, and with kInvalidArgument if the

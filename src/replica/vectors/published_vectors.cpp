@@ -36,6 +36,7 @@ bool PublishedVectors::set_status(VectorStatus status, uint64_t drift_count) {
     return_limiter_.record_return(Clock::now());
   }
   status_ = std::move(status);
+  complete_position_ = position_;
   *drift_count_ = drift_count;
   return is_changed;
 }
@@ -53,7 +54,8 @@ bool PublishedVectors::is_reported_verified() const {
 void PublishedVectors::retain_snapshot(LogPosition next_position) {
   const MutexLock lock(mutex_);
   if (status_.state == proto::REPLICA_VERIFIED) {
-    retained_snapshots_.push_back({index_.peek_snapshot(), *drift_count_, position_, drift_count_});
+    retained_snapshots_.push_back(
+        {index_.peek_snapshot(), *drift_count_, position_, drift_count_, complete_position_});
   }
   position_ = next_position;
 }
@@ -68,7 +70,8 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> PublishedVectors::acquire
     size_t query_count, LogPosition position) {
   const MutexLock lock(mutex_);
   if (status_.state == proto::REPLICA_VERIFIED) {
-    VerifiedSnapshot snapshot{index_.get_snapshot(), *drift_count_, position_, drift_count_};
+    VerifiedSnapshot snapshot{index_.get_snapshot(), *drift_count_, position_, drift_count_,
+                              complete_position_};
     if (const auto retained =
             std::ranges::lower_bound(retained_snapshots_, position, {}, &VerifiedSnapshot::position);
         retained != retained_snapshots_.end()) {

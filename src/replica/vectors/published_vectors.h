@@ -23,6 +23,7 @@ struct VerifiedSnapshot {
   uint64_t drift_count = 0;  // Of the replica, when the snapshot was taken.
   LogPosition position{};    // The index has no effect of a later entry.
   std::shared_ptr<const std::atomic<uint64_t>> current_drift_count;
+  LogPosition complete_position{};  // The index has the effects of all entries up to this one.
 };
 
 struct VectorStatus {
@@ -60,7 +61,8 @@ class PublishedVectors {
   VectorStatus status_ GUARDED_BY(mutex_);
   // Changes only under mutex_.
   const std::shared_ptr<std::atomic<uint64_t>> drift_count_ = std::make_shared<std::atomic<uint64_t>>();
-  LogPosition position_ GUARDED_BY(mutex_);  // Raised before the index changes.
+  LogPosition position_ GUARDED_BY(mutex_);             // Raised before the index changes.
+  LogPosition complete_position_ GUARDED_BY(mutex_){};  // Raised after the index is published.
   // Earlier states of the index, by ascending position. Empty unless the vectors are verified.
   std::deque<VerifiedSnapshot> retained_snapshots_ GUARDED_BY(mutex_);
   PlainScanLimiter plain_scan_limiter_ GUARDED_BY(mutex_){replica_.node.core_count};

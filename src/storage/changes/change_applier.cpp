@@ -192,7 +192,7 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
     return ChangeEffects();
   }
   // A cancellation stops only a delayed first attempt, because a retry undoes no later write anyway.
-  if (stage == Progress::CANCELLED && !start.has_first_attempt()) {
+  if (stage == Progress::CANCELLED && !start.has_first_attempt_version()) {
     return make_rejection({ErrorCode::kPreconditionFailed, "the request has been cancelled"});
   }
   if (has_unfinished_restore(state)) {
@@ -208,7 +208,8 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   if (const Status status = queue->add_change(change_id, start); !status) {
     return make_rejection(status.error());
   }
-  state.set_confirmation_count(state.confirmation_count() + (start.definition().has_update() ? 1 : 0));
+  // An update may confirm metadata without modifying it, which a retry of another change must not undo.
+  state.set_last_version(state.last_version() + (start.definition().has_update() ? 1 : 0));
   ChangeEffects effects;
   if (start.has_first_step()) {
     DRIFTLESS_RETURN_IF_ERROR(StepApplier(*queue, state, *start.mutable_first_step())
@@ -216,7 +217,7 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   }
   proto::FilterChangeOutcome& outcome = effects.outcome.emplace();
   *outcome.mutable_progress() = store_queue(*queue, change_id, state);
-  *outcome.mutable_shard_counters() = start.shard_counters();
+  *outcome.mutable_shard_versions() = start.shard_versions();
   if (outcome.progress().stage() == Progress::RUNNING) {
     effects.added_definition = &start.definition();
   }
@@ -256,9 +257,10 @@ Result<ChangeEffects> cancel_change(const ChangeSource& source, const proto::Sha
   });
 }
 
-// Returns one passage ID for each document of the write that a running change has yet to modify.
+// Returns one passage ID for each document of the write that a running change has yet to modify. The
+// write may replace a document that a change has to skip before any step sees it, so state records that now.
 Result<std::vector<std::string>> list_blocked_ids(const ChangeSource& source, const ChangeQueue& queue,
-                                                  const proto::WriteBatch& write) {
+                                                  const proto::WriteBatch& write, proto::ShardState& state) {
   std::vector<std::string> passage_ids;
   for (const proto::Mutation& mutation : write.mutations()) {
     passage_ids.push_back(mutation.id());
@@ -272,7 +274,11 @@ Result<std::vector<std::string>> list_blocked_ids(const ChangeSource& source, co
     if (visited.insert_passage(passage_id)) {
       const Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
       DRIFTLESS_RETURN_IF_ERROR(records);
-      if (queue.evaluate_document(*records).has_modification()) {
+      const DocumentVerdict verdict = queue.evaluate_document(*records);
+      for (const size_t change_index : verdict.skipping_change_indexes) {
+        state.mutable_filter_changes(static_cast<int>(change_index))->set_has_skipped_matches(true);
+      }
+      if (verdict.has_modification()) {
         blocked_ids.push_back(passage_id);
       }
     }
@@ -307,7 +313,7 @@ Result<std::optional<Error>> admit_write(const ChangeSource& source, ChangeCache
   }
   if (!state.filter_changes().empty()) {
     const auto blocked_ids = ChangeQueue::load(source, cache, state).and_then([&](const ChangeQueue& queue) {
-      return list_blocked_ids(source, queue, write);
+      return list_blocked_ids(source, queue, write, state);
     });
     DRIFTLESS_RETURN_IF_ERROR(blocked_ids);
     for (const std::string& passage_id : *blocked_ids) {
@@ -318,7 +324,6 @@ Result<std::optional<Error>> admit_write(const ChangeSource& source, ChangeCache
                    "an earlier update or delete by filter has not reached a passage yet"};
     }
   }
-  state.set_confirmation_count(state.confirmation_count() + (write.documents().empty() ? 0 : 1));
   return std::nullopt;
 }
 

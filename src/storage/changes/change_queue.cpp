@@ -53,12 +53,8 @@ Status ChangeQueue::add_change(const std::string& change_id, const proto::Filter
   progress.set_change_id(change_id);
   progress.set_stage(proto::FilterChangeProgress::RUNNING);
   progress.set_start_version(state_->last_version());
-  if (!start.has_first_attempt()) {
-    progress.set_max_version(state_->last_version());
-  } else if (start.first_attempt().confirmation_count() == state_->confirmation_count()) {
-    // Otherwise it stays zero, because versions do not show which documents a later write has confirmed.
-    progress.set_max_version(start.first_attempt().last_version());
-  }
+  progress.set_is_outdated(start.has_first_attempt_version() &&
+                           start.first_attempt_version() != state_->last_version());
   changes_.push_back({std::move(progress), std::move(*rule)});
   return {};
 }
@@ -77,12 +73,13 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
   std::vector<PassageMatch> matches;
   std::vector<std::pair<size_t, PassageVerdict>> modifications;
   bool is_refused = false;
-  bool has_later_passage = false;
+  // A later passage shows that an entry has already dealt with the document.
+  bool may_modify = !progress.is_outdated();
   std::optional<EvaluatedMetadata> last;
   for (size_t index = 0; index < records.size(); ++index) {
     const PassageRecord& record = records[index];
     const PassageVerdict& passage = verdict.passages[index];
-    has_later_passage |= record.version > progress.max_version();
+    may_modify &= record.version <= progress.start_version();
     if (passage.action == Action::kDelete || record.version > progress.start_version()) {
       continue;
     }
@@ -104,7 +101,7 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
           {index, {rule->is_update() ? Action::kRewrite : Action::kDelete, *last->updated_metadata}});
     }
   }
-  if (is_refused || (has_later_passage && !modifications.empty())) {
+  if (is_refused || (!may_modify && !modifications.empty())) {
     verdict.skipping_change_indexes.push_back(change_index);
     return;
   }

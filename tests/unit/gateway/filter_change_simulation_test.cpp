@@ -1,0 +1,527 @@
+// Drives the state machines of changes by filter through crashes, failovers, lost clients and concurrent
+// writes.
+//
+// The reference model applies a change to all its matches at the entry that starts it. The shards must show
+// each writer the model's document, show readers only whole documents that the model has had, and end equal
+// to the model.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+#include <set>
+
+#include "gateway/changes/change_attempt.h"
+#include "storage/changes/step_planner.h"
+#include "unit/gateway/memory_shard.h"
+
+namespace driftless {
+namespace {
+
+using Progress = proto::FilterChangeProgress;
+// The values of the fields f0, f1 and f2.
+using FieldValues = std::array<uint64_t, 3>;
+using MetadataById = std::map<std::string, std::string>;
+
+constexpr uint32_t kChangedShardCount = 3;
+constexpr uint64_t kDocumentsPerShard = 5;
+constexpr StepLimits kSmallSteps{.passage_count = 3};
+
+std::string format_values(const FieldValues& values) {
+  return fmt::format(R"({{"f0":{},"f1":{},"f2":{}}})", values[0], values[1], values[2]);
+}
+
+FieldValues parse_values(const std::string& metadata) {
+  return {metadata[6] - uint64_t{'0'}, metadata[13] - uint64_t{'0'}, metadata[20] - uint64_t{'0'}};
+}
+
+// The document "d1" and the plain passage "d1" are different things.
+std::string get_document_key(const std::string& id) {
+  return id.substr(0, id.find('#') == std::string::npos ? id.size() : id.find('#') + 1);
+}
+
+MetadataById select_document(const MetadataById& passages, const std::string& key) {
+  MetadataById document = passages;
+  std::erase_if(document, [&](const auto& passage) { return get_document_key(passage.first) != key; });
+  return document;
+}
+
+MetadataById list_metadata(const MemoryShard& store) {
+  MetadataById passages;
+  for (const auto& [id, record] : store.get_records()) {
+    passages[id] = record.metadata;
+  }
+  return passages;
+}
+
+struct ModelChange {
+  proto::FilterChangeDefinition make_definition() const {
+    proto::FilterChangeDefinition definition;
+    definition.set_filter(fmt::format(R"({{"f{}":{}}})", filter_field, filter_value));
+    definition.set_document_id(document_id);
+    definition.set_reports_ids(true);
+    if (is_update) {
+      definition.mutable_update()->set_assignments(fmt::format(R"({{"f{}":{}}})", set_field, set_value));
+    } else {
+      definition.mutable_removal();
+    }
+    return definition;
+  }
+
+  uint64_t filter_field = 0;
+  uint64_t filter_value = 0;
+  bool is_update = false;
+  uint64_t set_field = 0;
+  uint64_t set_value = 0;
+  std::string document_id;
+  ShardId anchor{};
+
+  // By shard: its clock at the survey of the attempt that has started the change.
+  std::map<ShardId, uint64_t> first_survey_times;
+  std::set<ShardId> started_shards;
+  uint64_t match_count = 0;
+  // A match that the update leaves as it is goes uncounted if a write replaces it first.
+  uint64_t unmodified_match_count = 0;
+  bool has_skipped_matches = false;
+  std::optional<uint64_t> reported_count;
+};
+
+struct ChangeClient {
+  size_t change_index = 0;
+  bool is_cancellation = false;
+  ChangeAttempt attempt;
+  std::vector<ShardId> unsurveyed_shards;
+  std::map<ShardId, uint64_t> survey_times;
+  std::optional<std::vector<ShardId>> unstarted_shards;
+};
+
+struct Proposal {
+  proto::LogRecord record;
+  std::map<ShardId, uint64_t> survey_times;  // Of a start.
+};
+
+struct ChangeReplica {
+  MemoryShard store;
+  MemoryShard synced_store;
+  std::unique_ptr<ChangeCache> cache = std::make_unique<ChangeCache>();
+};
+
+struct ChangedShard {
+  std::vector<proto::LogRecord> log;
+  std::deque<Proposal> proposals;  // Logged by the primary, and not committed.
+  MemoryShard committed;
+  ChangeCache committed_cache;
+  std::vector<MetadataById> committed_states{1};  // By log position.
+  ChangeReplica primary;
+  // The primary's plan, as in ChangeRunner.
+  std::string planned_change_id;
+  Version planned_cursor = 0;
+  ChangeCandidates candidates;
+
+  MetadataById model;
+  // By document: the model's states that the shard has not passed yet. The first is the shard's.
+  std::map<std::string, std::deque<MetadataById>> histories;
+  uint64_t clock = 0;  // Counts the writes and updates.
+};
+
+struct ChangeCoverage {
+  size_t blocked_write_count = 0;
+  size_t stale_step_count = 0;
+  size_t queued_start_count = 0;
+  size_t late_start_count = 0;
+  size_t conflict_count = 0;
+  size_t success_count = 0;
+};
+
+class FilterChangeSimulation {
+ public:
+  FilterChangeSimulation(uint64_t seed, ChangeCoverage& coverage) : generator_(seed), coverage_(coverage) {}
+
+  void run() {
+    for (int step = 0; step < 1500 && !testing::Test::HasFailure(); ++step) {
+      take_random_step();
+    }
+    for (ChangedShard& shard : shards_) {
+      drain_shard(shard);
+    }
+    for (size_t index = 0; index < changes_.size(); ++index) {
+      check_final_outcome(index);
+    }
+  }
+
+ private:
+  uint64_t draw(uint64_t count) { return generator_() % count; }
+  ChangedShard& get_shard(ShardId shard) { return shards_[to_underlying(shard)]; }
+
+  void take_random_step() {
+    ChangedShard& shard = shards_[draw(kChangedShardCount)];
+    if (const uint64_t choice = draw(100); choice < 12) {
+      propose_write(shard);
+    } else if (choice < 15) {
+      add_client();
+    } else if (choice < 40) {
+      advance_client();
+    } else if (choice < 52) {
+      propose_step(shard);
+    } else if (choice < 80) {
+      commit_proposal(shard);
+    } else if (choice < 96) {
+      catch_up(shard, 1 + draw(4));
+    } else if (choice < 98) {
+      fail_over(shard);
+    } else if (choice < 99) {
+      shard.primary.synced_store = shard.primary.store;
+      shard.planned_change_id.clear();
+    } else if (!clients_.empty()) {  // The client times out, or its gateway crashes.
+      clients_.pop_front();
+    }
+  }
+
+  void propose_write(ChangedShard& shard) {
+    proto::LogRecord record;
+    const std::string id = fmt::format("d{}", draw(kDocumentsPerShard));
+    const std::string metadata = format_values({draw(2), draw(2), draw(3)});
+    if (draw(2) == 0) {
+      proto::DocumentMutation& document = *record.mutable_write()->add_documents();
+      document.set_id(id);
+      document.mutable_replacement()->set_metadata(metadata);
+      for (uint64_t count = draw(5); count > 0; --count) {
+        document.mutable_replacement()->add_passages();
+      }
+    } else {
+      proto::Mutation& mutation = *record.mutable_write()->add_mutations();
+      mutation.set_id(draw(3) == 0 ? id : fmt::format("{}#{}", id, draw(5)));
+      mutation.set_metadata(metadata);
+      mutation.set_is_delete(draw(4) == 0);
+    }
+    shard.proposals.push_back({std::move(record)});
+  }
+
+  void add_client() {
+    if (changes_.empty() || draw(2) == 0) {
+      changes_.push_back({.filter_field = draw(3),
+                          .filter_value = draw(2),
+                          .is_update = draw(4) != 0,
+                          .set_field = draw(3),
+                          .set_value = draw(2),
+                          .document_id = draw(4) == 0 ? fmt::format("d{}", draw(kDocumentsPerShard)) : "",
+                          .anchor = ShardId{static_cast<uint32_t>(draw(kChangedShardCount))}});
+    }
+    const size_t index = changes_.size() - 1 - draw(std::min<size_t>(2, changes_.size()));
+    // A client retries only after it has left its earlier attempt.
+    std::erase_if(clients_, [&](const auto& client) { return client->change_index == index; });
+    const ShardId anchor = changes_[index].anchor;
+    clients_.push_back(std::make_unique<ChangeClient>(
+        ChangeClient{index, draw(8) == 0, ChangeAttempt(std::to_string(index), anchor), {anchor}}));
+    if (clients_.back()->is_cancellation) {
+      propose_change(anchor, clients_.back()->attempt.make_cancellation_record(), {});
+    }
+  }
+
+  // A shard serves reads from its committed state.
+  proto::FilterChangeOutcome read_outcome(ShardId shard, const std::string& change_id) {
+    const MemoryShard& store = get_shard(shard).committed;
+    return find_change(store, store.get_state(), change_id).value();
+  }
+
+  void advance_client() {
+    if (clients_.empty()) {
+      return;
+    }
+    const auto position = clients_.begin() + static_cast<int>(draw(clients_.size()));
+    ChangeClient& client = **position;
+    if (!client.unsurveyed_shards.empty()) {
+      survey_next_shard(client);
+    } else if (client.attempt.is_cancelled() || (start_next_shard(client) && report_result(client))) {
+      clients_.erase(position);
+    }
+  }
+
+  void survey_next_shard(ChangeClient& client) {
+    ChangeAttempt& attempt = client.attempt;
+    const ShardId shard = client.unsurveyed_shards.back();
+    proto::FilterChangeSurveyResponse survey;
+    *survey.mutable_outcome() = read_outcome(shard, attempt.get_change_id());
+    survey.set_last_version(get_shard(shard).committed.get_state().last_version());
+    if (client.is_cancellation && shard == attempt.get_anchor() &&
+        survey.outcome().progress().stage() == Progress::UNKNOWN) {
+      return;  // It waits for its record.
+    }
+    client.unsurveyed_shards.pop_back();
+    client.survey_times[shard] = get_shard(shard).clock;
+    attempt.record_survey(shard, std::move(survey));
+    if (shard == attempt.get_anchor()) {
+      client.unsurveyed_shards = attempt.list_recorded_shards();
+      if (!attempt.is_retry() && changes_[client.change_index].document_id.empty()) {
+        client.unsurveyed_shards = {ShardId{0}, ShardId{1}, ShardId{2}};
+      }
+      std::erase(client.unsurveyed_shards, shard);
+    }
+  }
+
+  // Returns whether all shards have been sent their records. The anchor's is sent until it is committed.
+  bool start_next_shard(ChangeClient& client) {
+    const ChangeAttempt& attempt = client.attempt;
+    if (!client.unstarted_shards) {
+      client.unstarted_shards = attempt.list_unstarted_shards();
+    }
+    std::vector<ShardId>& shards = *client.unstarted_shards;
+    const Progress::Stage stage =
+        read_outcome(attempt.get_anchor(), attempt.get_change_id()).progress().stage();
+    if (stage == Progress::CANCELLED || shards.empty()) {
+      return stage != Progress::CANCELLED;
+    }
+    const ShardId shard = stage == Progress::UNKNOWN ? attempt.get_anchor() : shards.back();
+    if (stage != Progress::UNKNOWN) {
+      shards.pop_back();
+    }
+    propose_change(shard,
+                   client.is_cancellation
+                       ? attempt.make_cancellation_record()
+                       : attempt.make_start_record(shard, changes_[client.change_index].make_definition()),
+                   client.survey_times);
+    return false;
+  }
+
+  void propose_change(ShardId shard_id, proto::FilterChangeRecord record,
+                      std::map<ShardId, uint64_t> survey_times) {
+    ChangedShard& shard = get_shard(shard_id);
+    // The primary plans a first step from its own state, which may be out of date in any way.
+    if (const MemoryShard& view = shard.primary.store; record.has_start() && draw(4) != 0) {
+      ChangeQueue queue = ChangeQueue::load(view, *shard.primary.cache, view.get_state()).value();
+      ASSERT_TRUE(queue.add_change(record.change_id(), record.start()));
+      const ChangeCandidates candidates = scan_candidates(view, queue.get_changes().back(), 100000).value();
+      *record.mutable_start()->mutable_first_step() =
+          plan_step(view, queue, queue.get_changes().size() - 1, candidates, {}, kSmallSteps).value();
+    }
+    Proposal& proposal = shard.proposals.emplace_back(Proposal{.survey_times = std::move(survey_times)});
+    *proposal.record.mutable_filter_change() = std::move(record);
+  }
+
+  bool report_result(ChangeClient& client) {
+    std::map<ShardId, Progress> results;
+    for (const auto& [shard, survey] : client.attempt.get_surveys()) {
+      const Progress& progress = results[shard] =
+          read_outcome(shard, client.attempt.get_change_id()).progress();
+      if (progress.stage() != Progress::FINISHED && progress.stage() != Progress::CANCELLED) {
+        return false;
+      }
+    }
+    for (const auto& [shard, progress] : results) {
+      client.attempt.record_result(shard, progress);
+    }
+    ModelChange& change = changes_[client.change_index];
+    const Result<uint64_t> count = client.attempt.get_result();
+    ++(count ? coverage_.success_count : coverage_.conflict_count);
+    if (count) {
+      EXPECT_EQ(change.started_shards.size(), change.document_id.empty() ? kChangedShardCount : 1);
+      EXPECT_FALSE(change.has_skipped_matches);
+      EXPECT_EQ(*count, change.reported_count.value_or(*count));
+      change.reported_count = *count;
+    }
+    return true;
+  }
+
+  void propose_step(ChangedShard& shard) {
+    const MemoryShard& view = shard.primary.store;
+    if (view.get_state().filter_changes().empty()) {
+      return;
+    }
+    ChangeQueue queue = ChangeQueue::load(view, *shard.primary.cache, view.get_state()).value();
+    const size_t index = queue.choose_next_change();
+    RunningChange& change = queue.get_changes()[index];
+    if (shard.planned_change_id != change.progress.change_id() ||
+        shard.planned_cursor >= change.progress.start_version()) {
+      shard.planned_change_id = change.progress.change_id();
+      shard.planned_cursor = change.progress.cursor();
+      shard.candidates = {};
+    }
+    change.progress.set_cursor(shard.planned_cursor);
+    if (shard.candidates.end_version <= shard.planned_cursor) {
+      shard.candidates = scan_candidates(view, change, draw(4) == 0 ? 1 + draw(200) : 100000).value();
+    }
+    proto::FilterChangeRecord& record = *shard.proposals.emplace_back().record.mutable_filter_change();
+    record.set_change_id(shard.planned_change_id);
+    *record.mutable_step() =
+        plan_step(view, queue, index, shard.candidates, shard.primary.cache->take_blocked_ids(), kSmallSteps)
+            .value();
+    shard.planned_cursor = record.step().end_cursor();
+  }
+
+  // The successor has lost its memory and its unsynced state, and keeps any prefix of the uncommitted
+  // entries.
+  void fail_over(ChangedShard& shard) {
+    shard.proposals.resize(draw(shard.proposals.size() + 1));
+    shard.primary.store = shard.primary.synced_store;
+    shard.primary.cache = std::make_unique<ChangeCache>();
+    shard.planned_change_id.clear();
+    catch_up(shard, draw(2) == 0 ? SIZE_MAX : draw(50));
+  }
+
+  static void catch_up(ChangedShard& shard, size_t entry_count) {
+    MemoryShard& store = shard.primary.store;
+    for (; entry_count > 0 && store.get_state().applied_position() < shard.log.size(); --entry_count) {
+      store.apply_record(shard.log[store.get_state().applied_position()], *shard.primary.cache);
+      ASSERT_EQ(list_metadata(store), shard.committed_states[store.get_state().applied_position()]);
+    }
+  }
+
+  void commit_proposal(ChangedShard& shard) {
+    if (shard.proposals.empty()) {
+      return;
+    }
+    const Proposal proposal = std::move(shard.proposals.front());
+    shard.proposals.pop_front();
+    const proto::LogRecord& record = shard.log.emplace_back(proposal.record);
+    const bool had_running_change = !shard.committed.get_state().filter_changes().empty();
+    const bool is_rejected = shard.committed.apply_record(record, shard.committed_cache).has_value();
+    if (record.has_write() && is_rejected) {
+      ++coverage_.blocked_write_count;
+      shard.proposals.push_back(proposal);
+    } else if (record.has_write()) {
+      write_to_model(shard, record.write());
+    } else if (record.filter_change().has_start() && !is_rejected) {
+      coverage_.queued_start_count += had_running_change ? 1 : 0;
+      start_in_model(shard, proposal);
+    } else if (record.filter_change().has_step() && is_rejected) {
+      ++coverage_.stale_step_count;
+      shard.planned_change_id.clear();
+    }
+    check_whole_documents(shard, shard.committed_states.emplace_back(list_metadata(shard.committed)));
+  }
+
+  static void write_to_model(ChangedShard& shard, const proto::WriteBatch& write) {
+    const std::string key =
+        write.documents().empty() ? get_document_key(write.mutations(0).id()) : write.documents(0).id() + '#';
+    ASSERT_EQ(select_document(shard.committed_states.back(), key), select_document(shard.model, key))
+        << "a write has overtaken a change";
+    ++shard.clock;
+    for (const proto::Mutation& mutation : write.mutations()) {
+      shard.model[mutation.id()] = mutation.metadata();
+      if (mutation.is_delete()) {
+        shard.model.erase(mutation.id());
+      }
+    }
+    for (const proto::DocumentMutation& document : write.documents()) {
+      std::erase_if(shard.model, [&](const auto& passage) { return passage.first.starts_with(key); });
+      for (int index = 0; index < document.replacement().passages_size(); ++index) {
+        shard.model[key + std::to_string(index)] = document.replacement().metadata();
+      }
+    }
+    shard.histories[key] = {select_document(shard.model, key)};
+  }
+
+  void start_in_model(ChangedShard& shard, const Proposal& proposal) {
+    const proto::FilterChangeRecord& record = proposal.record.filter_change();
+    ModelChange& change = changes_[std::stoul(record.change_id())];
+    const ShardId shard_id{static_cast<uint32_t>(&shard - shards_.data())};
+    if (!change.started_shards.insert(shard_id).second) {
+      return;
+    }
+    if (shard_id == change.anchor) {
+      change.first_survey_times = proposal.survey_times;
+    }
+    // The steps of another change also make a retry outdated, which is safe.
+    const bool is_outdated = read_outcome(shard_id, record.change_id()).progress().is_outdated();
+    if (record.start().has_first_attempt_version()) {
+      coverage_.late_start_count += is_outdated ? 0 : 1;
+      ASSERT_TRUE(is_outdated || change.first_survey_times.at(shard_id) == shard.clock)
+          << "a retry may undo a later write";
+    } else {
+      ASSERT_FALSE(is_outdated);
+    }
+    shard.clock += change.is_update ? 1 : 0;
+    for (auto& [key, history] : shard.histories) {
+      if (change.document_id.empty() || key == change.document_id + '#') {
+        change_model_document(shard, change, key, is_outdated);
+        history.push_back(select_document(shard.model, key));
+      }
+    }
+  }
+
+  static void change_model_document(ChangedShard& shard, ModelChange& change, const std::string& key,
+                                    bool is_outdated) {
+    for (const auto& [id, metadata] : select_document(shard.model, key)) {
+      FieldValues values = parse_values(metadata);
+      if (values[change.filter_field] != change.filter_value) {
+        continue;
+      }
+      const bool is_modification = !change.is_update || values[change.set_field] != change.set_value;
+      if (is_outdated && is_modification) {
+        change.has_skipped_matches = true;
+        continue;
+      }
+      ++change.match_count;
+      change.unmodified_match_count += is_modification ? 0 : 1;
+      values[change.set_field] = change.set_value;
+      shard.model[id] = format_values(values);
+      if (!change.is_update) {
+        shard.model.erase(id);
+      }
+    }
+  }
+
+  static void check_whole_documents(ChangedShard& shard, const MetadataById& passages) {
+    for (auto& [key, history] : shard.histories) {
+      const auto state = std::ranges::find(history, select_document(passages, key));
+      ASSERT_NE(state, history.end()) << key << " is in a state that the model never had, or has gone back";
+      history.erase(history.begin(), state);
+    }
+  }
+
+  void drain_shard(ChangedShard& shard) {
+    for (int round = 0; round < 5000 && !testing::Test::HasFailure() &&
+                        (!shard.proposals.empty() || !shard.committed.get_state().filter_changes().empty());
+         ++round) {
+      catch_up(shard, SIZE_MAX);
+      propose_step(shard);
+      for (size_t count = shard.proposals.size(); count > 0; --count) {
+        commit_proposal(shard);
+      }
+    }
+    ASSERT_TRUE(shard.proposals.empty() && shard.committed.get_state().filter_changes().empty());
+    EXPECT_EQ(shard.committed.get_definition_count(), 0U);
+    EXPECT_EQ(list_metadata(shard.committed), shard.model);
+  }
+
+  void check_final_outcome(size_t change_index) {
+    const ModelChange& change = changes_[change_index];
+    const std::string change_id = std::to_string(change_index);
+    uint64_t passage_count = 0;
+    bool has_skipped_matches = false;
+    for (const ShardId shard : change.started_shards) {
+      const Progress progress = read_outcome(shard, change_id).progress();
+      const std::vector<std::string> ids = get_shard(shard).committed_cache.list_match_ids(change_id, 0).ids;
+      EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), progress.passage_count());
+      passage_count += progress.passage_count();
+      has_skipped_matches |= progress.has_skipped_matches();
+    }
+    EXPECT_EQ(has_skipped_matches, change.has_skipped_matches);
+    EXPECT_LE(passage_count, change.match_count);
+    EXPECT_GE(passage_count, change.match_count - change.unmodified_match_count);
+    EXPECT_EQ(passage_count, change.reported_count.value_or(passage_count));
+  }
+
+  std::mt19937_64 generator_;
+  ChangeCoverage& coverage_;
+  std::array<ChangedShard, kChangedShardCount> shards_;
+  std::vector<ModelChange> changes_;
+  std::deque<std::unique_ptr<ChangeClient>> clients_;
+};
+
+TEST(FilterChangeSimulationTest, each_change_takes_effect_at_its_start_and_on_whole_documents) {
+  const char* seed_count = std::getenv("DRIFTLESS_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
+  ChangeCoverage coverage;
+  for (uint64_t seed = 0; seed < (seed_count == nullptr ? 60 : std::stoul(seed_count)) && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    FilterChangeSimulation(seed, coverage).run();
+  }
+  for (const size_t count :
+       {coverage.blocked_write_count, coverage.stale_step_count, coverage.queued_start_count,
+        coverage.late_start_count, coverage.conflict_count, coverage.success_count}) {
+    EXPECT_GT(count, 0U);
+  }
+}
+
+}  // namespace
+}  // namespace driftless
