@@ -37,7 +37,6 @@ struct VersionRange {
 class ShardView : public ChangeSource {
  public:
   virtual const proto::ShardState& get_state() const = 0;
-  [[nodiscard]] virtual Result<proto::SchemaState> read_schema() const = 0;
 
   [[nodiscard]] virtual Result<std::optional<PassageRecord>> find_record(std::string_view id) const = 0;
   // Returns nothing unless the version is live.

@@ -133,10 +133,11 @@ DAMAGES = [
     ("passages-000000.jsonl.gz", lambda path: path.write_bytes(path.read_bytes()[:-1]), "bytes, found"),
     ("passages-000000.jsonl.gz", lambda path: path.unlink(), "cannot open"),
     ("model.bin", flip_bit, "expected checksum"),
+    ("schema.json", flip_bit, "expected checksum"),
     ("manifest.json", lambda path: path.unlink(), "not a complete backup"),
     ("manifest.json", lambda path: path.write_text("[]"), "wrong type"),
     ("manifest.json", lambda path: edit_manifest(path, passage_files=[]), "checksum does not match"),
-    ("manifest.json", lambda path: edit_manifest(path, format_version=4), "format_version is 4"),
+    ("manifest.json", lambda path: edit_manifest(path, format_version=5), "format_version is 5"),
 ]
 
 
@@ -164,6 +165,26 @@ def test_backup_does_not_overwrite_a_directory(source, backup_directory):
     assert (backup_directory / "manifest.json").read_bytes() == manifest
 
 
+@pytest.mark.parametrize("command", ["backup", "restore"])
+@pytest.mark.parametrize("url", ["example://bucket/nightly", "file:/nightly"])
+def test_url_is_refused_and_creates_no_directory(source, tmp_path, command, url):
+    result = source.run_command(command, url, check=False, cwd=tmp_path)
+    assert result.returncode == 1 and f"{url} is a URL" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_restore_declares_the_fields_of_the_backup(start_cluster, tmp_path):
+    source, target = start_cluster(shards=2), start_cluster(shards=3)
+    source.run_command("schema", "set", "signed on", "--type", "date", "--format", "dmy", "--required")
+    source.client.declare_field("fee", "number")
+    source.client.put_passage("lease", "The rent.", {"signed on": "01/03/2024", "fee": "$1,200"})
+    source.run_command("backup", tmp_path)
+    target.run_command("restore", tmp_path)
+    schemas = [cluster.client.send_request("GET", "/v1/schema").expect_json() for cluster in (source, target)]
+    assert schemas[0] == schemas[1] and len(schemas[0]["fields"]) == 2
+    assert target.client.count_passages({"signed on": {"gte": "2024-02-01"}, "fee": {"gt": 1000}}) == 1
+
+
 def test_empty_cluster_has_a_restorable_backup(start_cluster, tmp_path):
     cluster = start_cluster(shards=2)
     cluster.run_command("backup", tmp_path)
@@ -179,7 +200,7 @@ def test_empty_cluster_has_a_restorable_backup(start_cluster, tmp_path):
         ("shard=-1", "from 0 to 3"),
         ("shard=0&after=x", "after is"),
         ("shard=0&after=18446744073709551615", "after is"),
-        ("shard=0&after=5&last=4", "last is"),
+        ("shard=0&snapshot=old", "snapshot is"),
         ("shard=0&cursor=1", "unknown parameter"),
     ],
 )

@@ -4,11 +4,12 @@ import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
+from support.audit_log import read_audit_lines
 from support.binary import get_model_space, run_driftless
 from support.client import Client, encode_json_lines
 from support.documents import check_document, make_clauses, make_document, write_documents
 from support.http_proxy import run_http_proxy
+from support.oracle import compute_shard
 from support.proxy import TcpProxy
 from support.waiting import wait_until
 
@@ -49,6 +50,12 @@ def connect(cluster, secret):
     return Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
 
 
+def list_contents(cluster, document_id):
+    return [
+        (each["text"], each["metadata"]) for each in cluster.client.list_passages({"document": document_id})
+    ]
+
+
 def test_documents_that_change_during_a_backup_are_restored_whole(start_cluster, tmp_path):
     source, target = start_cluster(shards=2), start_cluster(shards=3)
     draft, signed = make_clauses(20, "Tenant"), make_clauses(40, "Lessee")
@@ -67,152 +74,85 @@ def test_documents_that_change_during_a_backup_are_restored_whole(start_cluster,
 
     run_backup_around(source, tmp_path, change_documents)
     target.run_command("restore", tmp_path)
-    expected_clauses = {
-        "shortened": signed[:3],
-        "extended": signed,
-        "created": signed,
-        "deleted": [],
-        "unchanged": draft,
-    }
-    for document_id, clauses in expected_clauses.items():
-        check_document(target, document_id, clauses)
-    check_document(target, "updated", draft, client="acme")
+    for document_id in [*ids, "created"]:
+        # Shard 0 was pinned before the changes, and shard 1 after them.
+        if compute_shard(f"{document_id}#0", 2) == 0:
+            check_document(target, document_id, draft if document_id in ids else [])
+        else:
+            assert list_contents(target, document_id) == list_contents(source, document_id)
+    assert {compute_shard(f"{document_id}#0", 2) for document_id in ids[:4]} == {0, 1}
 
 
-def write_document_on_last_shard(source):
-    """Return the ID of a document that has only its passage 1. That is on shard 1, and passage 0 on shard 0."""
-    ids = [f"lease-{index}" for index in range(50)]
-    write_documents(source, *(make_document(each, make_clauses(2)) for each in ids))
-    document_id = next(
-        each
-        for each in ids
-        if all(source.client.get_passage(f"{each}#{index}")["shard"] == index for index in (0, 1))
-    )
-    source.client.delete_passage(f"{document_id}#0")
-    return document_id
+def make_long_document(party):
+    """It takes several pages."""
+    return {"id": "lease", "passages": [{"text": f"{party} {'clause ' * 3000}"}] * 300}
 
 
-@pytest.mark.parametrize(("move_count", "is_by_filter"), [(1, False), (3, False), (3, True)])
-def test_document_that_moves_between_the_listings_of_two_shards_is_saved(
-    start_cluster, tmp_path, move_count, is_by_filter
-):
-    source, target = start_cluster(shards=2), start_cluster(shards=2)
-    document_id = write_document_on_last_shard(source)
-    moves = []
+def read_long_document(cluster):
+    passages = list(cluster.client.list_passages({"document": "lease"}))
+    return len(passages), {passage["text"].split()[0] for passage in passages}
+
+
+def test_backup_ends_although_a_large_document_is_rewritten_before_every_page(start_cluster, tmp_path):
+    source, target = start_cluster(shards=1), start_cluster(shards=2)
+    assert write_documents(source, make_long_document("Tenant"))["errors"] == []
+    paths = []
 
     def select_url(path):
-        # A listing of all later versions has the largest bound.
-        is_listing = path.startswith("/v1/export/ids") and str(2**63 - 1) in path and len(moves) < move_count
-        if is_listing and "shard=0" in path:
-            write_documents(source, make_document(document_id, make_clauses(2)))
-            if is_by_filter:
-                source.client.put_passage(
-                    f"{document_id}#0", "Draft.", {"document": document_id, "state": "draft"}
-                )
-                source.client.send_request("POST", "/v1/delete", {"filter": {"state": "draft"}}).expect_json()
-            else:
-                source.client.delete_passage(f"{document_id}#0")
-        elif is_listing or path.startswith("/v1/export/passages?shard=1&"):
-            write_documents(source, make_document(document_id, make_clauses(1, "Vendor")))
-            if is_listing:
-                moves.append(path)
-        return source.urls[0]
-
-    with run_http_proxy(select_url) as url:
-        run_driftless("backup", tmp_path, "--concurrency", 1, "--url", url)
-    target.run_command("restore", tmp_path)
-    check_document(target, document_id, make_clauses(1, "Vendor"))
-    assert len(moves) == move_count
-
-
-@pytest.mark.parametrize("delete_filter", [{"document": "lease"}, {"client": "acme"}])
-def test_delete_of_a_whole_document_removes_its_first_passage_last(start_cluster, delete_filter):
-    """A backup may omit the document from then on, even if the delete is interrupted."""
-    cluster = start_cluster(shards=2)
-    write_documents(cluster, make_document("lease", make_clauses(8000), client="acme"))
-    with ThreadPoolExecutor() as executor:
-        body = {"filter": delete_filter, "confirm": True}
-        delete = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/delete", body)
-        wait_until(lambda: not cluster.client.get_passage("lease#0"), "passage 0 is deleted", interval_s=0)
-        assert cluster.client.count_passages() == 0
-        delete.result().expect_json()
-
-
-def test_deletes_of_passages_that_no_amendment_has_written_need_no_further_listing(start_cluster, tmp_path):
-    source = start_cluster(shards=1)
-    write_documents(source, make_document("lease", make_clauses(2)))
-    listings = []
-
-    def select_url(path):
-        is_listing = path.startswith("/v1/export/ids") and str(2**63 - 1) in path
-        if is_listing:
-            listings.append(path)
-        if len(listings) < 10:
-            source.client.put_passage("note#0", "Note.")
-            source.client.delete_passage("note#0")
-            write_documents(source, make_document("draft", ["Draft."]), make_document("lease", ["Amended."]))
-            source.client.send_request("POST", "/v1/delete", {"filter": {"document": "draft"}}).expect_json()
+        if is_later_page(path):
+            paths.append(path)
+            source.client.put_passage("lease#0", "Annex.", {"part": "annex"})
+            source.client.send_request("POST", "/v1/delete", {"filter": {"part": "annex"}}).expect_json()
+            assert write_documents(source, make_long_document(f"Lessee{len(paths)}"))["errors"] == []
         return source.urls[0]
 
     with run_http_proxy(select_url) as url:
         run_driftless("backup", tmp_path, "--url", url)
-    assert len(listings) == 2
-
-
-def count_listings_beside_deletes(cluster, directory, delete_filter):
-    """Before each of the first nine listings, a document is amended, and delete_filter's matches are deleted."""
-    listings = []
-
-    def select_url(path):
-        if path.startswith("/v1/export/ids") and str(2**63 - 1) in path:
-            listings.append(path)
-        if len(listings) < 10:
-            for party in ("Seller", "Vendor"):
-                write_documents(
-                    cluster, make_document("lease", make_clauses(2, party), client="acme", part="body")
-                )
-            cluster.client.put_passage(
-                "lease#1", "Annex.", {"document": "lease", "client": "acme", "part": "annex"}
-            )
-            cluster.client.send_request(
-                "POST", "/v1/delete", {"filter": delete_filter, "confirm": True}
-            ).expect_json()
-        return cluster.urls[0]
-
-    with run_http_proxy(select_url) as url:
-        run_driftless("backup", directory, "--url", url)
-    return len(listings)
-
-
-@pytest.mark.parametrize("delete_filter", [{"document": "lease"}, {"client": "acme"}])
-def test_deletes_of_whole_documents_need_no_further_listing(start_cluster, tmp_path, delete_filter):
-    assert count_listings_beside_deletes(start_cluster(shards=1), tmp_path, delete_filter) == 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a shard keeps no ID of a deleted passage"
-)
-def test_backup_ends_beside_partial_deletes_of_amended_documents(start_cluster, tmp_path):
-    if count_listings_beside_deletes(start_cluster(shards=1), tmp_path, {"part": "body"}) >= 10:
-        pytest.fail("the backup listed the shard again until the deletes ended")
-
-
-@pytest.mark.parametrize("is_amended_again", [False, True])
-def test_document_that_moves_to_an_exported_shard_is_saved(start_cluster, tmp_path, is_amended_again):
-    source, target = start_cluster(shards=2), start_cluster(shards=2)
-    document_id = write_document_on_last_shard(source)
-
-    def select_url(path):
-        if path.startswith("/v1/export/passages?shard=1&"):
-            write_documents(source, make_document(document_id, make_clauses(1, "Vendor")))
-        if is_amended_again and path.startswith("/v1/export/ids"):
-            write_documents(source, make_document(document_id, make_clauses(1, "Buyer")))
-        return source.urls[0]
-
-    with run_http_proxy(select_url) as url:
-        run_driftless("backup", tmp_path, "--concurrency", 1, "--url", url)
+    assert len(paths) >= 2 and json.loads((tmp_path / "manifest.json").read_text())["line_count"] == 300
     target.run_command("restore", tmp_path)
-    check_document(target, document_id, make_clauses(1, "Buyer" if is_amended_again else "Vendor"))
+    assert read_long_document(target) == (300, {"Tenant"})
+
+
+def test_shard_is_saved_again_if_the_replicas_lose_their_snapshot(start_cluster, tmp_path):
+    source, target = start_cluster(shards=1), start_cluster(shards=1)
+    source.client.put_passage("withdrawn", "A draft.")
+    write_documents(source, make_long_document("Tenant"))
+
+    def restart_nodes():
+        source.client.delete_passage("withdrawn")
+        write_documents(source, make_long_document("Lessee"))
+        source.kill_processes(*source.list_names("node"))
+        source.start_processes(*source.list_names("node"))
+        source.wait_until_verified()
+
+    assert "snapshot of shard 0 is lost" in run_backup_around(source, tmp_path, restart_nodes).stderr
+    target.run_command("restore", tmp_path)
+    assert read_long_document(target) == (300, {"Lessee"}) and target.client.count_passages() == 300
+
+
+def test_field_that_becomes_required_during_a_backup_does_not_fail_its_restore(start_cluster, tmp_path):
+    source, target = start_cluster(shards=1), start_cluster(shards=1)
+    write_documents(source, make_long_document("Tenant"))
+
+    def require_client():
+        source.run_command("update", "--filter", "document=lease", "--set", "client=acme")
+        source.run_command("schema", "set", "client", "--type", "keyword", "--required")
+
+    assert (
+        "client was declared during the backup" in run_backup_around(source, tmp_path, require_client).stderr
+    )
+    target.run_command("restore", tmp_path)
+    assert read_long_document(target) == (300, {"Tenant"})
+
+
+def test_backup_adds_no_audit_line_for_each_passage_of_a_document(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1)
+    write_documents(cluster, make_document("lease", make_clauses(50)))
+    cluster.client.put_passage("note", "A note.")
+    secret = create_key(cluster.client, "root", "admin")
+    cluster.run_command("backup", tmp_path, "--api-key", secret)
+    lines = [line for line in read_audit_lines(cluster, "root") if "ids" in line]
+    assert [(line["documents"], line["ids"]) for line in lines] == [(["lease"], ["note"])]
 
 
 def test_backup_beside_a_stream_of_amendments_has_whole_documents(start_cluster, tmp_path):
@@ -255,7 +195,14 @@ def test_backup_fails_if_its_url_moves_to_another_cluster(start_cluster, tmp_pat
         lambda path: path == "/v1/export/model",
     ]
     for index, condition in enumerate(conditions):
-        with run_http_proxy(lambda path, is_moved=condition: (new if is_moved(path) else old).urls[0]) as url:
+        urls = [old.urls[0]]
+
+        def select_url(path, is_moved=condition, urls=urls):
+            if is_moved(path):
+                urls.append(new.urls[0])
+            return urls[-1]
+
+        with run_http_proxy(select_url) as url:
             result = run_driftless("backup", tmp_path / str(index), "--url", url, check=False)
         assert result.returncode == 1 and "another cluster" in result.stderr
         assert not (tmp_path / str(index) / "manifest.json").exists()

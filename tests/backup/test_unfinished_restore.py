@@ -3,14 +3,12 @@
 import contextlib
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from support.binary import BINARY
 from support.client import Client, encode_json_lines
-from support.documents import make_clauses
 from support.http_proxy import run_http_proxy
 from support.proxy import TcpProxy
 from support.recovery import set_argument
@@ -127,19 +125,19 @@ def test_interrupted_attempt_can_neither_write_nor_finish(start_cluster):
     assert not write_passage(2)
 
 
-def test_attempt_that_only_the_lock_shard_has_replaced_finishes_no_shard(start_cluster):
+def test_attempt_that_only_the_first_shard_has_replaced_finishes_no_shard(start_cluster):
     cluster = start_cluster(shards=2, replicas=1, nodes=2, etcd_members=1, insecure=True)
     client, attempt_id = cluster.client, 0x0123456789ABCDEF
     state = client.get_cluster_state()
-    lock_node, other_node = (shard["replicas"][0]["node"] for shard in state["shards"])
-    assert lock_node != other_node
+    first_node, other_node = (shard["replicas"][0]["node"] for shard in state["shards"])
+    assert first_node != other_node
 
     def drop_begin(data):
         # A serialized RestoreState with this attempt_id.
         if b"\x21" + attempt_id.to_bytes(8, "little") in data:
             raise ConnectionAbortedError
 
-    def has_begun_on_lock_shard():
+    def has_begun_on_first_shard():
         lines = encode_json_lines([{"id": f"clause-{index}", "text": "rent"} for index in range(20)])
         headers = {"Driftless-Restore-Attempt": str(attempt_id)}
         return client.send_request("POST", "/v1/bulk", lines, headers).expect_json()["acknowledged"]
@@ -156,7 +154,7 @@ def test_attempt_that_only_the_lock_shard_has_replaced_finishes_no_shard(start_c
         executor.submit(
             cluster.get_client(1).send_request, "POST", f"/v1/restore/begin?backup=7&attempt={attempt_id}"
         )
-        wait_until(has_begun_on_lock_shard, "the second attempt has begun on the lock shard")
+        wait_until(has_begun_on_first_shard, "the second attempt has begun on the first shard")
         cluster.kill_processes("gateway-1")
         client.send_request("POST", "/v1/restore/finish?attempt=1").expect_error(412)
         response = client.send_request("POST", "/v1/restore/begin?backup=7&attempt=3&resume=1")
@@ -184,68 +182,31 @@ def test_restore_whose_last_reply_was_lost_may_be_finished_again(start_cluster):
     assert client.get_passage("clause")["text"] == "later text"
 
 
-@pytest.mark.parametrize("timeout_s", [3, 120])
-def test_restore_finishes_beside_clients_that_repeat_a_document_write(backups, start_cluster, timeout_s):
+def test_restore_finishes_beside_clients_that_retry_their_writes(backups, start_cluster):
     target = start_cluster(shards=2)
     kill_restore_before(target, backups.open, "/v1/bulk")
-    is_queue_long, is_restored = threading.Event(), threading.Event()
-    finish_paths = []
+    is_refused, is_restored = threading.Event(), threading.Event()
 
-    def repeat_write(start_delay_s):
-        time.sleep(start_delay_s)  # Otherwise all waiters would leave the lock's queue together.
+    def retry_write(path, body):
         while not is_restored.is_set():
-            with contextlib.closing(Client(target.urls[1], timeout_s)) as client:
-                try:
-                    if (
-                        client.send_request("POST", "/v1/documents", {"id": "lease", "text": "rent"}).status
-                        == 429
-                    ):
-                        is_queue_long.set()
-                except TimeoutError:
-                    is_queue_long.set()
+            with contextlib.closing(Client(target.urls[1], 1)) as client:
+                with contextlib.suppress(TimeoutError):
+                    client.send_request("POST", path, body)
+                is_refused.set()
 
-    def select_url(path):
-        if path.startswith("/v1/restore/finish"):
-            finish_paths.append(path)
-        return target.urls[0]
-
-    with ThreadPoolExecutor(12) as executor, run_http_proxy(select_url) as url:
-        writers = [executor.submit(repeat_write, 0.8 * index) for index in range(12)]
+    with ThreadPoolExecutor() as executor:
+        writers = [
+            executor.submit(retry_write, "/v1/documents", {"id": "lease", "text": "rent"}),
+            executor.submit(retry_write, "/v1/delete", {"filter": {"document": "lease"}}),
+        ]
         try:
-            wait_until(is_queue_long.is_set, "a write times out in the queue")
-            subprocess.run([BINARY, "restore", backups.open, "--merge", "--url", url], check=True)
+            wait_until(is_refused.is_set, "a write fails")
+            target.run_command("restore", backups.open, "--merge")
         finally:
             is_restored.set()
         for writer in writers:
             writer.result()
-    assert len(finish_paths) == 1
     assert target.client.count_passages({"document": {"exists": False}}) == PASSAGE_COUNT
-
-
-def test_load_that_spans_a_restore_stores_no_copy_without_its_fields(start_cluster, tmp_path):
-    source, target = start_cluster(shards=1), start_cluster(shards=2)
-    original, copy = tmp_path / "merger.txt", tmp_path / "renamed.txt"
-    for path in (original, copy):
-        path.write_text("\n\n".join(make_clauses(6)))
-    source.run_command("load", "--documents", original, "--metadata", "client=acme")
-    source.run_command("backup", tmp_path / "backup")
-
-    def try_restore():
-        # The load may have written before its gateway's pause.
-        target.client.load_passages([{"id": f"{copy}#{index}", "delete": True} for index in range(6)])
-        return target.run_command("restore", tmp_path / "backup", "--merge", check=False).returncode == 0
-
-    # The failover of the lock shard keeps the load between its search for copies and its lock.
-    replicas = target.client.get_cluster_state()["shards"][0]["replicas"]
-    target.kill_processes(next(replica["node"] for replica in replicas if replica["primary"]))
-    with subprocess.Popen([BINARY, "load", "--documents", copy, "--url", target.urls[1]]):
-        time.sleep(0.7)
-        target.pause_processes("gateway-1")
-        try:
-            wait_until(try_restore, "the restore succeeds")
-        finally:
-            target.resume_processes("gateway-1")
-    assert target.client.count_passages() == target.client.count_passages({"client": "acme"}) == 6
 
 
 def test_resuming_a_finished_restore_fails_if_the_cluster_was_emptied(backups, start_cluster):

@@ -229,17 +229,14 @@ def test_every_read_except_a_search_waits_for_its_sync(cluster, faults, secret):
 def test_lines_name_exported_passages(cluster, secret):
     client = connect(cluster, secret)
     expected_ids = [passage["id"] for passage in STORED_PASSAGES]
-    for path in ("/v1/export/passages?shard=0", "/v1/export/ids?shard=0"):
-        assert client.send_request("GET", path).status == 200
-        assert read_audit_lines(cluster, "root")[-1]["ids"] == expected_ids
     client.send_request("POST", "/v1/documents", {"id": "lease", "text": "notice"}).expect_json()
-    body = {"ids": ["lease"], "exported_versions": [0] * len(client.get_cluster_state()["shards"])}
-    client.send_request("POST", "/v1/export/documents", body).expect_json()
-    assert read_audit_lines(cluster, "root")[-1]["ids"] == ["lease#0"]
+    assert client.send_request("GET", "/v1/export/passages?shard=0").status == 200
+    line = read_audit_lines(cluster, "root")[-1]
+    assert (line["ids"], line["documents"]) == (expected_ids, ["lease"])
 
 
 def test_line_written_during_a_failed_sync_does_not_count_as_synced(cluster, faults, secret):
-    paths = ["/v1/export/passages?shard=0", "/v1/export/ids?shard=0"]
+    paths = ["/v1/export/passages?shard=0", "/v1/export/passages?shard=0&snapshot=new"]
 
     def count_lines(path):
         return sum(line["path"] == path for line in read_audit_lines(cluster, "root"))

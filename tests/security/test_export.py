@@ -7,7 +7,6 @@ import pytest
     "path",
     [
         "/v1/export/passages?shard=0",
-        "/v1/export/ids?shard=0",
         "/v1/export/state",
         "/v1/export/model",
         "/v1/export/keys",
@@ -20,8 +19,8 @@ def test_export_needs_an_admin_key(secured, path):
     assert secured.admin.send_request("GET", path).status == 200
 
 
-@pytest.mark.parametrize("path", ["/v1/export/documents", "/v1/restore/begin", "/v1/restore/finish"])
-def test_document_export_and_restore_need_an_admin_key(secured, path):
+@pytest.mark.parametrize("path", ["/v1/restore/begin", "/v1/restore/finish"])
+def test_restore_needs_an_admin_key(secured, path):
     writer = secured.connect(secured.create_key(path.replace("/", "-"), "write"))
     secured.connect().send_request("POST", path, ["lease"]).expect_error(401)
     writer.send_request("POST", path, ["lease"]).expect_error(403)

@@ -27,8 +27,9 @@ Status check_new_metadata(const ShardView& view, const ChangeRule& rule, std::sp
     versions = versions.first(kCheckedMatchCount);
     response.set_next_after_version(versions.back());
   }
-  const Result<MetadataCheck> check = view.read_metadata_check();
-  DRIFTLESS_RETURN_IF_ERROR(check);
+  const Result<proto::SchemaState> schema = view.read_schema();
+  DRIFTLESS_RETURN_IF_ERROR(schema);
+  const MetadataCheck check(*schema);
   std::optional<std::string> checked_metadata;
   for (const Version version : versions) {
     Result<std::optional<PassageRecord>> found = view.find_record(version);
@@ -37,7 +38,7 @@ Status check_new_metadata(const ShardView& view, const ChangeRule& rule, std::sp
     if (!record || record->metadata == checked_metadata) {
       continue;
     }
-    if (const Result<std::string> metadata = rule.update_metadata(record->id, record->metadata, *check);
+    if (const Result<std::string> metadata = rule.update_metadata(record->id, record->metadata, check);
         !metadata) {
       if (metadata.error().code != ErrorCode::kInvalidArgument) {
         return tl::unexpected(metadata.error());

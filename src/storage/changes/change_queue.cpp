@@ -35,9 +35,9 @@ bool DocumentVerdict::has_modification() const {
 
 Result<ChangeQueue> ChangeQueue::load(const ChangeSource& source, ChangeCache& cache,
                                       const proto::ShardState& state) {
-  Result<MetadataCheck> check = source.read_metadata_check();
-  DRIFTLESS_RETURN_IF_ERROR(check);
-  ChangeQueue queue(state, std::move(*check));
+  const Result<proto::SchemaState> schema = source.read_schema();
+  DRIFTLESS_RETURN_IF_ERROR(schema);
+  ChangeQueue queue(state, MetadataCheck(*schema));
   for (const proto::FilterChangeProgress& progress : state.filter_changes()) {
     Result<ChangeRulePointer> rule = cache.load_rule(source, progress.change_id());
     DRIFTLESS_RETURN_IF_ERROR(rule);

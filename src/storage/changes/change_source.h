@@ -9,7 +9,9 @@
 
 namespace driftless {
 
-class MetadataCheck;
+namespace proto {
+class SchemaState;
+}
 
 class ChangeSource {
  public:
@@ -25,7 +27,7 @@ class ChangeSource {
   // The change must be running.
   [[nodiscard]] virtual Result<proto::FilterChangeDefinition> read_change_definition(
       std::string_view change_id) const = 0;
-  [[nodiscard]] virtual Result<MetadataCheck> read_metadata_check() const = 0;
+  [[nodiscard]] virtual Result<proto::SchemaState> read_schema() const = 0;
 };
 
 }  // namespace driftless

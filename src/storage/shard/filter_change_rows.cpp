@@ -57,10 +57,8 @@ Result<proto::FilterChangeDefinition> TableChangeSource::read_change_definition(
   return std::move(*definition);
 }
 
-Result<MetadataCheck> TableChangeSource::read_metadata_check() const {
-  return read_schema_row(tables_, shard_, state_, snapshot_).map([](const proto::SchemaState& schema) {
-    return MetadataCheck(schema);
-  });
+Result<proto::SchemaState> TableChangeSource::read_schema() const {
+  return read_schema_row(tables_, shard_, state_, snapshot_);
 }
 
 void write_change_rows(ShardId shard, std::string_view change_id, const ChangeEffects& effects,

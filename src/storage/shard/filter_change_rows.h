@@ -1,8 +1,8 @@
 // The rows that changes by filter read and write. Private to this module.
 #pragma once
 
+#include "proto/schema.pb.h"
 #include "replication/deduplication.h"
-#include "schema/schema_state.h"
 #include "storage/changes/change_applier.h"
 #include "storage/shard/store_rows.h"
 
@@ -18,7 +18,7 @@ class TableChangeSource final : public ChangeSource {
   Result<std::vector<PassageRecord>> read_document_records(std::string_view passage_id) const override;
   Result<proto::FilterChangeOutcome> read_change_outcome(std::string_view change_id) const override;
   Result<proto::FilterChangeDefinition> read_change_definition(std::string_view change_id) const override;
-  Result<MetadataCheck> read_metadata_check() const override;
+  Result<proto::SchemaState> read_schema() const override;
 
  private:
   const Tables& tables_;

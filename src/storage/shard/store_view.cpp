@@ -143,8 +143,6 @@ class StoreView final : public ShardView {
     return change_source_.read_change_definition(change_id);
   }
 
-  Result<MetadataCheck> read_metadata_check() const override { return change_source_.read_metadata_check(); }
-
  private:
   // Keeps the last group, because callers read one group in several short ranges.
   Result<RecordGroupPointer> read_record_group(Version first_version) const {

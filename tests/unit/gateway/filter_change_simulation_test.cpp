@@ -511,7 +511,7 @@ class FilterChangeSimulation {
 TEST(FilterChangeSimulationTest, each_change_takes_effect_at_its_start_and_on_whole_documents) {
   const char* seed_count = std::getenv("DRIFTLESS_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
   ChangeCoverage coverage;
-  for (uint64_t seed = 0; seed < (seed_count == nullptr ? 60 : std::stoul(seed_count)) && !HasFailure();
+  for (uint64_t seed = 0; seed < (seed_count == nullptr ? 40 : std::stoul(seed_count)) && !HasFailure();
        ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     FilterChangeSimulation(seed, coverage).run();

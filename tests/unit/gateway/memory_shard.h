@@ -51,7 +51,7 @@ class MemoryShard final : public ShardView {
     return definitions_.at(std::string(change_id));
   }
 
-  Result<MetadataCheck> read_metadata_check() const override { return MetadataCheck(proto::SchemaState()); }
+  Result<proto::SchemaState> read_schema() const override { return proto::SchemaState(); }
 
   Result<std::optional<PassageRecord>> find_record(Version version) const override {
     for (const auto& [id, record] : records_) {
