@@ -212,7 +212,7 @@ def migrate_with_kills(cluster, generator, max_uptime_s, headers=None):
     while wait_until(find_stage, "a controller answers") != "finished":
         time.sleep(generator.uniform(0, max_uptime_s))
         stages.append(find_stage())
-        names = cluster.list_names("node", "node", "controller", "gateway")
+        names = cluster.list_names("node", "controller", "gateway")
         names = generator.sample(names, generator.choice([1, 1, 2, 2, 3, len(names)]))
         cluster.kill_processes(*names)
         cluster.start_processes(*names)

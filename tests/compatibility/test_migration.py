@@ -14,10 +14,11 @@ from migration_checks import (
     read_stage,
     start_without_waiting,
 )
-from support import binary
+from support import binary, disk_faults
 from support.cluster import Cluster
 from support.documents import make_clauses, make_document
 from support.format1_model import write_format1_model
+from support.preload import preload_library
 from support.waiting import wait_until
 from write_migration_archive import (
     BASE_PORT,
@@ -118,8 +119,13 @@ def test_migrated_documents_accept_changes(release, stopped_cluster):
     assert all(admin.get_passage(line["id"]) for line in KEYED_LINES)
 
 
-def test_restarted_processes_migrate_and_refuse_writes_until_the_end(release, stopped_cluster):
+def test_restarted_processes_migrate_and_refuse_writes_until_the_end(
+    release, stopped_cluster, tmp_path, monkeypatch
+):
     cluster = stopped_cluster
+    preload_library(monkeypatch, Path(disk_faults.__file__).with_suffix(".c"), tmp_path)
+    monkeypatch.setenv("DISK_FAULT_RULE", str(tmp_path / "rule"))
+    (tmp_path / "rule").symlink_to("sync MANIFEST 0 0")  # No node can open its database.
     archived_directory = cluster.read_manifest()["options"]["directory"]
     manifest = json.loads(
         json.dumps(cluster.read_manifest()).replace(archived_directory, str(cluster.directory))
@@ -127,7 +133,7 @@ def test_restarted_processes_migrate_and_refuse_writes_until_the_end(release, st
     for process in manifest["processes"]:
         process["argv"][0] = process["argv"][0] if process["role"] == "etcd" else str(binary.BINARY)
     cluster.write_manifest(manifest)
-    cluster.start_processes(*cluster.list_names("etcd"), *cluster.list_names("gateway", "controller"))
+    cluster.start_processes(*cluster.list_names("etcd"), *cluster.list_names("node", "gateway", "controller"))
     admin = connect(cluster, release.secrets["admin"])
     wait_until(lambda: read_stage(admin) == "starting", "the controller waits for the shards")
     status = cluster.run_command("status", "--api-key", release.secrets["admin"]).stdout
@@ -139,7 +145,7 @@ def test_restarted_processes_migrate_and_refuse_writes_until_the_end(release, st
         ("GET", "/v1/export/state"),
     ):
         assert "migrating" in admin.send_request(*request).expect_error(503)
-    cluster.start_processes(*cluster.list_names("node"))
+    (tmp_path / "rule").unlink()
     wait_until(lambda: read_stage(admin) == "finished", "the migration has finished")
     cluster.start_all()
     release.check_cluster(cluster)

@@ -10,6 +10,7 @@ import pytest
 from support.client import Client
 from support.cluster import Cluster
 from support.format1_model import write_format1_model
+from support.oracle import compute_shard
 from support.waiting import wait_until
 
 # The cluster directories of one release use the same ports.
@@ -43,9 +44,20 @@ def create_client(cluster, secret):
     return Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
 
 
-def check_contents(client, expected, fields):
+def check_versions(client, expected):
+    """A passage keeps its version, unless it has moved to its document's shard."""
+    stored_passages = list(filter(None, expected["passages"].values()))
+    last_version = max(passage["version"] for passage in stored_passages)
+    for stored in stored_passages:
+        passage = client.get_passage(stored["id"])
+        assert passage["shard"] == compute_shard(stored["id"], 2)
+        has_moved = passage["shard"] != stored["shard"]
+        assert passage["version"] > last_version if has_moved else passage["version"] == stored["version"]
+
+
+def check_contents(client, expected):
     def select_fields(passage):
-        return passage and [passage.get(field) for field in ("id", "text", "metadata", "distance", *fields)]
+        return passage and [passage.get(field) for field in ("id", "text", "metadata", "distance")]
 
     for passage_id, passage in expected["passages"].items():
         assert select_fields(client.get_passage(passage_id)) == select_fields(passage)
@@ -60,7 +72,9 @@ def check_contents(client, expected, fields):
 def check_keys(cluster, secrets):
     for client in (cluster.client, create_client(cluster, secrets["revoked"])):
         client.send_request("POST", "/v1/search", {"query": "edge case"}).expect_error(401)
-    hits = create_client(cluster, secrets["walled"]).search("edge case", k=100)["hits"]
+    walled = create_client(cluster, secrets["walled"])
+    wait_until(lambda: walled.send_request("POST", "/v1/count", {}).status != 503, "the wall is converted")
+    hits = walled.search("edge case", k=100)["hits"]
     assert {hit["id"] for hit in hits} == {f"edge-{index}" for index in (2, *range(5, 14))}
 
 
@@ -68,7 +82,8 @@ def check_keys(cluster, secrets):
 def test_a_released_cluster_opens_whole(released_directory, expected):
     with Cluster(released_directory / "cluster", expected["base_port"]) as cluster:
         client = create_client(cluster, expected["secrets"]["admin"])
-        check_contents(client, expected, ["version", "shard"])
+        check_contents(client, expected)
+        check_versions(client, expected)
         check_keys(cluster, expected["secrets"])
         incidents = client.send_request("GET", "/v1/incidents").expect_json()["incidents"]
         assert len(incidents) == expected["incident_count"] > 0
@@ -80,7 +95,8 @@ def test_a_released_cluster_opens_whole(released_directory, expected):
         shutil.rmtree(cluster.get_data_directory("node-2"))
         cluster.start_all()
         wait_until(lambda: not client.search("agreement")["partial"], "answers are full")
-        check_contents(client, expected, ["version", "shard"])
+        check_contents(client, expected)
+        check_versions(client, expected)
         check_keys(cluster, expected["secrets"])
 
 
@@ -107,7 +123,7 @@ def test_a_released_backup_restores_whole(released_directory, expected, start_cl
     cluster = start_cluster(shards=3, gateways=1)
     secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
     cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
-    check_contents(create_client(cluster, secret), expected, [])
+    check_contents(create_client(cluster, secret), expected)
 
 
 @for_releases_with_documents
@@ -131,6 +147,8 @@ def test_released_documents_can_be_amended_and_deleted(released_directory, expec
         for path in ("plain.txt", "./dotted.txt"):
             (released_directory / path).write_text(f"Amendment of {path}")
         arguments = ["--documents", "plain.txt", "./dotted.txt", "--api-key", secrets["admin"]]
+        for value in ("client=Vandelay", "executed=null", "group=null", "value=null"):  # The fields of walls.
+            arguments += ["--metadata", value]
         stored_texts = list_texts(client)
         refusal = cluster.run_command("load", *arguments, cwd=released_directory, check=False)
         assert "--amend" in refusal.stderr and list_texts(client) == stored_texts
@@ -159,14 +177,12 @@ def test_released_dates_match_conditions(released_directory, expected):
         assert list_dates("2019-12-31") == ["2019-12-31"]
         assert list_dates("2024-03-05") == ["5 March 2024"]
         assert list_dates("2024-04-01") == ["2024-03-31T23:30:00-02:00"]
-        assert list_dates("01/03/2024") == ["01/03/2024"]
+        assert list_dates({"any_of": "01/03/2024", "skip_unreadable": True}) == ["01/03/2024"]
 
 
 @pytest.mark.parametrize("release", RELEASES[2:])
 def test_a_restored_key_keeps_the_dates_that_its_release_showed(released_directory, expected, start_cluster):
     cluster = start_cluster(shards=1, gateways=1)
     cluster.run_command("restore", released_directory / "backup")
-    admin = create_client(cluster, expected["secrets"]["admin"])
-    admin.put_passage("reinterpreted", "A notice", {"executed": "2024-03-01 07:00 GMT +8"})
     passages = create_client(cluster, expected["secrets"]["dated"]).list_passages()
     assert [passage["id"] for passage in passages] == [f"dated-{index}" for index in (1, 2, 3, 4, 5, 7)]

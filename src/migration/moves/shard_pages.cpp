@@ -174,7 +174,9 @@ Status read_sweep(ShardId shard, const ShardView& view, const proto::MigrationSt
     sweep.add_staying_text_digests(encode_value_digest(*text_digest));
   }
   for (const std::string& id : incomplete_ids) {
-    spdlog::warn("an earlier release has left a write of the document {:?} unfinished: load it again", id);
+    spdlog::warn(
+        "an earlier release has left a write of the document {:?} unfinished: write it again, or delete it",
+        id);
   }
   return {};
 }

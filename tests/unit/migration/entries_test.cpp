@@ -1,0 +1,175 @@
+#include "migration/moves/protocol.h"
+#include "migration/moves/shard_pages.h"
+#include "migration/moves/stored_state.h"
+#include "migration/storage_migration.h"
+#include "proto/document.pb.h"
+#include "proto/legacy_write.pb.h"
+#include "unit/storage/storage_fixture.h"
+
+namespace driftless {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Change = proto::legacy::DocumentLockChange;
+
+// The texts and metadata are kept as unknown fields.
+proto::legacy::WriteBatch make_legacy_write(const std::string& request_id, const Edits& edits,
+                                            const std::string& metadata = "") {
+  proto::WriteBatch write = make_write(request_id, edits).write();
+  for (proto::Mutation& mutation : *write.mutable_mutations()) {
+    mutation.set_metadata(metadata);
+  }
+  proto::legacy::WriteBatch legacy;
+  EXPECT_TRUE(legacy.ParseFromString(write.SerializeAsString()));
+  return legacy;
+}
+
+proto::LogRecord make_legacy_record(const proto::legacy::WriteBatch& write) {
+  proto::legacy::LogRecord legacy;
+  *legacy.mutable_write() = write;
+  proto::LogRecord record;
+  EXPECT_TRUE(record.ParseFromString(legacy.SerializeAsString()));
+  return record;
+}
+
+class EntriesTest : public testing::Test, protected TestStorage {
+ protected:
+  // kShard is the last one.
+  static constexpr uint32_t kShardCount = 256;
+
+  EntriesTest() : TestStorage(&get_storage_migration()) { commit(make_open_space(kFirstSpace)); }
+
+  void commit_legacy(const proto::legacy::WriteBatch& write) { commit(make_legacy_record(write)); }
+
+  void mark_unfinished(uint64_t owner, int64_t time_ms, std::string_view document_id) {
+    proto::legacy::WriteBatch write;
+    Change& change = *write.mutable_lock_change();
+    change.set_owner(owner);
+    change.set_time_ms(time_ms);
+    change.set_revokes_by_owner(true);
+    change.mutable_state_update()->add_unfinished_documents()->set_id_digest(
+        compute_sha256(document_id).substr(0, 16));
+    commit_legacy(write);
+  }
+
+  proto::MigrationState get_migration_state() const { return parse_migration_state(store->get_state()); }
+
+  // Carries out the primary's tasks for the goal.
+  void reach_goal(proto::MigrationCommand::Goal goal) {
+    proto::MigrationCommand command;
+    command.set_goal(goal);
+    command.set_shard_count(kShardCount);
+    proto::ShardMigrationReport report;
+    report.mutable_census();
+    *report.mutable_state() = get_migration_state();
+    ShardTask task = plan_shard_task(command, report);
+    if (task.kind == ShardTask::Kind::kSweep) {
+      const auto& hashes = report.state().unfinished_document_hashes();
+      ASSERT_TRUE(read_sweep(kShard, *store->create_view(), report.state(), {hashes.begin(), hashes.end()},
+                             *task.step.mutable_sweep()));
+    }
+    proto::LogRecord record;
+    record.set_migration_step(task.step.SerializeAsString());
+    commit(record);
+    commit(record);  // As after a timeout.
+  }
+
+  void finish_migration() {
+    using Command = proto::MigrationCommand;
+    for (const Command::Goal goal : {Command::SEAL, Command::SWITCH, Command::SWEEP, Command::FINISH}) {
+      reach_goal(goal);
+    }
+  }
+
+  static std::string find_own_document(std::string_view prefix) {
+    int number = 0;
+    while (compute_shard(fmt::format("{}{}", prefix, number), kShardCount) != kShard) {
+      ++number;
+    }
+    return fmt::format("{}{}", prefix, number);
+  }
+
+  proto::DocumentPageResponse read_document(const std::string& id) const {
+    proto::DocumentPageRequest request;
+    request.set_document_id(id);
+    request.set_limit(10);
+    return store->find_document_page(request).value();
+  }
+
+  static proto::LogRecord make_copy(const std::string& id) {
+    proto::LogRecord record = make_write("", {{id, "copy"}});
+    record.mutable_write()->set_migration_version_floor(1000);
+    return record;
+  }
+};
+
+TEST_F(EntriesTest, legacy_batch_with_a_revoked_token_changes_nothing) {
+  const auto write_with_token = [&](const std::string& id, uint64_t token, uint64_t owner) {
+    proto::legacy::WriteBatch write = make_legacy_write(id, {{id, "text"}});
+    write.mutable_fencing_token()->set_token(token);
+    write.mutable_fencing_token()->set_owner(owner);
+    write.mutable_fencing_token()->set_min_token(token);
+    write.mutable_fencing_token()->add_exempt_owners(7);
+    commit_legacy(write);
+  };
+  write_with_token("successor", 20, 1);
+  write_with_token("revoked", 10, 2);
+  write_with_token("exempt", 10, 7);
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(testing::Key("exempt"), testing::Key("successor")));
+}
+
+TEST_F(EntriesTest, legacy_retry_undoes_no_later_write) {
+  commit_legacy(make_legacy_write("first", {{"a", "first"}, {"b", "first"}}));
+  commit_legacy(make_legacy_write("later", {{"a", ""}, {"b", "later"}}));
+  commit_legacy(make_legacy_write("first", {{"a", "first"}, {"b", "first"}}));
+  proto::legacy::WriteBatch renamed = make_legacy_write("other", {{"c", "new"}, {"b", "first"}});
+  proto::legacy::EarlierBatch& earlier = *renamed.add_earlier_batches();
+  earlier.set_request_id("first");
+  earlier.add_mutation_indexes(1);
+  earlier.add_earlier_indexes(1);
+  commit_legacy(renamed);
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(testing::Pair("b", "later"), testing::Pair("c", "new")));
+  EXPECT_EQ(store->get_state().last_version(), 5);
+}
+
+TEST_F(EntriesTest, only_the_holder_of_a_legacy_lock_marks_a_document) {
+  mark_unfinished(1, 0, "held");
+  mark_unfinished(2, 3000, "waiting");
+  mark_unfinished(2, 3001, "taken over");
+  reach_goal(proto::MigrationCommand::FREEZE);
+  EXPECT_THAT(get_migration_state().unfinished_document_hashes(),
+              testing::UnorderedElementsAre(hash_unfinished_document(compute_sha256("held")),
+                                            hash_unfinished_document(compute_sha256("taken over"))));
+}
+
+TEST_F(EntriesTest, shard_accepts_copies_during_the_migration_and_writes_after_it) {
+  const std::string id = find_own_document("lease");
+  EXPECT_FALSE(commit(make_copy(id + "#0")).versions);
+  reach_goal(proto::MigrationCommand::FREEZE);
+  EXPECT_FALSE(commit(make_write("", {{id + "#0", "write"}})).versions);
+  EXPECT_THAT(commit(make_copy(id + "#0")).versions.value(), ElementsAre(1001));
+  EXPECT_EQ(count_visible_passages(store->get_state()), 0);
+  finish_migration();
+  EXPECT_TRUE(commit(make_write("", {{id + "#0", ""}})).versions);
+  EXPECT_FALSE(commit(make_copy(id + "#0")).versions);
+  EXPECT_THAT(read_all_texts(*store), IsEmpty());
+}
+
+TEST_F(EntriesTest, sweep_deletes_what_has_moved_and_lists_each_staying_passage_once) {
+  const std::string whole = find_own_document("whole");
+  const std::string mixed = find_own_document("mixed");
+  commit_legacy(make_legacy_write("", {{whole + "#1", "own"}, {"moving#1", "text"}}));
+  mark_unfinished(1, 0, mixed);
+  reach_goal(proto::MigrationCommand::FREEZE);
+  commit(make_copy(whole + "#0"));
+  commit(make_copy(mixed + "#0"));
+  finish_migration();
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(testing::Key(mixed + "#0"), testing::Key(whole + "#0"),
+                                                  testing::Key(whole + "#1")));
+  EXPECT_EQ(read_document(whole).passages_size(), 2);
+  EXPECT_TRUE(read_document(mixed).is_incomplete());
+}
+
+}  // namespace
+}  // namespace driftless
