@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures document writes, loads and reads on a local cluster with three replicas, and prints JSON.
+"""Measures document writes, loads, reads and changes by filter on a local cluster with three replicas, and prints JSON.
 
 Each document has texts of the passage files, such as those of CUAD, as its paragraphs.
 """
@@ -25,6 +25,8 @@ LOADED_DOCUMENT_COUNT = 2000
 SMALL_FILE_COUNT = 3000
 LARGE_DOCUMENT_BYTES = 16_000_000
 SEARCH_INTERVAL_S = 0.01
+TRANCHE_COUNT, TRANCHE_DOCUMENT_COUNT, TRANCHE_PARAGRAPH_COUNT = 6, 500, 67
+KEYED_PATHS = ("/v1/documents", "/v1/update", "/v1/delete")
 
 Figures = dict[str, float]
 
@@ -45,7 +47,7 @@ class Gateway:
         return Gateway(self.binary, self.directory, self.port)
 
     def send_request(self, path: str, body: bytes | None = None) -> Any:
-        headers = {"Idempotency-Key": os.urandom(8).hex()} if path == "/v1/documents" else {}
+        headers = {"Idempotency-Key": os.urandom(8).hex()} if path in KEYED_PATHS else {}
         self._connection.request("POST" if body else "GET", path, body, headers)
         response = self._connection.getresponse()
         reply = json.load(response)
@@ -168,12 +170,52 @@ def measure_large_document(gateway: Gateway, texts: Iterator[str]) -> Figures:
     return figures
 
 
+def measure_changes(gateway: Gateway, texts: Iterator[str]) -> Figures:
+    """Updates and deletes single documents and tranches of them, and takes a backup beside amendments."""
+    with open(gateway.directory / "tranches.jsonl", "wb") as output:
+        for index in range(TRANCHE_COUNT * TRANCHE_DOCUMENT_COUNT):
+            text = make_text(texts, TRANCHE_PARAGRAPH_COUNT)
+            output.write(encode_document(f"contract-{index}", text, tranche=index % TRANCHE_COUNT) + b"\n")
+    gateway.time_command("load", "--documents", "tranches.jsonl")
+    time.sleep(5)  # For the background work after a load.
+
+    def count_matches(search_filter: object) -> int:
+        return int(gateway.send_request("/v1/count", json.dumps({"filter": search_filter}).encode())["count"])
+
+    figures: Figures = {"tranche_passage_count": count_matches({"tranche": 0})}
+    figures["backup_s"] = gateway.time_command("backup", "idle")
+    with ThreadPoolExecutor() as executor:
+        backup = executor.submit(gateway.time_command, "backup", "busy")
+        while not backup.done():
+            gateway.send_request("/v1/documents", encode_document("amended", make_text(texts, 5)))
+            time.sleep(0.1)
+    figures["backup_beside_amendments_s"] = backup.result()
+    selections: dict[str, list[object]] = {
+        "one": [{"document": f"contract-{TRANCHE_COUNT * index + 5}"} for index in range(20)],
+        "tranche": [{"tranche": index} for index in range(3)],
+    }
+    for name, fields in (("update", {"set": {"state": "closed"}}), ("delete", {})):
+        for size, filters in selections.items():
+            expected_count = sum(map(count_matches, filters))
+            bodies = [json.dumps({"filter": each} | fields).encode() for each in filters]
+            figures[f"{name}_{size}_median_ms"] = gateway.measure_median_ms(f"/v1/{name}", bodies)
+            if (
+                name == "update"
+                and sum(count_matches([each, fields["set"]]) for each in filters) != expected_count
+            ):
+                raise RuntimeError("an update has missed passages")
+            if name == "delete" and any(map(count_matches, filters)):
+                raise RuntimeError("a delete has missed passages")
+    return figures
+
+
 MEASUREMENTS: dict[str, Callable[[Gateway, Iterator[str]], Figures]] = {
     "writes": measure_writes,
     "contention": measure_contention,
     "large": measure_large_document,
     "small-files": measure_small_files,
     "loads": measure_loads,
+    "changes": measure_changes,
 }
 
 

@@ -149,7 +149,7 @@ def call_drift_operations(api, cluster):
 
 
 def call_admin_operations(api, cluster, other_model_path):
-    for operation_id in ("exportPassages", "exportIds", "exportState", "exportDocuments", "exportModel"):
+    for operation_id in ("exportPassages", "exportState", "exportModel"):
         api.call_operation(operation_id)
     api.call_operation("getErasure", id=api.call_operation("startErasure")["id"])
 

@@ -228,7 +228,8 @@ Task<Result<std::string>> serve_change(const GatewayContext& context, const ApiR
     }
   }
   ChangeAudit matches(request, route.audit_field);
-  const Result<uint64_t> passage_count = co_await coordinator.run_change(matches);
+  const Result<uint64_t> passage_count =
+      co_await coordinator.run_change(selection->requested_filter, matches);
   matches.finish_audit();
   co_return passage_count.map(
       [&](uint64_t count) { return fmt::format(R"({{"{}":{}}})", route.count_field, count); });

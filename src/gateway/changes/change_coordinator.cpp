@@ -97,11 +97,12 @@ Task<Status> ChangeCoordinator::survey_shard(ShardId shard, bool checks_matches)
   co_return Status();
 }
 
-Task<Result<uint64_t>> ChangeCoordinator::run_change(ChangeAudit& matches) {
+Task<Result<uint64_t>> ChangeCoordinator::run_change(const std::string& requested_filter,
+                                                     ChangeAudit& matches) {
   if (attempt_.is_cancelled()) {
     co_return attempt_.get_result();
   }
-  Status status = co_await record_intents();
+  Status status = co_await record_intents(requested_filter);
   std::vector<ShardId> unstarted_shards = attempt_.list_unstarted_shards();
   if (status && std::erase(unstarted_shards, attempt_.get_anchor()) != 0) {
     status = co_await start_on_shard(attempt_.get_anchor());
@@ -125,12 +126,12 @@ Task<Result<uint64_t>> ChangeCoordinator::run_change(ChangeAudit& matches) {
 }
 
 // The first line has the filter, because a passage may begin to match between this listing and the start.
-Task<Status> ChangeCoordinator::record_intents() {
+Task<Status> ChangeCoordinator::record_intents(const std::string& requested_filter) {
   const std::vector<ShardId> shards = attempt_.list_unstarted_shards();
   if (!request_.caller.audit || shards.empty() || is_cancellation_) {
     co_return Status();
   }
-  std::string filter_field = fmt::format(R"(,"intended_filter":{})", definition_.filter());
+  std::string filter_field = fmt::format(R"(,"intended_filter":{})", requested_filter);
   std::string ids;
   const auto write_intent = [&]() -> Task<Status> {
     const std::string listed_ids = std::exchange(ids, {});

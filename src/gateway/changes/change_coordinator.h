@@ -25,13 +25,14 @@ class ChangeCoordinator {
   Task<Status> detect_concurrent_attempt();
 
   // Starts the change wherever it has not started, and waits for its end. Returns the number of passages of
-  // all attempts. After any error but kUnavailable, this attempt has changed nothing.
-  Task<Result<uint64_t>> run_change(ChangeAudit& matches);
+  // all attempts. After any error but kUnavailable, this attempt has changed nothing. requested_filter is
+  // for the audit log.
+  Task<Result<uint64_t>> run_change(const std::string& requested_filter, ChangeAudit& matches);
 
  private:
   Task<Status> survey_shard(ShardId shard, bool checks_matches);
   Task<Status> survey_other_shards();
-  Task<Status> record_intents();
+  Task<Status> record_intents(const std::string& requested_filter);
   Task<Status> commit_record(ShardId shard, proto::FilterChangeRecord record);
   Task<Status> start_on_shard(ShardId shard);
   Task<Status> wait_for_shard(ShardId shard, ChangeAudit& matches);
