@@ -1,6 +1,8 @@
 #include "schema/amount.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <utf8proc.h>
 
@@ -12,7 +14,7 @@
 namespace driftless {
 namespace {
 
-// The active codes of ISO 4217, and usual names. Each has a space on both sides.
+// The active codes of ISO 4217, and usual names.
 constexpr std::string_view kCurrencyNames =
     " aed afn all amd ang aoa ars aud awg azn bam bbd bdt bgn bhd bif bmd bnd bob brl bsd btn bwp byn bzd cad"
     " cdf chf clp cny cop crc cup cve czk djf dkk dop dzd egp ern etb eur fjd fkp gbp gel ghs gip gmd gnf gtq"
@@ -41,6 +43,11 @@ std::string_view peek_letters(std::string_view text) {
   return {text.begin(), std::ranges::find_if_not(text, absl::ascii_islower)};
 }
 
+bool is_currency_name(std::string_view letters) {
+  static const absl::flat_hash_set<std::string> names = absl::StrSplit(std::string(kCurrencyNames), ' ', absl::SkipEmpty());
+  return !letters.empty() && names.contains(std::string(letters));
+}
+
 // Removes a code, or a symbol with up to three letters before it, as in "us$". A space may follow.
 bool consume_currency(std::string_view& text) {
   const std::string_view letters = peek_letters(text);
@@ -49,8 +56,7 @@ bool consume_currency(std::string_view& text) {
       letters.size() <= 3 && !rest.empty() &&
       utf8proc_category(consume_code_point(after_symbol)) == UTF8PROC_CATEGORY_SC) {
     rest = after_symbol;
-  } else if (letters.size() < 2 ||
-             kCurrencyNames.find(fmt::format(" {} ", letters)) == std::string_view::npos) {
+  } else if (!is_currency_name(letters)) {
     return false;
   } else if (letters.size() == 2) {
     consume_any_of(rest, ".");
@@ -114,8 +120,8 @@ std::optional<Amount> parse_amount(std::string_view folded) {
   const bool is_unit = has_multiplier && !has_currency &&
                        (multiplier->name == "m" || multiplier->name == "mm" || multiplier->name == "b");
   if (number.empty() || !text.empty() || is_unit || (has_parentheses && sign)) {
-    return parse_decimal(folded) ? std::optional(Amount{*parse_decimal(folded), *parse_decimal(folded)})
-                                 : std::nullopt;
+    const std::optional<Decimal> decimal = parse_decimal(folded);  // It may have an exponent.
+    return decimal ? std::optional(Amount{*decimal, *decimal}) : std::nullopt;
   }
   const auto read_number = [&](char decimal_separator) -> std::optional<Decimal> {
     const std::optional<std::string> digits = remove_grouping(number, decimal_separator);
