@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <random>
 
-#include "common/passages/line_reader.h"
 #include "embedding/model/model_bundle.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 

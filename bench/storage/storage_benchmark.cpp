@@ -9,7 +9,7 @@
 #include <random>
 #include <thread>
 
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 #include "storage/database.h"
 
 namespace driftless {

@@ -5,7 +5,7 @@
 #include <cmath>
 #include <map>
 
-#include "common/passages/line_reader.h"
+#include "schema/line_reader.h"
 #include "words/index/segment_builder.h"
 #include "words/index/terms.h"
 #include "words/index/word_segment.h"

@@ -3,9 +3,9 @@
 #include <fmt/ranges.h>
 
 #include "common/json.h"
-#include "common/passages/document_source.h"
-#include "common/passages/passage.h"
 #include "common/unicode.h"
+#include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

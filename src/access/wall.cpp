@@ -1,8 +1,8 @@
 #include "access/wall.h"
 
 #include "common/json.h"
-#include "common/passages/passage.h"
-#include "common/passages/unicode.h"
+#include "common/unicode.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "access/wall_fields.h"
-#include "common/passages/filter.h"
+#include "query/filter.h"
 
 namespace driftless {
 

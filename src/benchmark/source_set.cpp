@@ -9,8 +9,8 @@
 #include <set>
 
 #include "common/json.h"
-#include "common/passages/line_reader.h"
 #include "common/text.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

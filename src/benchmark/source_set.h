@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "benchmark/random_stream.h"
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

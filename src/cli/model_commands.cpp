@@ -7,7 +7,6 @@
 #include "common/files/output_file.h"
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/passages/line_reader.h"
 #include "embedding/cells/term_model.h"
 #include "embedding/embedder.h"
 #include "embedding/model/byte_view.h"
@@ -15,6 +14,7 @@
 #include "embedding/model/model_contents.h"
 #include "embedding/vector_encoder.h"
 #include "ingest/document_file.h"
+#include "schema/line_reader.h"
 #include "scoring/distance_matrix.h"
 
 namespace driftless {

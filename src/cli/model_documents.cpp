@@ -7,10 +7,10 @@
 #include "cli/passages/input_files.h"
 #include "cli/standard_streams.h"
 #include "common/concurrency/parallel.h"
-#include "common/passages/line_reader.h"
 #include "common/passages/stored_text.h"
 #include "ingest/document_file.h"
 #include "ingest/splitting/document_splitter.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <span>
 
-#include "common/passages/line_reader.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 

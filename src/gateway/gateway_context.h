@@ -2,11 +2,11 @@
 #pragma once
 
 #include "common/concurrency/work_queue.h"
-#include "common/passages/filter.h"
 #include "drift/drift_service.h"
 #include "gateway/limits/request_scope.h"
 #include "gateway/routing/topology_source.h"
 #include "gateway/write/write_failures.h"
+#include "query/filter.h"
 #include "rpc/client.h"
 
 namespace driftless {

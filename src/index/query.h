@@ -11,12 +11,12 @@
 #include <vector>
 
 #include "common/limits.h"
-#include "common/passages/filter.h"
 #include "common/result.h"
 #include "common/types.h"
 #include "common/value_digest.h"
 #include "index/attributes/row_bitmap.h"
 #include "index/store/segment_view.h"
+#include "query/filter.h"
 
 namespace driftless {
 

@@ -4,9 +4,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/passages/filter.h"
 #include "index/attributes/row_bitmap.h"
 #include "index/snapshot.h"
+#include "query/filter.h"
 
 namespace driftless {
 

@@ -1,9 +1,9 @@
 #include "index/shard_index.h"
 
 #include "common/concurrency/mutex.h"
-#include "common/passages/document_attributes.h"
 #include "index/cells/cell_retriever.h"
 #include "index/dense/dense_retriever.h"
+#include "schema/document_attributes.h"
 
 namespace driftless {
 namespace {

@@ -4,7 +4,7 @@
 #include "common/json.h"
 #include "common/metrics.h"
 #include "common/passages/document_id.h"
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -44,7 +44,8 @@ std::string_view peek_letters(std::string_view text) {
 }
 
 bool is_currency_name(std::string_view letters) {
-  static const absl::flat_hash_set<std::string> names = absl::StrSplit(std::string(kCurrencyNames), ' ', absl::SkipEmpty());
+  static const absl::flat_hash_set<std::string> names =
+      absl::StrSplit(std::string(kCurrencyNames), ' ', absl::SkipEmpty());
   return !letters.empty() && names.contains(std::string(letters));
 }
 

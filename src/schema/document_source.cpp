@@ -1,7 +1,7 @@
-#include "common/passages/document_source.h"
+#include "schema/document_source.h"
 
 #include "common/json.h"
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

@@ -1,4 +1,4 @@
-#include "common/passages/line_reader.h"
+#include "schema/line_reader.h"
 
 #include "common/files/input_file.h"
 #include "common/json.h"

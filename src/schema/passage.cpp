@@ -1,13 +1,13 @@
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 
 #include <algorithm>
 
 #include "common/json.h"
 #include "common/limits.h"
-#include "common/passages/document_source.h"
 #include "common/passages/layout_json.h"
 #include "common/types.h"
 #include "common/unicode.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {

@@ -8,8 +8,8 @@
 
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/passages/filter.h"
 #include "common/types.h"
+#include "query/filter.h"
 #include "security/api_key.h"
 
 namespace driftless {

@@ -1,8 +1,8 @@
 // Filters, and the JSON documents that hold or meet them: passage lines, searches and API keys.
 #include "common/json.h"
-#include "common/passages/filter.h"
-#include "common/passages/line_reader.h"
 #include "gateway/api/search_json.h"
+#include "query/filter.h"
+#include "schema/line_reader.h"
 #include "security/api_key.h"
 
 namespace driftless {

@@ -9,8 +9,8 @@
 #include "cli/standard_streams.h"
 #include "common/json.h"
 #include "common/limits.h"
-#include "common/passages/line_reader.h"
 #include "ingest/manifest.h"
+#include "schema/line_reader.h"
 #include "schema/schema.h"
 #include "schema/type_suggestion.h"
 

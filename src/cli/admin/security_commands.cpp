@@ -5,7 +5,7 @@
 #include "cli/commands.h"
 #include "cli/standard_streams.h"
 #include "common/json.h"
-#include "common/passages/filter.h"
+#include "query/filter.h"
 #include "rpc/transport_security.h"
 #include "security/certificates.h"
 

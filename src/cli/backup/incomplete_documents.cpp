@@ -5,8 +5,8 @@
 #include "common/backup_headers.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/passages/line_reader.h"
 #include "schema/date_order.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

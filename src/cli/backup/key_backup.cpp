@@ -6,7 +6,7 @@
 #include "cli/standard_streams.h"
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/passages/line_reader.h"
+#include "schema/line_reader.h"
 #include "security/api_key.h"
 #include "security/key_export.h"
 #include "security/key_table.h"

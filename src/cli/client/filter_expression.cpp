@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "common/passages/filter.h"
+#include "query/filter.h"
 
 namespace driftless {
 namespace {

@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "common/hash.h"
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -6,10 +6,10 @@
 #include "common/files/file.h"
 #include "common/hash.h"
 #include "common/json.h"
-#include "common/passages/document_source.h"
 #include "common/passages/layout_json.h"
-#include "common/passages/passage.h"
 #include "ingest/document_file.h"
+#include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

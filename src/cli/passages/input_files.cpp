@@ -10,9 +10,9 @@
 #include "cli/passages/document_ids.h"
 #include "cli/standard_streams.h"
 #include "common/json.h"
-#include "common/passages/document_source.h"
 #include "common/text.h"
 #include "ingest/document_file.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {

@@ -3,9 +3,9 @@
 #include "access/wall_fields.h"
 #include "cli/passages/document_file_loader.h"
 #include "common/json.h"
-#include "common/passages/document_source.h"
-#include "common/passages/line_reader.h"
 #include "ingest/document_file.h"
+#include "schema/document_source.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/client/filter_expression.h"
-#include "common/passages/date_order.h"
+#include "schema/date_order.h"
 
 namespace driftless {
 

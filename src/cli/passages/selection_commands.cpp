@@ -10,8 +10,8 @@
 #include "cli/standard_streams.h"
 #include "common/files/output_file.h"
 #include "common/limits.h"
-#include "common/passages/date_order.h"
 #include "common/passages/document_id.h"
+#include "schema/date_order.h"
 
 namespace driftless {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "cli/commands.h"
 #include "cli/servers/server_options.h"
-#include "common/passages/line_reader.h"
 #include "controller/controller.h"
 #include "membership/initial_model.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

@@ -8,9 +8,9 @@
 #include <span>
 #include <string_view>
 
-#include "common/passages/passage.h"
 #include "embedding/fitting/fit_progress.h"
 #include "embedding/model/model_bundle.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

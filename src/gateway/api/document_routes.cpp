@@ -2,7 +2,6 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/passages/passage.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/passage_page_json.h"
 #include "gateway/api/query_parameters.h"
@@ -11,6 +10,7 @@
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
 #include "proto/document.pb.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -3,13 +3,13 @@
 #include <absl/strings/numbers.h>
 
 #include "common/json.h"
-#include "common/passages/document_source.h"
-#include "common/passages/filter.h"
-#include "common/passages/passage.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/routes.h"
 #include "gateway/documents/loaded_files.h"
 #include "gateway/selection/change_audit.h"
+#include "query/filter.h"
+#include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -5,11 +5,11 @@
 #include <optional>
 #include <set>
 
-#include "common/passages/filter_cost.h"
 #include "common/text.h"
 #include "gateway/api/key_response.h"
 #include "gateway/api/migration_guard.h"
 #include "gateway/limits/route_limiter.h"
+#include "query/filter_cost.h"
 
 namespace driftless {
 namespace {

@@ -6,12 +6,12 @@
 
 #include "common/json.h"
 #include "common/limits.h"
-#include "common/passages/filter.h"
 #include "common/passages/layout_json.h"
-#include "common/passages/passage.h"
 #include "embedding/rerank.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/search_cursor.h"
+#include "query/filter.h"
+#include "schema/passage.h"
 #include "words/text_conditions.h"
 
 namespace driftless {

@@ -1,10 +1,10 @@
 #include "common/json.h"
-#include "common/passages/filter_cost.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
 #include "gateway/search/search_service.h"
+#include "query/filter_cost.h"
 
 namespace driftless {
 namespace {

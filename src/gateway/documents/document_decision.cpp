@@ -10,8 +10,8 @@
 #include "common/json.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
-#include "common/passages/document_source.h"
-#include "common/passages/passage.h"
+#include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "common/passages/filter.h"
-#include "common/passages/passage.h"
 #include "proto/document.pb.h"
+#include "query/filter.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

@@ -9,8 +9,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "common/passages/line_reader.h"
 #include "gateway/documents/document_decision.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 

@@ -1,7 +1,6 @@
 #include "gateway/documents/document_write.h"
 
 #include "common/hash.h"
-#include "common/passages/document_source.h"
 #include "gateway/documents/document_plan.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/schema/schema_access.h"
@@ -9,6 +8,7 @@
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
 #include "replication/batch_passages.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {

@@ -6,10 +6,10 @@
 
 #include "access/visibility.h"
 #include "common/json.h"
-#include "common/passages/document_source.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/selection/shard_selection.h"
 #include "rpc/message.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {

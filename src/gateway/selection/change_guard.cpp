@@ -8,9 +8,9 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/passages/filter_cost.h"
 #include "gateway/selection/passage_listing.h"
 #include "query/filter_binding.h"
+#include "query/filter_cost.h"
 
 namespace driftless {
 namespace {

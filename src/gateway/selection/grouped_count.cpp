@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/concurrency/mutex.h"
-#include "common/passages/value_tally.h"
 #include "gateway/selection/shard_selection.h"
+#include "schema/value_tally.h"
 
 namespace driftless {
 namespace {

@@ -1,9 +1,9 @@
 #include "gateway/write/bulk_plan.h"
 
 #include "access/visibility.h"
-#include "common/passages/line_reader.h"
 #include "gateway/write/request_identity.h"
 #include "replication/batch_compression.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

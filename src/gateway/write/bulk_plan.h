@@ -4,9 +4,9 @@
 #include <string_view>
 #include <vector>
 
-#include "common/passages/line_reader.h"
 #include "gateway/write/write_batch.h"
 #include "placement/shard_map.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/passages/date_order.h"
+#include "schema/date_order.h"
 
 namespace driftless {
 

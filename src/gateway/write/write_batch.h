@@ -4,11 +4,11 @@
 #include <memory>
 #include <string>
 
-#include "common/passages/filter.h"
-#include "common/passages/passage.h"
 #include "gateway/api/router.h"
 #include "gateway/gateway_context.h"
 #include "proto/write.pb.h"
+#include "query/filter.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "common/concurrency/thread_pool.h"
-#include "common/passages/filter_cost.h"
 #include "index/query.h"
+#include "query/filter_cost.h"
 
 namespace driftless {
 

@@ -2,9 +2,9 @@
 
 #include "access/wall_fields.h"
 #include "common/json.h"
-#include "common/passages/passage.h"
 #include "proto/wall_conversion.pb.h"
 #include "replica/replica_host.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "access/wall_fields.h"
 #include "common/json.h"
-#include "common/passages/filter.h"
 #include "common/text.h"
 #include "migration/value_rules/legacy_filter.h"
+#include "query/filter.h"
 #include "security/api_key.h"
 
 namespace driftless {

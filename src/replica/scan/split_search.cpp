@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "common/concurrency/mutex.h"
-#include "common/passages/filter_cost.h"
+#include "query/filter_cost.h"
 #include "words/text_conditions.h"
 
 namespace driftless {

@@ -4,10 +4,10 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/passages/value_tally.h"
 #include "index/attributes/field_reader.h"
 #include "index/store/segment.h"
 #include "replica/selection/stored_passages.h"
+#include "schema/value_tally.h"
 
 namespace driftless {
 namespace {

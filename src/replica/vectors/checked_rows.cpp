@@ -4,7 +4,7 @@
 
 #include "common/hash.h"
 #include "common/metrics.h"
-#include "common/passages/document_attributes.h"
+#include "schema/document_attributes.h"
 
 namespace driftless {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
-#include "common/passages/passage.h"
 #include "schema/document_attributes.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

@@ -4,7 +4,7 @@
 
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
-#include "common/passages/filter.h"
+#include "query/filter.h"
 #include "storage/shard/document_rows.h"
 #include "storage/shard/write_applier.h"
 

@@ -4,8 +4,8 @@
 
 #include "benchmark/statistics.h"
 #include "common/json.h"
-#include "common/passages/line_reader.h"
 #include "http/server.h"
+#include "schema/line_reader.h"
 #include "unit/benchmark/sample_corpus.h"
 
 namespace driftless {

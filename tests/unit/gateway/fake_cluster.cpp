@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "common/hash.h"
-#include "common/passages/filter.h"
 #include "embedding/model/model_builder.h"
+#include "query/filter.h"
 #include "replication/batch_compression.h"
 #include "replication/line_outcomes.h"
 #include "search/merge.h"

@@ -9,11 +9,11 @@
 #include <set>
 
 #include "common/concurrency/thread_pool.h"
-#include "common/passages/filter.h"
 #include "embedding/embedder.h"
 #include "gateway/gateway.h"
 #include "http/client.h"
 #include "proto/write.pb.h"
+#include "query/filter.h"
 
 namespace driftless {
 

@@ -4,8 +4,8 @@
 
 #include "common/files/file.h"
 #include "common/json.h"
-#include "common/passages/filter.h"
 #include "migration/value_rules/legacy_filter.h"
+#include "query/filter.h"
 #include "security/api_key.h"
 
 namespace driftless {

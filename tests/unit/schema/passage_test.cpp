@@ -1,4 +1,4 @@
-#include "common/passages/passage.h"
+#include "schema/passage.h"
 
 #include <gmock/gmock.h>
 #include <zlib.h>
@@ -7,7 +7,7 @@
 
 #include "common/files/file.h"
 #include "common/json.h"
-#include "common/passages/line_reader.h"
+#include "schema/line_reader.h"
 
 namespace driftless {
 namespace {

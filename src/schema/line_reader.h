@@ -6,8 +6,8 @@
 #include <span>
 #include <string_view>
 
-#include "common/passages/passage.h"
 #include "common/types.h"
+#include "schema/passage.h"
 
 namespace driftless {
 

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "schema/document_attributes.h"

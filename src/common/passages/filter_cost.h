@@ -1,3 +1,0 @@
-#pragma once
-
-#include "query/filter_cost.h"
