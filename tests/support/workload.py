@@ -1,5 +1,6 @@
 """Concurrent search and write load, recorded as a History."""
 
+import contextlib
 import multiprocessing
 import os
 import pickle
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .checker import check_history
+from .client import CONNECTION_ERRORS, Client
 from .corpus import make_queries
 from .history import ACKNOWLEDGED, History, Recorder
 from .waiting import wait_until
@@ -17,6 +19,13 @@ from .waiting import wait_until
 FILTERS = [None] * 6 + [{"group": "0"}, {"group": ["1", "2"]}]
 RESULT_COUNTS = [10] * 7 + [1, 3, 40]
 RETRY_TIMEOUT_S = 30
+
+
+def declare_filtered_field(url):
+    """Searches filter on it before any write has stored it. Return whether the gateway has succeeded."""
+    with contextlib.suppress(*CONNECTION_ERRORS), contextlib.closing(Client(url)) as client:
+        return client.send_request("PUT", "/v1/schema/group", {"type": "keyword"}).status == 200
+    return False
 
 
 class Workload:
@@ -66,6 +75,7 @@ class Workload:
         self.stop()
 
     def start(self):
+        wait_until(lambda: any(map(declare_filtered_field, self._urls)), "the field of FILTERS is declared")
         self._directory = tempfile.TemporaryDirectory()
         self._processes = [
             self._context.Process(target=self._run_process, args=(index,), daemon=True)
