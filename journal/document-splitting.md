@@ -1,5 +1,7 @@
 # Splitting a contract into passages
 
+The rules about margins, tables and line spacing were later replaced by [readers for PDF and Word files](file-readers.md).
+
 ## Problem
 
 The first splitter ranked each gap by the characters next to it. A footer such as `Page 3 of 12` looked like a paragraph, `12.50` in a table

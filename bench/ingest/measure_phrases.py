@@ -10,6 +10,7 @@ import http.client
 import json
 import re
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -78,8 +79,8 @@ def read_sentences(path: Path) -> list[str]:
 
 
 def is_found(connection: http.client.HTTPConnection, document_id: str, sentence: str) -> bool:
-    # Without its punctuation and capitals, a sentence holds nothing that resembles an operator.
-    phrase = re.sub(r"[!*/&\"]", " ", sentence).lower()
+    # Without these symbols and its capitals, a sentence holds nothing that resembles an operator.
+    phrase = re.sub(r"[!?*/&\"]", " ", sentence).lower()
     connection.request(
         "POST", "/v1/count", json.dumps({"contains": [phrase], "filter": {"document": document_id}})
     )
@@ -112,6 +113,7 @@ def main() -> None:
                 *sentences_by_path,
             ],
             check=False,
+            stdout=sys.stderr,
         )
         connection = http.client.HTTPConnection("127.0.0.1", arguments.port)
         missed = [

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Prints passages with Chromium as PDF files with columns and with tables, for measure_phrases.py.
 
-Each NAME.pdf gets a NAME.json with its paragraphs. The layouts are drawn at random from the seed.
+Each NAME.pdf gets a NAME.json with its paragraphs. The layouts are drawn at random from the seed. Install
+fonts for all scripts of the passages, such as fonts-liberation, fonts-crosextra-carlito and fonts-wqy-microhei.
 """
 
 import argparse
@@ -24,7 +25,7 @@ def make_style(generator: random.Random) -> str:
         f"@page {{size: {generator.choice(['A4', 'letter'])}; margin: {generator.randint(14, 28)}mm;"
         "@top-left {content: 'Supply Agreement'; font-size: 8pt}"
         "@bottom-center {content: 'Page ' counter(page) ' of ' counter(pages); font-size: 8pt}}"
-        f"body {{font: {generator.randint(8, 12)}pt/{generator.choice([1.1, 1.25, 1.5])} '{font}';"
+        f"body {{font: {generator.randint(8, 10)}pt/{generator.choice([1.1, 1.25, 1.5])} '{font}';"
         f"text-align: {generator.choice(['left', 'justify'])}; overflow-wrap: anywhere}}"
         f"p {{margin: 0 0 {generator.choice([0, 4, 8])}pt}}"
     )

@@ -61,12 +61,13 @@ bool is_stacked(const PageBlock& upper, const PageBlock& lower) {
          (is_aligned(upper, lower) || is_aligned(lower, upper));
 }
 
-// chain has the blocks that end one page and start the next, each aligned with the one before it.
-bool is_read_as_columns(std::span<const PageBlock> chain, bool is_in_stack) {
+// chain has the blocks that end one page and start the next, each aligned with the one before it. The
+// same holds for next_line, which has one cell, unless it is null.
+bool is_read_as_columns(std::span<const PageBlock> chain, const PageBlock* next_line, bool is_in_stack) {
   int column_mismatch = 0;
   int table_mismatch = 0;
   for (const PageBlock& block : chain) {
-    const PageBlock* next = &block == &chain.back() ? nullptr : &block + 1;
+    const PageBlock* next = &block == &chain.back() ? next_line : &block + 1;
     // Few rows fill a page.
     table_mismatch += !is_in_stack && block.cells.front().lines.size() >= kMinPageLineCount ? 1 : 0;
     for (const BlockCell& cell : block.cells) {
@@ -191,7 +192,10 @@ class OrderWriter {
         (begin != 0 && is_stacked(blocks[begin - 1], blocks[begin])) ||
         (end < blocks.size() && is_stacked(blocks[end - 1], blocks[end]) &&
          (end == begin + 1 || blocks[begin].cells.front().lines.size() < kMinPageLineCount));
-    if (is_read_as_columns(blocks.subspan(begin, end - begin), is_in_stack)) {
+    const bool has_next_line =
+        end < blocks.size() && starts_page(end) && is_aligned(blocks[end - 1], blocks[end]);
+    if (is_read_as_columns(blocks.subspan(begin, end - begin), has_next_line ? &blocks[end] : nullptr,
+                           is_in_stack)) {
       for (const PageBlock& block : blocks.subspan(begin, end - begin)) {
         std::ranges::for_each(block.cells,
                               [&](const BlockCell& cell) { write_lines(cell.lines, depth + 1); });
