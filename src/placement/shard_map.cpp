@@ -105,13 +105,13 @@ std::optional<HashRange> ShardMap::find_range(ShardId shard) const {
     return contents_->is_split(bucket) ? std::nullopt : std::optional(HashRange{.bucket = bucket});
   }
   const auto& ranges = contents_->split_ranges;
-  auto entry = std::ranges::find(ranges, shard, [](const auto& range) { return range.second; });
+  const auto entry = std::ranges::find(ranges, shard, [](const auto& range) { return range.second; });
   if (entry == ranges.end()) {
     return std::nullopt;
   }
   HashRange range{.bucket = entry->first.first, .first_hash = entry->first.second};
-  if (++entry != ranges.end() && entry->first.first == range.bucket) {
-    range.last_hash = entry->first.second - 1;
+  if (const auto next = std::next(entry); next != ranges.end() && next->first.first == range.bucket) {
+    range.last_hash = next->first.second - 1;
   }
   return range;
 }

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kFenceTimeout = 2s;
 constexpr Duration kWriteTimeout = 60s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kLogInterval = 10s;
 constexpr Duration kStopCheckInterval = 50ms;
 
 using StatusCallback = Callback<void(Status)>;
@@ -161,6 +162,9 @@ class MigrationService::Worker {
     std::vector<PrimaryShard> shards;
     run_on_loop(loop_, [&] { shards = std::exchange(*fenced, {}); });
     for (PrimaryShard& shard : shards) {
+      if (shard.report.state().stage() >= proto::MIGRATION_SWEEPING) {
+        censuses_.erase(shard.get_shard());  // It has a sum for each shard, and would be in every report.
+      }
       // A census describes one copy of the shard, which a snapshot may have replaced.
       if (const auto census = censuses_.find(shard.get_shard());
           census != censuses_.end() && census->second.first.lock() == shard.data) {
@@ -193,7 +197,8 @@ class MigrationService::Worker {
       return;
     }
     error_ = status.error().message;
-    if (std::exchange(logged_error_, error_) != error_) {
+    if (Clock::now() >= next_log_time_) {
+      next_log_time_ = Clock::now() + kLogInterval;
       spdlog::warn("the migration retries a step: {}", error_);
     }
   }
@@ -335,7 +340,7 @@ class MigrationService::Worker {
   std::optional<CopyRound> copy_round_;
   bool has_progressed_ = false;
   std::string error_;
-  std::string logged_error_;
+  TimePoint next_log_time_;
 
   ThreadPool thread_{"migration", 1};
 };

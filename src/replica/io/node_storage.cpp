@@ -434,7 +434,7 @@ Status retain_unproven_replica(const std::filesystem::path& data_directory, cons
   }
   const std::filesystem::path directory =
       data_directory / fmt::format("database.corrupt-{:016x}", generate_random_id());
-  const Status status =
+  Status status =
       check_free_space(data_directory)
           .and_then([&] { return Database::open(directory); })
           .and_then([&](const std::unique_ptr<Database>& copy) {
