@@ -51,7 +51,8 @@ void WordPageCounter::start_at_top_of_page() {
 }
 
 void WordPageCounter::end_section() {
-  if (++section_index_ < starts_page_by_section_.size() && starts_page_by_section_[section_index_]) {
+  ++section_index_;
+  if (section_index_ < starts_page_by_section_.size() && starts_page_by_section_[section_index_]) {
     start_at_top_of_page();
   }
 }

@@ -123,6 +123,7 @@ class MessageReader {
 
   Status read_multipart(GMimeMultipart* multipart, size_t depth, bool reads_text) {
     std::vector<GMimeObject*> children;
+    children.reserve(g_mime_multipart_get_count(multipart));
     for (int index = 0; index < g_mime_multipart_get_count(multipart); ++index) {
       children.push_back(g_mime_multipart_get_part(multipart, index));
     }

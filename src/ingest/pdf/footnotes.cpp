@@ -119,7 +119,8 @@ void extract_interrupting_note(PdfPage& page, const PdfLine& next_page_line) {
   constexpr size_t kMaxLineCount = 8;
   constexpr size_t kMinBodyLineBytes = 25;
   std::vector<PdfLine>& lines = page.lines;
-  for (size_t begin = lines.size(); begin-- > 1 && lines.size() - begin <= kMaxLineCount;) {
+  for (size_t line_count = 1; line_count <= kMaxLineCount && line_count < lines.size(); ++line_count) {
+    const size_t begin = lines.size() - line_count;
     PdfLine& body = lines[begin - 1];
     const std::span note = std::span(lines).subspan(begin);
     const float height = body.box.get_height();

@@ -212,6 +212,7 @@ bool is_aligned(const PageBlock& row, const PageBlock& next) {
 
 void append_cells(PageBlock& row, const PageBlock& next) {
   std::vector<size_t> indexes;
+  indexes.reserve(next.cells.size());
   for (const BlockCell& cell : next.cells) {
     indexes.push_back(find_cell_index(row, cell.box));
   }

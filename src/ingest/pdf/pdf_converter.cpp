@@ -30,7 +30,7 @@ MemoryFile create_memory_file() {
 std::string read_memory_file(FILE* file) {
   std::fseek(file, 0, SEEK_END);
   std::string content(std::max<off_t>(ftello(file), 0), '\0');
-  std::rewind(file);
+  std::fseek(file, 0, SEEK_SET);
   content.resize(std::fread(content.data(), 1, content.size(), file));
   return content;
 }
