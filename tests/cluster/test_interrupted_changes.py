@@ -66,6 +66,16 @@ def test_update_ends_after_a_crash_and_precedes_later_amendments(start_cluster, 
     check_document(cluster, DOCUMENT_IDS[-2], make_clauses(200), matter=7, client="initech")
 
 
+def test_updated_passages_survive_a_crash_of_all_nodes(start_cluster):
+    cluster = start_cluster(shards=1)
+    write_documents(cluster, make_document("lease", make_clauses(300), matter=7))
+    cluster.client.send_request("POST", "/v1/update", UPDATE).expect_json()
+    cluster.kill_processes(*cluster.list_names("node"))
+    cluster.start_processes(*cluster.list_names("node"))
+    cluster.wait_until_verified()
+    check_document(cluster, "lease", make_clauses(300), matter=7, client="acme")
+
+
 def choose_id(prefix, shard, suffix=""):
     ids = (f"{prefix}-{index}" for index in itertools.count())
     return next(each for each in ids if compute_shard(each + suffix, 2) == shard)

@@ -99,9 +99,19 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
   }
   write_change_rows(shard_, record.change_id(), *effects, applied_.position, *this, batch_);
   applied_.changes = std::move(effects->changes);
-  PassageWriter writer(tables_, shard_, state_, batch_);
-  writer.write_text_rows(applied_.changes);
-  return writer.write_changes(applied_.changes);
+  // A text block is stored as the write that would have put its passages.
+  proto::LogRecord puts;
+  for (const auto& [previous, current, text] : applied_.changes) {
+    if (current) {
+      proto::Mutation& put = *puts.mutable_write()->add_mutations();
+      put.set_id(current->id);
+      put.set_metadata(current->metadata);
+      put.set_text(text);
+      block_row_.add_versions(current->version);
+    }
+  }
+  write_texts(puts.SerializeAsString());
+  return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
 }
 
 void EntryApplier::write_texts(std::string_view payload) {

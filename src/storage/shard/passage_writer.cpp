@@ -10,6 +10,24 @@ Status PassageWriter::write_changes(std::span<const PassageChange> changes, cons
 }
 
 void PassageWriter::write_passage_rows(std::span<const PassageChange> changes) {
+  // Each loop writes neighboring keys, which RocksDB inserts without a search. An entry may supersede a
+  // version that it has written, so the removals come last.
+  for (const auto& [previous, current, text] : changes) {
+    const Key id_key = std::move(Key(shard_).append(current ? current->id : previous->id));
+    if (previous && current) {
+      batch_.replace(Table::kIds, id_key, Key().append(previous->version).view(),
+                     Key().append(current->version).view());
+    } else if (previous) {
+      batch_.remove(Table::kIds, id_key,
+                    summarize_row(id_key.view(), Key().append(previous->version).view()));
+    } else {
+      batch_.insert(Table::kIds, id_key, Key().append(current->version).view());
+    }
+    if (current) {
+      state_.set_passage_count(state_.passage_count() + 1);
+      batch_.insert(Table::kRecords, make_version_key(shard_, current->version), encode_record(*current));
+    }
+  }
   proto::SupersededVersions superseded;
   for (const PassageChange& change : changes) {
     if (const std::optional<PassageRecord>& record = change.previous) {
@@ -17,13 +35,6 @@ void PassageWriter::write_passage_rows(std::span<const PassageChange> changes) {
       superseded.add_versions(record->version);
       const Key key = make_version_key(shard_, record->version);
       batch_.remove(Table::kRecords, key, summarize_row(key.view(), encode_record(*record)));
-      const Key id_key = std::move(Key(shard_).append(record->id));
-      batch_.remove(Table::kIds, id_key, summarize_row(id_key.view(), Key().append(record->version).view()));
-    }
-    if (const std::optional<PassageRecord>& record = change.current) {
-      state_.set_passage_count(state_.passage_count() + 1);
-      batch_.insert(Table::kRecords, make_version_key(shard_, record->version), encode_record(*record));
-      batch_.insert(Table::kIds, Key(shard_).append(record->id), Key().append(record->version).view());
     }
   }
   if (!superseded.versions().empty()) {

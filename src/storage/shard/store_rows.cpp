@@ -106,7 +106,19 @@ Result<PassageRecord> StoreReader::read_record(Version version) const {
 }
 
 Result<std::vector<PassageRecord>> StoreReader::read_records(std::span<const std::string_view> ids) const {
-  auto found = find_versions(ids).and_then([&](const auto& versions) { return find_records(versions); });
+  // The passages of a document usually have consecutive versions, which saves the lookups of their IDs.
+  auto found =
+      find_versions(ids.first(std::min<size_t>(1, ids.size()))).and_then([&](std::vector<Version> versions) {
+        while (versions.size() < ids.size()) {
+          versions.push_back(versions.back() + 1);
+        }
+        return find_records(versions);
+      });
+  if (found && !std::ranges::equal(*found, ids, [](const auto& record, std::string_view id) {
+        return record && record->id == id;
+      })) {
+    found = find_versions(ids).and_then([&](const auto& versions) { return find_records(versions); });
+  }
   DRIFTLESS_RETURN_IF_ERROR(found);
   std::vector<PassageRecord> records;
   records.reserve(ids.size());
