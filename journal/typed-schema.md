@@ -33,3 +33,30 @@ shards, so they read first; a rejection halfway through a delete could otherwise
   and `2024.03.01`, so such an operand equals only itself, and other spellings of its day are undecided.
 - `lt 112024` over the JSON number `102025` cannot be refused without refusing amounts. It is right once the field is declared.
 - A list line and an export with a `version` column had the same four members. Listed passages now carry `shard`, which tells them apart.
+
+## Measurements
+
+All ran on four cores of a busy machine, so they show only large differences.
+
+`filter_benchmark` on 1 million rows, built with Clang at `-O2`, three alternating runs each, before and after this change:
+
+| | Before | After |
+|---|---|---|
+| Extracting the attributes | 6.3 to 6.7 s | 6.4 to 7.0 s |
+| Equality | 150 to 157 µs | 126 to 139 µs |
+| Conjunction | 168 to 175 µs | 166 to 178 µs |
+| Range | 98 to 108 µs | 96 to 103 µs |
+| Wall | 441 to 472 µs | 401 to 436 µs |
+
+The first version extracted attributes 55% more slowly, because it searched a string of currency codes for every value such as `client-7`. A hash
+set removed that.
+
+A release build with three nodes of one thread, from one run:
+
+| | 4 shards, 400,000 passages | 400 shards, 40,000 passages |
+|---|---|---|
+| Declaring a date or a number | 0.67 s | 0.23 s |
+| Declaring a keyword, which checks nothing | 37 ms | 0.19 s |
+| Median search with a range over ISO dates, undeclared | 2.0 to 2.3 ms | 4.0 to 4.2 ms |
+| The same over `01/03/2024`, declared | 2.0 to 2.1 ms | 3.9 ms |
+| Refusing an unknown field in a count | 5.5 ms | 47 ms |

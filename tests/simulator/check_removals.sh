@@ -46,7 +46,7 @@ check_document_removal() {
 }
 
 restore_sources() {
-  for file in src/{replication,replica/vectors,controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes}}/*.cpp; do
+  for file in src/{schema,replication,replica/vectors,controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes}}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -207,5 +207,17 @@ check_document_removal "the cursor of a step"
 
 replace_text storage/changes/change_queue.cpp '!progress.is_outdated()' 'true'
 check_document_removal "keeping a retry of a change from undoing later writes"
+
+replace_text schema/schema_state.cpp 'if (state.has_pending()) {' 'if (false) {'
+check_removal "refusing writes that do not fit a pending declaration"
+
+replace_text schema/schema_state.cpp 'change.successor().revision() == state.revision() + 1' 'true'
+check_removal "the compare-and-set of the first shard's schema"
+
+replace_text schema/schema_state.cpp 'change.copy().revision() > state.revision()' 'true'
+check_removal "ignoring an old copy of the schema"
+
+replace_text schema/declaration_driver.cpp 'now - change_time_.value_or(now) >= kSchemaAbandonmentTimeout' 'false'
+check_removal "ending an abandoned declaration"
 
 exit $((missed_count > 0))

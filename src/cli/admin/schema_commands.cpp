@@ -19,7 +19,7 @@ namespace {
 
 namespace json = boost::json;
 
-// The check of the stored passages takes about a second for each million on a node's core.
+// The check of the stored passages takes a few seconds for each million on one core.
 constexpr std::chrono::hours kDeclarationTimeout{1};
 constexpr size_t kSampledPassageCount = 20'000;
 
