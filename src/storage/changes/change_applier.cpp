@@ -271,7 +271,14 @@ Result<std::vector<std::string>> list_blocked_ids(const ChangeSource& source, co
   std::vector<std::string> blocked_ids;
   DocumentSet visited;
   for (const std::string& passage_id : passage_ids) {
-    if (visited.insert_passage(passage_id)) {
+    if (!visited.insert_passage(passage_id)) {
+      continue;
+    }
+    // A later version shows that an entry has dealt with the document under all running changes. Reading it
+    // again would make each put of invoice#N as slow as a write of all those passages.
+    const Result<Version> version = source.read_document_version(passage_id);
+    DRIFTLESS_RETURN_IF_ERROR(version);
+    if (*version <= queue.get_changes().back().progress.start_version()) {
       const Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
       DRIFTLESS_RETURN_IF_ERROR(records);
       const DocumentVerdict verdict = queue.evaluate_document(*records);

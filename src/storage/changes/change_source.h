@@ -21,6 +21,8 @@ class ChangeSource {
   // document of its own.
   [[nodiscard]] virtual Result<std::vector<PassageRecord>> read_document_records(
       std::string_view passage_id) const = 0;
+  // Returns a version that a passage of that document has had, which may be zero. It reads no record.
+  [[nodiscard]] virtual Result<Version> read_document_version(std::string_view passage_id) const = 0;
   // Returns what was stored when the change started or ended. Its stage is UNKNOWN if nothing was.
   [[nodiscard]] virtual Result<proto::FilterChangeOutcome> read_change_outcome(
       std::string_view change_id) const = 0;

@@ -45,6 +45,7 @@ class RowEditor {
     row_.set_named_passage_count(row.named_passage_count());
     row_.set_text_hash(row.text_hash());
     row_.set_metadata_hash(row.metadata_hash());
+    row_.set_last_version(row.last_version());
   }
 
   void remove_passages(std::span<const IndexedRecord> passages) {
@@ -70,6 +71,7 @@ class RowEditor {
       if (!std::binary_search(indexes_.begin(), indexes_.begin() + stored_count, passage.index)) {
         count_passage(passage, 1);
         indexes_.push_back(passage.index);
+        row_.set_last_version(std::max(row_.last_version(), passage.record->version));
       }
     }
     std::sort(indexes_.begin() + stored_count, indexes_.end());

@@ -38,6 +38,15 @@ Result<std::vector<PassageRecord>> TableChangeSource::read_document_records(
   return records;
 }
 
+Result<Version> TableChangeSource::read_document_version(std::string_view passage_id) const {
+  const std::optional<PassageLocation> location = parse_passage_id(passage_id);
+  if (!location) {
+    return 0;
+  }
+  return read_document_row(tables_, shard_, location->document_id, snapshot_)
+      .map([](const proto::DocumentRow& row) { return row.last_version(); });
+}
+
 Result<proto::FilterChangeOutcome> TableChangeSource::read_change_outcome(std::string_view change_id) const {
   const auto record = tables_.read_message<proto::RequestRecord>(
       Table::kState, Key(shard_, StateRow::kRequestRecord).append(change_id), snapshot_);

@@ -16,6 +16,7 @@ class TableChangeSource final : public ChangeSource {
       : tables_(tables), shard_(shard), state_(state), snapshot_(snapshot) {}
 
   Result<std::vector<PassageRecord>> read_document_records(std::string_view passage_id) const override;
+  Result<Version> read_document_version(std::string_view passage_id) const override;
   Result<proto::FilterChangeOutcome> read_change_outcome(std::string_view change_id) const override;
   Result<proto::FilterChangeDefinition> read_change_definition(std::string_view change_id) const override;
   Result<proto::SchemaState> read_schema() const override;

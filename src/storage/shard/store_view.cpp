@@ -131,6 +131,10 @@ class StoreView final : public ShardView {
     return status;
   }
 
+  Result<Version> read_document_version(std::string_view passage_id) const override {
+    return change_source_.read_document_version(passage_id);
+  }
+
   Result<std::vector<PassageRecord>> read_document_records(std::string_view passage_id) const override {
     return change_source_.read_document_records(passage_id);
   }

@@ -42,6 +42,12 @@ class MemoryShard final : public ShardView {
     return records;
   }
 
+  Result<Version> read_document_version(std::string_view passage_id) const override {
+    return read_document_records(passage_id).map([](const std::vector<PassageRecord>& records) {
+      return records.empty() ? 0 : std::ranges::max(records, {}, &PassageRecord::version).version;
+    });
+  }
+
   Result<proto::FilterChangeOutcome> read_change_outcome(std::string_view change_id) const override {
     const auto found = outcomes_.find(std::string(change_id));
     return found == outcomes_.end() ? proto::FilterChangeOutcome() : found->second;
