@@ -75,32 +75,28 @@ void add_folded_spellings(Intervals& intervals, const Scalar& operand) {
   add_attribute(intervals, make_spelling_attribute(day, parse_date(day.folded)));
 }
 
-// Adds what a date field of some format would find in times.
+// Adds what a date field of some format would find in times, or could not decide.
 void add_possible_dates(Intervals& intervals, const TimeInterval& times) {
   Comparison dates;
   add_dates(dates, std::nullopt, times);
   for (const DateOrder order : kDateOrders) {
     add_dates(dates, order, times);
   }
+  add_years(dates, {kFourDigitNumber, kNumberString}, times);
   dates.accepted.push_back(find_all_attributes(kShortYearDate));
   add_unix_times(dates.accepted, kNanosecondsPerSecond, times);
   add_unix_times(dates.accepted, kNanosecondsPerSecond / 1000, times);
   std::ranges::move(dates.accepted, std::back_inserter(intervals));
+  std::ranges::move(dates.undecided, std::back_inserter(intervals));
 }
 
-void add_undeclared_number(Comparison& comparison, const Scalar& operand, const Decimal& number) {
+void add_undeclared_number(Intervals& intervals, const Scalar& operand, const Decimal& number) {
   // A number equals each string that spells it in JSON, but two strings compare as text: "1.10" is not "1.1".
   if (operand.is_json_number) {
-    add_attribute(comparison.accepted, make_number_attribute(kAmount, number));
-    add_attribute(comparison.accepted, make_number_attribute(kPointAmount, number));
+    add_attribute(intervals, make_number_attribute(kAmount, number));
+    add_attribute(intervals, make_number_attribute(kPointAmount, number));
   }
-  add_attribute(comparison.accepted, make_number_attribute(classify_json_number(number), number));
-  if (const std::optional<int> year = operand.read_year(); year && is_usual_year(*year)) {
-    Comparison dates;
-    add_dates(dates, std::nullopt, make_year(*year));
-    dates.accepted.push_back(find_all_attributes(kShortYearDate));
-    std::ranges::move(dates.accepted, std::back_inserter(comparison.undecided));
-  }
+  add_attribute(intervals, make_number_attribute(classify_json_number(number), number));
 }
 
 void add_undeclared_values(Comparison& comparison, const Scalar& operand) {
@@ -118,17 +114,18 @@ void add_undeclared_values(Comparison& comparison, const Scalar& operand) {
   }
   if (date) {
     add_possible_dates(comparison.undecided, *date);
-    return;
-  }
-  if (operand.number) {
-    add_undeclared_number(comparison, operand, *operand.number);
-    return;
-  }
-  for (const DateOrder order : kDateOrders) {
-    if (const std::optional<Date> reading = parse_ordered_date(operand.folded, order);
-        reading && !reading->is_partial) {
-      comparison.undecided.push_back(
-          {make_date_attribute(kDay, reading->begin), make_date_attribute(kDay, reading->end)});
+  } else if (operand.number) {
+    add_undeclared_number(comparison.accepted, operand, *operand.number);
+    // With a decimal point, 2000.0 is no year.
+    if (const auto year = operand.read_year(); year && operand.text.size() == 4 && is_usual_year(*year)) {
+      add_possible_dates(comparison.undecided, make_year(*year));
+    }
+  } else {
+    for (const DateOrder order : kDateOrders) {
+      if (const std::optional<Date> reading = parse_ordered_date(operand.folded, order);
+          reading && !reading->is_partial) {
+        add_possible_dates(comparison.undecided, *reading);
+      }
     }
   }
 }
@@ -166,7 +163,7 @@ Status add_equal_values(Comparison& comparison, std::string_view field, const Fi
   const Scalar scalar(operand);
   if (type.get_kind() == FieldKind::kUndeclared) {
     add_undeclared_values(comparison, scalar);
-  } else if (!add_declared_values(comparison, type, scalar) && match == TextMatch::kCanonical) {
+  } else if (!add_declared_values(comparison, type, scalar)) {
     return make_operand_error(field, type, operand);
   }
   if (match == TextMatch::kFolded) {

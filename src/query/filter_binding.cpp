@@ -29,6 +29,21 @@ bool has_only_folded_operators(const json::value& operand) {
          });
 }
 
+// Folded operators cover every spelling of field, but would read a declared one without its type.
+Status check_other_spellings(const Schema& schema, std::string_view field) {
+  const AttributeInterval spellings = find_equal_fields(field, TextMatch::kFolded);
+  for (const auto& [name, declaration] : schema.get_declarations()) {
+    if (declaration.type.get_kind() != FieldKind::kKeyword &&
+        find_equal_fields(name, TextMatch::kFolded) == spellings) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the field \"{}\" is declared as \"{}\": use that name, which also covers the other "
+                        "spellings in this condition",
+                        abbreviate_text(field, 80), name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string UndeclaredField::format_existence_filter() const {
@@ -68,6 +83,7 @@ Result<std::string> FilterBinder::bind_filter(json::value filter, const DateOrde
                    .insert(find_equal_fields(field, is_folded ? TextMatch::kFolded : TextMatch::kCanonical))
                    .second) {
       undeclared_fields_.push_back({std::string(field), is_folded});
+      status = status && is_folded ? check_other_spellings(*schema_, field) : status;
     }
   });
   DRIFTLESS_RETURN_IF_ERROR(status);

@@ -39,8 +39,12 @@ std::string explain_value(const Condition& condition, const FieldAttributes& fie
   if (condition.is_declared || (compares_dates && (type == kMonth || type == kFourDigitNumber))) {
     return fmt::format(
         "{}, a month or a year of which the condition covers only a part. Use bounds that cover all "
-        "or none of it",
-        abbreviate_json(value));
+        "or none of it{}",
+        abbreviate_json(value),
+        condition.is_declared ? ""
+                              : fmt::format(". If it is no date, run `{}`",
+                                            format_declaration_command(get_field_name(field.field),
+                                                                       FieldType::parse("keyword").value())));
   }
   TypeSuggestion suggestion;
   suggestion.add_value(value);

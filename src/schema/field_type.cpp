@@ -3,11 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
 
 #include "common/json.h"
+#include "common/text.h"
 #include "common/types.h"
 #include "schema/amount.h"
 #include "schema/scalar.h"
@@ -36,6 +38,16 @@ std::optional<Date> read_unix_time(const Scalar& value, int64_t unit_nanoseconds
   const std::optional<UnixNanoseconds> time = scale_decimal(*value.number, unit_nanoseconds);
   return time && time >= kAllTimes.begin && time < kAllTimes.end ? std::optional(Date{{*time, *time + 1}})
                                                                  : std::nullopt;
+}
+
+// Folding turns a superscript or a circled digit, such as a footnote mark, into a plain one.
+bool has_digit_symbol(std::string_view text) {
+  while (!text.empty()) {
+    if (utf8proc_category(consume_code_point(text)) == UTF8PROC_CATEGORY_NO) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::string quote_for_shell(std::string_view text) {
@@ -168,8 +180,11 @@ std::optional<Date> FieldType::read_date(const Scalar& value) const {
 }
 
 bool FieldType::accepts_value(const Scalar& value) const {
-  return kind_ == FieldKind::kNumber ? read_number(value).has_value()
-                                     : kind_ != FieldKind::kDate || read_date(value).has_value();
+  if (kind_ != FieldKind::kNumber && kind_ != FieldKind::kDate) {
+    return true;
+  }
+  return !has_digit_symbol(value.text) &&
+         (kind_ == FieldKind::kNumber ? read_number(value).has_value() : read_date(value).has_value());
 }
 
 std::string FieldType::describe_values() const {

@@ -111,6 +111,19 @@ def test_a_rewritten_value_stays_behind_its_wall(start_cluster):
         assert [passage["id"] for passage in reader.list_passages()] == ["matter-1"]
 
 
+def test_a_denied_date_hides_every_value_that_may_be_it(start_cluster):
+    cluster = start_cluster(shards=1)
+    values = ["01/03/2024", "1.3.2024", 20240301, 1709251200, "March 2024", 2024, "01/03/2015"]
+    cluster.client.load_passages(make_passages("signed", values))
+    admin = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
+    for index, operand in enumerate(["2024", "2024-03-01", "1/3/2024"]):
+        flags = ("--role", "read", "--deny", f"signed={operand}", "--api-key", admin)
+        secret = cluster.run_command("key", "create", f"reader-{index}", *flags).stdout.strip()
+        reader = Client(cluster.urls[0], headers={"Authorization": f"Bearer {secret}"})
+        visible_values = [passage["metadata"]["signed"] for passage in reader.list_passages()]
+        assert visible_values == values[-1:], operand
+
+
 def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
     client = Client(cluster.urls[0], headers={"Date-Order": "filed=dmy"})
     client.load_passages(make_passages("filed", ["01/03/2024", "03/01/2024"]))
@@ -127,7 +140,9 @@ def test_a_date_order_applies_to_the_equalities_of_a_filter(cluster):
     ("value", "condition"),
     [("31.03.2024", "!=2024-03-31"), ("3/31/2024", "!=2024-03-31"), ("2024/3/1", "!=1 March 2024"),
      ("20240301", "!=2024-03-01"), ("2024-03-01", "!=01/03/2024"), ("2024-03-01", "!=2024"),
-     (1709251200, "!=2024-03-01"), ("1-Mar-24", "!=2024-03-01"), ("2024-03-01", "!=2024-03")],
+     (1709251200, "!=2024-03-01"), ("1-Mar-24", "!=2024-03-01"), ("2024-03-01", "!=2024-03"),
+     ("01/03/2024", "!=2024"), (20240301, "!=2024"), (1709251200000, "!=2024"), ("1.3.2024", "!=01/03/2024"),
+     ("March 2024", "!=2024-03-01"), (2024, "!=2024-03-01"), ("2024", "!=March 2024")],
 )  # fmt: skip
 def test_a_delete_keeps_an_excluded_date_in_another_format(cluster, value, condition):
     cluster.client.put_passage("spelled", "Payment terms.", {"spelled": value, "group": "spelled"})

@@ -339,3 +339,29 @@ def test_walls_keep_their_types_and_need_existing_fields(start_cluster):
     for name in ("codename", "nickname"):
         assert denied.count_passages({name: "falcon"}) == 0
         assert denied.search("merger", filter={name: "falcon"})["hits"] == []
+
+
+@pytest.mark.parametrize("value", ["1500\u00b2", "$10\u00b3", "\u2460500", "1\u00b2 March 2024"])
+@pytest.mark.parametrize("kind", ["number", "date"])
+def test_a_footnote_mark_is_no_digit_of_a_declared_value(cluster, field, kind, value):
+    cluster.client.declare_field(field, kind)
+    (error,) = cluster.client.send_bulk(make_passages(field, [value])).expect_json()["errors"]
+    assert "does not fit" in error["message"]
+
+
+def test_a_deny_that_would_bypass_the_type_of_its_field_is_refused(start_cluster):
+    cluster = start_cluster(shards=1, gateways=1)
+    admin = connect(cluster, cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip())
+    admin.put_passage("secret", "Merger.", {"fee": "$1,500", "signed": "31/03/2024", "client": "acme"})
+    for declaration in (("fee", "number"), ("signed", "date", "dmy"), ("client", "keyword")):
+        admin.declare_field(*declaration)
+
+    def send_key(deny):
+        return admin.send_request("POST", "/v1/keys", {"name": "ann", "role": "read", "deny": deny})
+
+    for deny in ({"fee": "1.500"}, {"signed": "03/31/2024"}, {"signed": "31/3/24"}):
+        assert "does not fit" in send_key(deny).expect_error(400)
+    assert 'declared as "fee"' in send_key({"Fee": 1500}).expect_error(400)
+    count = admin.send_request("POST", "/v1/count", {"filter": {"FEE": {"any_of_folded": 1500}}})
+    assert 'declared as "fee"' in count.expect_error(400)
+    assert connect(cluster, send_key({"Client": "acme"}).expect_json()["secret"]).count_passages() == 0
