@@ -143,6 +143,84 @@ def test_attachments_follow_their_mail(workspace):
     assert sorted(workspace.list_documents()) == ids[:2]
 
 
+def hide_document(workspace, document_id):
+    """Put a document behind a wall with an update, and return the walled key."""
+    changes = ("--set", "access=restricted", "--set", "review=done")
+    workspace.run_command("update", "--filter", f"document={document_id}", *changes)
+    return workspace.create_key("read", access="restricted")
+
+
+HIDDEN_METADATA = {"access": "restricted", "review": "done"}
+
+
+@pytest.mark.parametrize("new_name", ["room/new.txt", "other/new.txt", "room/public.txt"])
+def test_moved_file_keeps_a_later_wall(workspace, new_name):
+    write_files(workspace, "room/secret.txt", "room/public.txt", "other/a.txt")
+    workspace.load_files("room", "other", access="open")
+    hide_document(workspace, "room/secret.txt")
+    (workspace.directory / "room/secret.txt").rename(workspace.directory / new_name)
+    for _ in range(2):
+        workspace.load_files("room", "other", "--sync", access="open")
+        expected = dict.fromkeys(["room/public.txt", "other/a.txt"], {"access": "open"})
+        assert workspace.list_documents() == expected | {new_name: HIDDEN_METADATA}
+
+
+def test_copy_of_a_remaining_file_has_only_the_declared_metadata(workspace):
+    write_files(workspace, "room/z.txt")
+    workspace.load_files("room", access="open")
+    hide_document(workspace, "room/z.txt")
+    shutil.copy(workspace.directory / "room/z.txt", workspace.directory / "room/a.txt")
+    workspace.load_files("room", "--sync", access="open")
+    assert workspace.list_documents() == {"room/a.txt": {"access": "open"}, "room/z.txt": HIDDEN_METADATA}
+
+
+def test_manifest_that_changes_the_id_and_the_row_of_a_file_lifts_no_wall(workspace):
+    write_files(workspace, "a.txt")
+    workspace.write_file("list.csv", "path,access,state\na.txt,open,draft\n")
+    workspace.load_files("--manifest", "list.csv")
+    hide_document(workspace, "a.txt")
+    workspace.write_file("list.csv", "id,path,access,state\n1,a.txt,open,signed\n")
+    for _ in range(2):
+        result = workspace.load_files("--manifest", "list.csv", "--sync", check=False)
+        assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
+        assert workspace.list_documents() == {"1": HIDDEN_METADATA | {"state": "draft"}}
+    workspace.load_files("--manifest", "list.csv", "--sync", "--allow-wall-removal")
+    assert workspace.list_documents() == {"1": {"access": "open", "review": "done", "state": "signed"}}
+
+
+def test_moved_mail_keeps_the_wall_of_an_attachment(workspace):
+    write_mail(workspace, a=b"The first draft.")
+    workspace.load_files("room", access="open")
+    hide_document(workspace, "room/mail.eml/a.txt")
+    (workspace.directory / "room/mail.eml").rename(workspace.directory / "room/new.eml")
+    workspace.load_files("room", "--sync", access="open")
+    assert workspace.list_documents() == {
+        "room/new.eml": {"access": "open"},
+        "room/new.eml/a.txt": HIDDEN_METADATA,
+    }
+
+
+def test_file_that_may_have_moved_from_either_side_of_a_wall_is_refused(workspace):
+    for name in ("room/a.txt", "room/b.txt"):
+        workspace.write_file(name, "The standard terms.")
+    workspace.load_files("room", access="open")
+    hide_document(workspace, "room/b.txt")
+    (workspace.directory / "room/a.txt").unlink()
+    (workspace.directory / "room/b.txt").rename(workspace.directory / "room/c.txt")
+    assert "room/b.txt" in workspace.expect_refusal("room", "--sync", access="open")
+    workspace.load_files("room", "--sync", "--allow-wall-removal", access="open")
+    assert workspace.list_documents() == {"room/c.txt": {"access": "open"}}
+
+
+def test_moved_file_that_is_refused_keeps_its_document(workspace):
+    write_files(workspace, "room/a.txt")
+    workspace.load_files("room")
+    workspace.write_document("other", "Merger terms.", access="restricted")
+    workspace.create_key("read", access="restricted")
+    (workspace.directory / "room/a.txt").rename(workspace.directory / "room/b.txt")
+    assert "lacks access" in workspace.expect_refusal("room", "--sync")
+
+
 def test_listing_of_a_load_continues_within_a_shard(start_cluster):
     cluster = start_cluster(shards=3, replicas=1, nodes=1)
     metadata = {"document_load": "load-a", "document_digest": "sha-b/1"}

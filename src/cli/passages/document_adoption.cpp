@@ -1,6 +1,7 @@
 #include "cli/passages/document_adoption.h"
 
 #include "cli/client/client_options.h"
+#include "cli/passages/stored_files.h"
 #include "common/json.h"
 #include "common/passages/stored_text.h"
 #include "common/text.h"
@@ -21,22 +22,15 @@ void append_visible_characters(std::string& output, std::string_view text) {
 }
 
 // Returns them in the form of a line's member "passages".
-Result<json::array> read_passages(GatewayClient& client, const std::string& id) {
-  json::array passages;
-  for (json::value start_index = 0; !start_index.is_null();) {
-    const HttpRequest request{
-        .target = fmt::format("/v1/document?id={}&start={}", encode_percent(id), format_json(start_index))};
-    const Result<json::object> page = retry_transient_errors([&] { return client.request_json(request); });
-    DRIFTLESS_RETURN_IF_ERROR(page);
-    for (const json::value& stored : page->at("passages").as_array()) {
-      json::object& passage = passages.emplace_back(json::object()).as_object();
-      for (const char* name : {"text", "page", "clause", "layout"}) {
-        if (const json::value* value = stored.as_object().if_contains(name)) {
-          passage[name] = *value;
-        }
+json::array read_passages(GatewayClient& client, const std::string& id) {
+  json::array passages = read_stored_passages(client, id).value_or(json::array());
+  for (json::value& passage : passages) {
+    json::object stored = std::exchange(passage.as_object(), {});
+    for (const char* name : {"text", "page", "clause", "layout"}) {
+      if (json::value* value = stored.if_contains(name)) {
+        passage.as_object()[name] = std::move(*value);
       }
     }
-    start_index = page->at("next_start");
   }
   return passages;
 }
@@ -45,7 +39,7 @@ Result<json::array> read_passages(GatewayClient& client, const std::string& id) 
 
 void adopt_document(GatewayClient& client, const HttpHeaders& headers, const std::string& id,
                     std::span<const std::string> stored_texts, const json::object& metadata) {
-  json::array passages = read_passages(client, id).value_or(json::array());
+  json::array passages = read_passages(client, id);
   std::string document_characters;
   for (const json::value& passage : passages) {
     append_visible_characters(document_characters, passage.at("text").as_string());

@@ -1,5 +1,7 @@
 #include "cli/passages/document_file_loader.h"
 
+#include <future>
+
 #include "cli/passages/document_adoption.h"
 #include "cli/passages/document_ids.h"
 
@@ -11,23 +13,37 @@ constexpr size_t kFilesPerGroup = 500;
 // Lets the other cores continue beside a slow file, and bounds the memory of converted files.
 constexpr size_t kPendingFilesPerCore = 16;
 
+std::vector<std::string> list_possible_ids(const InputFile& file) {
+  return file.id.empty() ? list_path_spellings(file.path) : std::vector{file.id};
+}
+
 }  // namespace
 
 Status DocumentFileLoader::begin_sync(const InputFiles& inputs) {
   for (const InputFile& file : inputs.files) {
-    const auto [entry, is_new] = documents_by_load_id_.try_emplace(file.load_id);
-    if (is_new && !file.load_id.empty()) {
-      Result<DocumentDigests> documents = list_loaded_documents(client_, file.load_id);
-      DRIFTLESS_RETURN_IF_ERROR(documents);
-      entry->second = std::move(*documents);
-      for (const auto& [id, digest] : entry->second) {
-        absent_ids_.insert(id);
-      }
+    documents_by_load_id_.try_emplace(file.load_id);
+  }
+  DRIFTLESS_RETURN_IF_ERROR(list_documents());
+  for (const auto& [load_id, documents] : documents_by_load_id_) {
+    origins_.add_documents(documents);
+    for (const auto& [id, digest] : documents) {
+      absent_ids_.insert(id);
     }
   }
   for (const InputFile& file : inputs.skipped_files) {
-    keep_documents(file.id.empty() ? list_path_spellings(file.path) : std::vector{file.id},
-                   /*keeps_descendants=*/true);
+    const std::vector<std::string> ids = list_possible_ids(file);
+    keep_documents(ids, /*keeps_descendants=*/true);
+    std::ranges::for_each(ids, std::bind_front(&FileOrigins::remove_document, &origins_));
+  }
+  return {};
+}
+
+Status DocumentFileLoader::list_documents() {
+  for (auto& [load_id, documents] : documents_by_load_id_) {
+    Result<DocumentDigests> listed =
+        load_id.empty() ? DocumentDigests() : list_loaded_documents(client_, load_id);
+    DRIFTLESS_RETURN_IF_ERROR(listed);
+    documents = std::move(*listed);
   }
   return {};
 }
@@ -64,7 +80,13 @@ Result<std::vector<FileTask>> DocumentFileLoader::plan_tasks(std::span<const Inp
   return tasks;
 }
 
-Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
+Status DocumentFileLoader::read_files(std::span<const InputFile> files, const TaskAdapter& adapt_task,
+                                      const ResultHandler& handle_result) {
+  std::deque<std::pair<const InputFile*, std::future<FileLines>>> pending_files;
+  const auto complete_oldest_file = [&] {
+    handle_result(*pending_files.front().first, pending_files.front().second.get());
+    pending_files.pop_front();
+  };
   const auto plan_next_group = [&] {
     const std::span group = files.first(std::min(files.size(), kFilesPerGroup));
     files = files.subspan(group.size());
@@ -80,25 +102,110 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
     }
     next_tasks = plan_next_group();
     for (FileTask& task : *tasks) {
-      if (pending_files_.size() >= kPendingFilesPerCore * get_core_count()) {
-        send_oldest_file();
+      if (pending_files.size() >= kPendingFilesPerCore * get_core_count()) {
+        complete_oldest_file();
       }
+      adapt_task(task);
       const InputFile* file = task.file;
       std::packaged_task<FileLines()> build_lines(std::bind_front(build_file_lines, std::move(task)));
-      pending_files_.emplace_back(file, build_lines.get_future());
+      pending_files.emplace_back(file, build_lines.get_future());
       readers_.submit(std::move(build_lines));
     }
   }
-  while (!pending_files_.empty()) {
-    send_oldest_file();
+  while (!pending_files.empty()) {
+    complete_oldest_file();
   }
   return status;
 }
 
-void DocumentFileLoader::send_oldest_file() {
-  const InputFile& file = *pending_files_.front().first;
-  FileLines result = pending_files_.front().second.get();
-  pending_files_.pop_front();
+Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
+  std::vector<DeferredFile> deferred_files;
+  std::vector<std::string> unmoved_ids;
+  const auto complete_file = [&](const InputFile& file, FileLines result) {
+    unchanged_count_ += result.unchanged_count;
+    send_lines(std::move(result));
+    report_.complete_file(sender_, file.path);
+  };
+  DRIFTLESS_RETURN_IF_ERROR(read_files(
+      files, [&](FileTask& task) { task.possible_origins = &origins_; },
+      [&](const InputFile& file, FileLines result) {
+        unmoved_ids.push_back(std::move(result.unmoved_id));
+        if (result.deferred_digest.empty()) {
+          complete_file(file, std::move(result));
+        } else {
+          deferred_files.push_back({file, std::move(result.deferred_digest)});
+        }
+      }));
+  std::ranges::for_each(unmoved_ids, std::bind_front(&FileOrigins::remove_document, &origins_));
+  DRIFTLESS_RETURN_IF_ERROR(move_documents(deferred_files));
+
+  // The declared metadata now amends each moved document, like that of a file which has stayed.
+  std::vector<InputFile> remaining_files;
+  for (DeferredFile& deferred : deferred_files) {
+    if (deferred.has_error) {
+      const std::set<std::string>& origin_ids = origins_.get_origins(deferred.content_digest);
+      keep_documents({origin_ids.begin(), origin_ids.end()}, /*keeps_descendants=*/true);
+      keep_documents(list_possible_ids(deferred.file),
+                     /*keeps_descendants=*/true);
+    } else {
+      remaining_files.push_back(std::move(deferred.file));
+    }
+  }
+  return read_files(
+      remaining_files, [](FileTask&) {},
+      [&](const InputFile& file, FileLines result) {
+        result.unchanged_count = 0;
+        complete_file(file, std::move(result));
+      });
+}
+
+Status DocumentFileLoader::move_documents(std::span<DeferredFile> deferred_files) {
+  // All reads precede the writes, since one file's new ID may be the old one of another.
+  std::map<std::string, Result<OriginMetadata>> metadata_by_digest;  // Empty for a copy.
+  for (const DeferredFile& deferred : deferred_files) {
+    metadata_by_digest[deferred.content_digest];
+  }
+  std::vector<std::future<void>> reads;
+  for (auto& entry : metadata_by_digest) {
+    std::packaged_task<void()> read([&] { entry.second = origins_.read_metadata(client_, entry.first); });
+    reads.push_back(read.get_future());
+    readers_.submit(std::move(read));
+  }
+  std::ranges::for_each(reads, &std::future<void>::get);
+  std::vector<InputFile> files;
+  std::vector<DeferredFile*> moves;
+  for (DeferredFile& deferred : deferred_files) {
+    const Result<OriginMetadata>& metadata = metadata_by_digest.at(deferred.content_digest);
+    if (metadata && !metadata->empty()) {
+      files.push_back(deferred.file);
+      moves.push_back(&deferred);
+    } else if (!metadata && !(may_remove_walls_ && metadata.error().code == ErrorCode::kConflict)) {
+      deferred.has_error = true;
+      send_lines({.errors = {fmt::format("{}: {}", deferred.file.path, metadata.error().message)}});
+    }
+  }
+  if (files.empty()) {
+    return {};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(read_files(
+      files,
+      [&](FileTask& task) {
+        task.origin_metadata = &*metadata_by_digest.at(moves[task.file - files.data()]->content_digest);
+      },
+      [&](const InputFile& file, FileLines result) {
+        DeferredFile& move = *moves[&file - files.data()];
+        move.has_error = !result.errors.empty();
+        move.line_names = send_lines(std::move(result));
+      }));
+  std::ignore = sender_.finish();  // The sender keeps its error.
+  for (DeferredFile* move : moves) {
+    move->has_error |=
+        std::ranges::any_of(move->line_names, std::bind_front(&LoadReport::is_file_rejected, &report_));
+  }
+  return sender_.has_failed() ? Status() : list_documents();
+}
+
+std::vector<std::string_view> DocumentFileLoader::send_lines(FileLines result) {
   for (const std::string& warning : result.warnings) {
     report_.print_message("warning: " + warning);
   }
@@ -106,15 +213,14 @@ void DocumentFileLoader::send_oldest_file() {
     report_.count_submission(sender_);
     report_.report_rejection({}, message);
   }
+  std::vector<std::string_view> names;
   for (FileLine& line : result.lines) {
     report_.count_submission(sender_);
-    const std::string& name =
-        line.name == file.path ? file.path : line_names_.emplace_back(std::move(line.name));
-    std::ignore = sender_.add_line(line.ids, line.json, {name});  // The sender keeps its error.
+    names.push_back(line_names_.emplace_back(std::move(line.name)));
+    std::ignore = sender_.add_line(line.ids, line.json, {names.back()});  // The sender keeps its error.
   }
-  unchanged_count_ += result.unchanged_count;
   keep_documents(result.kept_ids, /*keeps_descendants=*/!result.errors.empty());
-  report_.complete_file(sender_, file.path);
+  return names;
 }
 
 void DocumentFileLoader::keep_documents(const std::vector<std::string>& ids, bool keeps_descendants) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <future>
+#include <functional>
 #include <set>
 
 #include "cli/passages/file_lines.h"
@@ -15,13 +15,18 @@ namespace driftless {
 class DocumentFileLoader {
  public:
   DocumentFileLoader(GatewayClient& client, BulkSender& sender, LoadReport& report,
-                     std::string_view date_order)
-      : client_(client), sender_(sender), report_(report), date_order_(date_order) {}
+                     std::string_view date_order, bool may_remove_walls)
+      : client_(client),
+        sender_(sender),
+        report_(report),
+        date_order_(date_order),
+        may_remove_walls_(may_remove_walls) {}
 
-  // Makes the load a sync. Call it before load_files.
+  // Makes the load a sync. Call it before load_files, and call that once.
   [[nodiscard]] Status begin_sync(const InputFiles& inputs);
 
-  // Sends the lines of files in their order. An error means that some of the files were not read.
+  // Sends the lines of files in their order, but in a sync those of moved files last. An error means that
+  // some of the files were not read.
   [[nodiscard]] Status load_files(std::span<const InputFile> files);
 
   uint64_t get_unchanged_count() const { return unchanged_count_; }
@@ -29,19 +34,37 @@ class DocumentFileLoader {
   std::vector<std::string> list_absent_ids() const;
 
  private:
+  // A file whose bytes another document of the sync has.
+  struct DeferredFile {
+    InputFile file;
+    std::string content_digest;
+    std::vector<std::string_view> line_names;
+    bool has_error = false;
+  };
+  using TaskAdapter = std::function<void(FileTask&)>;
+  using ResultHandler = std::function<void(const InputFile&, FileLines)>;
+
+  Status list_documents();
   Result<std::vector<FileTask>> plan_tasks(std::span<const InputFile> files) const;
-  void send_oldest_file();
+  // Calls handle_result in the order of files.
+  Status read_files(std::span<const InputFile> files, const TaskAdapter& adapt_task,
+                    const ResultHandler& handle_result);
+  // Stores each moved file under its new ID, with the metadata that it had.
+  Status move_documents(std::span<DeferredFile> deferred_files);
+  // Returns the names of the lines.
+  std::vector<std::string_view> send_lines(FileLines result);
   void keep_documents(const std::vector<std::string>& ids, bool keeps_descendants);
 
   GatewayClient& client_;
   BulkSender& sender_;
   LoadReport& report_;
   const std::string_view date_order_;
+  const bool may_remove_walls_;
   std::map<std::string, DocumentDigests> documents_by_load_id_;  // Empty without a sync.
   std::set<std::string> absent_ids_;
+  FileOrigins origins_;
   uint64_t unchanged_count_ = 0;
   std::deque<std::string> line_names_;  // The sender refers to them.
-  std::deque<std::pair<const InputFile*, std::future<FileLines>>> pending_files_;
   ThreadPool readers_{"file-reader", get_core_count()};
 };
 

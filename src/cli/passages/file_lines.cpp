@@ -3,8 +3,7 @@
 #include <filesystem>
 
 #include "cli/passages/document_ids.h"
-#include "common/files/file.h"
-#include "common/hash.h"
+#include "cli/passages/file_digest.h"
 #include "common/json.h"
 #include "common/passages/layout_json.h"
 #include "ingest/document_file.h"
@@ -15,27 +14,6 @@ namespace driftless {
 namespace {
 
 namespace json = boost::json;
-
-// A digest is that of the file's bytes and declared metadata, then kCountSeparator, and then the number of
-// the file's documents. That number shows whether an earlier load has stored all attachments.
-constexpr char kCountSeparator = '/';
-
-// Returns an empty string for a pipe, which can be read only once, and for what the reader will refuse.
-std::string compute_content_digest(const FileTask& task) {
-  constexpr size_t kDigestBytes = 16;
-  constexpr uintmax_t kMaxFileBytes = uintmax_t{2} << 30;
-  std::error_code error;
-  if (std::filesystem::file_size(task.file->path, error) > kMaxFileBytes || error) {
-    return "";
-  }
-  return read_file(task.file->path)
-      .map([&](const std::string& bytes) {
-        const std::string inputs =
-            fmt::format("{}{}\n{}", compute_sha256(bytes), task.file->metadata, task.date_order);
-        return "sha-" + encode_hex(compute_sha256(inputs).substr(0, kDigestBytes));
-      })
-      .value_or("");
-}
 
 // Returns the digest under which a sync finds the document of the file, or of an attachment.
 std::string_view find_stored_digest(const FileTask& task, const std::string& suffix) {
@@ -50,23 +28,37 @@ std::string_view find_stored_digest(const FileTask& task, const std::string& suf
   return found == task.loaded_documents->end() ? std::string_view() : found->second;
 }
 
-// Returns the IDs of all documents of the file if they are stored with content_digest, and otherwise none.
-std::vector<std::string> list_unchanged_ids(const FileTask& task, const std::string& content_digest) {
+bool has_stored_bytes(const FileTask& task, const std::string& suffix, std::string_view content_digest) {
+  return !content_digest.empty() &&
+         get_bytes_digest(find_stored_digest(task, suffix)) == get_bytes_digest(content_digest);
+}
+
+// Returns the IDs of all documents of the file, whose own has the ID id, or none if one of them is missing.
+std::vector<std::string> list_complete_ids(const FileTask& task, const std::string& id) {
   const std::string_view stored_digest = find_stored_digest(task, "");
-  if (content_digest.empty() || !stored_digest.starts_with(content_digest)) {
-    return {};
-  }
-  std::vector ids{task.file->id.empty() ? task.stored_file->id : task.file->id};
-  const std::string prefix = ids[0] + "/";
+  std::vector ids{id};
+  const std::string prefix = id + "/";
   for (auto entry = task.loaded_documents->lower_bound(prefix);
        entry != task.loaded_documents->end() && entry->first.starts_with(prefix); ++entry) {
     if (entry->second == stored_digest) {
       ids.push_back(entry->first);
     }
   }
-  return stored_digest == fmt::format("{}{}{}", content_digest, kCountSeparator, ids.size())
-             ? ids
-             : std::vector<std::string>();
+  return stored_digest.ends_with(format_stored_digest("", ids.size())) ? ids : std::vector<std::string>();
+}
+
+// Gives the metadata of a line the stored values of the document that it moves.
+json::object restore_metadata(json::object metadata, const OriginMetadata& origin,
+                              const std::string& suffix) {
+  for (auto& member : metadata) {
+    if (!is_load_field(member.key())) {
+      member.value() = nullptr;
+    }
+  }
+  for (const auto& member : origin.at(origin.contains(suffix) ? suffix : "")) {
+    metadata[member.key()] = member.value();
+  }
+  return metadata;
 }
 
 std::string format_line(const std::vector<std::string>& ids, std::span<const std::string> passages,
@@ -99,8 +91,7 @@ Status check_file(const FileTask& task, const std::vector<std::string>& ids) {
 
 void add_documents(const FileTask& task, const std::vector<std::string>& file_ids,
                    const std::string& content_digest, const FileContents& contents, FileLines& result) {
-  const std::string digest =
-      fmt::format("{}{}{}", content_digest, kCountSeparator, contents.documents.size());
+  const std::string digest = format_stored_digest(content_digest, contents.documents.size());
   json::object metadata = parse_metadata(task.file->metadata);
   metadata[kSourceField] = task.source;
   if (task.adopt && contents.documents.front().passages) {
@@ -116,12 +107,20 @@ void add_documents(const FileTask& task, const std::vector<std::string>& file_id
     for (std::string& id : ids) {
       result.kept_ids.push_back(id += suffix);
     }
+    const OriginMetadata* origin = task.origin_metadata;
+    // The load that follows a move reports an attachment that could never be read.
+    if (origin != nullptr && (has_stored_bytes(task, suffix, content_digest) ||
+                              (!document.passages && !origin->contains(suffix)))) {
+      continue;
+    }
     if (!document.passages) {
       result.errors.push_back(document.passages.error().message);
     } else if (!content_digest.empty() && find_stored_digest(task, suffix) == digest) {
       ++result.unchanged_count;
     } else {
-      std::string line = format_line(ids, *document.passages, metadata);
+      std::string line =
+          format_line(ids, *document.passages,
+                      origin == nullptr ? metadata : restore_metadata(metadata, *origin, suffix));
       result.lines.push_back({task.file->path + suffix, std::move(ids), std::move(line)});
     }
   }
@@ -142,10 +141,23 @@ FileLines build_file_lines(const FileTask& task) {
   FileLines result;
   const std::vector<std::string> ids = list_file_ids(*task.file, task.stored_file);
   const Status status = check_file(task, ids);
-  const std::string content_digest = status ? compute_content_digest(task) : "";
-  result.kept_ids = list_unchanged_ids(task, content_digest);
-  result.unchanged_count = result.kept_ids.size();
-  if (result.unchanged_count != 0) {
+  const std::string content_digest =
+      status ? compute_content_digest(task.file->path,
+                                      fmt::format("{}\n{}", task.file->metadata, task.date_order))
+             : "";
+  std::vector<std::string> complete_ids;
+  if (has_stored_bytes(task, "", content_digest)) {
+    result.unmoved_id = ids.front();
+    complete_ids = list_complete_ids(task, ids.front());
+  }
+  if (!complete_ids.empty() && find_stored_digest(task, "").starts_with(content_digest)) {
+    result.unchanged_count = complete_ids.size();
+    result.kept_ids = std::move(complete_ids);
+    return result;
+  }
+  if (complete_ids.empty() && task.possible_origins != nullptr &&
+      task.possible_origins->has_other_origin(content_digest, result.unmoved_id)) {
+    result.deferred_digest = content_digest;
     return result;
   }
   Result<FileContents> contents = status.and_then([&] { return read_document_file(task.file->path); });

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/passages/file_origins.h"
 #include "cli/passages/input_files.h"
 #include "cli/passages/stored_files.h"
 
@@ -18,6 +19,10 @@ struct FileTask {
   // For a sync, the documents of the file's load. Null if every document is written.
   const DocumentDigests* loaded_documents = nullptr;
   std::string_view date_order;  // It changes the stored metadata, and so the digest.
+  // If it has another document with the file's bytes, the file may have moved, and gets no lines yet.
+  const FileOrigins* possible_origins = nullptr;
+  // Set if the file has moved. Its lines then have this metadata instead of the declared.
+  const OriginMetadata* origin_metadata = nullptr;
   // Set instead of stored_file if one of the file's IDs has a document without a source. See
   // adopt_document().
   std::function<void(std::span<const std::string> stored_texts, const boost::json::object& metadata)> adopt;
@@ -36,6 +41,8 @@ struct FileLines {
   std::vector<std::string> warnings;
   // The documents that a sync must not delete. After an error, it keeps every attachment of these too.
   std::vector<std::string> kept_ids;
+  std::string unmoved_id;       // The file's document, if that has its bytes.
+  std::string deferred_digest;  // The file's content digest, if it may have moved.
 };
 
 // Returns the IDs of which the file's line changes one.

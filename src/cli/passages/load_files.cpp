@@ -158,7 +158,8 @@ class FileLoader {
   const InputFiles& inputs_;
   LoadReport report_;
   BulkSender sender_;
-  DocumentFileLoader document_files_{client_, sender_, report_, options_.date_order};
+  DocumentFileLoader document_files_{client_, sender_, report_, options_.date_order,
+                                     options_.may_remove_walls};
   bool has_failed_lookup_ = false;
   uint64_t invalid_count_ = 0;  // The rejected lines that were not sent.
 };

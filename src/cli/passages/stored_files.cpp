@@ -2,6 +2,7 @@
 
 #include "cli/client/client_options.h"
 #include "common/json.h"
+#include "common/text.h"
 
 namespace driftless {
 namespace {
@@ -51,6 +52,19 @@ Result<std::vector<std::optional<StoredFile>>> find_stored_files(GatewayClient& 
     }
   }
   return files;
+}
+
+Result<json::array> read_stored_passages(GatewayClient& client, const std::string& id) {
+  json::array passages;
+  for (json::value start_index = 0; !start_index.is_null();) {
+    const HttpRequest request{
+        .target = fmt::format("/v1/document?id={}&start={}", encode_percent(id), format_json(start_index))};
+    Result<json::object> page = retry_transient_errors([&] { return client.request_json(request); });
+    DRIFTLESS_RETURN_IF_ERROR(page);
+    std::ranges::move(page->at("passages").as_array(), std::back_inserter(passages));
+    start_index = page->at("next_start");
+  }
+  return passages;
 }
 
 Result<DocumentDigests> list_loaded_documents(GatewayClient& client, const std::string& load_id) {

@@ -1,6 +1,7 @@
 // Asks a gateway which documents earlier loads have written.
 #pragma once
 
+#include <boost/json/array.hpp>
 #include <map>
 #include <optional>
 #include <span>
@@ -27,6 +28,9 @@ struct StoredFile {
 // Returns, for each query, the first of its IDs whose document has its source, or else that has none.
 [[nodiscard]] Result<std::vector<std::optional<StoredFile>>> find_stored_files(
     GatewayClient& client, std::span<const FileQuery> queries);
+
+// Returns the document's visible passages, as GET /v1/document has them.
+[[nodiscard]] Result<boost::json::array> read_stored_passages(GatewayClient& client, const std::string& id);
 
 // By document ID.
 using DocumentDigests = std::map<std::string, std::string>;
