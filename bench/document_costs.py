@@ -190,11 +190,12 @@ def measure_changes(gateway: Gateway, texts: Iterator[str]) -> Figures:
             gateway.send_request("/v1/documents", encode_document("amended", make_text(texts, 5)))
             time.sleep(0.1)
     figures["backup_beside_amendments_s"] = backup.result()
-    selections: dict[str, list[object]] = {
+    selections: dict[str, list[Any]] = {
         "one": [{"document": f"contract-{TRANCHE_COUNT * index + 5}"} for index in range(20)],
         "tranche": [{"tranche": index} for index in range(3)],
     }
-    for name, fields in (("update", {"set": {"state": "closed"}}), ("delete", {})):
+    fields_by_route: dict[str, dict[str, Any]] = {"update": {"set": {"state": "closed"}}, "delete": {}}
+    for name, fields in fields_by_route.items():
         for size, filters in selections.items():
             expected_count = sum(map(count_matches, filters))
             bodies = [json.dumps({"filter": each} | fields).encode() for each in filters]

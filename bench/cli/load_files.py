@@ -40,7 +40,7 @@ def measure_binary(binary: Path, input_directory: Path, options: argparse.Namesp
             binary, "cluster", "up", directory_flag, f"--base-port={options.base_port}", *layout_flags
         )
         try:
-            flags_by_step = {"load": [], "reload": [], "sync": ["--sync"]}
+            flags_by_step: dict[str, list[str]] = {"load": [], "reload": [], "sync": ["--sync"]}
             return {
                 f"{step}_s": time_command(
                     binary, "load", "--documents", input_directory, url_flag, *flags_by_step[step]

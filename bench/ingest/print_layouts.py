@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints passages with Chromium as PDF files with columns and with tables, for measure_phrases.py.
+"""Prints passages with Chromium as PDF files with columns and with tables, for measure_sentences.py.
 
 Each NAME.pdf gets a NAME.json with its paragraphs. The layouts are drawn at random from the seed. Install
 fonts for all scripts of the passages, such as fonts-liberation, fonts-crosextra-carlito and fonts-wqy-microhei.

@@ -98,7 +98,7 @@ def count_by_scan(corpus_command: list[str], phrases: list[str]) -> collections.
         (line["id"].rpartition("#")[0], split_words(line["text"])) for line in read_json_lines(corpus_command)
     )
     for (document, words), (next_document, next_words) in itertools.pairwise(
-        itertools.chain(passages, [("", [])])
+        itertools.chain(passages, [("", list[str]())])
     ):
         text = " ".join(["", *words, *(next_words[:2] if next_document == document else []), ""])
         end = len(" ".join(words))
@@ -141,13 +141,14 @@ def main() -> None:
     searches: dict[str, list[float]] = collections.defaultdict(list)
     for text in generator.sample(sample, 100):
         query = " ".join(text.split()[5:13]) or "notice"
-        for label, conditions in {
+        conditions_by_label: dict[str, dict[str, str]] = {
             "plain": {},
             "a name": {"contains": generator.choice(names)},
             "without agreement": {"excludes": "agreement"},
             **{phrase: {"contains": phrase} for phrase in ("PO4471902", "as is", "change of control")},
             EXPRESSIONS[0]: {"match": EXPRESSIONS[0]},
-        }.items():
+        }
+        for label, conditions in conditions_by_label.items():
             searches[label].append(gateway.time_search(query, conditions))
     for label, times_ms in searches.items():
         print(f"search {label}: median {statistics.median(times_ms):.1f} ms, slowest {max(times_ms):.1f} ms")

@@ -95,7 +95,8 @@ std::string WordNumbering::format_label(const List& list, const Counters& counte
     return level.pattern.empty() ? "" : "•";
   }
   std::string label;
-  for (std::string_view rest = level.pattern; !rest.empty() && label.size() < kMaxLabelBytes; rest.remove_prefix(1)) {
+  for (std::string_view rest = level.pattern; !rest.empty() && label.size() < kMaxLabelBytes;
+       rest.remove_prefix(1)) {
     if (rest.size() < 2 || rest[0] != '%' || rest[1] < '1' || rest[1] > '9') {
       label += rest.front();
       continue;

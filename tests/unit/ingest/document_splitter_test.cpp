@@ -83,7 +83,8 @@ TEST(DocumentSplitterTest, keeps_a_heading_with_the_indented_list_below_it) {
 }
 
 TEST(DocumentSplitterTest, keeps_a_heading_without_a_number_with_the_clause_below_it) {
-  const std::vector<std::string> clauses{"15.1 The buyer pays all costs of this agreement.", "Entire agreement\n\n15.2 " + kSentence};
+  const std::vector<std::string> clauses{"15.1 The buyer pays all costs of this agreement.",
+                                         "Entire agreement\n\n15.2 " + kSentence};
   EXPECT_EQ(split_document(absl::StrJoin(clauses, "\n\n")), clauses);
   EXPECT_THAT(list_clauses(absl::StrJoin(clauses, "\n\n")), ElementsAre("15.1", "15.2"));
 }

@@ -33,7 +33,8 @@ def encode_write(write: Write) -> bytes:
         return encode_json({"id": write.id, "delete": True})
     line: dict[str, object] = {"id": write.id, "text": write.text, "metadata": dict(write.metadata)}
     if isinstance(write, ListedPassage) and (write.page or write.clause or write.layout):
-        line["layout"] = {"page": write.page, "clause": write.clause, **(write.layout or {})}
+        location: dict[str, object] = {"page": write.page, "clause": write.clause}
+        line["layout"] = location | dict(write.layout or {})
     return encode_json(line)
 
 
