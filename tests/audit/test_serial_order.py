@@ -99,6 +99,8 @@ def send_request(url, delay_s, path, body):
 @pytest.mark.parametrize("is_uniform", [True, False])
 def test_concurrent_writes_of_a_document_have_a_serial_order(start_cluster, round_count, is_uniform):
     cluster, generator = start_cluster(), random.Random(1)
+    for field in ("matter", "client"):
+        cluster.client.declare_field(field)
     checked_count = 0
     for document_id in (f"lease-{index}" for index in range(round_count)):
         clauses = make_clauses(generator.choice([2, 12, 300]))

@@ -281,7 +281,7 @@ Result<std::vector<std::string>> list_blocked_ids(const ChangeSource& source, co
     if (*version <= queue.get_changes().back().progress.start_version()) {
       const Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
       DRIFTLESS_RETURN_IF_ERROR(records);
-      const DocumentVerdict verdict = queue.evaluate_document(*records);
+      const DocumentVerdict verdict = queue.evaluate_document(*records, *version);
       for (const size_t change_index : verdict.skipping_change_indexes) {
         state.mutable_filter_changes(static_cast<int>(change_index))->set_has_skipped_matches(true);
       }

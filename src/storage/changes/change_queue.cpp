@@ -59,10 +59,13 @@ Status ChangeQueue::add_change(const std::string& change_id, const proto::Filter
   return {};
 }
 
-DocumentVerdict ChangeQueue::evaluate_document(std::span<const PassageRecord> records) const {
+DocumentVerdict ChangeQueue::evaluate_document(std::span<const PassageRecord> records,
+                                               Version min_start_version) const {
   DocumentVerdict verdict{.passages = std::vector<PassageVerdict>(records.size())};
   for (size_t change_index = 0; change_index < changes_.size(); ++change_index) {
-    evaluate_change(change_index, records, verdict);
+    if (changes_[change_index].progress.start_version() >= min_start_version) {
+      evaluate_change(change_index, records, verdict);
+    }
   }
   return verdict;
 }

@@ -56,7 +56,9 @@ class ChangeQueue {
   [[nodiscard]] Status add_change(const std::string& change_id, const proto::FilterChangeStart& start);
 
   // records are all passages of one document.
-  DocumentVerdict evaluate_document(std::span<const PassageRecord> records) const;
+  // The changes that started below min_start_version are left out, so none of them may modify the document.
+  DocumentVerdict evaluate_document(std::span<const PassageRecord> records,
+                                    Version min_start_version = 0) const;
 
   // Oldest first.
   std::vector<RunningChange>& get_changes() { return changes_; }
