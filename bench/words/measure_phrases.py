@@ -94,12 +94,14 @@ def count_by_scan(corpus_command: list[str], phrases: list[str]) -> collections.
     """Counts the passages in which each phrase of up to three words starts."""
     patterns = {phrase: " ".join(["", *split_words(phrase), ""]) for phrase in phrases}
     counts: collections.Counter[str] = collections.Counter()
-    passages = (
-        (line["id"].rpartition("#")[0], split_words(line["text"])) for line in read_json_lines(corpus_command)
+    passages: Iterator[tuple[str, list[str]]] = itertools.chain(
+        (
+            (line["id"].rpartition("#")[0], split_words(line["text"]))
+            for line in read_json_lines(corpus_command)
+        ),
+        [("", [])],
     )
-    for (document, words), (next_document, next_words) in itertools.pairwise(
-        itertools.chain(passages, [("", list[str]())])
-    ):
+    for (document, words), (next_document, next_words) in itertools.pairwise(passages):
         text = " ".join(["", *words, *(next_words[:2] if next_document == document else []), ""])
         end = len(" ".join(words))
         counts.update(phrase for phrase, pattern in patterns.items() if 0 <= text.find(pattern) < end)
