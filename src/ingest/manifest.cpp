@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <csv.h>
 #include <iconv.h>
@@ -40,6 +41,12 @@ Result<std::string> convert_to_utf8(std::string bytes, const std::string& encodi
                       1 + std::count(bytes.data(), input, '\n'), encoding);
   }
   text.resize(text.size() - free_bytes);
+  // A code page accepts any bytes, and would turn a client's name into one that no wall matches.
+  if (text != bytes && is_valid_utf8(bytes) &&
+      !std::ranges::all_of(bytes, [](char byte) { return absl::ascii_isascii(byte); })) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is in UTF-8, and not in {}: omit --encoding",
+                      encoding);
+  }
   return text;
 }
 

@@ -55,6 +55,13 @@ def test_code_page_has_to_be_named(workspace):
     assert workspace.list_texts("Müller") == ["The text of a.txt."]
 
 
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig"])
+def test_utf8_is_not_read_as_a_code_page(workspace, encoding):
+    write_export(workspace, "client,path\nMüller,a.txt\n".encode(encoding))
+    message = workspace.expect_refusal("--manifest", "export/list.csv", "--encoding", "windows-1252")
+    assert "omit --encoding" in message
+
+
 @pytest.mark.parametrize(
     ("manifest", "expected"),
     [

@@ -4,6 +4,7 @@ import shutil
 from email.message import EmailMessage
 
 import pytest
+from support.pdf import make_page, write_pdf
 
 pytestmark = pytest.mark.xdist_group("sync")
 
@@ -219,6 +220,28 @@ def test_moved_file_that_is_refused_keeps_its_document(workspace):
     workspace.create_key("read", access="restricted")
     (workspace.directory / "room/a.txt").rename(workspace.directory / "room/b.txt")
     assert "lacks access" in workspace.expect_refusal("room", "--sync")
+
+
+@pytest.mark.parametrize("flags", [[], ["--sync"]], ids=str)
+@pytest.mark.parametrize("has_text_first", [False, True])
+def test_original_and_its_text_file_share_one_document_and_its_wall(workspace, flags, has_text_first):
+    def load_form(has_text):
+        workspace.write_file("room/a.pdf.txt", "The recognized text.")
+        if not has_text:
+            (workspace.directory / "room/a.pdf.txt").unlink()
+        workspace.load_files("room", *flags, access="open")
+        (passage,) = workspace.admin.list_passages()
+        assert ("recognized" in passage["text"]) == has_text
+        return passage["metadata"]["document"]
+
+    (workspace.directory / "room").mkdir()
+    write_pdf(workspace.directory / "room/a.pdf", [make_page(["The cover letter."])])
+    document_id = load_form(has_text_first)
+    assert [load_form(not has_text_first) for _ in range(2)] == [document_id] * 2
+    walled_key = hide_document(workspace, document_id)
+    workspace.write_file("room/a.pdf.txt", "The corrected text.")
+    assert "--allow-wall-removal" in workspace.expect_refusal("room", *flags, access="open")
+    assert workspace.count_passages(walled_key) == 0
 
 
 def test_listing_of_a_load_continues_within_a_shard(start_cluster):

@@ -17,6 +17,28 @@ std::vector<std::string> list_possible_ids(const InputFile& file) {
   return file.id.empty() ? list_path_spellings(file.path) : std::vector{file.id};
 }
 
+// Lets each file without a document amend that of its other form.
+Status find_other_form_documents(GatewayClient& client, std::span<FileTask> tasks) {
+  std::vector<FileTask*> new_tasks;
+  std::vector<FileQuery> queries;
+  for (FileTask& task : tasks) {
+    if (const std::string path = find_other_form(task.file->path);
+        !path.empty() && !task.stored_file && !task.adopt) {
+      new_tasks.push_back(&task);
+      queries.push_back({compute_file_source(path), list_path_spellings(path)});
+    }
+  }
+  Result<std::vector<std::optional<StoredFile>>> stored_files = find_stored_files(client, queries);
+  DRIFTLESS_RETURN_IF_ERROR(stored_files);
+  for (size_t index = 0; index < queries.size(); ++index) {
+    if (std::optional<StoredFile>& stored = (*stored_files)[index]; stored && stored->has_source) {
+      new_tasks[index]->stored_file = std::move(stored);
+      new_tasks[index]->source = std::move(queries[index].source);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status DocumentFileLoader::begin_sync(const InputFiles& inputs) {
@@ -76,6 +98,7 @@ Result<std::vector<FileTask>> DocumentFileLoader::plan_tasks(std::span<const Inp
             std::bind_front(adopt_document, std::ref(client_), sender_.get_headers(), stored->id);
       }
     }
+    DRIFTLESS_RETURN_IF_ERROR(find_other_form_documents(client_, tasks));
   }
   return tasks;
 }

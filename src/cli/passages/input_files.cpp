@@ -20,6 +20,13 @@ namespace {
 namespace fs = std::filesystem;
 namespace json = boost::json;
 
+constexpr std::string_view kTextExtension = ".txt";
+
+bool has_original_extension(std::string_view path) {
+  const std::string extension = absl::AsciiStrToLower(fs::path(path).extension().native());
+  return extension == ".pdf" || extension == ".docx";
+}
+
 bool leads_to_directory(const fs::path& path) {
   std::error_code error;
   return fs::is_directory(path, error);
@@ -50,9 +57,8 @@ std::string find_skip_reason(const fs::directory_entry& entry) {
   if (!is_document_file(entry.path())) {
     return fmt::format("which is not {}", kDocumentExtensions);
   }
-  const std::string extension = absl::AsciiStrToLower(entry.path().extension().native());
-  const std::string text_path = entry.path().native() + ".txt";
-  return (extension == ".pdf" || extension == ".docx") && fs::exists(text_path, error)
+  const std::string text_path = find_other_form(entry.path());
+  return text_path.ends_with(kTextExtension) && fs::exists(text_path, error)
              ? fmt::format("because its text is in {}", text_path)
              : "";
 }
@@ -192,6 +198,14 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
 }
 
 }  // namespace
+
+std::string find_other_form(const std::string& path) {
+  if (path.ends_with(kTextExtension)) {
+    const std::string original_path = path.substr(0, path.size() - kTextExtension.size());
+    return has_original_extension(original_path) ? original_path : "";
+  }
+  return has_original_extension(path) ? fmt::format("{}{}", path, kTextExtension) : "";
+}
 
 Result<InputFiles> list_input_files(const std::vector<std::string>& arguments, const InputOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(check_field_names("--metadata", options.metadata));

@@ -31,6 +31,10 @@ struct InputOptions {
   std::string source_name;  // If set, it gives the load ID of all files.
 };
 
+// X.pdf and X.pdf.txt are two forms of one contract, and so are X.docx and X.docx.txt. Returns the path of
+// the other form, or an empty string.
+std::string find_other_form(const std::string& path);
+
 // Without a manifest, replaces each directory by the document files below it, in sorted order. With one,
 // returns its rows, or those within the arguments if there are any. Warns of each skipped file.
 [[nodiscard]] Result<InputFiles> list_input_files(const std::vector<std::string>& arguments,
