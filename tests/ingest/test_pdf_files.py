@@ -340,6 +340,12 @@ def damage_stream(content):
     return content.replace(b">>stream\n", b"/Filter/FlateDecode>>stream\n" + compressed[:2] + b"\xff", 1)
 
 
+def flip_compressed_bit(content):
+    """The stream still decodes, to another amount."""
+    compressed = zlib.compress(b"BT/F 12 Tf 72 700 Td(Rent is 500.)Tj ET", level=0).replace(b"500", b"700")
+    return content.replace(b">>stream\n", b"/Filter/FlateDecode>>stream\n" + compressed, 1)
+
+
 def add_password(content):
     dictionary = f"/Encrypt<</Filter/Standard/V 1/R 2/P -4/O<{'1' * 64}>/U<{'2' * 64}>>>/ID[<00><00>]"
     return content.replace(b"/Root", f"{dictionary}/Root".encode())
@@ -352,6 +358,8 @@ def add_password(content):
         (lambda content: b"", "damaged"),
         (lambda content: b"%PDF-1.4\n%%EOF\n", "damaged"),
         (damage_stream, "damaged"),
+        (flip_compressed_bit, "damaged"),
+        (lambda content: content.replace(b">>stream", b"/Filter/FlateDecOde>>stream", 1), "damaged"),
         (add_password, "encrypted"),
     ],
 )

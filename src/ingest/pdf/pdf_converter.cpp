@@ -15,6 +15,7 @@
 
 #include "common/text.h"
 #include "ingest/file_limits.h"
+#include "ingest/pdf/stream_checksums.h"
 
 namespace driftless {
 namespace {
@@ -77,9 +78,10 @@ Result<int> run_converter(const StandardStreams& streams) {
 // Poppler skips what it cannot decode, and still succeeds. Returns the first message that means lost text.
 std::string_view find_damage_message(std::string_view messages) {
   static constexpr auto kMarkers = std::to_array<std::string_view>(
-      {"flate stream", "LZW stream", "Unknown operator", "Unterminated string", "Weird page contents",
-       "Page contents object", "Kid object", "Page count in top-level", "Failed to create page",
-       "Unknown font tag", "No font in show", "Missing language pack", "Missing 'endstream'"});
+      {"flate stream", "LZW stream", "Unknown filter", "Unknown operator", "Unterminated string",
+       "Weird page contents", "Page contents object", "Kid object", "Page count in top-level",
+       "Failed to create page", "Unknown font tag", "No font in show", "Missing language pack",
+       "Missing 'endstream'"});
   size_t offset = std::string_view::npos;
   for (const std::string_view marker : kMarkers) {
     offset = std::min(offset, messages.find(marker));
@@ -128,6 +130,7 @@ Result<std::string> convert_to_word_boxes(std::string_view pdf_bytes) {
       end == std::string_view::npos || pdf_bytes.find(" obj", end) != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument, "the file is damaged: it is truncated before its %%EOF");
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_stream_checksums(pdf_bytes));
   const StandardStreams streams{create_memory_file(), create_memory_file(), create_memory_file()};
   if (std::ranges::any_of(streams, std::logical_not()) ||
       std::fwrite(pdf_bytes.data(), 1, pdf_bytes.size(), streams[STDIN_FILENO].get()) != pdf_bytes.size() ||

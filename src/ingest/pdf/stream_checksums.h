@@ -1,0 +1,14 @@
+// Poppler ignores the checksums of compressed streams, and reads damaged ones as other text.
+#pragma once
+
+#include <string_view>
+
+#include "common/result.h"
+
+namespace driftless {
+
+// Fails with kInvalidArgument if a Flate stream is invalid or fails its checksum. Skips images, which have no
+// text, and encrypted files, whose streams it cannot read.
+[[nodiscard]] Status check_stream_checksums(std::string_view pdf_bytes);
+
+}  // namespace driftless
