@@ -19,6 +19,9 @@ from support.waiting import wait_until
 # All archives use the same ports.
 pytestmark = pytest.mark.xdist_group("released_walls")
 
+# Every release reads these as the current rules do.
+ORDINARY_VALUES = ["O'Brien", "M\u00fcller", True, "2024-03-01", "2024-03-01T07:00:00Z"]
+
 
 @pytest.fixture(params=["41f7d39", "5c69bda", "183e2a3"])
 def expected(request, tmp_path):
@@ -75,6 +78,7 @@ def check_walls(cluster, expected):
     """Return the visible passages of each key that is not disabled."""
     admin = connect(cluster, expected["admin_secret"])
     listed_keys = {key["name"]: key for key in admin.send_request("GET", "/v1/keys").expect_json()["keys"]}
+    ordinary_indexes = {expected["metadata"].index({"value": value}) for value in ORDINARY_VALUES}
     visible_indexes_by_key = {}
     for key in expected["keys"]:
         client = connect(cluster, key["secret"])
@@ -84,6 +88,9 @@ def check_walls(cluster, expected):
         visible_indexes = list_indexes(client, "kept")
         exposed = [expected["metadata"][index] for index in visible_indexes & set(key["hidden_indexes"])]
         assert exposed == [], key["wall"]
+        if is_positive_wall(key["wall"]):
+            lost_indexes = ordinary_indexes - set(key["hidden_indexes"]) - visible_indexes
+            assert [expected["metadata"][index] for index in lost_indexes] == [], key["wall"]
         visible_indexes_by_key[key["name"]] = visible_indexes
     assert 0 < len(visible_indexes_by_key) < len(expected["keys"])
     for wall, value in (
@@ -93,6 +100,11 @@ def check_walls(cluster, expected):
         name = next(key["name"] for key in expected["keys"] if key["wall"] == wall)
         assert expected["metadata"].index({"value": value}) in visible_indexes_by_key[name]
     return visible_indexes_by_key
+
+
+def is_positive_wall(wall):
+    """Whether the wall only requires values, none of which a release misread or guessed to be a date."""
+    return not any(part in json.dumps(wall) for part in ("deny", "none_of", "GMT +8", "20240301"))
 
 
 def find_dated_key(expected):
