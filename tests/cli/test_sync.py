@@ -4,6 +4,8 @@ import shutil
 from email.message import EmailMessage
 
 import pytest
+from support.binary import run_driftless
+from support.http_proxy import run_http_proxy
 from support.pdf import make_page, write_pdf
 
 pytestmark = pytest.mark.xdist_group("sync")
@@ -211,6 +213,28 @@ def test_file_that_may_have_moved_from_either_side_of_a_wall_is_refused(workspac
     assert "room/b.txt" in workspace.expect_refusal("room", "--sync", access="open")
     workspace.load_files("room", "--sync", "--allow-wall-removal", access="open")
     assert workspace.list_documents() == {"room/c.txt": {"access": "open"}}
+
+
+def test_partly_failed_sync_of_renumbered_files_loses_no_wall(workspace):
+    write_files(workspace, "room/1.txt", "room/2.txt")
+    workspace.load_files("room", access="open")
+    walled_key = [hide_document(workspace, f"room/{number}.txt") for number in (1, 2)][-1]
+    for number in (2, 1):
+        (workspace.directory / f"room/{number}.txt").rename(workspace.directory / f"room/{number + 1}.txt")
+
+    def invalidate_new_document(body):
+        return b"\n".join(
+            line.replace(b'"passages":[', b'"passages":{') if b"room/3.txt" in line else line
+            for line in body.split(b"\n")
+        )
+
+    with run_http_proxy(lambda _: workspace.cluster.urls[0], rewrite_body=invalidate_new_document) as url:
+        flags = ("--sync", "--metadata=access=open", "--url", url, "--api-key", workspace.admin_secret)
+        result = run_driftless("load", "--documents", "room", *flags, cwd=workspace.directory, check=False)
+    assert result.returncode == 1 and "room/3.txt" in result.stderr
+    workspace.load_files("room", "--sync", access="open")
+    assert workspace.list_documents() == dict.fromkeys(["room/2.txt", "room/3.txt"], HIDDEN_METADATA)
+    assert workspace.count_passages(walled_key) == 0
 
 
 def test_moved_file_that_is_refused_keeps_its_document(workspace):

@@ -156,11 +156,24 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
         if (result.deferred_digest.empty()) {
           complete_file(file, std::move(result));
         } else {
-          deferred_files.push_back({file, std::move(result.deferred_digest)});
+          deferred_files.push_back({file, std::move(result.deferred_digest), result.has_document});
         }
       }));
   std::ranges::for_each(unmoved_ids, std::bind_front(&FileOrigins::remove_document, &origins_));
-  DRIFTLESS_RETURN_IF_ERROR(move_documents(deferred_files));
+
+  // A move to an existing ID overwrites what may be the origin of one to a new ID, which a later sync needs
+  // if that move has failed.
+  const std::span replacing_files(
+      std::ranges::stable_partition(deferred_files, std::logical_not(), &DeferredFile::has_document));
+  const std::span new_files = std::span(deferred_files).first(deferred_files.size() - replacing_files.size());
+  DRIFTLESS_RETURN_IF_ERROR(move_documents(new_files));
+  if (std::ranges::none_of(new_files, &DeferredFile::has_error)) {
+    DRIFTLESS_RETURN_IF_ERROR(move_documents(replacing_files));
+  } else {
+    for (DeferredFile& deferred : replacing_files) {
+      refuse_file(deferred, "not loaded, because a moved file was refused");
+    }
+  }
 
   // The declared metadata now amends each moved document, like that of a file which has stayed.
   std::vector<InputFile> remaining_files;
@@ -203,8 +216,7 @@ Status DocumentFileLoader::move_documents(std::span<DeferredFile> deferred_files
       files.push_back(deferred.file);
       moves.push_back(&deferred);
     } else if (!metadata && !(may_remove_walls_ && metadata.error().code == ErrorCode::kConflict)) {
-      deferred.has_error = true;
-      send_lines({.errors = {fmt::format("{}: {}", deferred.file.path, metadata.error().message)}});
+      refuse_file(deferred, metadata.error().message);
     }
   }
   if (files.empty()) {
@@ -226,6 +238,11 @@ Status DocumentFileLoader::move_documents(std::span<DeferredFile> deferred_files
         std::ranges::any_of(move->line_names, std::bind_front(&LoadReport::is_file_rejected, &report_));
   }
   return sender_.has_failed() ? Status() : list_documents();
+}
+
+void DocumentFileLoader::refuse_file(DeferredFile& deferred, std::string_view reason) {
+  deferred.has_error = true;
+  send_lines({.errors = {fmt::format("{}: {}", deferred.file.path, reason)}});
 }
 
 std::vector<std::string_view> DocumentFileLoader::send_lines(FileLines result) {

@@ -38,6 +38,7 @@ class DocumentFileLoader {
   struct DeferredFile {
     InputFile file;
     std::string content_digest;
+    bool has_document = false;
     std::vector<std::string_view> line_names;
     bool has_error = false;
   };
@@ -51,6 +52,7 @@ class DocumentFileLoader {
                     const ResultHandler& handle_result);
   // Stores each moved file under its new ID, with the metadata that it had.
   Status move_documents(std::span<DeferredFile> deferred_files);
+  void refuse_file(DeferredFile& deferred, std::string_view reason);
   // Returns the names of the lines.
   std::vector<std::string_view> send_lines(FileLines result);
   void keep_documents(const std::vector<std::string>& ids, bool keeps_descendants);

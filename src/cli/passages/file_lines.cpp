@@ -145,6 +145,7 @@ FileLines build_file_lines(const FileTask& task) {
       status ? compute_content_digest(task.file->path,
                                       fmt::format("{}\n{}", task.file->metadata, task.date_order))
              : "";
+  result.has_document = !find_stored_digest(task, "").empty();
   std::vector<std::string> complete_ids;
   if (has_stored_bytes(task, "", content_digest)) {
     result.unmoved_id = ids.front();
