@@ -57,19 +57,20 @@ class Administrator:
         self.fault_counts[kind] += 1
         self.log_event(kind, detail)
 
-    def prepare_cluster(self):
-        """Switch an empty cluster to the first model, and create the API keys."""
+    def prepare_cluster(self, field_types=FIELD_TYPES, wall=None):
+        """Switch an empty cluster to the first model, declare field_types, and create the API keys."""
+        wall = wall or (WALL if self._scenario.has_features else PLAIN_WALL)
         state = self.wait_until_healthy()
         self.shard_count = len(state["shards"])
         space, model_path = next(iter(self._model_paths.items()))
         if state["space"] != space:
             self._require_success("POST", "/v1/space/upgrade", model_path.read_bytes())
             self.wait_until_healthy(is_upgrade_allowed=False)
-        for field, field_type in FIELD_TYPES.items():
+        for field, field_type in field_types.items():
             self._require_success("PUT", f"/v1/schema/{field}", {"type": field_type})
         for name, fields in (
             ("admin", {"role": "admin"}),
-            ("walled", {"role": "write", **(WALL if self._scenario.has_features else PLAIN_WALL)}),
+            ("walled", {"role": "write", **wall}),
             ("revoked", {"role": "read"}),
         ):
             self.secrets[name] = self._require_success("POST", "/v1/keys", {"name": name, **fields})["secret"]
