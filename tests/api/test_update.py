@@ -183,3 +183,16 @@ def test_update_may_set_the_field_of_its_range_to_an_unreadable_date(start_clust
     )
     body = {"filter": {"review": {"lte": "2024-12-31"}}, "set": {"review": "Q1 2026"}}
     assert client.send_request("POST", "/v1/update", body).expect_json() == {"updated_count": 5000}
+
+
+def test_update_may_not_enlarge_a_document_beyond_the_limit_of_a_write(cluster):
+    """Every replica applies a document in one log entry, with a copy of the metadata for each passage."""
+    passages = [f"Clause {index}." for index in range(9000)]
+    lines = [{"id": "annex", "passages": passages[:2]}, {"id": "register", "passages": passages}]
+    write_documents(cluster, *(line | {"metadata": {"test": "enlarged"}} for line in lines))
+    for search_filter in ({"test": "enlarged"}, {"document": "register"}):
+        message = send_update(cluster, search_filter, set={"test": "x" * 16_000}).expect_error(400)
+        assert '"register"' in message and "128 MiB" in message
+    assert cluster.client.count_passages({"test": "enlarged"}) == 9002
+    reply = send_update(cluster, {"test": "enlarged"}, set={"test": "x" * 1100}).expect_json()
+    assert reply == {"updated_count": 9002}

@@ -10,6 +10,7 @@
 #include "common/json.h"
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
+#include "common/passages/document_limits.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
 

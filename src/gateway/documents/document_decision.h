@@ -31,8 +31,6 @@ struct DocumentLine {
 inline constexpr size_t kMaxExpansionFactor = 40;
 // What the documents of one request may have beyond that, together.
 inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
-// A node applies a document at once, with a copy of its ID and metadata for each passage.
-inline constexpr size_t kMaxRepeatedBytes = size_t{128} << 20;
 
 // What the lines of one request are checked against.
 struct DocumentRules {

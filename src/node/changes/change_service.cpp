@@ -1,8 +1,12 @@
 #include "node/changes/change_service.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "common/hash.h"
+#include "common/passages/document_id.h"
+#include "common/passages/document_limits.h"
 #include "node/changes/indexed_matches.h"
 #include "storage/changes/change_queue.h"
 
@@ -20,34 +24,50 @@ constexpr milliseconds kMaxStatusWait{150};
 constexpr milliseconds kStatusCheckInterval{2};
 constexpr size_t kCheckedMatchCount = 32768;
 
-// Looks for a match that cannot take its new metadata, in one page of the ascending versions.
-Status check_new_metadata(const ShardView& view, const ChangeRule& rule, std::span<const Version> versions,
-                          FilterChangeSurveyResponse& response) {
-  if (versions.size() > kCheckedMatchCount) {
-    versions = versions.first(kCheckedMatchCount);
-    response.set_next_after_version(versions.back());
-  }
+// Fails if the update, applied alone, would refuse the document of passage_id.
+Status check_whole_document(const ShardView& view, ChangeCache& cache,
+                            const proto::FilterChangeDefinition& definition, std::string_view passage_id) {
+  proto::ShardState state;
+  state.set_last_version(view.get_state().last_version());
+  Result<ChangeQueue> queue = ChangeQueue::load(view, cache, state);
+  DRIFTLESS_RETURN_IF_ERROR(queue);
+  proto::FilterChangeStart start;
+  *start.mutable_definition() = definition;
+  DRIFTLESS_RETURN_IF_ERROR(queue->add_change("", start));
+  return view.read_document_records(passage_id).and_then([&](const std::vector<PassageRecord>& records) {
+    return queue->evaluate_document(records).refusal;
+  });
+}
+
+// Fails with kInvalidArgument if one of the matches cannot take its new metadata.
+Status check_new_metadata(const ShardView& view, ChangeCache& cache,
+                          const proto::FilterChangeDefinition& definition, const ChangeRule& rule,
+                          std::span<const Version> versions) {
   const Result<proto::SchemaState> schema = view.read_schema();
   DRIFTLESS_RETURN_IF_ERROR(schema);
   const MetadataCheck check(*schema);
   std::optional<std::string> checked_metadata;
+  size_t updated_bytes = 0;  // Of the successor of checked_metadata.
+  absl::flat_hash_set<std::string> checked_documents;
   for (const Version version : versions) {
     Result<std::optional<PassageRecord>> found = view.find_record(version);
     DRIFTLESS_RETURN_IF_ERROR(found);
     std::optional<PassageRecord>& record = *found;
-    if (!record || record->metadata == checked_metadata) {
+    if (!record) {
       continue;
     }
-    if (const Result<std::string> metadata = rule.update_metadata(record->id, record->metadata, check);
-        !metadata) {
-      if (metadata.error().code != ErrorCode::kInvalidArgument) {
-        return tl::unexpected(metadata.error());
-      }
-      response.set_metadata_error(metadata.error().message);
-      response.clear_next_after_version();
-      break;
+    if (record->metadata != checked_metadata) {
+      const Result<std::string> metadata = rule.update_metadata(record->id, record->metadata, check);
+      DRIFTLESS_RETURN_IF_ERROR(metadata);
+      updated_bytes = metadata->size();
+      checked_metadata = std::move(record->metadata);
     }
-    checked_metadata = std::move(record->metadata);
+    // A document beyond the limit has a passage of more than this average size.
+    const std::optional<PassageLocation> location = parse_passage_id(record->id);
+    if (location && record->id.size() + updated_bytes > kMaxRepeatedBytes / kMaxDocumentPassageCount &&
+        checked_documents.emplace(location->document_id).second) {
+      DRIFTLESS_RETURN_IF_ERROR(check_whole_document(view, cache, definition, record->id));
+    }
   }
   return {};
 }
@@ -79,10 +99,22 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   DRIFTLESS_RETURN_IF_ERROR(matches);
   const std::vector<Version>& versions = matches->versions;
   response.set_match_count(versions.size());
-  if ((*rule)->is_update()) {
-    DRIFTLESS_RETURN_IF_ERROR(check_new_metadata(
-        **view, **rule, {std::ranges::upper_bound(versions, request.after_version()), versions.end()},
-        response));
+  if (!(*rule)->is_update()) {
+    return response;
+  }
+  std::span<const Version> page(std::ranges::upper_bound(versions, request.after_version()), versions.end());
+  if (page.size() > kCheckedMatchCount) {
+    page = page.first(kCheckedMatchCount);
+    response.set_next_after_version(page.back());
+  }
+  if (const Status status =
+          check_new_metadata(**view, data.store->get_change_cache(), request.definition(), **rule, page);
+      !status) {
+    if (status.error().code != ErrorCode::kInvalidArgument) {
+      return tl::unexpected(status.error());
+    }
+    response.set_metadata_error(status.error().message);
+    response.clear_next_after_version();
   }
   return response;
 }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/passages/document_id.h"
+#include "common/passages/document_limits.h"
+
 namespace driftless {
 namespace {
 
@@ -21,6 +24,16 @@ EvaluatedMetadata evaluate_metadata(const ChangeRule& rule, std::string_view id,
     evaluated.updated_metadata = rule.update_metadata(id, metadata, check);
   }
   return evaluated;
+}
+
+Status check_enlarged_size(std::string_view passage_id, size_t size_bytes) {
+  if (size_bytes > kMaxRepeatedBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the metadata of document \"{}\" is stored with each passage, and would take over {} "
+                      "bytes (128 MiB): shorten the metadata, or divide the document",
+                      get_routing_key(passage_id), kMaxRepeatedBytes);
+  }
+  return {};
 }
 
 bool names_document(const RunningChange& change) {
@@ -75,11 +88,12 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
   const auto& [progress, rule] = changes_[change_index];
   std::vector<PassageMatch> matches;
   std::vector<std::pair<size_t, PassageVerdict>> modifications;
-  bool is_refused = false;
+  Status refusal;
+  size_t enlarged_bytes = 0;  // The IDs and new metadata of the passages whose metadata grows.
   // A later passage shows that an entry has already dealt with the document.
   bool may_modify = !progress.is_outdated();
   std::optional<EvaluatedMetadata> last;
-  for (size_t index = 0; index < records.size(); ++index) {
+  for (size_t index = 0; refusal && index < records.size(); ++index) {
     const PassageRecord& record = records[index];
     const PassageVerdict& passage = verdict.passages[index];
     may_modify &= record.version <= progress.start_version();
@@ -94,8 +108,12 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
       continue;
     }
     if (!last->updated_metadata) {
-      is_refused = true;
+      refusal = tl::unexpected(last->updated_metadata.error());
       continue;
+    }
+    if (const size_t size_bytes = last->updated_metadata->size(); size_bytes > metadata.size()) {
+      enlarged_bytes += record.id.size() + size_bytes;
+      refusal = check_enlarged_size(record.id, enlarged_bytes);
     }
     const bool is_modification = !rule->is_update() || *last->updated_metadata != metadata;
     matches.push_back({change_index, index, is_modification});
@@ -104,7 +122,8 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
           {index, {rule->is_update() ? Action::kRewrite : Action::kDelete, *last->updated_metadata}});
     }
   }
-  if (is_refused || (!may_modify && !modifications.empty())) {
+  if (!refusal || (!may_modify && !modifications.empty())) {
+    verdict.refusal = refusal ? verdict.refusal : refusal;
     verdict.skipping_change_indexes.push_back(change_index);
     return;
   }

@@ -44,6 +44,8 @@ struct DocumentVerdict {
   std::vector<PassageMatch> matches;
   // Of the changes that leave the document as it is, although it has matches that they would modify.
   std::vector<size_t> skipping_change_indexes;
+  // Fails if one of those skips the document because it cannot take its new metadata.
+  Status refusal;
 };
 
 class ChangeQueue {
