@@ -23,3 +23,16 @@ that a restore into the same shard count does not write to one shard at a time.
 With 5 million passages in one shard, a backup is limited by fetching one page at a time: on a busy machine the
 node's export thread used about 40% of a core. Splitting a shard into version ranges would overlap the pages. It
 was not built, because the restore takes more than twice as long, and it runs at the rate of `load`.
+
+## One snapshot for each shard
+
+Each page used to take a new view, so the command had to find and export again every document that changed meanwhile. That listed all IDs a
+second time, doubled the audit log's growth, and could go on forever. With a document on one shard, one view for each shard is enough.
+
+A pinned view lives on one replica. Continuing on another at a later position could divide a document, so the command starts that shard over.
+One file for each shard would make that easy, but a restore would then write one shard at a time. The pages stay interleaved, and those of a
+lost snapshot are cut out of the files at the end. The server chooses the snapshot's ID: with the client's, a retried first page could pin two
+different states under one ID.
+
+With 100,500 passages on four shards, a backup beside amendments took 0.4 s instead of 1.3 s, the same as an idle one. It added less than 1 byte
+for each passage to the audit log instead of 48, because a line now names documents.

@@ -65,6 +65,7 @@ def test_bodies_are_decompressed_and_parsed_by_the_workers(cluster, path):
     ("path", "fields"), [("/v1/count", {}), ("/v1/list", {}), ("/v1/delete", {"confirm": True})]
 )
 def test_long_filters_are_bounded_and_keep_out_no_other_kind_of_request(cluster, path, fields):
+    cluster.client.declare_field("matter")
     body = json.dumps({"filter": LONG_FILTER} | fields).encode()
     initial_bytes = read_memory_bytes(cluster, "gateway-0", "VmHWM")
 

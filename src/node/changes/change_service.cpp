@@ -23,6 +23,8 @@ using std::chrono::milliseconds;
 constexpr milliseconds kMaxStatusWait{150};
 constexpr milliseconds kStatusCheckInterval{2};
 constexpr size_t kCheckedMatchCount = 32768;
+constexpr size_t kMaxPendingSurveyBytes = size_t{64} << 20;
+constexpr size_t kSurveyOverheadBytes = 4096;
 
 // Fails if the update, applied alone, would refuse the document of passage_id.
 Status check_whole_document(const ShardView& view, ChangeCache& cache,
@@ -152,7 +154,10 @@ bool should_wait(const proto::ShardState& state, const FilterChangeStatusRequest
 }  // namespace
 
 ChangeService::ChangeService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
-    : host_(host), loop_(loop), readers_("change-read", thread_count) {}
+    : host_(host),
+      loop_(loop),
+      survey_budget_(std::make_shared<MemoryBudget>("pending surveys", kMaxPendingSurveyBytes)),
+      readers_("change-read", thread_count) {}
 
 void ChangeService::register_methods(RpcServer& server) {
   server.register_method<FilterChangeSurveyRequest, FilterChangeSurveyResponse>(
@@ -183,12 +188,19 @@ void ChangeService::handle_survey(FilterChangeSurveyRequest request,
                                   Responder<FilterChangeSurveyResponse> respond) {
   const uint32_t shard = request.shard();
   const TimePoint deadline = Clock::now() + milliseconds(request.timeout_ms());
+  auto memory = std::make_unique<MemoryReservation>(survey_budget_);
+  if (const Status status = memory->try_grow(kSurveyOverheadBytes + request.definition().filter().size());
+      !status) {
+    respond(tl::unexpected(status.error()));
+    return;
+  }
   run_after_fence<FilterChangeSurveyResponse>(
       shard, std::move(respond),
-      [this, deadline, request = std::move(request)](ReplicaDataPointer data, auto reply) mutable {
+      [this, deadline, memory = std::move(memory), request = std::move(request)](ReplicaDataPointer data,
+                                                                                 auto reply) mutable {
         const FlowId flow_id{hash_bytes(request.change_id())};
         readers_.submit(
-            [deadline, data = std::move(data), request = std::move(request),
+            [deadline, memory = std::move(memory), data = std::move(data), request = std::move(request),
              reply = std::move(reply)]() mutable { reply(survey_shard(*data, request, deadline)); },
             flow_id);
       });

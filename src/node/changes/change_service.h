@@ -1,6 +1,7 @@
 // Serves the reads with which a gateway prepares and follows an update or delete by filter.
 #pragma once
 
+#include "common/concurrency/memory_budget.h"
 #include "common/concurrency/work_queue.h"
 #include "proto/filter_change_status.pb.h"
 #include "replica/replica_host.h"
@@ -28,6 +29,7 @@ class ChangeService {
 
   ReplicaHost& host_;
   EventLoop& loop_;
+  const std::shared_ptr<MemoryBudget> survey_budget_;
   WorkQueue readers_;
 };
 

@@ -1,5 +1,9 @@
 #include "storage/changes/change_rule.h"
 
+#include <deque>
+
+#include "common/concurrency/mutex.h"
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/document_attributes.h"
@@ -9,8 +13,43 @@ namespace driftless {
 
 namespace json = boost::json;
 
+namespace {
+
+// Each shard of a node meets a change's filter up to three times, and parsing a long one takes far longer
+// than hashing it. Thread-safe.
+class LongFilterCache {
+ public:
+  Result<std::shared_ptr<const Filter>> parse_filter(const std::string& text) {
+    const std::string digest = text.size() > kMaxInlineFilterBytes ? compute_sha256(text) : "";
+    if (const MutexLock lock(mutex_); !digest.empty()) {
+      for (const auto& [known_digest, filter] : filters_) {
+        if (known_digest == digest) {
+          return filter;
+        }
+      }
+    }
+    return parse_filter_text(text).map([&](Filter parsed) {
+      auto filter = std::make_shared<const Filter>(std::move(parsed));
+      if (const MutexLock lock(mutex_); !digest.empty()) {
+        filters_.emplace_front(digest, filter);
+        filters_.resize(std::min(filters_.size(), kMaxFilterCount));
+      }
+      return filter;
+    });
+  }
+
+ private:
+  static constexpr size_t kMaxFilterCount = 4;
+
+  Mutex mutex_;
+  std::deque<std::pair<std::string, std::shared_ptr<const Filter>>> filters_ GUARDED_BY(mutex_);
+};
+
+}  // namespace
+
 Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition& definition) {
-  Result<Filter> filter = parse_filter_text(definition.filter());
+  static LongFilterCache cache;
+  Result<std::shared_ptr<const Filter>> filter = cache.parse_filter(definition.filter());
   DRIFTLESS_RETURN_IF_ERROR(filter);
   if (definition.operation_case() == proto::FilterChangeDefinition::OPERATION_NOT_SET) {
     return make_error(ErrorCode::kInvalidArgument, "a change by filter is neither an update nor a delete");
@@ -37,7 +76,7 @@ bool ChangeRule::matches_passage(std::string_view id, std::string_view metadata)
       return false;
     }
   }
-  return filter_.matches(extract_passage_attributes(id, metadata));
+  return filter_->matches(extract_passage_attributes(id, metadata));
 }
 
 Result<std::string> ChangeRule::update_metadata(std::string_view id, std::string_view metadata,

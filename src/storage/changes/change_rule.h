@@ -24,14 +24,14 @@ class ChangeRule {
   [[nodiscard]] Result<std::string> update_metadata(std::string_view id, std::string_view metadata,
                                                     const MetadataCheck& check) const;
 
-  const Filter& get_filter() const { return filter_; }
+  const Filter& get_filter() const { return *filter_; }
   // See FilterChangeDefinition for these three.
   const std::string& get_document_id() const { return document_id_; }
   bool is_update() const { return is_update_; }
   bool reports_ids() const { return reports_ids_; }
 
  private:
-  Filter filter_;
+  std::shared_ptr<const Filter> filter_;
   std::string document_id_;
   bool is_update_ = false;
   bool reports_ids_ = false;
