@@ -39,7 +39,7 @@ struct Arguments {
   bool is_exhaustive = false;
   std::vector<std::string> thresholds = {"none"};
   size_t check_count = 128;
-  ShardIndexOptions index{.min_pruned_row_count = 0, .defers_layouts_during_load = false};
+  ShardIndexOptions index{.defers_layouts_during_load = false};
 };
 
 using Snapshots = std::vector<IndexSnapshotPointer>;
@@ -106,16 +106,15 @@ void load_shards(const Corpus& corpus, const CorpusVectors& vectors, size_t labe
   const size_t row_count = vectors.offsets.size() - 1;
   run_in_parallel(shards.size(), 1, [&](size_t shard, size_t) {
     shards[shard].reserve(row_count / shards.size());
-    std::string metadata;
-    RowAttributesPointer attributes;
-    for (size_t row = shard; row < row_count; row += shards.size()) {
-      if (std::string next_metadata = corpus.generate_labels(row * label_stride).format_metadata();
-          next_metadata != metadata) {
-        metadata = std::move(next_metadata);
-        attributes = std::make_shared<const RowAttributes>(extract_attributes(metadata));
+    // A contract is a document, so it lies on one shard.
+    for (size_t first_row = shard * kPassagesPerContract; first_row < row_count;
+         first_row += shards.size() * kPassagesPerContract) {
+      const auto attributes = std::make_shared<const RowAttributes>(
+          extract_attributes(corpus.generate_labels(first_row * label_stride).format_metadata()));
+      for (size_t row = first_row; row < std::min(row_count, first_row + kPassagesPerContract); ++row) {
+        shards[shard].put_rows(
+            std::array{PreparedRow{Corpus::format_id(row), {row, row}, vectors.get_vector(row), attributes}});
       }
-      shards[shard].put_rows(
-          std::array{PreparedRow{Corpus::format_id(row), {row, row}, vectors.get_vector(row), attributes}});
     }
   });
 }
@@ -243,7 +242,9 @@ bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel
   ScanEngine engine({arguments.thread_count, arguments.index.instruction_set, Duration::max()});
   const auto query_count = static_cast<double>(workload.queries.size());
   const TimePoint start = Clock::now();
+  const double start_processor_seconds = get_processor_seconds();
   auto [hits, latencies_ms] = run_queries(engine, snapshots, workload.queries, load);
+  const double processor_seconds = get_processor_seconds() - start_processor_seconds;
   const double queries_per_s = query_count / get_elapsed_seconds(start);
   const bool is_exact = std::equal(workload.expected.begin(), workload.expected.end(), hits.begin());
 
@@ -256,14 +257,15 @@ bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel
   std::vector<double> stage_percents(statistics.stage_pair_counts.size());
   std::ranges::transform(statistics.stage_pair_counts, stage_percents.begin(), get_percent);
   fmt::print(
-      R"({{"workload":"{}","threshold":"{}","concurrency":{},"per_s":{:.0f},"task_us":{:.0f},"p50_ms":{:.2f},)"
+      R"({{"workload":"{}","threshold":"{}","concurrency":{},"per_s":{:.0f},"task_us":{:.0f},)"
+      R"("processor_us":{:.0f},"p50_ms":{:.2f},)"
       R"("p99_ms":{:.2f},"scanned_percent":{:.2f},"stage_percents":[{:.2f}],"candidate_percent":{:.3f},"exact":{}}})"
       "\n",
       workload.name, mode, load.concurrency, queries_per_s,
       std::chrono::duration<double, std::micro>(statistics.task_time).count() / query_count,
-      latencies_ms[hits.size() / 2], latencies_ms[hits.size() * 99 / 100],
-      get_percent(statistics.scanned_pair_count), fmt::join(stage_percents, ","),
-      get_percent(statistics.candidate_count), is_exact);
+      1e6 * processor_seconds / query_count, latencies_ms[hits.size() / 2],
+      latencies_ms[hits.size() * 99 / 100], get_percent(statistics.scanned_pair_count),
+      fmt::join(stage_percents, ","), get_percent(statistics.candidate_count), is_exact);
   std::fflush(stdout);
   return is_exact;
 }
@@ -350,7 +352,6 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember({"none", "kth", "best"}));
   app.add_option("--check-count", arguments.check_count, "Answers to compare with the exhaustive scan");
-  app.add_option("--cluster-row-count", arguments.index.cluster_row_count, "Mean rows per cluster");
   app.add_option("--partition-tile-count", arguments.index.cells.partition_tile_count, "Tiles per partition");
   CLI11_PARSE(app, argc, argv);
   const auto instruction_set = driftless::parse_instruction_set(arguments.kernel);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "replica/scan/scan_messages.h"
-#include "replica/scan/split_search.h"
 #include "replica/selection/text_search.h"
 
 namespace driftless {
@@ -46,12 +45,7 @@ std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContex
     }
   } else {
     const auto queries = std::span(context->queries).subspan(first_query_index, query_count);
-    const auto submit = [&](const auto& part, std::span<const IndexQuery> part_queries,
-                            QueryCallback on_part_result) {
-      submit_searches(context->engine, context->text_workers, part, part_queries, context->deadline,
-                      std::move(on_part_result));
-    };
-    submit_split_searches(submit, snapshots, queries, on_result);
+    submit_searches(context->engine, context->text_workers, snapshots, queries, context->deadline, on_result);
   }
   return attempt;
 }
