@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.client import CONNECTION_ERRORS, Client
 from support.documents import check_document, make_clauses, make_document, write_documents
+from support.oracle import compute_shard
 from support.waiting import wait_until
 
 # The size of a version follows from its metadata.
@@ -178,3 +179,37 @@ def test_no_read_sees_a_part_of_an_amendment_whatever_fails(start_cluster):
             stop_event.set()
     for task in tasks:
         task.result()
+
+
+def test_retried_line_with_alternative_ids_changes_only_one_document(start_cluster):
+    """The first attempt creates the last ID, and is still uncommitted when another client creates the first."""
+    cluster = start_cluster(shards=2, nodes=6, node_threads=1)
+    first_id, last_id = (
+        next(
+            name
+            for name in map("lease-{}".format, itertools.count())
+            if compute_shard(f"{name}#0", 2) == shard
+        )
+        for shard in (0, 1)
+    )
+    request = (
+        "POST",
+        "/v1/documents",
+        {"id": [first_id, last_id], "text": "Retried."},
+        {"Idempotency-Key": "once"},
+    )
+    paused_names = [find_replica_node(cluster, 1, is_primary=False), *cluster.list_names("controller")]
+    cluster.pause_processes(*paused_names)
+    with pytest.raises(TimeoutError):
+        Client(cluster.urls[0], timeout_s=0.5).send_request(*request)
+    write_documents(cluster, {"id": first_id, "text": "Unrelated."})
+    with ThreadPoolExecutor() as executor:
+        retry = executor.submit(cluster.get_client(1).send_request, *request)
+        time.sleep(1)  # A retry that did not wait for the first attempt would be done by now.
+        cluster.resume_processes(*paused_names)
+        assert retry.result().expect_json()["errors"] == []
+    cluster.client.delete_passage(f"{last_id}#1")  # This commits all earlier entries.
+    assert {passage["id"]: passage["text"] for passage in cluster.client.list_passages()} == {
+        f"{first_id}#0": "Unrelated.",
+        f"{last_id}#0": "Retried.",
+    }

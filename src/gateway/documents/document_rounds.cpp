@@ -55,6 +55,20 @@ std::vector<std::string> DocumentRounds::list_document_ids() const {
   return ids;
 }
 
+std::vector<std::string> DocumentRounds::list_ambiguous_ids(const DocumentStates& states) const {
+  const auto exists = [&](const std::string& id) {
+    const auto state = states.documents.find(id);
+    return state != states.documents.end() && !state->second.index_bounds().empty();
+  };
+  std::vector<std::string> ids;
+  for (const DocumentLine& document : round_.value().documents) {
+    if (rules_.records_refusals && std::any_of(document.ids.begin(), document.ids.end() - 1, exists)) {
+      ids.insert(ids.end(), document.ids.begin(), document.ids.end());
+    }
+  }
+  return ids;
+}
+
 void DocumentRounds::set_states(DocumentStates states) {
   Round& round = round_.value();
   round.outcomes = std::move(states.outcomes);

@@ -40,6 +40,9 @@ class DocumentRounds {
   void begin_round();
   bool parse_next_line();
   std::vector<std::string> list_document_ids() const;
+  // Returns the IDs of the lines that may choose another document than an earlier attempt did, because one of
+  // their preferred documents exists. The shards record a line only where it is applied.
+  std::vector<std::string> list_ambiguous_ids(const DocumentStates& states) const;
   void set_states(DocumentStates states);
   bool decide_next_line();
   std::vector<proto::DocumentMutation> take_mutations();

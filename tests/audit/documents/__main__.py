@@ -10,7 +10,7 @@ import random
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from support.network import ISOLATION_PREFIX
@@ -28,6 +28,10 @@ from .model import VISIBLE_CLIENT
 from .workload import Worker
 
 SCENARIO = Scenario(shard_count=6, think_time_s=0.03, upgrade_probability=0.3, max_drift_interval_s=6)
+SCENARIOS = {
+    "direct": SCENARIO,
+    "aggregated": replace(SCENARIO, gateway_arguments=("--aggregation-nodes=2",), has_restores=True),
+}
 # Each list is a process, and each element a thread: its method of Worker, and whether it uses the long group.
 CLIENT_PROCESSES = [
     [("run_writes", False)] * 5 + [("run_reads", False)] * 6,
@@ -45,8 +49,7 @@ class Settings:
     texts: list
     seed: int
     directory: Path
-    shard_count: int = SCENARIO.shard_count
-    scenario: Scenario = SCENARIO
+    scenario: Scenario
 
 
 def parse_arguments():
@@ -54,6 +57,7 @@ def parse_arguments():
     parser.add_argument(
         "--output-directory", type=Path, required=True, help="a new directory for records and logs"
     )
+    parser.add_argument("--scenario", choices=SCENARIOS, default="direct")
     parser.add_argument("--seed", type=int, default=1, help="fixes the random choices, not the timing")
     parser.add_argument("--round-count", type=int, default=20, help="a round of faults takes about 20 s")
     parser.add_argument("--binary", default=os.environ.get("DRIFTLESS_BINARY", "build/driftless"))
@@ -97,8 +101,9 @@ def record_history(settings, deployment, administrator, round_count):
     for process in processes:
         process.start()
     fault_injector = FaultInjector(
-        deployment, administrator, random.Random(settings.seed), has_restores=False
+        deployment, administrator, random.Random(settings.seed), settings.scenario.has_restores
     )
+    fault_injector.save_etcd_snapshot()
     violations = []
     try:
         for round_index in range(round_count):
@@ -133,17 +138,24 @@ def main():
         )
     directory = arguments.output_directory.resolve()
     directory.mkdir(parents=True)
-    texts = generate_texts(arguments.seed, SCENARIO.text_count)
+    scenario = SCENARIOS[arguments.scenario]
+    texts = generate_texts(arguments.seed, scenario.text_count)
     model_paths, _ = fit_models(arguments.binary, texts, directory, False)
-    deployment = Deployment(arguments.binary, directory, SCENARIO)
+    deployment = Deployment(arguments.binary, directory, scenario)
     with open(directory / "faults.jsonl", "w") as log_file:
         generator, gateway_names = random.Random(arguments.seed), deployment.list_names("gateway")
         administrator = Administrator(
-            deployment.urls, gateway_names, generator, model_paths, log_file, SCENARIO
+            deployment.urls, gateway_names, generator, model_paths, log_file, scenario
         )
         administrator.prepare_cluster(dict.fromkeys(FIELDS, "keyword"), {"allow": {"client": VISIBLE_CLIENT}})
         settings = Settings(
-            arguments.binary, deployment.urls, administrator.secrets, texts, arguments.seed, directory
+            arguments.binary,
+            deployment.urls,
+            administrator.secrets,
+            texts,
+            arguments.seed,
+            directory,
+            scenario,
         )
         violations = record_history(settings, deployment, administrator, arguments.round_count)
     if not violations:

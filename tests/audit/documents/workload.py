@@ -229,7 +229,7 @@ class Worker:
             name
             for name in record["documents"]
             if (is_complete or name in hit_documents)
-            and compute_shard(f"{name}#0", self._settings.shard_count) not in excluded
+            and compute_shard(f"{name}#0", self._settings.scenario.shard_count) not in excluded
         ]
         operation = "partial_search" if excluded else "search"
         self._record_passages(reply["hits"], operation=operation, is_complete=is_complete, **record, **times)
