@@ -105,6 +105,13 @@ Status parse_text_condition(std::string_view field, const boost::json::value& va
   return status;
 }
 
+bool can_cross_passages(const proto::TextExpression& expression) {
+  return expression.phrase().words_size() > 1 || expression.has_proximity() ||
+         std::ranges::any_of(expression.conjunction().operands(), can_cross_passages) ||
+         std::ranges::any_of(expression.disjunction().operands(), can_cross_passages) ||
+         (expression.has_negation() && can_cross_passages(expression.negation()));
+}
+
 std::string attach_text_conditions(TextConditions conditions, std::string filter, std::string_view wall) {
   if (!conditions.has_expression()) {
     return filter;

@@ -27,6 +27,9 @@ inline bool is_text_condition_field(std::string_view field) {
 [[nodiscard]] Status parse_text_condition(std::string_view field, const boost::json::value& value,
                                           TextConditions& conditions);
 
+// Whether a match may continue from one passage of a document into the next.
+bool can_cross_passages(const proto::TextExpression& expression);
+
 // Between processes, the conditions travel in front of the filter's JSON text: "+", their size in decimal,
 // ":", and their serialized form. filter must already include wall, the caller's mandatory filter. The result
 // cannot be combined with a further filter.

@@ -53,6 +53,8 @@ def count_contracts(client, phrase):
         (f"{SENTENCE_START} con-\ntrol.", "change of control", 1),
         ("A third-\nparty change-of-con-\n" + " " * 80 + "trol.", "third party change of control", 1),
         ("It shall in-\ndemnify with-\nout delay.", "indemnify without delay", 1),
+        (f"{SENTENCE_START}\n\nPage 3\n\ncontrol.", "change of control", 1),
+        (f"{SENTENCE_START} con-\n\n     - 3 -\n\ftrol.", "change of control", 1),
         ("The buyer shall pay the price within\n\n30\n\ndays.", "within days", 0),
     ],
 )

@@ -5,6 +5,7 @@
 #include "migration/moves/protocol.h"
 #include "migration/moves/stored_state.h"
 #include "proto/backup.pb.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {
@@ -117,6 +118,26 @@ ApiHandler MigrationGuard::wrap_handler(const Route& route) const {
                        run = is_refused(route) ? refuse_if_migrating : run_checked_read](ApiRequest request) {
     return run(context_, handler, std::move(request));
   });
+}
+
+Status check_phrases_are_decidable(const GatewayContext& context, std::string_view filter) {
+  if (!has_text_conditions(filter)) {
+    return {};
+  }
+  const Result<TopologyPointer> topology = context.topology_source.get_topology();
+  DRIFTLESS_RETURN_IF_ERROR(topology);
+  if (const ShardMap& shard_map = (*topology)->shard_map;
+      !shard_map.is_legacy() || shard_map.get_shards().size() == 1) {
+    return {};
+  }
+  const Result<TextConditions> conditions = detach_text_conditions(filter);
+  DRIFTLESS_RETURN_IF_ERROR(conditions);
+  if (can_cross_passages(conditions->expression())) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the cluster is migrating the data of an earlier release. Until the passages of each "
+                      "document are on one shard, it matches only single words, and neither phrases nor /N");
+  }
+  return {};
 }
 
 }  // namespace driftless

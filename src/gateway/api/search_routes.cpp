@@ -1,4 +1,5 @@
 #include "common/json.h"
+#include "gateway/api/migration_guard.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/schema/field_existence.h"
@@ -36,6 +37,9 @@ Task<Result<SearchAnswer>> attempt_search(const GatewayContext& context, SearchS
   }
   if (caller.audit && !is_retry) {
     caller.audit->add_string("query", search->query);
+  }
+  if (const Status status = check_phrases_are_decidable(context, search->filter); !status) {
+    co_return tl::unexpected(status.error());
   }
   search->cancellation = request.http.disconnect;
   search->memory = request.http.response_memory;

@@ -6,6 +6,7 @@
 #include "common/hash.h"
 #include "common/json.h"
 #include "gateway/api/json_fields.h"
+#include "gateway/api/migration_guard.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
 #include "query/filter_cost.h"
@@ -117,7 +118,9 @@ Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiR
       request.caller.audit->add_json(name, value);
     }
   }
-  co_return selection;
+  co_return selection.and_then([&](Selection& bound) {
+    return check_phrases_are_decidable(context, bound.filter).map([&] { return std::move(bound); });
+  });
 }
 
 std::string format_list_cursor(std::string_view last_id) {

@@ -15,7 +15,7 @@
 namespace driftless {
 
 // Raise it with each change of the tokens of any text, so that the word index is rebuilt.
-inline constexpr uint32_t kTokenizerVersion = 1;
+inline constexpr uint32_t kTokenizerVersion = 2;
 // The token of one or more successive kPhraseBarrier characters.
 inline constexpr std::string_view kBarrierToken = "\x01";
 

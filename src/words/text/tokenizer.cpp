@@ -10,6 +10,7 @@
 #include "common/passages/stored_text.h"
 #include "common/text.h"
 #include "words/text/characters.h"
+#include "words/text/page_labels.h"
 #include "words/text/token_graph.h"
 
 namespace driftless {
@@ -73,8 +74,7 @@ class TokenGraph::Tokenizer {
     const auto join_count = std::ssize(graph_.joins_);
     const auto skip_count = std::ssize(graph_.skips_);
     size_t offset = 0;
-    for (const std::vector<MarginRange> margins = decode_margins(stored_text);
-         const MarginRange& margin : margins | std::views::take(kMaxMarginCount)) {
+    for (const MarginRange& margin : list_margins(text, stored_text)) {
       read_text(text.substr(offset, margin.begin - offset));
       read_margin(text.substr(margin.begin, margin.end - margin.begin));
       offset = margin.end;
@@ -98,6 +98,19 @@ class TokenGraph::Tokenizer {
     TokenNode node = 0;
     bool has_line_break = false;
   };
+
+  // Returns the recorded margins, and the page labels outside them.
+  std::vector<MarginRange> list_margins(std::string_view text, std::string_view stored_text) const {
+    std::vector<MarginRange> margins = decode_margins(stored_text);
+    margins.resize(std::min(margins.size(), kMaxMarginCount));
+    for (const MarginRange label : find_page_labels(text, characters_, kMaxMarginCount)) {
+      const auto next = std::ranges::upper_bound(margins, label.begin, {}, &MarginRange::end);
+      if (next == margins.end() || next->begin >= label.end) {
+        margins.insert(next, label);
+      }
+    }
+    return margins;
+  }
 
   void read_text(std::string_view text) {
     while (!text.empty()) {

@@ -107,6 +107,26 @@ TEST(TokenizerTest, a_phrase_skips_a_stored_margin) {
   EXPECT_FALSE(has_phrase(join_with_margins({"SHALL\nNOT\u00ad\n", "7\n", "BE LIABLE"}), "shall be liable"));
 }
 
+TEST(TokenizerTest, a_phrase_skips_a_page_label_between_blank_lines) {
+  for (const std::string label :
+       {"Page 3", "  PAGE 13 OF 120\t", "- 3 -", "-3-", "Page 3 sur 12", "Seite 3", "Seite 3 von 12", "第3页",
+        "第 ３ 页 共 12 页", "\u00a0Page 3", "-3-\n\nPage 4"}) {
+    for (const std::string gap : {"\n\n", "\f", "\r\n \r\n", "\u2029", "\u2028\u0085"}) {
+      EXPECT_TRUE(has_phrase("a change of" + gap + label + gap + "control", "change of control")) << label;
+      EXPECT_TRUE(has_phrase("a change of con-" + gap + label + gap + "trol", "change of control")) << label;
+    }
+  }
+  EXPECT_TRUE(has_phrase("change of\n\nPage 3\n\ncontrol", "of page 3 control"));
+  EXPECT_TRUE(
+      has_phrase(join_with_margins({"change\n\n-2-\n\nof\n\n", "Page 3\n\nAcme\n\n", "-4-\n\ncontrol"}),
+                 "change of control"));
+  for (const std::string gap :
+       {"\nPage 3\n\n", "\n\nPage 3\n", "\n\npage 3\n\n", "\n\n3\n\n", "\n\nPage 3 of\n\n",
+        "\n\nPage 3 applies\n\n", "\n\nSee Page 3\n\n", "\n\nPage 3 4\n\n"}) {
+    EXPECT_FALSE(has_phrase("change of" + gap + "control", "change of control")) << gap;
+  }
+}
+
 TEST(TokenizerTest, a_long_evaluation_stops_at_its_deadline) {
   std::string text;
   while (text.size() < 60'000) {
