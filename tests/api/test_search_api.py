@@ -67,6 +67,7 @@ def test_filter_applies_before_top_k(client, sample_oracle, sample_passages):
     ids=str,
 )
 def test_filter_without_match_gives_empty_full_answer(client, sample_oracle, search_filter):
+    client.declare_field("absent")
     assert sample_oracle.check_search(client, "audit rights", 10, search_filter)["hits"] == []
 
 
