@@ -196,3 +196,15 @@ def test_update_may_not_enlarge_a_document_beyond_the_limit_of_a_write(cluster):
     assert cluster.client.count_passages({"test": "enlarged"}) == 9002
     reply = send_update(cluster, {"test": "enlarged"}, set={"test": "x" * 1100}).expect_json()
     assert reply == {"updated_count": 9002}
+
+
+def test_update_rewrites_no_more_of_a_document_that_puts_have_enlarged(start_cluster):
+    cluster = start_cluster(shards=1, replicas=1, nodes=1)
+    metadata = {"state": "draft", "padding": "x" * 16_000}
+    cluster.client.load_passages(
+        [{"id": f"invoice#{index}", "text": "Text.", "metadata": metadata} for index in range(8500)]
+    )
+    assert "128 MiB" in send_update(cluster, {"state": "draft"}, set={"state": "paid"}).expect_error(400)
+    assert send_update(cluster, {"state": "draft"}, remove=["padding"]).expect_json() == {
+        "updated_count": 8500
+    }

@@ -26,11 +26,15 @@ EvaluatedMetadata evaluate_metadata(const ChangeRule& rule, std::string_view id,
   return evaluated;
 }
 
-Status check_enlarged_size(std::string_view passage_id, size_t size_bytes) {
+size_t get_rewritten_bytes(const PassageRecord& record, const PassageVerdict& verdict) {
+  return verdict.action == Action::kRewrite ? record.id.size() + verdict.metadata.size() : 0;
+}
+
+Status check_rewritten_size(std::string_view passage_id, size_t size_bytes) {
   if (size_bytes > kMaxRepeatedBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the metadata of document \"{}\" is stored with each passage, and would take over {} "
-                      "bytes (128 MiB): shorten the metadata, or divide the document",
+                      "bytes (128 MiB): shorten the metadata, or change fewer of its passages",
                       get_routing_key(passage_id), kMaxRepeatedBytes);
   }
   return {};
@@ -89,7 +93,10 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
   std::vector<PassageMatch> matches;
   std::vector<std::pair<size_t, PassageVerdict>> modifications;
   Status refusal;
-  size_t enlarged_bytes = 0;  // The IDs and new metadata of the passages whose metadata grows.
+  size_t rewritten_bytes = 0;  // Under this change and the earlier ones, which one entry applies together.
+  for (size_t index = 0; index < records.size(); ++index) {
+    rewritten_bytes += get_rewritten_bytes(records[index], verdict.passages[index]);
+  }
   // A later passage shows that an entry has already dealt with the document.
   bool may_modify = !progress.is_outdated();
   std::optional<EvaluatedMetadata> last;
@@ -111,15 +118,14 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
       refusal = tl::unexpected(last->updated_metadata.error());
       continue;
     }
-    if (const size_t size_bytes = last->updated_metadata->size(); size_bytes > metadata.size()) {
-      enlarged_bytes += record.id.size() + size_bytes;
-      refusal = check_enlarged_size(record.id, enlarged_bytes);
-    }
     const bool is_modification = !rule->is_update() || *last->updated_metadata != metadata;
     matches.push_back({change_index, index, is_modification});
     if (is_modification) {
       modifications.push_back(
           {index, {rule->is_update() ? Action::kRewrite : Action::kDelete, *last->updated_metadata}});
+      rewritten_bytes += get_rewritten_bytes(record, modifications.back().second);
+      rewritten_bytes -= get_rewritten_bytes(record, passage);
+      refusal = check_rewritten_size(record.id, rewritten_bytes);
     }
   }
   if (!refusal || (!may_modify && !modifications.empty())) {
