@@ -50,6 +50,21 @@ def measure_stage_durations(cluster):
     }
 
 
+def summarize_reads(reads):
+    """Describe the reads that began while passages were being moved, by their kind."""
+    summary = {}
+    for kind in sorted({read[0] for read in reads}):
+        moving = [read for read in reads if read[0] == kind and read[1] not in (None, "starting", "finished")]
+        seconds = sorted(read[3] for read in moving if read[2]) or [0]
+        summary[kind] = {
+            "exact": sum(read[2] for read in moving),
+            "refused": sum(not read[2] for read in moving),
+            "median_s": round(seconds[len(seconds) // 2], 3),
+            "max_s": round(seconds[-1], 3),
+        }
+    return summary
+
+
 def measure_node_megabytes(cluster):
     output = subprocess.check_output(["du", "-sm", cluster.get_data_directory("node-0") / "database"])
     return int(output.split()[0])
@@ -76,7 +91,7 @@ def check_upgrade(arguments, directory):
         report["megabytes_before"] = measure_node_megabytes(cluster)
         start = time.monotonic()
         with contextlib.ExitStack() as readers:
-            counts = (
+            reads = (
                 {}
                 if arguments.no_reads
                 else readers.enter_context(check_reads_continuously(cluster, expected))
@@ -88,7 +103,7 @@ def check_upgrade(arguments, directory):
             cluster.start_all()
         report["upgrade_s"] = round(time.monotonic() - start, 2)
         report["stage_s"] = measure_stage_durations(cluster)
-        report["reads"] = {" ".join(key): count for key, count in counts.items()}
+        report["reads"] = summarize_reads(reads)
         expected.check_passages(cluster.client)
         assert cluster.client.get_cluster_state()["passage_count"] == len(expected.contents)
         expected.check_versions(cluster.client, arguments.shards)

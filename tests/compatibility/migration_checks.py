@@ -154,26 +154,29 @@ def read_stage(client):
 
 @contextlib.contextmanager
 def check_reads_continuously(cluster, expected, headers=None):
-    """Yield the numbers of exact answers and of refusals by stage, which one reader per gateway updates."""
-    counts, failures, is_stopped = collections.Counter(), [], threading.Event()
+    """Yield a list, to which one reader of each kind per gateway adds (kind, stage, is_answered, seconds)."""
+    reads, failures, is_stopped = [], [], threading.Event()
 
-    def run_reader(url):
+    def run_reader(url, check):
         client, generator = Client(url, 30, headers), random.Random(url)
         try:
             while not is_stopped.is_set():
-                stage = read_stage(client)
-                for check in expected.list_checks() * 2:
-                    is_answered = check(client, generator)
-                    counts[stage or "unknown", "exact" if is_answered else "refused"] += 1
-                    time.sleep(0 if is_answered else 0.02)
+                stage, start = read_stage(client), time.monotonic()
+                is_answered = check(client, generator)
+                reads.append((check.__name__, stage, is_answered, time.monotonic() - start))
+                time.sleep(0.02)
         except BaseException as error:
             failures.append(error)
 
-    threads = [threading.Thread(target=run_reader, args=[url]) for url in cluster.urls]
+    threads = [
+        threading.Thread(target=run_reader, args=[url, check])
+        for url in cluster.urls
+        for check in expected.list_checks()
+    ]
     for thread in threads:
         thread.start()
     try:
-        yield counts
+        yield reads
     finally:
         is_stopped.set()
         for thread in threads:
