@@ -14,9 +14,22 @@ using namespace std::chrono_literals;
 constexpr Duration kSwitchPollInterval = 20ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kPollTimeout = 5s;
+// Several times what a node of the largest size takes. Writes must not wait for a replica that never loads.
+constexpr Duration kMaxLoadingWait = 5min;
 
 bool is_migrating(const proto::ClusterRecord& cluster) {
   return cluster.shard_map().version() == 0 || cluster.shard_map().is_migrating();
+}
+
+// Returns a shard of which a running replica is still loading its vectors or building its index.
+std::optional<ShardId> find_loading_shard(const ClusterModel& model) {
+  const auto is_loading = [](const proto::ReplicaRoute& replica) {
+    return replica.is_reachable() && (replica.state() == proto::REPLICA_UNVERIFIED || replica.is_indexing());
+  };
+  const auto shard = std::ranges::find_if(model.shards, [&](const ShardState& state) {
+    return std::ranges::any_of(state.route.replicas(), is_loading);
+  });
+  return shard == model.shards.end() ? std::nullopt : std::optional(shard->get_id());
 }
 
 }  // namespace
@@ -30,6 +43,17 @@ void MigrationDriver::poll_nodes(const ClusterModel& model) {
     coordinator_.emplace(model.cluster.shard_count());
   }
   const MigrationPlan previous = std::exchange(plan_, coordinator_->plan_migration());
+  proto::MigrationCommand command = plan_.command;
+  // A replica loads at a low priority, so the copies and deletes would keep its searches out until they end.
+  const std::optional<ShardId> loading_shard = find_loading_shard(model);
+  loading_start_time_ =
+      loading_shard ? loading_start_time_.value_or(Clock::now()) : std::optional<TimePoint>();
+  if (loading_shard && Clock::now() - *loading_start_time_ < kMaxLoadingWait &&
+      (command.goal() == proto::MigrationCommand::COPY || command.goal() == proto::MigrationCommand::SWEEP)) {
+    command.set_goal(proto::MigrationCommand::FREEZE);
+    plan_.progress.awaited_shard = loading_shard;
+    plan_.progress.stage = previous.progress.stage == "starting" ? "starting" : plan_.progress.stage;
+  }
   if (previous.progress.stage != plan_.progress.stage) {
     spdlog::info("the migration to routing by document is {}", plan_.progress.stage);
   }
@@ -37,7 +61,6 @@ void MigrationDriver::poll_nodes(const ClusterModel& model) {
       previous.progress.blocked_reason.empty()) {
     spdlog::error("the migration cannot continue: {}", plan_.progress.blocked_reason);
   }
-  proto::MigrationCommand command = plan_.command;
   const bool is_switching =
       command.goal() == proto::MigrationCommand::SEAL || command.goal() == proto::MigrationCommand::SWITCH;
   next_poll_time_ = Clock::now() + (is_switching ? kSwitchPollInterval : kPollInterval);

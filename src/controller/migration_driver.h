@@ -38,6 +38,7 @@ class MigrationDriver : public std::enable_shared_from_this<MigrationDriver> {
   MigrationPlan plan_ GUARDED_BY(mutex_) = {.progress = {.stage = "starting"}};
   std::vector<std::string> primaries_ GUARDED_BY(mutex_);  // By shard.
   std::map<std::string, NodeState> nodes_ GUARDED_BY(mutex_);
+  std::optional<TimePoint> loading_start_time_ GUARDED_BY(mutex_);
   TimePoint next_poll_time_ GUARDED_BY(mutex_);
 };
 

@@ -75,7 +75,7 @@ def test_up_restarts_a_running_tls_cluster_of_an_earlier_release(start_cluster, 
 
     manifest = cluster.read_manifest()
     cluster.start_all()
-    assert cluster.read_manifest() == manifest and manifest["format_version"] == 2
+    assert cluster.read_manifest() == manifest and manifest["format_version"] == 3
 
 
 def test_migration_to_tls_keeps_edited_arguments(start_cluster):

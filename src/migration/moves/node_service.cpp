@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <random>
 
 #include "migration/moves/shard_pages.h"
 #include "migration/moves/stored_state.h"
 #include "replica/replica_host.h"
+#include "replication/batch_compression.h"
 
 namespace driftless {
 namespace {
@@ -17,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kFenceTimeout = 2s;
 constexpr Duration kWriteTimeout = 60s;
 constexpr Duration kRetryDelay = 200ms;
+// What a node has in flight. The reads of a destination wait for the copies that it is applying.
+constexpr size_t kWindowBytes = size_t{2} << 20;
 constexpr Duration kLogInterval = 10s;
 constexpr Duration kStopCheckInterval = 50ms;
 
@@ -274,28 +278,45 @@ class MigrationService::Worker {
     return round;
   }
 
-  // Keeps the requests that fail for the next round, so that an unavailable shard adds nothing to the logs of
-  // the others.
-  void send_copies() {
+  // Returns the statuses of a non-empty prefix of the requests.
+  std::vector<Status> send_window(std::span<const proto::MigrationCopyRequest> requests) {
     const auto command = get_command();
     StatusCollector replies;
-    for (const proto::MigrationCopyRequest& request : copy_round_->requests) {
-      const auto shard = static_cast<int>(request.shard());
+    size_t size_bytes = 0;
+    for (auto request = requests.begin(); request != requests.end() && size_bytes < kWindowBytes; ++request) {
+      size_bytes += get_expanded_payload_size(request->payload());
+      const auto shard = static_cast<int>(request->shard());
       StatusCallback on_done = replies.add_operation();
       if (shard >= command->primary_addresses_size() || command->primary_addresses(shard).empty()) {
         on_done(make_error(ErrorCode::kUnavailable, "it has no primary"));
         continue;
       }
       rpc_.call<proto::MigrationCopyResponse>(
-          command->primary_addresses(shard), request, kWriteTimeout,
+          command->primary_addresses(shard), *request, kWriteTimeout,
           [on_done = std::move(on_done)](const Result<proto::MigrationCopyResponse>& response) mutable {
             on_done(response.map([](const auto& /*response*/) {}));
           });
     }
+    return replies.wait_for_all(kWriteTimeout, is_stopped_);
+  }
+
+  // Keeps the requests that fail for the next round, so that an unavailable shard adds nothing to the logs of
+  // the others.
+  void send_copies() {
     CopyRound round = *std::exchange(copy_round_, std::nullopt);
+    // In their order, all nodes would write to the same few shards at a time.
+    std::ranges::shuffle(round.requests, std::minstd_rand(std::random_device{}()));
+    std::vector<Status> statuses;
+    while (statuses.size() < round.requests.size()) {
+      if (is_stopped_) {
+        return;
+      }
+      std::ranges::move(send_window(std::span(round.requests).subspan(statuses.size())),
+                        std::back_inserter(statuses));
+    }
     std::vector<proto::MigrationCopyRequest> failed_requests;
     bool needs_other_digests = false;
-    for (size_t index = 0; const Status& status : replies.wait_for_all(kWriteTimeout, is_stopped_)) {
+    for (size_t index = 0; const Status& status : statuses) {
       proto::MigrationCopyRequest& request = round.requests[index++];
       if (!status) {
         record_status(make_error(status.error().code, "cannot copy passages to shard {}: {}", request.shard(),

@@ -12,7 +12,7 @@
 namespace driftless {
 namespace {
 
-// What a node has in flight.
+// What a node reads before it sends, so that even with hundreds of destinations a batch has many passages.
 constexpr size_t kMaxRoundBytes = size_t{32} << 20;
 // A batch is one log entry, for which the destination's reads may wait.
 constexpr size_t kMaxBatchBytes = size_t{512} << 10;
