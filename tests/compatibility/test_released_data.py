@@ -169,7 +169,11 @@ def test_released_dates_match_conditions(released_directory, expected):
     with Cluster(released_directory / "cluster", expected["base_port"]) as cluster:
         client = create_client(cluster, expected["secrets"]["admin"])
 
-        def list_dates(condition):
+        def list_dates(value):
+            condition = {
+                "any_of": value,
+                "skip_unreadable": True,
+            }  # The field also holds a year and an ambiguous date.
             return [
                 passage["metadata"]["executed"] for passage in client.list_passages({"executed": condition})
             ]
@@ -177,7 +181,7 @@ def test_released_dates_match_conditions(released_directory, expected):
         assert list_dates("2019-12-31") == ["2019-12-31"]
         assert list_dates("2024-03-05") == ["5 March 2024"]
         assert list_dates("2024-04-01") == ["2024-03-31T23:30:00-02:00"]
-        assert list_dates({"any_of": "01/03/2024", "skip_unreadable": True}) == ["01/03/2024"]
+        assert list_dates("01/03/2024") == ["01/03/2024"]
 
 
 @pytest.mark.parametrize("release", RELEASES[2:])
