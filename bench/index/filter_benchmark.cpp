@@ -84,7 +84,7 @@ void run_benchmark(const Arguments& arguments) {
   std::deque<ShardIndex> shards;
   const TimePoint load_start = Clock::now();
   for (size_t shard = 0; shard < arguments.node_shard_count; ++shard) {
-    const ShardIndexOptions options{.min_pruned_row_count = SIZE_MAX, .defers_layouts_during_load = false};
+    const ShardIndexOptions options{.defers_layouts_during_load = false};
     load_shard(arguments, corpus, shard, shards.emplace_back(SpaceId{1}, options));
   }
   const double load_seconds = get_elapsed_seconds(load_start);

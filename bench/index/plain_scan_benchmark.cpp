@@ -1,4 +1,5 @@
-// Measures the exhaustive scan through ScanEngine on one thread, over more rows than the caches hold.
+// Measures the scan of model formats 1 and 2 through ScanEngine on one thread, over more rows than the caches
+// hold.
 #include <benchmark/benchmark.h>
 
 #include <random>
@@ -28,35 +29,19 @@ IndexSnapshotPointer build_snapshot() {
   return index.get_snapshot();
 }
 
-void measure_scan(benchmark::State& state, InstructionSet instruction_set,
-                  const IndexSnapshotPointer& snapshot) {
+void measure_scan(benchmark::State& state) {
+  static const IndexSnapshotPointer snapshot = build_snapshot();
   std::mt19937_64 random(2);
-  ScanEngine engine({.instruction_set = instruction_set});
-  std::vector<IndexQuery> queries(state.range(0));
-  std::ranges::generate(queries, [&] { return IndexQuery{generate_vector(random)}; });
+  ScanEngine engine({});
   while (state.KeepRunning()) {
-    DRIFTLESS_CHECK(engine.search({snapshot}, queries).has_value());
+    DRIFTLESS_CHECK(engine.search({snapshot}, {{generate_vector(random)}}).has_value());
   }
-  state.counters["comparisons"] = benchmark::Counter(static_cast<double>(queries.size() * kRowCount),
-                                                     benchmark::Counter::kIsIterationInvariantRate);
+  state.counters["comparisons"] =
+      benchmark::Counter(kRowCount, benchmark::Counter::kIsIterationInvariantRate);
 }
+BENCHMARK(measure_scan)->MeasureProcessCPUTime()->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace driftless
 
-int main(int argc, char** argv) {
-  benchmark::Initialize(&argc, argv);
-  const driftless::IndexSnapshotPointer snapshot = driftless::build_snapshot();
-  for (const driftless::InstructionSet instruction_set : driftless::get_supported_instruction_sets()) {
-    const std::string name(get_instruction_set_name(instruction_set));
-    benchmark::RegisterBenchmark(name.c_str(), driftless::measure_scan, instruction_set, snapshot)
-        ->ArgName("batch")
-        ->Arg(1)
-        ->Arg(16)
-        ->Arg(48)
-        ->Arg(96)
-        ->UseRealTime()
-        ->Unit(benchmark::kMillisecond);
-  }
-  benchmark::RunSpecifiedBenchmarks();
-}
+BENCHMARK_MAIN();

@@ -1,6 +1,6 @@
 // The part of a ShardIndex that depends on the kind of space: how vectors are stored and laid out.
 //
-// dense/ implements it for model formats 1 and 2, and cells/ for format 3. Each also has its own Search.
+// exhaustive/ implements it for model formats 1 and 2, and cells/ for format 3. Each also has its own Search.
 #pragma once
 
 #include <memory>
@@ -46,18 +46,6 @@ class Retriever {
   virtual bool is_job_heavy(const BuildJob& /*job*/) const { return false; }
   // Applies the result of a step. A job that has been abandoned meanwhile is ignored.
   virtual void record_step(const BuildJob& job, const BuildJob::StepResult& step) = 0;
-
-  // See ShardIndex::try_clear_codes(). The first call abandons the jobs, and returns false if the retriever
-  // cannot clear vectors. The second requires that nothing reads the vectors, and returns work for after the
-  // lock is released.
-  virtual bool prepare_clearing() { return false; }
-  virtual Callback<void()> clear_vectors(std::span<const std::string_view> /*ids*/) {
-    return [] {};
-  }
-  // Returns false if the row is not cleared.
-  virtual bool restore_cleared_vector(RowStore::StoredRow /*row*/, std::string_view /*vector*/) {
-    return false;
-  }
 
  protected:
   RowStore& rows_;

@@ -115,7 +115,7 @@ class ScanEngine::State {
         scheduler_.finish_task(task);
         take_statistics(*workspace);
       }
-      // A callback can take a millisecond, for which no sector may wait. Another thread takes the next task.
+      // A callback can take a millisecond, for which no step may wait. Another thread takes the next task.
       const bool has_results = scheduler_.has_finished_searches();
       has_task = !has_results && scheduler_.take_task(now, task);
       const bool may_start_another_task = (has_task || has_results) && scheduler_.has_queued_work();
@@ -155,10 +155,8 @@ class ScanEngine::State {
     statistics_.scanned_pair_count += counts.scanned_pair_count;
     statistics_.covered_pair_count += counts.covered_pair_count;
     statistics_.candidate_count += counts.candidate_count;
-    for (size_t stage = 0; stage < kStageCount; ++stage) {
-      statistics_.stage_pair_counts[stage] +=
-          counts.stage_pair_counts[stage] +
-          kLaneCount * std::exchange(workspace.dense.filter.block_pair_counts[stage], 0);
+    for (size_t stage = 0; stage < counts.stage_pair_counts.size(); ++stage) {
+      statistics_.stage_pair_counts[stage] += counts.stage_pair_counts[stage];
     }
   }
 

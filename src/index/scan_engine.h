@@ -15,9 +15,6 @@ struct ScanEngineOptions {
   InstructionSet instruction_set = get_supported_instruction_sets().back();
   // A submission is refused while some query has waited longer than this to start.
   Duration max_queueing_delay = std::chrono::milliseconds(100);
-  // Off, searches use layouts even where the bounds fail. For tests of the bounds; see
-  // journal/scan-scheduling.md.
-  bool falls_back_to_exhaustive_scan = true;
 };
 
 struct ScanStatistics {
@@ -29,7 +26,7 @@ struct ScanStatistics {
   uint64_t candidate_count = 0;                 // Which no bound ruled out.
 };
 
-// Thread-safe. Concurrent submissions share their passes over memory.
+// Thread-safe.
 class ScanEngine {
  public:
   explicit ScanEngine(const ScanEngineOptions& options);

@@ -2,7 +2,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "index/cells/cell_retriever.h"
-#include "index/dense/dense_retriever.h"
+#include "index/exhaustive/exhaustive_retriever.h"
 #include "schema/document_attributes.h"
 
 namespace driftless {
@@ -67,13 +67,8 @@ struct ShardIndex::State {
   }
 
   void publish() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    ++*reader_count;
-    IndexSnapshotPointer replacement(
-        new IndexSnapshot(space, scorer, rows.get_views(), get_layouts().get_layouts()),
-        [count = reader_count](const IndexSnapshot* released) {
-          delete released;
-          --*count;
-        });
+    IndexSnapshotPointer replacement =
+        std::make_shared<const IndexSnapshot>(space, scorer, rows.get_views(), get_layouts().get_layouts());
     has_unpublished_changes = false;
     const MutexLock lock(snapshot_mutex);
     snapshot.swap(replacement);
@@ -131,14 +126,12 @@ struct ShardIndex::State {
           retriever->is_job_heavy(*job) != (scope == MaintenanceScope::kHeavy)) {
         continue;
       }
-      ++*reader_count;
       const bool is_urgent = retriever->is_job_urgent(*job);
       lock.unlock();
       BuildJob::StepResult step;
       const auto run_step = [&] { step = job->run_step(); };
       is_urgent ? options.run_urgent_step(run_step) : run_step();
       lock.lock();
-      --*reader_count;
       retriever->record_step(*job, step);
       if (step.is_last) {
         publish_maintenance();
@@ -161,11 +154,10 @@ struct ShardIndex::State {
   RowStore rows GUARDED_BY(mutex){
       options.segment_capacity,
       [this](PageSize page_size) NO_THREAD_SAFETY_ANALYSIS { return retriever->create_column(page_size); }};
-  std::unique_ptr<Retriever> retriever GUARDED_BY(mutex) = create_dense_retriever(rows, options);
+  std::unique_ptr<Retriever> retriever GUARDED_BY(mutex) =
+      std::make_unique<ExhaustiveRetriever>(rows, options.segment_capacity);
   bool has_unpublished_changes GUARDED_BY(mutex) = false;
   bool is_merging_attributes GUARDED_BY(mutex) = false;
-  // The snapshots that exist, which may outlive the index, and the job steps that are running.
-  const std::shared_ptr<std::atomic<size_t>> reader_count = std::make_shared<std::atomic<size_t>>();
   LoadDetector load_detector;  // Requires mutex, except for record_search.
 
   Mutex snapshot_mutex;
@@ -210,38 +202,6 @@ void ShardIndex::set_missing_row_count(size_t row_count) {
 double ShardIndex::get_warm_up_progress() const {
   const MutexLock lock(state_->mutex);
   return state_->get_layouts().get_warm_up_progress();
-}
-
-bool ShardIndex::try_clear_codes(std::span<const std::string_view> ids) {
-  MutexLock lock(state_->mutex);
-  if (!state_->retriever->prepare_clearing()) {
-    return false;
-  }
-  state_->publish();
-  if (*state_->reader_count > 1) {
-    return false;
-  }
-  Callback<void()> finish_clearing = state_->retriever->clear_vectors(ids);
-  state_->publish();
-  lock.unlock();
-  finish_clearing();
-  return true;
-}
-
-std::vector<bool> ShardIndex::restore_cleared_codes(std::span<const PreparedRow> rows) {
-  std::vector<bool> are_restored(rows.size());
-  const MutexLock lock(state_->mutex);
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const std::optional<RowStore::StoredRow> stored = state_->rows.find_row(rows[index].id);
-    are_restored[index] = stored && stored->segment->get_version(stored->row) == rows[index].values.version &&
-                          state_->retriever->restore_cleared_vector(*stored, rows[index].vector);
-  }
-  return are_restored;
-}
-
-bool ShardIndex::has_cleared_codes() const {
-  const MutexLock lock(state_->mutex);
-  return state_->rows.count_cleared_rows() > 0;
 }
 
 void ShardIndex::put(const IndexRow& row) {

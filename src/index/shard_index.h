@@ -50,15 +50,6 @@ class ShardIndex {
   bool erase(std::string_view id) { return erase_rows({&id, 1}) > 0; }
   // Returns how many of the IDs were known.
   size_t erase_rows(std::span<const std::string_view> ids);
-  // Zeroes the codes of these rows and drops all layouts. Unlike erase(), it keeps their IDs, attributes and
-  // memory for restore_cleared_code(). Returns false, and clears nothing, while an earlier snapshot or build
-  // step exists, and always in format 3. No snapshot may be searched from this call until has_cleared_codes()
-  // is false.
-  [[nodiscard]] bool try_clear_codes(std::span<const std::string_view> ids);
-  // Gives each row's code to the cleared row with its ID and version, and returns for each whether there is
-  // one.
-  [[nodiscard]] std::vector<bool> restore_cleared_codes(std::span<const PreparedRow> rows);
-  bool has_cleared_codes() const;
   // Makes all changes so far visible to get_snapshot(), atomically. Costs about a microsecond.
   void publish();
 

@@ -19,19 +19,10 @@ struct CellLayoutOptions {
   size_t partition_tile_count = 1024;  // This is also the maximum.
 };
 
-// min_pruned_row_count, min_layout_row_count, restored_layout_row_count and cluster_row_count are for formats
-// 1 and 2.
 struct ShardIndexOptions {
   size_t segment_capacity = size_t{1} << 16;  // Rows; this is also the maximum.
-  // A smaller index gets no layouts: its k-th distances are so large that pruning gains nothing.
-  size_t min_pruned_row_count = 400'000;
-  // Rows without a layout are scanned exhaustively, until there are this many.
-  size_t min_layout_row_count = 2048;
-  // A rebuild holds the old and the new layout in memory, at 90 bytes a row, or about 150 in format 3.
+  // A rebuild holds the old and the new layout in memory, at about 150 bytes a row.
   size_t max_layout_row_count = 7'000'000;
-  // A restore builds a layout whenever this many rows have arrived.
-  size_t restored_layout_row_count = 1'700'000;
-  size_t cluster_row_count = 4000;
   // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.
   bool defers_layouts_during_load = true;
   InstructionSet instruction_set = get_supported_instruction_sets().back();

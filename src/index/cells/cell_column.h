@@ -29,9 +29,7 @@ class CellColumn final : public VectorColumn {
     vectors[row] = {free_bytes.data(), vector.copy(free_bytes.data(), vector.size())};
     free_bytes = free_bytes.subspan(vector.size());
   }
-  std::optional<EncodedVector> find_vector(uint32_t row) const override {
-    return EncodedVector(get_vector(row));
-  }
+  std::string_view read_vector(uint32_t row) const override { return get_vector(row); }
 
   const std::string_view& get_vector(uint32_t row) const { return storage_->vectors[row]; }
   RowSignatures& get_signatures() const { return signatures_; }

@@ -43,7 +43,7 @@ class CellRetriever final : public Retriever {
 
   bool holds_vector(RowStore::StoredRow row, std::string_view vector) const override {
     // Compaction and the next flush read the column, and searches read it only for rows without a layout.
-    if (const auto& column = row.segment->get_vectors(); column && column->find_vector(row.row) != vector) {
+    if (const auto& column = row.segment->get_vectors(); column && column->read_vector(row.row) != vector) {
       return false;
     }
     CellPassage passage;

@@ -22,7 +22,7 @@ double LayoutSet::get_warm_up_progress() const {
   for (const LayoutPointer& layout : layouts_) {
     covered_count += static_cast<double>(layout->row_count);
   }
-  const size_t row_count = rows_.get_row_count() - rows_.count_cleared_rows() + missing_row_count_;
+  const size_t row_count = rows_.get_row_count() + missing_row_count_;
   return std::min(covered_count / static_cast<double>(row_count + 1), kMaxUnfinishedProgress);
 }
 

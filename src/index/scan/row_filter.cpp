@@ -1,21 +1,12 @@
 #include "index/scan/row_filter.h"
 
 #include <cmath>
-#include <numbers>
 #include <ranges>
 
 namespace driftless {
 namespace {
 
-// Sampling ends at the first of these limits.
-constexpr size_t kMaxSampleCount = 32;
-constexpr size_t kMaxAcceptedSampleCount = 6;
-constexpr WorkCost kMaxSamplingCost = std::chrono::microseconds(100);
-
 constexpr double kBitmapRowNs = 0.04;
-constexpr double kAcceptedRowNs = 0.5;
-// The attributes of wider filters mostly have bitmaps.
-constexpr double kMaxListedShare = 0.25;
 
 constexpr size_t kPrefetchedSegmentCount = 16;
 
@@ -45,33 +36,8 @@ RowFilter::RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentVi
   bitmap_count_ = segments.size();
 }
 
-WorkCost RowFilter::estimate_bitmap_cost(double accepted_share) const {
-  const double row_cost_ns = kBitmapRowNs + kAcceptedRowNs * std::min(kMaxListedShare, accepted_share);
-  return lookup_cost_ + WorkCost(std::llround(row_cost_ns * static_cast<double>(row_count_)));
-}
-
-std::pair<const SegmentView*, uint32_t> RowFilter::find_sample_row(size_t sample_number) const {
-  // Any prefix of the multiples of the golden ratio is evenly distributed modulo 1.
-  auto row = static_cast<size_t>(static_cast<double>(sample_number) * std::numbers::phi *
-                                 static_cast<double>(row_count_)) %
-             row_count_;
-  auto view = segments_.begin();
-  for (; row >= (*view)->row_count; ++view) {
-    row -= (*view)->row_count;
-  }
-  return {*view, row};
-}
-
-double RowFilter::estimate_accepted_share(WorkCost& cost) const {
-  const WorkCost max_cost = cost + kMaxSamplingCost;
-  size_t sample_count = 0;
-  size_t accepted_count = 0;
-  while (row_count_ > 0 && sample_count < kMaxSampleCount && accepted_count < kMaxAcceptedSampleCount &&
-         cost < max_cost) {
-    const auto [view, row] = find_sample_row(++sample_count);
-    accepted_count += view->attributes->matches_filter(filter_, row, cost) ? 1 : 0;
-  }
-  return static_cast<double>(accepted_count) / static_cast<double>(std::max<size_t>(1, sample_count));
+WorkCost RowFilter::estimate_bitmap_cost() const {
+  return lookup_cost_ + WorkCost(std::llround(kBitmapRowNs * static_cast<double>(row_count_)));
 }
 
 void RowFilter::prefetch_segments(size_t first_segment) const {
@@ -135,11 +101,7 @@ bool RowFilter::accepts_row(SearchRow row, WorkCost& cost) const {
   if (row.segment < get_bitmap_count()) {
     return !is_rejected_by_bitmap(row);
   }
-  WorkCost test_cost{};
-  const bool is_accepted = segments_[row.segment]->attributes->matches_filter(filter_, row.row, test_cost);
-  row_test_cost_ns_.fetch_add(test_cost.count(), std::memory_order_relaxed);
-  cost += test_cost;
-  return is_accepted;
+  return segments_[row.segment]->attributes->matches_filter(filter_, row.row, cost);
 }
 
 }  // namespace driftless

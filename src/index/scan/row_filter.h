@@ -25,10 +25,8 @@ class RowFilter {
   // Starts with all its bitmaps.
   RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments);
 
-  // Tests a sample of the rows.
-  double estimate_accepted_share(WorkCost& cost) const;
-  // Returns the cost of build_bitmaps() if the filter accepts that share of the rows.
-  WorkCost estimate_bitmap_cost(double accepted_share) const;
+  // Returns the cost of build_bitmaps() if the filter accepts few rows.
+  WorkCost estimate_bitmap_cost() const;
 
   // Continues to build the bitmaps until cost reaches max_cost.
   void build_bitmaps(WorkCost& cost, WorkCost max_cost);
@@ -52,13 +50,9 @@ class RowFilter {
   static constexpr size_t kMaxPrefetchedRowCount = 16;
   void prefetch_rows(std::span<const SearchRow> rows) const;
   bool accepts_row(SearchRow row, WorkCost& cost) const;
-  // Returns the cost of all calls of accepts_row that found no bitmap.
-  WorkCost get_row_test_cost() const { return WorkCost(row_test_cost_ns_.load(std::memory_order_relaxed)); }
 
  private:
   size_t get_bitmap_count() const { return bitmap_count_.load(std::memory_order_acquire); }
-  // Returns the element of a sequence of rows that is evenly distributed over the segments.
-  std::pair<const SegmentView*, uint32_t> find_sample_row(size_t sample_number) const;
   // Starts to load the tables of a few segments from first_segment on.
   void prefetch_segments(size_t first_segment) const;
 
@@ -70,7 +64,6 @@ class RowFilter {
   std::atomic<size_t> bitmap_count_ = 0;
   size_t accepted_row_count_ = 0;
   std::optional<FilterEvaluation> evaluation_;  // Of the next segment.
-  mutable std::atomic<int64_t> row_test_cost_ns_ = 0;
 };
 
 }  // namespace driftless

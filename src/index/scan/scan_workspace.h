@@ -2,17 +2,14 @@
 #pragma once
 
 #include "index/cells/kernels/cell_kernels.h"
-#include "index/dense/scan/dense_workspace.h"
 #include "index/scan_engine.h"
 
 namespace driftless {
 
 struct ScanWorkspace {
-  explicit ScanWorkspace(InstructionSet instruction_set)
-      : dense(get_kernels(instruction_set), statistics), cells(instruction_set) {}
+  explicit ScanWorkspace(InstructionSet instruction_set) : cells(instruction_set) {}
 
   ScanStatistics statistics;  // Since the engine last took them.
-  DenseWorkspace dense;
   CellWorkspace cells;
 };
 

@@ -1,6 +1,6 @@
 #include "index/scan/scheduler.h"
 
-#include "index/dense/scan/exhaustive_scan.h"
+#include <algorithm>
 
 namespace driftless {
 namespace {
@@ -8,12 +8,11 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// More ordinary searches at once would share the sectors hardly any better.
+// Limits the memory of the searches in progress.
 constexpr size_t kMaxOrdinaryCount = 384;
 constexpr size_t kMaxWaitingCount = 16384;
 
 constexpr WorkCost kMaxStepCost = microseconds(300);
-constexpr WorkCost kMaxSectorCostPerSearch = microseconds(100);
 
 // The allowance of a search. The work of the bounds is not charged, because an exhaustive scan limits it.
 constexpr WorkCost kBaseAllowance = milliseconds(3);
@@ -67,17 +66,6 @@ WorkCost compute_allowance(const Search& search, size_t shard_count) {
          std::chrono::round<WorkCost>(kRowAllowance * search.row_count);
 }
 
-// Returns one member's share of reading the sector, plus about the most that its bounds can cost.
-WorkCost estimate_sector_cost(const Sector& sector) {
-  constexpr double kTypicalClusterRowCount = 4000;
-  constexpr double kReadNs = 4;
-  constexpr double kComparisonNs = 0.4;
-  const double row_count =
-      static_cast<double>(sector.end - sector.begin) * (sector.is_layout ? kTypicalClusterRowCount : 1);
-  return WorkCost(static_cast<int64_t>(
-      row_count * (kComparisonNs + kReadNs / static_cast<double>(sector.members.size()))));
-}
-
 }  // namespace
 
 ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index, IndexQuery query)
@@ -92,30 +80,14 @@ void ScheduledSearch::deliver_result() {
 }
 
 void ScanTask::run_work(ScanWorkspace& workspace) {
-  participants.clear();
   step_cost = {};
-  if (step_owner != nullptr) {
-    step_owner->search->run_step(step_cost, kMaxStepCost, workspace);
-    return;
-  }
-  for (const auto [member, source_index] : sector.members) {
-    participants.push_back(
-        {{static_cast<DenseSearch*>(member->search.get()), kMaxSectorCostPerSearch}, source_index});
-  }
-  if (sector.is_layout) {
-    scan_layout_clusters(participants, sector.begin, sector.end, workspace.dense);
-  } else {
-    scan_segment_rows(participants, sector.begin, sector.end, workspace.dense);
-  }
-  for (ScanParticipant& participant : participants) {
-    participant.share.move_deferred_rows_to_backlog();
-  }
+  step_owner->search->run_step(step_cost, kMaxStepCost, workspace);
+  exempt_cost = std::exchange(step_owner->search->exempt_cost, {});
 }
 
 Duration Scheduler::get_queueing_delay(TimePoint now) const {
-  const auto step = std::ranges::find_if(steps_, [](const ScheduledSearch* search) {
-    return search->last_step_round == 0 && !search->is_expensive();
-  });
+  const auto step = std::ranges::find_if(
+      steps_, [](const ScheduledSearch* search) { return !search->has_started && !search->is_expensive(); });
   if (step != steps_.end()) {
     return now - (*step)->submission->arrival_time;
   }
@@ -141,26 +113,15 @@ bool Scheduler::take_task(TimePoint now, ScanTask& task) {
     admit_search(now);
   }
   expensive_.select_runnable_accounts(now, count_active_ordinary_searches());
-  const auto is_runnable = [](const ScheduledSearch* search) { return search->account.is_runnable; };
-  const auto take_step = [&] {
-    const auto step = std::ranges::find_if(steps_, [&](const ScheduledSearch* search) {
-      return search->last_step_round != round_ && is_runnable(search);
-    });
-    if (step == steps_.end()) {
-      return false;
-    }
-    (*step)->last_step_round = round_;
-    task.step_owner = *step;
-    steps_.erase(step);
-    return true;
-  };
-  round_ += ring_.is_empty() ? 1 : 0;
-  if (take_step()) {
-    return true;
+  const auto step =
+      std::ranges::find_if(steps_, [](const ScheduledSearch* search) { return search->account.is_runnable; });
+  if (step == steps_.end()) {
+    return false;
   }
-  ++round_;
-  task.step_owner = nullptr;
-  return ring_.take_sector(is_runnable, task.sector) || take_step();
+  (*step)->has_started = true;
+  task.step_owner = *step;
+  steps_.erase(step);
+  return true;
 }
 
 void Scheduler::admit_search(TimePoint now) {
@@ -172,16 +133,9 @@ void Scheduler::admit_search(TimePoint now) {
 }
 
 void Scheduler::finish_task(const ScanTask& task) {
-  if (task.step_owner != nullptr) {
-    task.step_owner->has_step = false;
-    record_work(*task.step_owner, task.step_cost);
-  }
-  for (size_t index = 0; index < task.participants.size(); ++index) {
-    ScheduledSearch& search = *task.sector.members[index].search;
-    --search.unfinished_sector_count;
-    record_work(search, task.participants[index].share.cost +
-                            (search.is_expensive() ? estimate_sector_cost(task.sector) : WorkCost::zero()));
-  }
+  ScheduledSearch& search = *task.step_owner;
+  search.has_step = false;
+  record_work(search, task.step_cost + (search.is_expensive() ? task.exempt_cost : WorkCost::zero()));
 }
 
 void Scheduler::record_work(ScheduledSearch& search, WorkCost cost) {
@@ -209,18 +163,6 @@ void Scheduler::charge_search(ScheduledSearch& search, WorkCost cost) {
   }
 }
 
-void Scheduler::join_ring(ScheduledSearch& search, DenseSearch& member) {
-  if (options_.falls_back_to_exhaustive_scan && member.pruned_cost) {
-    if (!search.is_expensive()) {
-      method_.record_search(*member.pruned_cost, count_active_ordinary_searches());
-    }
-    if (method_.is_exhaustive()) {
-      member.ignore_layouts();
-    }
-  }
-  search.unfinished_sector_count = ring_.add_search(&search, member);
-}
-
 void Scheduler::queue_step(ScheduledSearch& search) {
   search.has_step = true;
   search.step_order = search.submission->arrival_time + search.account.cost / kCostPerStepDelay;
@@ -240,13 +182,6 @@ void Scheduler::advance_search(ScheduledSearch& search) {
     queue_step(search);
     return;
   }
-  if (DenseSearch* member = search.search->find_shared_pass_member();
-      member != nullptr && !has_failed && !std::exchange(search.has_joined_ring, true)) {
-    join_ring(search, *member);
-  }
-  if (search.unfinished_sector_count > 0) {
-    return;
-  }
   const auto position = std::ranges::find(active_, &search, &std::unique_ptr<ScheduledSearch>::get);
   finished_.push_back(std::move(*position));
   active_.erase(position);
@@ -261,7 +196,6 @@ void Scheduler::set_error(ScheduledSearch& search, Error error) {
     return;
   }
   search.error = std::move(error);
-  search.unfinished_sector_count -= ring_.remove_search(&search);
   if (std::erase(steps_, &search) > 0) {
     search.has_step = false;
   }

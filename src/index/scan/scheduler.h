@@ -5,11 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "index/dense/scan/method_choice.h"
-#include "index/dense/scan/scan_ring.h"
-#include "index/dense/scan/shared_scans.h"
 #include "index/scan/expensive_lane.h"
 #include "index/scan/scan_workspace.h"
+#include "index/scan/search.h"
 #include "index/scan_engine.h"
 
 namespace driftless {
@@ -35,28 +33,24 @@ struct ScheduledSearch {
 
   // These belong to the Scheduler.
   SearchAccount account;
-  size_t unfinished_sector_count = 0;
-  uint64_t last_step_round = 0;
   TimePoint step_order;   // The key of Scheduler::steps_.
   bool has_step = false;  // Queued or running.
-  bool has_joined_ring = false;
+  bool has_started = false;
   std::optional<Error> error;
 };
 
 using ScheduledSearches = std::vector<std::unique_ptr<ScheduledSearch>>;
 
-// A step of one search, or a sector of the shared scan.
+// A step of one search.
 struct ScanTask {
   void run_work(ScanWorkspace& workspace);
 
-  ScheduledSearch* step_owner = nullptr;  // Null for a sector.
+  ScheduledSearch* step_owner = nullptr;
   WorkCost step_cost{};
-  Sector sector;
-  std::vector<ScanParticipant> participants;  // One per member of the sector.
+  WorkCost exempt_cost{};  // See Search.
 };
 
-// A round starts one step of each search that needs one, and then one sector. Without sectors there are no
-// rounds, and the oldest submission's steps come first, because its reply waits for all its searches.
+// The oldest submission's steps come first, because its reply waits for all its searches.
 class Scheduler {
  public:
   explicit Scheduler(const ScanEngineOptions& options)
@@ -74,7 +68,7 @@ class Scheduler {
   bool has_finished_searches() const { return !finished_.empty(); }
 
   void fail_all_searches(const Error& error);
-  bool has_queued_work() const { return !waiting_.empty() || !steps_.empty() || !ring_.is_empty(); }
+  bool has_queued_work() const { return !waiting_.empty() || !steps_.empty(); }
   // Returns how long the oldest search that has not started has waited, or zero.
   Duration get_queueing_delay(TimePoint now) const;
 
@@ -87,7 +81,6 @@ class Scheduler {
   void spend_expensive_budget(WorkCost cost);
   void charge_search(ScheduledSearch& search, WorkCost cost);
   void record_work(ScheduledSearch& search, WorkCost cost);
-  void join_ring(ScheduledSearch& search, DenseSearch& member);
   void queue_step(ScheduledSearch& search);
   // Queues whatever the search needs next, or finishes it.
   void advance_search(ScheduledSearch& search);
@@ -98,10 +91,7 @@ class Scheduler {
   ScheduledSearches active_;
   ExpensiveLane expensive_;  // Holds a subset of active_.
   std::deque<ScheduledSearch*> steps_;
-  ScanRing ring_;
-  MethodChoice method_;
   ScheduledSearches finished_;
-  uint64_t round_ = 1;
   TimePoint next_abandonment_check_time_;
 };
 

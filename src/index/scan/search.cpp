@@ -1,7 +1,7 @@
 #include "index/scan/search.h"
 
 #include "index/cells/scan/cell_search.h"
-#include "index/dense/scan/dense_search.h"
+#include "index/exhaustive/exhaustive_search.h"
 #include "index/range_check.h"
 #include "index/scan/filter_parser.h"
 
@@ -19,12 +19,7 @@ std::unique_ptr<Search> Search::create(IndexQuery query, std::span<const IndexSn
   if (!snapshots.empty() && snapshots.front()->get_scorer()->find_cell_axes() != nullptr) {
     return std::make_unique<CellSearch>(std::move(query), snapshots);
   }
-  const Result<Code> code = parse_code(query.vector);
-  auto search = std::make_unique<DenseSearch>(std::move(query), code.value_or(Code{}), snapshots);
-  if (!code && !snapshots.empty()) {
-    search->error = code.error();
-  }
-  return search;
+  return std::make_unique<ExhaustiveSearch>(std::move(query), snapshots);
 }
 
 Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)

@@ -12,7 +12,6 @@
 
 namespace driftless {
 
-struct DenseSearch;
 struct ScanWorkspace;
 
 // A layout in one of a search's snapshots.
@@ -29,12 +28,6 @@ struct SearchLayout {
   uint32_t first_segment = 0;  // The index of the snapshot's first segment in Search::segments.
 };
 
-// The rest of a duplicate list.
-struct DuplicateRows {
-  SearchLayout layout;
-  std::span<const LayoutEntry> entries;
-};
-
 // Fails for the component -128, which the kernels cannot negate.
 [[nodiscard]] Status check_query_code(const Code& code);
 
@@ -45,27 +38,16 @@ struct Search : RowScorer {
 
   Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
 
-  // The work that a search shares with no other runs in steps. Neither method may overlap a step of the same
-  // search, and neither may be called once it has an error.
+  // Neither method may overlap a step of the same search, and neither may be called once it has an error.
   virtual bool needs_step() const = 0;
   // Works until cost reaches about max_cost, or needs_step() is false.
   virtual void run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) = 0;
-  // Returns null unless the search is ready for the pass that dense searches share.
-  virtual DenseSearch* find_shared_pass_member() { return nullptr; }
 
   bool has_max_distance() const { return query.get_max_distance() != std::numeric_limits<uint32_t>::max(); }
 
   // Sets `filter` if the query restricts the rows, or `error` if its filter is invalid.
   void prepare_filter(WorkCost& cost);
-  // Gives the collector a row that is visible and passes the filter, and ignores others. Returns false if
-  // rows with the same distance and a greater ID cannot change the result.
-  bool offer_row(int32_t distance, SearchRow row, WorkCost& cost) {
-    const SegmentView& view = *segments[row.segment];
-    return !is_row_visible(view, row.row) || (filter && !filter->accepts_row(row, cost)) ||
-           collector.offer_row(distance, view, row.row, cost);
-  }
 
-  // These are immutable once the search has joined the shared pass.
   IndexQuery query;
   std::vector<const SegmentView*> segments;  // Of all snapshots.
   std::vector<SearchLayout> layouts;
@@ -76,7 +58,9 @@ struct Search : RowScorer {
   HitCollector collector;
   std::optional<RowFilter> filter;
 
-  std::optional<Error> error;  // Only a step sets it.
+  std::optional<Error> error;  // Only the constructor or a step sets it.
+  // The work of the current step that any query would need, and that therefore makes no search expensive.
+  WorkCost exempt_cost{};
 };
 
 }  // namespace driftless

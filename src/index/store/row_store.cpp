@@ -17,10 +17,6 @@ constexpr double kMinMergeGrowth = 1.5;
 constexpr size_t kRowsPerDeletion = 5;
 constexpr size_t kCapacityPerDeletion = 64;
 
-uint32_t get_cleared_count(const Segment& segment) {
-  return segment.get_vectors() ? segment.get_vectors()->get_cleared_count() : 0;
-}
-
 }  // namespace
 
 RowStore::RowStore(size_t segment_capacity, ColumnFactory create_column)
@@ -139,23 +135,6 @@ std::optional<RowStore::StoredRow> RowStore::find_row(std::string_view id) const
   return entry ? std::optional(StoredRow{slots_[entry->slot].get(), entry->row}) : std::nullopt;
 }
 
-size_t RowStore::count_cleared_rows() const {
-  size_t row_count = 0;
-  for (const uint16_t slot : slots_by_age_) {
-    row_count += get_cleared_count(*slots_[slot]);
-  }
-  return row_count;
-}
-
-RowPosition RowStore::find_first_cleared_segment() const {
-  for (const uint16_t slot : slots_by_age_) {
-    if (get_cleared_count(*slots_[slot]) > 0) {
-      return slots_[slot]->get_position(0);
-    }
-  }
-  return std::numeric_limits<RowPosition>::max();
-}
-
 std::vector<SegmentView> RowStore::get_views() const {
   std::vector<SegmentView> views;
   views.reserve(slots_by_age_.size());
@@ -244,15 +223,15 @@ bool RowStore::run_compaction_step() {
       break;
     }
     if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
-      const std::optional<EncodedVector> vector = segment.get_vectors()->find_vector(compaction_row_);
-      if (!vector || segment.get_attribute_index()->is_row_damaged(compaction_row_) ||
+      const std::string_view vector = segment.get_vectors()->read_vector(compaction_row_);
+      if (segment.get_attribute_index()->is_row_damaged(compaction_row_) ||
           !segment.verify_row(compaction_row_)) {
         return false;  // The row is about to be repaired.
       }
       const std::string_view id = segment.get_id(compaction_row_);
       RowAttributes attributes = segment.get_attribute_index()->get_attributes(compaction_row_);
-      moved_bytes += sizeof(RowValues) + vector->size() + estimate_size_bytes(attributes);
-      put(id, segment.get_values(compaction_row_), *vector,
+      moved_bytes += sizeof(RowValues) + vector.size() + estimate_size_bytes(attributes);
+      put(id, segment.get_values(compaction_row_), vector,
           std::make_shared<const RowAttributes>(std::move(attributes)));
     }
   }

@@ -47,10 +47,6 @@ class RowStore {
                                            const RowAttributes& attributes) const;
   size_t get_row_count() const { return row_count_; }
 
-  size_t count_cleared_rows() const;
-  // Returns where the first segment with a cleared code begins, or the greatest position.
-  RowPosition find_first_cleared_segment() const;
-
   // Returns the current state of all segments, oldest first.
   std::vector<SegmentView> get_views() const;
   std::vector<std::shared_ptr<Segment>> list_segments() const;

@@ -59,9 +59,6 @@ uint32_t Segment::append_row(std::string_view id, const RowValues& values, std::
 }
 
 void Segment::delete_row(uint32_t row) {
-  if (vectors_) {
-    vectors_->record_deletion(row);
-  }
   deletion_numbers_[row] = deletion_count_++;
   deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_release);
 }

@@ -10,9 +10,6 @@ namespace driftless {
 // that all the others wait for. Not thread-safe.
 class PlainScanLimiter {
  public:
-  // A format 3 row counts as this many of format 2. The first search has to decode it to build its signature.
-  static constexpr size_t kCellRowCost = 1000;
-
   explicit PlainScanLimiter(size_t core_count)
       : rows_per_second_(kRowsPerCoreSecond * static_cast<double>(core_count)),
         rows_(kMaxBurstSeconds * rows_per_second_) {}
@@ -30,8 +27,8 @@ class PlainScanLimiter {
   }
 
  private:
-  // About a sixteenth of what a core can scan.
-  static constexpr double kRowsPerCoreSecond = 125e6;
+  // About a sixteenth of what a core can scan, if it has to decode each row to build its signature.
+  static constexpr double kRowsPerCoreSecond = 125e3;
   static constexpr double kMaxBurstSeconds = 0.05;
   static constexpr Duration kRefusalDuration = std::chrono::seconds(5);
 

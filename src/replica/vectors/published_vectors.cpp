@@ -15,12 +15,6 @@ std::vector<VerifiedSnapshot> take_snapshots(std::deque<VerifiedSnapshot>& snaps
   return taken;
 }
 
-// In the rows of PlainScanLimiter.
-size_t estimate_plain_scan_cost(const IndexSnapshot& index) {
-  return index.count_rows_without_layout() *
-         (index.get_scorer()->find_cell_axes() != nullptr ? PlainScanLimiter::kCellRowCost : 1);
-}
-
 }  // namespace
 
 bool PublishedVectors::set_status(VectorStatus status, uint64_t drift_count) {
@@ -82,7 +76,7 @@ tl::expected<VerifiedSnapshot, proto::ExclusionReason> PublishedVectors::acquire
       return tl::unexpected(proto::EXCLUSION_REPAIRING);
     }
     if (status_.report.state() == proto::REPLICA_VERIFIED || query_count == 0 ||
-        plain_scan_limiter_.admit_rows(query_count * estimate_plain_scan_cost(*snapshot.index),
+        plain_scan_limiter_.admit_rows(query_count * snapshot.index->count_rows_without_layout(),
                                        Clock::now())) {
       return snapshot;
     }

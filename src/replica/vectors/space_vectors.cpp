@@ -8,12 +8,6 @@
 #include "replica/vectors/row_integrity.h"
 
 namespace driftless {
-namespace {
-
-// Fewer rows say nothing about the density of the damage.
-constexpr size_t kMinClearedRowCount = 32;
-
-}  // namespace
 
 // Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
 class SCOPED_LOCKABLE SpaceVectors::Transaction {
@@ -188,40 +182,10 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
   }
   // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
   CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, source);
-  if (source != VectorSource::kRewrite && index_.has_cleared_codes()) {
-    restore_cleared_codes(checked, source);
-    if (checked.empty()) {
-      return;
-    }
-  }
   const std::optional<AttributeBatch> attributes = extract_row_attributes(checked);
   const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
   index_rows(checked, attributes, source);
-}
-
-void SpaceVectors::restore_cleared_codes(CheckedRows& rows, VectorSource source) {
-  const Transaction transaction(*this);
-  VersionSet& pending = tracker_.get_pending();
-  const auto is_unclaimed = [&](const CheckedRow& checked) {
-    return !pending.is_claimed(checked.row->record->version);
-  };
-  std::erase_if(rows, is_unclaimed);
-  std::vector<PreparedRow> prepared;
-  prepared.reserve(rows.size());
-  for (const CheckedRow& checked : rows) {
-    if (checked.matches_digest) {
-      prepared.push_back(checked.prepare_for_index());
-    }
-  }
-  const std::vector<bool> are_restored = index_.restore_cleared_codes(prepared);
-  for (size_t index = 0; index < prepared.size(); ++index) {
-    if (are_restored[index]) {
-      pending.complete(prepared[index].values.version);
-    }
-  }
-  const size_t restored_count = std::erase_if(rows, is_unclaimed);
-  incident_.count_repaired_vectors(source, restored_count);
 }
 
 void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
@@ -266,21 +230,11 @@ void SpaceVectors::index_rows(const CheckedRows& rows, const std::optional<Attri
   is_index_changed_ |= !prepared.empty();
   std::vector<std::string_view> damaged_ids(damaged.size());
   std::ranges::transform(damaged, damaged_ids.begin(), &PassageRecord::id);
-  if (source != VectorSource::kRewrite || !may_clear_codes(damaged) || !index_.try_clear_codes(damaged_ids)) {
-    is_index_changed_ |= index_.erase_rows(damaged_ids) > 0;
-  }
+  is_index_changed_ |= index_.erase_rows(damaged_ids) > 0;
   for (const PassageRecord* record : damaged) {
     note_damaged_vector(record->version, Detector::kVectorStore, "a new vector");
   }
   incident_.count_repaired_vectors(source, prepared.size());
-}
-
-// Where most rows are damaged, their layouts are lost either way, and keeping the rows saves indexing them
-// again.
-bool SpaceVectors::may_clear_codes(std::span<const PassageRecord* const> records) const {
-  return records.size() >= kMinClearedRowCount &&
-         2 * records.size() >= records.back()->version - records.front()->version &&
-         !published_->permits_scans();
 }
 
 bool SpaceVectors::is_intact(const PassageRecord& record, const StoredVector* stored) const {
@@ -407,7 +361,7 @@ bool SpaceVectors::run_index_maintenance(MaintenanceScope scope) {
 
 size_t SpaceVectors::count_rows_awaiting_layout() const {
   if (!published_->permits_scans()) {
-    return 0;  // Holding a snapshot would keep codes from being cleared.
+    return 0;
   }
   return index_.count_rows_awaiting_layout();
 }
@@ -436,7 +390,6 @@ bool SpaceVectors::publish() {
     report.set_measured_space(to_underlying(incident_.get_measured_space()));
   }
 
-  DRIFTLESS_CHECK(state != proto::REPLICA_VERIFIED || !index_.has_cleared_codes());
   // Publishing the index can wait for its maintenance, so searches must not wait for that. This order keeps
   // them from seeing an incomplete index in the verified state.
   if (state == proto::REPLICA_VERIFIED && std::exchange(is_index_changed_, false)) {

@@ -88,14 +88,11 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
  private:
   class Transaction;
 
-  // Removes the rows that it has restored. Requires no lock.
-  void restore_cleared_codes(CheckedRows& rows, VectorSource source);
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
   }
   void index_rows(const CheckedRows& rows, const std::optional<AttributeBatch>& attributes,
                   VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool may_clear_codes(std::span<const PassageRecord* const> records) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_damaged_vector(Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void discard_row(std::string_view id, Version version, Detector detector, std::string_view subject)

@@ -39,7 +39,7 @@ std::promise<void> block_engine(ScanEngine& engine) {
   return release;
 }
 
-TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
+TEST(ScanEngineTest, keeps_each_submission_to_its_snapshots) {
   std::mt19937_64 random(1);
   ScanEngine engine({.max_queueing_delay = Duration::max()});
   std::promise<void> release = block_engine(engine);
@@ -67,13 +67,9 @@ TEST(ScanEngineTest, shared_round_keeps_each_submission_to_its_snapshots) {
   }
 }
 
-TEST(ScanEngineTest, searches_that_join_a_pass_at_any_sector_see_every_row_once) {
+TEST(ScanEngineTest, concurrent_searches_see_every_row_once) {
   std::mt19937_64 random(2);
-  MirroredIndex mirrored({.segment_capacity = 128,
-                          .min_pruned_row_count = 0,
-                          .min_layout_row_count = 300,
-                          .cluster_row_count = 100,
-                          .defers_layouts_during_load = false});
+  MirroredIndex mirrored({.segment_capacity = 128});
   ScanEngine engine({.thread_count = 3, .max_queueing_delay = Duration::max()});
   std::vector<std::tuple<IndexSnapshotPointer, IndexQuery, IndexHits>> cases;
   for (int row = 1; row <= 2000; ++row) {

@@ -21,7 +21,7 @@ class SchedulerTest : public testing::Test {
   // Rows with one code and distinct texts, and some with long lists of values.
   static void SetUpTestSuite() {
     std::mt19937_64 random(1);
-    ShardIndex index(SpaceId{1}, {.min_pruned_row_count = 0, .defers_layouts_during_load = false});
+    ShardIndex index(SpaceId{1});
     for (uint64_t row = 0; row < kMaxTiedTextCount + 1; ++row) {
       index.put(
           {fmt::format("tied-{}", row), {row, row}, kZeroVector, row % 2 == 0 ? R"({"even":true})" : ""});
@@ -67,9 +67,6 @@ class SchedulerTest : public testing::Test {
       if (scheduler_.take_task(now_, task)) {
         task.run_work(*workspace_);
         now_ += microseconds(200) + task.step_cost;
-        for (const ScanParticipant& participant : task.participants) {
-          now_ += participant.share.cost;
-        }
         scheduler_.finish_task(task);
       }
       for (const auto& search : scheduler_.take_finished_searches()) {

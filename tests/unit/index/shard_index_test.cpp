@@ -198,11 +198,7 @@ TEST(ShardIndexTest, repeated_broad_filters_follow_appends_and_old_snapshots) {
 TEST(ShardIndexTest, concurrent_edits_never_hide_or_duplicate_a_row) {
   constexpr size_t kRowCount = 300;
   std::mt19937_64 random(3);
-  MirroredIndex mirrored({.segment_capacity = 64,
-                          .min_pruned_row_count = 0,
-                          .min_layout_row_count = 20,
-                          .cluster_row_count = 100,
-                          .defers_layouts_during_load = false});
+  MirroredIndex mirrored({.segment_capacity = 64});
   const auto edit_row = [&](size_t row) {
     mirrored.put(std::to_string(row), generate_uniform_vector(random, 20), R"({"kind":"clause"})");
     mirrored.index.publish();

@@ -201,8 +201,7 @@ TEST(PlainScanLimiter, admits_a_light_load_and_almost_none_of_a_heavy_one) {
     int admitted_count = 0;
     for (int search = 0; search < 5 * searches_per_second; ++search) {
       admitted_count +=
-          limiter.admit_rows(5'000'000, now += Duration(std::chrono::seconds(1)) / searches_per_second) ? 1
-                                                                                                        : 0;
+          limiter.admit_rows(5000, now += Duration(std::chrono::seconds(1)) / searches_per_second) ? 1 : 0;
     }
     return admitted_count;
   };

@@ -85,7 +85,7 @@ void FilterPlan::schedule_next_step() {
   }
   next_step_test_cost_ =
       unread_conditions_.empty()
-          ? rejected_test_cost_ + search_.filter->estimate_bitmap_cost(0)
+          ? rejected_test_cost_ + search_.filter->estimate_bitmap_cost()
           : kIntervalLookupCost * std::ssize(unread_conditions_.back()->intervals) * std::ssize(layouts_) -
                 kMaxInitialLookupCost;
 }
