@@ -18,6 +18,7 @@ from support.corpus import (  # noqa: E402
     write_passages,
 )
 from support.embedder import Embedder  # noqa: E402
+from support.format2_model import write_format2_model  # noqa: E402
 from support.oracle import Oracle  # noqa: E402
 
 CLUSTER_DEFAULTS = {"shards": 4, "etcd_members": 1, "node_threads": 2, "enable_fault_injection": True}
@@ -52,18 +53,21 @@ def fit_model(tmp_path_factory):
     if "PYTEST_XDIST_WORKER" in os.environ:
         directory = directory.parent
 
-    def fit(name, passages, seed=1, format_version=3):
+    def fit(name, passages, seed=1):
         path = directory / f"{name}.model"
         with open(directory / f"{name}.lock", "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not path.exists():
                 passage_path = write_passages(directory / f"{name}.jsonl", passages)
-                run_driftless(
-                    "model", "fit", passage_path, "--output", path, "--seed", seed, "--format", format_version
-                )
+                run_driftless("model", "fit", passage_path, "--output", path, "--seed", seed)
         return path
 
     return fit
+
+
+@pytest.fixture(scope="session")
+def format2_model_path(tmp_path_factory):
+    return write_format2_model(tmp_path_factory.mktemp("format2") / "format2.model")
 
 
 @pytest.fixture(scope="session")

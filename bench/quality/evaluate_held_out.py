@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the table of evaluate.py for formats 2 and 3, with cells that have not seen the scored documents.
+"""Prints the table of evaluate.py, with cells that have not seen the scored documents.
 
 Cells can memorize a small set. So the documents are split in two halves, and each half is scored by a model
 whose cells were fitted on the other. All else in the two models is equal, so their distances are comparable.
@@ -9,7 +9,6 @@ import argparse
 import subprocess
 import tempfile
 import zlib
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +19,6 @@ from evaluate import (
     create_model_scorer,
     print_table,
     rank_by_score,
-    rank_with_model,
     read_records,
 )
 from model_distances import Model, write_texts
@@ -43,7 +41,7 @@ def main() -> None:
     parser.add_argument("data_directory", type=Path, help="holds passages-*.gz and the labelled sets")
     parser.add_argument("--binary", default="build/driftless")
     parser.add_argument("--seed", default="0")
-    parser.add_argument("--axes", help="of format 3")
+    parser.add_argument("--axes", help="coordinates of a passage")
     arguments = parser.parse_args()
 
     data_directory = arguments.data_directory
@@ -58,8 +56,7 @@ def main() -> None:
             subprocess.run([*command, *options], check=True, capture_output=True)
             return model
 
-        code_model = fit_model("codes", "--format=2")
-        cell_options = ["--format=3", *([f"--axes={arguments.axes}"] if arguments.axes else [])]
+        cell_options = [f"--axes={arguments.axes}"] if arguments.axes else []
         cell_models = []
         for half in range(2):
             texts = (passage["text"] for passage in passages if get_half(passage) != half)
@@ -68,7 +65,6 @@ def main() -> None:
         print_table(
             data_directory,
             {
-                "Format 2": partial(rank_with_model, code_model),
                 "Format 3": lambda query_set: rank_by_score(
                     query_set, create_held_out_scorer(cell_models, query_set)
                 ),

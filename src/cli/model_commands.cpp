@@ -94,11 +94,6 @@ Result<std::vector<std::string>> sample_files(const ModelOptions& options,
 }
 
 Status fit_files(const ModelOptions& options) {
-  if (options.fit.format_version < 3 &&
-      (options.fit.axis_count != kDefaultAxisCount || !options.cell_paths.empty())) {
-    return make_error(ErrorCode::kInvalidArgument, "--axes and --cell-passages need --format 3, but it is {}",
-                      options.fit.format_version);
-  }
   const auto texts = sample_files(options, options.input_paths);
   DRIFTLESS_RETURN_IF_ERROR(texts);
   const auto cell_texts =
@@ -195,7 +190,7 @@ void add_model_commands(CLI::App& app) {
 
   CLI::App* fit = model->add_subcommand("fit", "Fit a model on passages");
   fit->add_option("--axes", options->fit.axis_count,
-                  "Coordinates of a passage in format 3; more rank better, fewer scan faster")
+                  "Coordinates of a passage; more rank better, fewer scan faster")
       ->check(CLI::IsMember({8, 12, 16, 24, 32}))
       ->capture_default_str();
   fit->add_option("--cell-passages", options->cell_paths,
@@ -207,18 +202,11 @@ void add_model_commands(CLI::App& app) {
   fit->callback([options] { exit_on_error(fit_files(*options)); });
   CLI::App* create =
       model->add_subcommand("create", "Write an unfitted model; seed 0 gives the default model");
-  create->callback([options] {
-    exit_on_error(save_model(create_seeded_model(options->fit.seed, options->fit.format_version),
-                             options->output_path));
-  });
+  create->callback(
+      [options] { exit_on_error(save_model(create_seeded_model(options->fit.seed), options->output_path)); });
   for (CLI::App* command : {fit, create}) {
     command->add_option("--output", options->output_path, "Model bundle to write")->required();
     command->add_option("--seed", options->fit.seed, "Seed of all pseudorandom choices")
-        ->capture_default_str();
-    command
-        ->add_option("--format", options->fit.format_version,
-                     "Model format: 3 has cells and terms, 2 has 128-byte codes")
-        ->check(CLI::IsMember({2, 3}))
         ->capture_default_str();
   }
 

@@ -9,6 +9,7 @@ from functools import cache
 import xxhash
 from support.embedder import Embedder
 from support.format1_model import write_format1_model
+from support.format2_model import write_format2_model
 
 # The models are fitted on these first texts, and many passages share each of them.
 COMMON_TEXT_COUNT = 4000
@@ -113,22 +114,11 @@ def fit_models(binary, texts, directory, has_format1_model):
     model_paths, distances = {}, {}
     for seed in (1, 2):
         model_path = directory / f"{seed}.model"
-        if has_format1_model and seed == 1:
-            write_format1_model(model_path)
+        if seed == 1:
+            (write_format1_model if has_format1_model else write_format2_model)(model_path)
         else:
             subprocess.check_output(
-                [
-                    binary,
-                    "model",
-                    "fit",
-                    common_text_path,
-                    "--output",
-                    model_path,
-                    "--seed",
-                    str(seed),
-                    "--format",
-                    str(seed + 1),
-                ]
+                [binary, "model", "fit", common_text_path, "--output", model_path, "--seed", str(seed)]
             )
         space = json.loads(subprocess.check_output([binary, "model", "inspect", model_path]))["space"]
         model_paths[space] = model_path

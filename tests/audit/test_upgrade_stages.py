@@ -35,13 +35,12 @@ def replace_release(cluster, store):
 
 
 @pytest.fixture
-def deployment(start_cluster, fit_model, sample_passages, model_path, monkeypatch):
+def deployment(start_cluster, format2_model_path, model_path, monkeypatch):
     """A loaded cluster with a model of format 2, and its store."""
-    old_model_path = fit_model("sample-format-2", sample_passages, format_version=2)
     with monkeypatch.context() as patch:
         patch.setattr(support.binary, "BINARY", RELEASED_BINARY or BINARY)
-        cluster = start_cluster(shards=SHARD_COUNT, model=old_model_path)
-    store = ReferenceStore(cluster, [old_model_path, model_path], SHARD_COUNT)
+        cluster = start_cluster(shards=SHARD_COUNT, model=format2_model_path)
+    store = ReferenceStore(cluster, [format2_model_path, model_path], SHARD_COUNT)
     store.load_passages(PASSAGE_COUNT)
     if RELEASED_BINARY:
         replace_release(cluster, store)

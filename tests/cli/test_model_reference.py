@@ -9,6 +9,7 @@ from support.binary import get_model_space, run_driftless
 from support.corpus import MULTILINGUAL_TEXTS, write_passages
 from support.embedder import Embedder
 from support.format1_model import write_format1_model
+from support.format2_model import write_format2_model
 
 # Random sequences of these reach every rule of the tokenizer.
 FRAGMENTS = [*"ab1 0  .,-_()/:'%\n\xad\x1f\x1e\x01\xa0\u200b™¹é法人。д", " a", ".b", ")(", " " * 47]
@@ -29,14 +30,14 @@ FRAGMENTS += [
 ]
 
 
-@pytest.fixture(scope="module", params=["fit-3", "create-3", "fit-2", "create-2", "create-1"])
+@pytest.fixture(scope="module", params=["fit", "create", "format-2", "format-1"])
 def bundle_path(request, sample_passages, tmp_path_factory):
     path = tmp_path_factory.mktemp("bundle") / "model"
-    command, format_version = request.param.split("-")
-    if format_version == "1":
-        return write_format1_model(path)
+    command = request.param
+    if command.startswith("format"):
+        return {"format-1": write_format1_model, "format-2": write_format2_model}[command](path)
     inputs = [write_passages(path.with_name("input.jsonl"), sample_passages)] if command == "fit" else []
-    run_driftless("model", command, *inputs, "--output", path, "--format", format_version)
+    run_driftless("model", command, *inputs, "--output", path)
     return path
 
 
@@ -84,9 +85,9 @@ def test_model_distances_equals_documented_algorithm(bundle_path, texts, tmp_pat
 
 
 def test_fit_options_change_only_the_cells(sample_passages, tmp_path):
-    def fit_model(*options, check=True):
+    def fit_model(*options):
         arguments = [write_passages(tmp_path / "input.jsonl", sample_passages[:300]), *options]
-        return run_driftless("model", "fit", *arguments, "--output", tmp_path / "model", check=check)
+        return run_driftless("model", "fit", *arguments, "--output", tmp_path / "model")
 
     fit_model()
     default = Embedder(tmp_path / "model")
@@ -96,7 +97,6 @@ def test_fit_options_change_only_the_cells(sample_passages, tmp_path):
     changed = Embedder(tmp_path / "model")
     assert (default.cells.axes.shape, changed.cells.axes.shape) == ((18, 16, 128), (4, 24, 128))
     assert np.array_equal(default.rows, changed.rows)
-    assert "need --format 3" in fit_model("--axes=24", "--format=2", check=False).stderr
 
 
 def test_anchors_and_space_id_follow_documented_algorithm(bundle_path):

@@ -5,8 +5,7 @@ import random
 from collections import Counter
 
 import pytest
-from support.binary import run_driftless
-from support.corpus import generate_passages, make_queries, write_passages
+from support.corpus import generate_passages, make_queries
 from support.embedder import Embedder
 from support.filters import matches_filter
 from support.oracle import Oracle
@@ -37,7 +36,7 @@ FILTERS = [None, {"contract": {"gte": 40}}]
 
 
 @pytest.fixture(scope="module", params=[(1, 3), (7, 3), (2, 2)], ids=["1_shard", "7_shards", "format_2"])
-def deployment(request, start_module_cluster, tmp_path_factory):
+def deployment(request, start_module_cluster, fit_model):
     """(cluster, oracle), with copies, edits and deletes, and too many passages to read for each search."""
     generator = random.Random(1)
     originals = [passage["text"] for passage in generate_passages(15_000, seed=3)]
@@ -54,13 +53,15 @@ def deployment(request, start_module_cluster, tmp_path_factory):
     deletes = [{"id": passage["id"], "delete": True} for passage in passages[:1000]]
     edits = [passage | {"text": generator.choice(texts)} for passage in passages[1000:2000]]
     shard_count, model_format = request.param
-    directory = tmp_path_factory.mktemp("phrases")
-    sample_path = write_passages(directory / "sample.jsonl", passages[:2000])
-    run_driftless("model", "fit", sample_path, "--format", model_format, "--output", directory / "model")
-    cluster = start_module_cluster(shards=shard_count, model=directory / "model")
+    model_path = (
+        request.getfixturevalue("format2_model_path")
+        if model_format == 2
+        else fit_model("phrases", passages[:2000], seed=0)
+    )
+    cluster = start_module_cluster(shards=shard_count, model=model_path)
     cluster.client.load_passages(passages + deletes + edits)
     wait_for_word_index(cluster)
-    return cluster, Oracle(Embedder(directory / "model"), edits + passages[2000:])
+    return cluster, Oracle(Embedder(model_path), edits + passages[2000:])
 
 
 def list_expected_hits(oracle, query, search_filter, conditions, collapse):

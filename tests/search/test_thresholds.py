@@ -25,7 +25,7 @@ def count_stage(cluster, stage):
 def test_wide_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages, tmp_path, stage_prefix):
     model_path = tmp_path / "cells.model"
     source_path = write_passages(tmp_path / "passages.jsonl", sample_passages)
-    run_driftless("model", "fit", source_path, "--output", model_path, "--format", 3)
+    run_driftless("model", "fit", source_path, "--output", model_path)
     copies = [{"id": f"copy-{index}", "text": BOILERPLATE} for index in range(300)]
     passages = [
         passage | {"metadata": {"group": index % 40}}

@@ -7,10 +7,11 @@ from support.binary import run_driftless
 from support.client import Client
 from support.corpus import generate_passages
 from support.erasure import assert_erasure_awaits
+from support.format2_model import FORMAT2_RARE_WORD
 from support.recovery import restore_etcd_snapshot, save_etcd_snapshot
 from support.waiting import wait_until
 
-SECRET_WORD = "quillfeather"
+SECRET_WORD = FORMAT2_RARE_WORD
 MODEL_NOTE = "still holds readable words"
 
 
@@ -27,15 +28,10 @@ def passages():
     return generate_passages(500, seed=4) + secret_passages
 
 
-@pytest.fixture(scope="module")
-def readable_model_path(fit_model, passages):
-    return fit_model("readable", passages, format_version=2)
-
-
 @pytest.fixture
-def drifted_cluster(start_cluster, passages, readable_model_path):
+def drifted_cluster(start_cluster, passages, format2_model_path):
     """A cluster with an incident whose example quotes SECRET_WORD."""
-    cluster = start_cluster(shards=1, model=readable_model_path)
+    cluster = start_cluster(shards=1, model=format2_model_path)
     cluster.client.load_passages(passages)
     cluster.client.inject_fault(kind="rare_token", shard=0, replica=0, tokens=[SECRET_WORD])
     wait_until(lambda: list_examples(cluster.client), "the drift is explained")
@@ -80,7 +76,7 @@ def test_erasure_leaves_no_word_with_a_format_3_model(start_cluster, fit_model, 
     assert find_files(cluster, SECRET_WORD) == []
 
 
-def test_retired_model_leaves_every_process(drifted_cluster, readable_model_path, tmp_path):
+def test_retired_model_leaves_every_process(drifted_cluster, format2_model_path, tmp_path):
     cluster = drifted_cluster
     example_text = list_examples(cluster.client)[0]["text"][:60]
     cluster.client.send_request("POST", "/v1/delete", {"filter": {"client": "secret"}}).expect_json()
@@ -99,7 +95,7 @@ def test_retired_model_leaves_every_process(drifted_cluster, readable_model_path
     assert find_files(cluster, SECRET_WORD) == []
 
     # The command that created the cluster still resumes it, and does not bring the model back.
-    run_driftless("cluster", "up", "--directory", cluster.directory, "--model", readable_model_path)
+    run_driftless("cluster", "up", "--directory", cluster.directory, "--model", format2_model_path)
     assert not cluster.client.search("termination")["partial"]
     assert find_files(cluster, SECRET_WORD) == []
 
@@ -138,9 +134,9 @@ def test_incidents_leave_no_passage_in_etcd(drifted_cluster, passages):
 
 
 @pytest.fixture
-def cluster_with_outdated_gateway(start_cluster, readable_model_path, tmp_path):
+def cluster_with_outdated_gateway(start_cluster, format2_model_path, tmp_path):
     """gateway-1 is paused, and has missed an upgrade."""
-    cluster = start_cluster(shards=1, gateways=2, model=readable_model_path)
+    cluster = start_cluster(shards=1, gateways=2, model=format2_model_path)
     cluster.pause_processes("gateway-1")
     run_driftless("model", "create", "--output", tmp_path / "new.model")
     cluster.run_command("space", "upgrade", "--model", tmp_path / "new.model", "--wait")
@@ -172,9 +168,9 @@ def test_erasure_awaits_a_gateway_that_the_controller_has_forgotten(cluster_with
     assert_erasure_awaits(cluster, "gateway-1")
 
 
-def test_erasure_awaits_a_stopped_controller_until_it_is_removed(start_cluster, readable_model_path):
+def test_erasure_awaits_a_stopped_controller_until_it_is_removed(start_cluster, format2_model_path):
     cluster = start_cluster(shards=1, gateways=2, controllers=2)
-    cluster.run_command("space", "upgrade", "--model", readable_model_path, "--wait")
+    cluster.run_command("space", "upgrade", "--model", format2_model_path, "--wait")
     assert "still running" in cluster.client.send_request("DELETE", "/v1/nodes/gateway-1").expect_error(409)
     cluster.kill_processes("controller-1")
     restart_other_processes(cluster, "controller-1")
@@ -189,13 +185,13 @@ def test_erasure_awaits_a_stopped_controller_until_it_is_removed(start_cluster, 
 
 
 def test_erasure_awaits_a_gateway_that_joined_after_the_etcd_snapshot(
-    start_cluster, readable_model_path, tmp_path
+    start_cluster, format2_model_path, tmp_path
 ):
     cluster = start_cluster(shards=1, gateways=1, controllers=1, etcd_members=1)
     cluster.options["gateways"] = 2
     save_etcd_snapshot(cluster, tmp_path / "snapshot")  # Starts gateway-1 afterwards.
     cluster.kill_processes("gateway-1")
-    cluster.run_command("space", "upgrade", "--model", readable_model_path, "--wait")
+    cluster.run_command("space", "upgrade", "--model", format2_model_path, "--wait")
     restart_other_processes(
         cluster, "gateway-1", lambda: restore_etcd_snapshot(cluster, tmp_path / "snapshot")
     )

@@ -19,10 +19,8 @@ constexpr size_t kMaxSamplePassageCount = 200000;
 constexpr size_t kMaxSampleTextBytes = 4096;
 constexpr size_t kMaxSampleBytes = size_t{96} << 20;
 constexpr size_t kPassagesPerProgressReport = 500000;
-// Larger values prune better and rank worse: journal/variance-exponent.md for format 2, and
-// journal/cell-space.md.
-constexpr double kCodeVarianceExponent = 0.54;
-constexpr double kCellVarianceExponent = 0.34;
+// Larger values prune better and rank worse: journal/cell-space.md.
+constexpr double kVarianceExponent = 0.34;
 
 // The vocabulary of an unfitted model.
 constexpr std::array<std::string_view, 36> kEnglishStopWords = {
@@ -96,24 +94,19 @@ Result<ModelBundlePointer> load_model_or_default(const std::filesystem::path& pa
 ModelBundlePointer fit_model(std::span<const std::string_view> texts, const FitOptions& options,
                              const FitProgress& report_progress) {
   DRIFTLESS_CHECK(!texts.empty());
-  ModelContents contents = {.format_version = options.format_version,
-                            .seed = options.seed,
+  ModelContents contents = {.seed = options.seed,
                             .fitted_passage_count = texts.size(),
-                            .parameters = create_initial_parameters(options.format_version)};
+                            .parameters = create_initial_parameters(kLatestModelFormat)};
   report_progress(fmt::format("counting the words and word pairs of {} passages", texts.size()));
   const FittedVocabulary fitted = fit_vocabulary(contents.parameters.tokenizer, texts);
   contents.parameters.tokenizer.vocabulary = fitted.vocabulary;
   contents.statistics = fitted.statistics;
-  fit_weights(texts, fitted.terms, options.seed,
-              options.format_version >= 3 ? kCellVarianceExponent : kCodeVarianceExponent, report_progress,
-              contents.parameters);
-  if (options.format_version >= 3) {
-    report_progress("fitting the cells");
-    contents.parameters.cells =
-        fit_cells(contents.parameters, options.cell_texts.empty() ? texts : options.cell_texts,
-                  options.axis_count, options.seed);
-    contents.parameters.terms = fit_terms(contents.parameters.tokenizer, fitted.terms, texts);
-  }
+  fit_weights(texts, fitted.terms, options.seed, kVarianceExponent, report_progress, contents.parameters);
+  report_progress("fitting the cells");
+  contents.parameters.cells =
+      fit_cells(contents.parameters, options.cell_texts.empty() ? texts : options.cell_texts,
+                options.axis_count, options.seed);
+  contents.parameters.terms = fit_terms(contents.parameters.tokenizer, fitted.terms, texts);
   std::vector<std::string> spellings(fitted.terms.size());
   std::ranges::transform(fitted.terms, spellings.begin(), &Term::spelling);
   return build_bundle(std::move(contents), spellings);

@@ -9,25 +9,24 @@
 #include <string_view>
 
 #include "embedding/fitting/fit_progress.h"
+#include "embedding/model/bundle_limits.h"
 #include "embedding/model/model_bundle.h"
 #include "schema/passage.h"
 
 namespace driftless {
 
-inline constexpr uint32_t kDefaultModelFormat = 3;
 // Each further four make a search about 1.5 times as slow, and rank slightly better: journal/cell-space.md.
 inline constexpr uint32_t kDefaultAxisCount = 8;
 
 struct FitOptions {
   uint64_t seed = 0;
-  uint32_t format_version = kDefaultModelFormat;  // 2 or 3.
-  uint32_t axis_count = kDefaultAxisCount;        // Of format 3: see fit_cells.
-  // If not empty, the cells of format 3 are fitted on these texts instead.
+  uint32_t axis_count = kDefaultAxisCount;  // See fit_cells.
+  // If not empty, the cells are fitted on these texts instead.
   std::span<const std::string_view> cell_texts;
 };
 
-// An unfitted model: every row is pseudorandom. Each seed gives another space.
-ModelBundlePointer create_seeded_model(uint64_t seed, uint32_t format_version = kDefaultModelFormat);
+// An unfitted model: every row is pseudorandom. Each seed gives another space. Only tests ask for format 2.
+ModelBundlePointer create_seeded_model(uint64_t seed, uint32_t format_version = kLatestModelFormat);
 
 // The unfitted model of seed 0, created on the first call. Thread-safe.
 ModelBundlePointer get_default_model();

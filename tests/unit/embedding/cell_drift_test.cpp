@@ -18,8 +18,7 @@ namespace driftless {
 namespace {
 
 const std::array<ModelBundlePointer, 2>& get_cell_models() {
-  static const std::array models{fit_model(get_training_texts(), {.seed = 1, .format_version = 3}),
-                                 create_seeded_model(0, 3)};
+  static const std::array models{fit_model(get_training_texts(), {.seed = 1}), create_seeded_model(0, 3)};
   return models;
 }
 

@@ -28,8 +28,7 @@ ModelBundlePointer fit_clause_model() {
     texts[index].assign(fmt::format("{} {}", kClauses[index % kClauses.size()],
                                     generate_topic_text(index % 7, 6, generator)));
   }
-  return fit_model(std::vector<std::string_view>(texts.begin(), texts.end()),
-                   {.format_version = 3, .axis_count = 24});
+  return fit_model(std::vector<std::string_view>(texts.begin(), texts.end()), {.axis_count = 24});
 }
 
 const std::array<ModelBundlePointer, 2>& get_models() {
@@ -222,7 +221,7 @@ TEST(CellFitting, keeps_most_of_each_code_and_accepts_a_single_text) {
     EXPECT_GT(model->get_scorer()->compute_score(compute_cell_distance({}, projection, passage)), 0.95)
         << text;
   }
-  const ModelBundlePointer tiny = fit_model(std::span(get_training_texts()).first(1), {.format_version = 3});
+  const ModelBundlePointer tiny = fit_model(std::span(get_training_texts()).first(1), {});
   EXPECT_EQ(tiny->get_scorer()->find_cell_axes()->cell_count, 1);
 }
 
