@@ -10,6 +10,8 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
+constexpr TermKey kRareTerm = 123'456;
+
 // Runs a one-thread scheduler on a clock that advances by the estimated cost of each task.
 class SchedulerTest : public testing::Test {
  protected:
@@ -18,29 +20,31 @@ class SchedulerTest : public testing::Test {
     Duration latency{};
   };
 
-  // Rows with one code and distinct texts, and some with long lists of values.
+  // Rows with one vector and distinct texts, and some with long lists of values.
   static void SetUpTestSuite() {
     std::mt19937_64 random(1);
-    ShardIndex index(SpaceId{1});
+    CellCorpus corpus(CellDistribution::kClustered, 16, 1);
+    ShardIndex index(SpaceId{1}, {.defers_layouts_during_load = false});
+    index.set_scorer(corpus.get_scorer());
+    const EncodedVector tied_vector = encode_cell_passage({}, 16);
     for (uint64_t row = 0; row < kMaxTiedTextCount + 1; ++row) {
       index.put(
-          {fmt::format("tied-{}", row), {row, row}, kZeroVector, row % 2 == 0 ? R"({"even":true})" : ""});
+          {fmt::format("tied-{}", row), {row, row}, tied_vector, row % 2 == 0 ? R"({"even":true})" : ""});
     }
     for (uint64_t row = 0; row < 2000; ++row) {
       std::string values = "0";
       for (int count = 0; count < 100; ++count) {
         values += fmt::format(",{}", random() % 100'000);
       }
-      const EncodedVector vector = generate_uniform_vector(random, 19);
-      if (row == 7) {
-        ordinary_query = {.vector = vector, .k = 1};
-      }
+      const EncodedVector vector =
+          row == 7 ? encode_cell_passage({.terms = {kRareTerm}}, 16) : corpus.generate_passage();
       index.put({std::to_string(row), {row, row}, vector, fmt::format(R"({{"amount":[{}]}})", values)});
     }
     index.publish();
     while (index.run_maintenance_step()) {
     }
     snapshot = index.get_snapshot();
+    ordinary_query = {.vector = encode_cell_query({.terms = {{kRareTerm, 10}}}), .k = 1};
   }
 
   static std::vector<IndexQuery> make_expensive_queries() {
@@ -108,11 +112,12 @@ TEST_F(SchedulerTest, many_expensive_searches_share_one_budget) {
   for (int count = 0; count < 100; ++count) {
     submit_query({.k = 1000, .collapse = true});
   }
+  constexpr int kSearchCount = 1500;  // These outlast the budget's initial burst by far.
   Duration total{};
-  for (int count = 0; count < 500; ++count) {
+  for (int count = 0; count < kSearchCount; ++count) {
     total += run_until_finished(submit_query(ordinary_query)).latency;
   }
-  EXPECT_LT(total / 500, baseline * 12 / 10);
+  EXPECT_LT(total / kSearchCount, baseline * 12 / 10);
 }
 
 TEST_F(SchedulerTest, too_many_expensive_searches_are_refused_before_their_deadline_or_answered) {

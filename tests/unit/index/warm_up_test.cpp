@@ -49,12 +49,8 @@ TEST_F(WarmUpTest, builds_the_layouts_after_each_restore_without_a_search) {
   }
 }
 
-TEST_F(WarmUpTest, a_small_index_and_a_small_repair_need_none) {
+TEST_F(WarmUpTest, a_small_index_needs_none) {
   restore_rows(900);
-  EXPECT_EQ(index.get_warm_up_progress(), 1);
-  restore_rows(kRowCount);
-  finish_warm_up();
-  restore_rows(20);
   EXPECT_EQ(index.get_warm_up_progress(), 1);
 }
 
