@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint32_t kBlockRowCount = 64;  // The rows of one word of a RowBitmap.
 constexpr WorkCost kBlockCost{5};
-constexpr WorkCost kComparisonCost{10};
+constexpr WorkCost kComparisonCost{20};
 
 const Code* get_codes(const SegmentView& view) {
   return static_cast<const CodeColumn&>(*view.vectors).get_codes();
