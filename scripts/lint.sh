@@ -17,6 +17,10 @@ fi
 find_code() { find . -type d \( -name "build*" -o -name dist -o -name ".?*" \) -prune -o -type f "$@" -print0; }
 find_code -name '*.py' -not -path "./tests/*" | xargs -0 /usr/bin/python3 -m mypy --strict --scripts-are-modules
 find_code \( -name '*.h' -o -name '*.cpp' \) | xargs -0 clang-format --dry-run --Werror
+# GCC 12 miscompiles a coroutine that awaits in a condition and has no local variable.
+if grep -rnE '\b(if|switch) \(!?co_await' src tests; then
+  echo "Assign the result of co_await to a variable first." && exit 1
+fi
 
 cmake -S . -B build-lint -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
 cmake --build build-lint --target driftless_proto

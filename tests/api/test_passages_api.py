@@ -57,6 +57,7 @@ def test_put_edit_and_delete_are_visible_on_other_gateway(
     [hit] = client.search("second wording", filter={"owner": passage_id})["hits"]
     assert (hit["text"], hit["version"]) == ("second wording", second_version)
     assert hit["distance"] == compute_own_distance(embedder, "second wording")
+    client.declare_field("owner")
     delete_version = client.delete_passage(passage_id)
     other_client.send_request("GET", make_passage_path(passage_id)).expect_error(404)
     assert other_client.search("second wording", filter={"owner": passage_id})["hits"] == []

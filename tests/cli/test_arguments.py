@@ -98,7 +98,7 @@ def test_any_spelling_does_not_apply_to_a_document_id(cluster):
     [
         ("delete", {"id": "ignored", "delete": True}),
         ("metadata", {"id": "ignored", "metadata": {"client": "acme"}}),
-        ("metadata", {"id": "ignored", "metadata": {"client": "acme"}, "version": 3}),
+        ("metadata", {"id": "ignored", "metadata": {"client": "acme"}, "version": 3, "shard": 0}),
         ("version", {"id": "ignored", "metadata": {}, "version": 3, "distance": 1, "score": 1}),
         ("id", {"id": "other", "_id": "ignored"}),
     ],

@@ -19,7 +19,8 @@ Task<Status> commit_document_field_use(const GatewayContext& context, proto::Doc
 
 // After a failure, the next rejected write starts over.
 Task<> run_announcement(const GatewayContext& context) {
-  if (co_await commit_document_field_use(context, proto::DOCUMENT_FIELD_ANNOUNCED)) {
+  const Status status = co_await commit_document_field_use(context, proto::DOCUMENT_FIELD_ANNOUNCED);
+  if (status) {
     std::ignore = co_await commit_document_field_use(context, proto::DOCUMENT_FIELD_SHARED);
   }
   context.is_announcing_document_field = false;

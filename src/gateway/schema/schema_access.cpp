@@ -44,7 +44,8 @@ Task<Result<SchemaPointer>> read_schema(const GatewayContext& context) {
 }
 
 Task<Status> refresh_schema(const GatewayContext& context) {
-  if (co_await read_schema_state(context, get_schema_shard(context), kRefreshTimeout)) {
+  const auto state = co_await read_schema_state(context, get_schema_shard(context), kRefreshTimeout);
+  if (state) {
     co_return Status();
   }
   const ShardVisitor read_copy = [&](ShardId shard) -> Task<Status> {
