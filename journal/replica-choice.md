@@ -1,5 +1,8 @@
 # Which replicas a batch goes to
 
+Spreading was removed in 0.3.0, with the shared pass of model formats 1 and 2 that it shortened. The simulator's fault tests moved from
+`format2-slice` to `slice`, at the same rates and limits.
+
 ## Problem
 
 A batch has to reach one replica of every shard. Sending it to few nodes saves messages, fences and per-query work. Sending

@@ -146,7 +146,6 @@ void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies messa
   if (call.is_scan && !call.peer_index) {
     slot_clock_.record_arrival(call.peer, call.request.send_time, message.arrival_time);
   }
-  shard_row_count_ = message.shard_row_count != 0 ? message.shard_row_count : shard_row_count_;
   for (QueryReply& reply : message.replies) {
     if (call.queries.at(reply.query_index).round != nullptr) {
       receive_reply(now, call, std::move(reply));
@@ -366,8 +365,7 @@ std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
     }
     const RouteTable& routes = round.get_routes();
     const bool is_fetch = round.kind == RoundKind::kFetch;
-    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1,
-                                                       {.prefers_primary = round.prefers_primary})) {
+    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1)) {
       const NodeRoute& peer = routes.nodes[node];
       if (is_large_fetch(round)) {
         if (size_t& open_count = large_fetch_counts_[peer.name]; open_count < kMaxLargeFetchesPerPeer) {

@@ -48,8 +48,6 @@ class CallTable {
   // fewer messages for each search instead of more. None waits longer than the silence timeout.
   TimePoint get_earliest_send_time() const { return earliest_send_time_; }
   const SlotClock& get_slot_clock() const { return slot_clock_; }
-  // Returns the size of a large shard, as a node has last reported it.
-  size_t get_shard_row_count() const { return shard_row_count_; }
 
  private:
   struct Query {
@@ -114,7 +112,6 @@ class CallTable {
   std::map<CallId, UpdateScan> updates_;
   absl::flat_hash_map<std::string, size_t> large_fetch_counts_;  // The open ones, by peer name.
   std::vector<Round> finished_rounds_;
-  size_t shard_row_count_ = 0;
 };
 
 }  // namespace driftless

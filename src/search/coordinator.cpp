@@ -8,10 +8,6 @@
 namespace driftless {
 namespace {
 
-// Spreading saves the nodes time for further messages, so it pays only on shards of this size.
-constexpr size_t kMinLargeShardRowCount = 2'000'000;
-// For each gateway that shares the messages.
-constexpr size_t kMaxSpreadNodeCount = 16;
 // A scan leaves the remaining time divided by this to the fetch.
 constexpr int kFetchReserveDivisor = 6;
 
@@ -90,7 +86,7 @@ void SearchCoordinator::send_batch(TimePoint now, Batch batch) {
     return;
   }
   const BatchTargets targets =
-      select_nodes(now, chooser_, *batch.job, batch.searches.size(), select_preference(batch));
+      select_nodes(now, chooser_, *batch.job, batch.searches.size(), batch.time_slot);
   Duration node_latency = Duration::max();
   for (const BatchTargets::Target& target : targets.targets) {
     node_latency = std::min(node_latency, chooser_.get_load(target.peer).get_mean_latency());
@@ -114,16 +110,6 @@ void SearchCoordinator::forward_batch(TimePoint now, const Batch& batch) {
   }
 }
 
-ReplicaPreference SearchCoordinator::select_preference(const Batch& batch) const {
-  const RouteTable& routes = *batch.job->routes;
-  const size_t gateway_count = std::max<size_t>(routes.count_aggregators(), 1);
-  const bool should_spread = !batch.job->has_cells &&
-                             calls_.get_shard_row_count() >= kMinLargeShardRowCount &&
-                             routes.nodes.size() <= kMaxSpreadNodeCount * gateway_count;
-  return {options_.replica_choice ? options_.replica_choice == ReplicaChoice::kSpread : should_spread,
-          batch.time_slot};
-}
-
 void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const BatchTargets& targets) {
   std::vector<Round*> rounds;
   for (const SearchId id : batch.searches) {
@@ -134,8 +120,7 @@ void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const Bat
                                         .plan = {search.job, search.limits, deadline},
                                         .coverage = ShardCoverage(batch.job->routes, batch.job->get_shards()),
                                         .start_time = now,
-                                        .is_confirmed = search.result.is_confirmed,
-                                        .prefers_primary = select_preference(batch).prefers_primary}));
+                                        .is_confirmed = search.result.is_confirmed}));
   }
   send_first_requests(now, calls_, targets, rounds);
 }

@@ -46,7 +46,6 @@ class SearchCoordinator {
   void send_batch(TimePoint now, Batch batch);
   void forward_batch(TimePoint now, const Batch& batch);
   void start_scans(TimePoint now, const Batch& batch, const BatchTargets& targets);
-  ReplicaPreference select_preference(const Batch& batch) const;
 
   void finish_rounds(TimePoint now);
   void finish_scan(TimePoint now, Search& search, Round& round);

@@ -51,7 +51,7 @@ std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& ch
 }
 
 BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
-                          ReplicaPreference preference) {
+                          std::optional<uint64_t> time_slot) {
   const RouteTable& routes = *job.routes;
   BatchTargets result;
   std::vector<ShardCandidates> candidates;
@@ -72,7 +72,7 @@ BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJo
     }
   }
   for (auto& [node, shards] :
-       chooser.assign_shards(now, routes, std::move(candidates), query_count, preference)) {
+       chooser.assign_shards(now, routes, std::move(candidates), query_count, time_slot)) {
     result.targets.push_back(
         {routes.nodes[node], node, std::make_shared<const std::vector<ShardId>>(std::move(shards))});
   }

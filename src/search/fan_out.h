@@ -29,7 +29,7 @@ std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& ch
                                                const RouteTable& routes, TimeSlot time_slot);
 
 BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
-                          ReplicaPreference preference);
+                          std::optional<uint64_t> time_slot);
 
 // The rounds must be scans, and belong to `calls`.
 void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& batch_targets,

@@ -19,7 +19,6 @@ using LoadList = absl::InlinedVector<const PeerLoad*, 8>;
 // Shards that go to the same node.
 struct ShardGroup {
   NodeSet nodes;
-  std::optional<uint32_t> preferred_node;
   std::vector<ShardId> shards;
 };
 
@@ -36,17 +35,13 @@ NodeSet list_nodes(const RouteTable& routes, ShardCandidates candidates) {
 }
 
 // Returns the groups of shards with equal candidates. Those with the least choice come first.
-std::vector<ShardGroup> group_shards(const RouteTable& routes, std::span<const ShardCandidates> shards,
-                                     bool prefers_primary) {
+std::vector<ShardGroup> group_shards(const RouteTable& routes, std::span<const ShardCandidates> shards) {
   std::vector<ShardGroup> groups;
-  absl::flat_hash_map<std::pair<NodeSet, std::optional<uint32_t>>, size_t> group_indexes;
+  absl::flat_hash_map<NodeSet, size_t> group_indexes;
   for (const ShardCandidates& candidates : shards) {
-    ShardGroup group{list_nodes(routes, candidates),
-                     prefers_primary ? routes.get_route(candidates.shard).primary_node : std::nullopt};
-    const auto [entry, is_new] =
-        group_indexes.try_emplace({group.nodes, group.preferred_node}, groups.size());
+    const auto [entry, is_new] = group_indexes.try_emplace(list_nodes(routes, candidates), groups.size());
     if (is_new) {
-      groups.push_back(std::move(group));
+      groups.push_back({entry->first});
     }
     groups[entry->second].shards.push_back(candidates.shard);
   }
@@ -87,33 +82,31 @@ double find_usual_unit_count(const LoadList& loads) {
 
 std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const RouteTable& routes,
                                                           std::vector<ShardCandidates> shards,
-                                                          size_t query_count, ReplicaPreference preference) {
+                                                          size_t query_count,
+                                                          std::optional<uint64_t> time_slot) {
   for (ShardCandidates& candidates : shards) {
     candidates = prefer_accepting_replicas(now, routes, candidates);
   }
   std::map<uint32_t, std::vector<ShardId>> assigned_shards;
   const auto select_by_latency = [&](const ShardGroup& group, const LoadList& loads) {
     const double usual_unit_count = find_usual_unit_count(loads);
-    absl::InlinedVector<double, 8> costs;
+    absl::InlinedVector<Duration, 8> latencies;
     for (const uint32_t node : group.nodes) {
       const auto entry = assigned_shards.find(node);
       const size_t shard_count =
           group.shards.size() + (entry == assigned_shards.end() ? 0 : entry->second.size());
-      const Duration latency =
-          loads[costs.size()]->estimate_latency(now, shard_count * query_count, usual_unit_count);
-      costs.push_back(static_cast<double>(latency.count() + 1) /
-                      (node == group.preferred_node ? kMaxNodeSlowdown : 1));
+      latencies.push_back(
+          loads[latencies.size()]->estimate_latency(now, shard_count * query_count, usual_unit_count));
     }
-    return static_cast<size_t>(std::ranges::min_element(costs) - costs.begin());
+    return static_cast<size_t>(std::ranges::min_element(latencies) - latencies.begin());
   };
-  for (const ShardGroup& group : group_shards(routes, shards, preference.prefers_primary)) {
+  for (const ShardGroup& group : group_shards(routes, shards)) {
     LoadList loads;
     for (const uint32_t node : group.nodes) {
       loads.push_back(&check_peer(now, routes.nodes[node]));
     }
-    const size_t index = preference.time_slot && !preference.prefers_primary
-                             ? select_by_rotation(now, loads, *preference.time_slot, kMaxNodeSlowdown)
-                             : select_by_latency(group, loads);
+    const size_t index = time_slot ? select_by_rotation(now, loads, *time_slot, kMaxNodeSlowdown)
+                                   : select_by_latency(group, loads);
     std::vector<ShardId>& node_shards = assigned_shards[group.nodes[index]];
     node_shards.insert(node_shards.end(), group.shards.begin(), group.shards.end());
   }

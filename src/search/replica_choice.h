@@ -22,22 +22,15 @@ struct NodeAssignment {
   std::vector<ShardId> shards;
 };
 
-// Without a preference, shards go to the node that is expected to answer first. A preferred node is chosen
-// unless it is much slower than another.
-struct ReplicaPreference {
-  bool prefers_primary = false;
-  // An aggregator does not see the batches of the others, so all rotate through the replicas by this number.
-  std::optional<uint64_t> time_slot;
-};
-
 class ReplicaChooser {
  public:
   explicit ReplicaChooser(LatencyObjective objective) : objective_(objective) {}
 
-  // The result is ordered by node.
+  // Shards go to the node that is expected to answer first. An aggregator does not see the batches of the
+  // others, so all rotate through the replicas by time_slot instead. The result is ordered by node.
   std::vector<NodeAssignment> assign_shards(TimePoint now, const RouteTable& routes,
                                             std::vector<ShardCandidates> shards, size_t query_count,
-                                            ReplicaPreference preference = {});
+                                            std::optional<uint64_t> time_slot = {});
   // Returns the aggregator of a time slot, or null if none of the slice's is working.
   const NodeRoute* select_aggregator(TimePoint now, const SliceRoute& slice, uint64_t time_slot);
   // Returns the least latency that is expected of these replicas, for unit_count queries times shards.

@@ -28,8 +28,6 @@ struct Round {
   std::vector<ShardExclusion> exclusions;  // Set at the end.
   std::optional<HitPosition> threshold;    // The hit lists may lack hits after it.
   bool is_confirmed = false;
-  // Also for retries, since a node pays a circular pass for each shard that it scans.
-  bool prefers_primary = false;
 
   std::optional<Duration> median_latency;     // Until half of the shards had answered.
   std::optional<HitPosition> late_threshold;  // For the requests that were open after that.

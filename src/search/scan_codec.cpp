@@ -182,7 +182,6 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool
   response.set_space(to_underlying(space));
   response.set_elapsed_us(replies.elapsed / 1us);
   response.set_arrival_time_us(replies.arrival_time.time_since_epoch() / 1us);
-  response.set_shard_row_count(replies.shard_row_count);
   for (const QueryReply& reply : replies.replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
@@ -266,7 +265,7 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
     DRIFTLESS_RETURN_IF_ERROR(decode_hits(message, reply.hits));
   }
   return ScanReplies{std::move(replies), TimePoint(std::chrono::microseconds(response.arrival_time_us())),
-                     std::chrono::microseconds(response.elapsed_us()), response.shard_row_count()};
+                     std::chrono::microseconds(response.elapsed_us())};
 }
 
 }  // namespace driftless

@@ -64,7 +64,6 @@ struct SearchJob {
   SpaceId space{};
   TimePoint deadline;
   RouteTablePointer routes;
-  bool has_cells = false;  // Of the space. Its index then makes no circular pass.
   std::optional<SearchSlice> slice;
   bool is_direct = false;  // Bypasses the aggregation tier, so that SearchHit::node is set.
   std::vector<ReplicaName> avoided_replicas;  // Needs is_direct.
@@ -94,9 +93,8 @@ struct QueryReply {
 // One message of the stream that answers a scan.
 struct ScanReplies {
   std::vector<QueryReply> replies;
-  TimePoint arrival_time;      // Of the request, by the peer's steady clock.
-  Duration elapsed{};          // From then until this message.
-  size_t shard_row_count = 0;  // Of the largest shard that a node has scanned.
+  TimePoint arrival_time;  // Of the request, by the peer's steady clock.
+  Duration elapsed{};      // From then until this message.
 };
 
 struct TextReference {

@@ -30,11 +30,6 @@ struct LatencyObjective {
   Duration get_failure_timeout() const { return latency * 20; }
 };
 
-enum class ReplicaChoice {
-  kFewestNodes,  // Shards with the same replicas go to one node, which needs the fewest messages.
-  kSpread,       // Each shard prefers its primary, so each node's pass over memory is short.
-};
-
 struct AggregationOptions {
   // From this many nodes on, gateways batch each other's scans. See aggregation_tier.h.
   size_t min_node_count = 32;
@@ -51,8 +46,6 @@ struct SearchOptions {
   // Of an aggregator. Unset, it grows with the nodes for each aggregator.
   std::optional<Duration> time_slot;
   AggregationOptions aggregation;
-  // Unset, it follows from the model format and the size of the shards. See journal/replica-choice.md.
-  std::optional<ReplicaChoice> replica_choice;
   // The long-run limit of hedged and retried work, as a fraction of all work.
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.

@@ -53,11 +53,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
       ->check(CLI::PositiveNumber);
   command
       .add_option_function<double>(
-          "--query-cost-factor",
-          [scenario](double factor) {
-            scenario->scan_costs.query *= factor;
-            scenario->scan_costs.far_query *= factor;
-          },
+          "--query-cost-factor", [scenario](double factor) { scenario->scan_costs.query *= factor; },
           "Scales each query's own work in the scan")
       ->check(CLI::PositiveNumber);
   command
@@ -78,9 +74,6 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
   add_milliseconds_option(command, "--batch-interval-ms", scenario->search.batch_interval);
   add_milliseconds_option(command, "--time-slot-ms", scenario->search.time_slot);
-  command.add_flag_callback(
-      "--spread", [scenario] { scenario->search.replica_choice = ReplicaChoice::kSpread; },
-      "As --replica-choice spread on a gateway");
   command.add_flag_callback(
       "--data-center", [scenario] { scenario->environment = kDataCenter; },
       "An ordinary network instead of tunnels");

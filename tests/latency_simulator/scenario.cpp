@@ -3,65 +3,42 @@
 namespace driftless::latency {
 namespace {
 
-// Both are for 5 million passages. journal/latency-simulator.md gives their sources.
-constexpr ScanCosts kDenseCosts{.pass = 12ms,
-                                .pass_share_of_one_query = 0.44,
-                                .query = 560us,
-                                .far_query = 1850us,
-                                .cost_sigma = 0.5,
-                                .k_exponent = 0.15,
-                                .threshold_factor = 0.55,
-                                .sector_count = 8,
-                                .row_count = 5'000'000};
+// For 5 million passages. journal/latency-simulator.md gives the sources.
 constexpr ScanCosts kCellCosts{.pass = 2ms,
                                .pass_share_of_one_query = 0.1,
                                .query = 380us,
-                               .far_query = 380us,
                                .cost_sigma = 0.7,
                                .k_exponent = 0.15,
-                               .threshold_factor = 0.5,
-                               .row_count = 5'000'000};
+                               .threshold_factor = 0.5};
 
 std::map<std::string, Scenario> create_scenarios() {
   const Scenario slice{
       .shard_count = 24, .node_count = 12, .scan_costs = kCellCosts, .drifted_shard_count = 4};
   const Scenario fleet{.shard_count = 400, .node_count = 201, .scan_costs = kCellCosts, .gateway_count = 10};
-  Scenario format2_slice = slice;
-  format2_slice.shard_count = 12;
-  format2_slice.node_core_count = 8;
-  format2_slice.scan_costs = kDenseCosts;
   Scenario width = fleet;
   width.node_core_count = 2;
   width.gateway_count = 12;
   width.gateway_core_count = 4;
   // A tenth of the passages.
-  width.scan_costs.row_count /= 10;
   width.scan_costs.pass /= 10;
-  width.scan_costs.far_query = width.scan_costs.query /= 6;
+  width.scan_costs.query /= 6;
   Scenario measured = width;
   measured.shard_count = 96;
   measured.node_count = 48;
   measured.gateway_count = 4;
   measured.gateway_core_count = 8;
-  measured.scan_costs.far_query = measured.scan_costs.query = 150us;
+  measured.scan_costs.query = 150us;
   Scenario measured_width = width;
   measured_width.environment = kContendedMachines;
   // The cost of a query includes the node's other threads, which share its two cores.
-  measured_width.scan_costs = {.query = 235us,
-                               .far_query = 235us,
-                               .cost_sigma = 1,
-                               .k_exponent = 0.15,
-                               .threshold_factor = 0.42,
-                               .sector_count = 0,
-                               .row_count = 500'000};
+  measured_width.scan_costs = {.query = 235us, .cost_sigma = 1, .k_exponent = 0.15, .threshold_factor = 0.42};
   // It assumes 1.2 core-ms for a search of a node's six shards.
   Scenario full_size = measured_width;
   full_size.node_core_count = 6;
   full_size.client_count = 4;
   full_size.gateway_count = 11;
   full_size.gateway_core_count = 8;
-  full_size.scan_costs.row_count = kCellCosts.row_count;
-  full_size.scan_costs.far_query = full_size.scan_costs.query = 295us;
+  full_size.scan_costs.query = 295us;
   Scenario dense_slice = full_size;
   dense_slice.shard_count = slice.shard_count;
   dense_slice.node_count = slice.node_count;
@@ -71,7 +48,6 @@ std::map<std::string, Scenario> create_scenarios() {
   tenfold_fleet.node_count *= 10;
   tenfold_fleet.gateway_count *= 10;
   return {{"slice", slice},
-          {"format2-slice", format2_slice},
           {"width", width},
           {"measured", measured},
           {"fleet", fleet},

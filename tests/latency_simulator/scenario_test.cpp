@@ -68,7 +68,7 @@ TEST(LatencySimulator, reproduces_measured_latency_within_30_percent) {
 using SliceFault = testing::TestWithParam<Fault>;
 
 TEST_P(SliceFault, leaves_every_answer_full_and_within_the_objective) {
-  const Recorder result = run_scenario(create_scenario("format2-slice", 2500, 10s, {GetParam()}));
+  const Recorder result = run_scenario(create_scenario("slice", 2500, 10s, {GetParam()}));
   EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
   EXPECT_LE(result.get_p99_ms(), kObjectiveMs);
 }
@@ -78,7 +78,7 @@ INSTANTIATE_TEST_SUITE_P(OneNode, SliceFault,
                                          Fault::kSlowNode));
 
 TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
-  Scenario scenario = create_scenario("format2-slice", 12000, 2s);
+  Scenario scenario = create_scenario("slice", 12000, 2s);
   scenario.gateway_count = 6;
   const Recorder result = run_scenario(scenario);
   SCOPED_TRACE(result.format_summary());

@@ -13,14 +13,12 @@ namespace driftless::latency {
 
 struct Traffic {
   double searches_per_s = 6000;
-  double far_share = 0.25;      // Of the queries, those that are far from the corpus.
   double large_k_share = 0.15;  // Those with a k from 25 to 100, instead of 10.
   double writes_per_s = 35;
 };
 
 struct Query {
   uint32_t k = 10;
-  bool is_far = false;
   double cost_factor = 1;  // The same on every shard.
   // The nearest passages, ordered by shard. A passage's distance is its rank.
   std::vector<std::pair<ShardId, uint32_t>> neighbors;

@@ -63,13 +63,6 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
                   "At most this many nodes share an aggregator")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  const std::map<std::string, ReplicaChoice> choices{{"fewest-nodes", ReplicaChoice::kFewestNodes},
-                                                     {"spread", ReplicaChoice::kSpread}};
-  command
-      .add_option(
-          "--replica-choice", options.replica_choice,
-          "How a batch's shards are divided among the nodes (default: by model format and shard size)")
-      ->transform(CLI::CheckedTransformer(choices));
   command
       .add_option("--hedge-budget", options.hedge_budget_ratio,
                   "Hedged and retried work, as a fraction of all work")

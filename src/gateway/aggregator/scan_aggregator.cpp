@@ -103,7 +103,6 @@ Status ScanAggregator::start_scan(const proto::ScanRequest& request, const Reply
          .space = scan->space,
          .deadline = deadline,
          .routes = *topology,
-         .has_cells = has_cells(context_.drift, scan->space),
          .slice = SearchSlice{*shards,
                               std::move(limits),
                               {request.time_slot(), std::chrono::microseconds(request.remaining_slot_us())}}},

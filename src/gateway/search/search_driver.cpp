@@ -36,11 +36,6 @@ size_t count_texts(const ScanReplies& message) {
 
 }  // namespace
 
-bool has_cells(const DriftService& drift, SpaceId space) {
-  const ModelBundlePointer model = drift.find_model(space);
-  return model && model->get_scorer()->find_cell_axes() != nullptr;
-}
-
 SearchDriver::SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, const SearchOptions& options)
     : loop_(loop),
       clients_(std::move(clients)),

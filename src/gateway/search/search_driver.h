@@ -3,16 +3,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "drift/drift_service.h"
 #include "rpc/client.h"
 #include "search/coordinator.h"
 
 namespace driftless {
 
 using SearchCallback = Callback<void(Result<UnverifiedAnswer>)>;
-
-// Returns the value of SearchJob::has_cells.
-bool has_cells(const DriftService& drift, SpaceId space);
 
 // Use it on the loop's thread only. Callbacks run there too.
 class SearchDriver {

@@ -235,7 +235,6 @@ Status SearchService::embed_query(SearchJob& job) const {
       context_.drift.embed_verified(job.space, {&query, 1}, TextRole::kQuery, Detector::kQueryWitness);
   DRIFTLESS_RETURN_IF_ERROR(vectors);
   job.vector = vectors->front();
-  job.has_cells = has_cells(context_.drift, job.space);
   observe_stage(SearchStage::kEmbed, Clock::now() - start_time);
   return {};
 }

@@ -51,13 +51,7 @@ std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContex
 }
 
 ScanAttempt::ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards)
-    : context_(std::move(context)), shards_(std::move(shards)) {
-  for (const ScannedShard& shard : shards_) {
-    if (shard.snapshot) {
-      max_shard_row_count_ = std::max(max_shard_row_count_, shard.snapshot->index->get_row_count());
-    }
-  }
-}
+    : context_(std::move(context)), shards_(std::move(shards)) {}
 
 void ScanAttempt::confirm() {
   MutexLock lock(mutex_);
@@ -114,7 +108,7 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
   if (hits) {
     reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
   }
-  context_->replies->add_reply(std::move(reply), max_shard_row_count_);
+  context_->replies->add_reply(std::move(reply));
 }
 
 }  // namespace driftless

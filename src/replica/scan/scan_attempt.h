@@ -42,7 +42,6 @@ class ScanAttempt {
 
   const std::shared_ptr<const ScanContext> context_;
   const std::vector<ScannedShard> shards_;
-  size_t max_shard_row_count_ = 0;
   Mutex mutex_;
   bool is_confirmed_ GUARDED_BY(mutex_) = false;
   std::vector<std::pair<size_t, Result<IndexHits>>> withheld_results_ GUARDED_BY(mutex_);

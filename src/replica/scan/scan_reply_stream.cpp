@@ -57,7 +57,7 @@ std::shared_ptr<const std::atomic<bool>> ScanReplyStream::get_cancellation(size_
   return {shared_from_this(), &cancellations_[query_index]};
 }
 
-void ScanReplyStream::add_reply(QueryReply reply, size_t shard_row_count) {
+void ScanReplyStream::add_reply(QueryReply reply) {
   reply.is_confirmed = confirmations_[reply.query_index];
   const ScanLimits& limits = limits_[reply.query_index];
   // The index knows only the threshold's distance, which every copy of a boilerplate text has.
@@ -67,7 +67,6 @@ void ScanReplyStream::add_reply(QueryReply reply, size_t shard_row_count) {
   std::erase_if(reply.hits, [max_distance = late_max_distances_[reply.query_index].load()](
                                 const SearchHit& hit) { return hit.distance > max_distance; });
   limit_reply_documents(reply, limits.max_document_count);
-  shard_row_count_ = shard_row_count;
   const TimePoint now = Clock::now();
   const Duration quiet_time = std::max((now - start_time_) / kQuietTimeDivisor, kMinQuietTime);
   MutexLock lock(mutex_);
@@ -112,7 +111,7 @@ void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
       get_counter("node_scan_replies_total", "Messages that answer scan requests");
   static prometheus::Counter& exclusion_counter =
       get_counter("node_excluded_shards_total", "Shards that this node left out of the reply to a query");
-  const ScanReplies message{std::move(replies), start_time_, Clock::now() - start_time_, shard_row_count_};
+  const ScanReplies message{std::move(replies), start_time_, Clock::now() - start_time_};
   std::string payload = encode_scan_response(space_, message, may_compress_);
   message_counter.Increment();
   for (const QueryReply& reply : message.replies) {

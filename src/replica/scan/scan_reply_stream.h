@@ -22,7 +22,7 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
                   std::span<const DecodedScanQuery> queries, std::vector<bool> confirmations);
 
   // Call it once for each query, cancelled ones too. The last call ends the stream.
-  void add_reply(QueryReply reply, size_t shard_row_count);
+  void add_reply(QueryReply reply);
 
   // Call it on the loop's thread.
   void apply_update(const proto::ScanUpdate& update);
@@ -47,7 +47,6 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
   std::vector<ScanLimits> limits_;
   std::vector<std::atomic<bool>> cancellations_;
   std::vector<std::atomic<uint32_t>> late_max_distances_;
-  std::atomic<size_t> shard_row_count_ = 0;
   Mutex mutex_;
   std::vector<QueryReply> waiting_replies_ GUARDED_BY(mutex_);
   TimePoint flush_time_ GUARDED_BY(mutex_);

@@ -55,10 +55,7 @@ SearchJob GatewayModel::create_job(QueryPointer query, uint32_t k, TimePoint dea
   request->k = k;
   request->cancellation = std::move(cancellation);
   request->source = std::move(query);
-  return {.request = std::move(request),
-          .deadline = deadline,
-          .routes = routes_,
-          .has_cells = fleet_.get_scenario().scan_costs.sector_count <= 1};
+  return {.request = std::move(request), .deadline = deadline, .routes = routes_};
 }
 
 void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished) {

@@ -108,7 +108,6 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
   if (!scan->is_confirmed || !scan->is_scanned) {
     return;
   }
-  const ScanCosts& costs = fleet_.get_scenario().scan_costs;
   std::vector<QueryReply> replies;
   size_t text_count = 0;
   for (uint32_t index = 0; const ScanPlan& plan : *scan->call->request.plans) {
@@ -124,11 +123,10 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
   fleet_.get_recorder().text_count += text_count;
   const Seconds cost =
       kTextReadCost + (scan->call->request.accepts_compression() ? kTextCompressionCost : 0us);
-  read_texts(cost * text_count, [this, scan, row_count = costs.row_count,
-                                 replies = std::move(replies)]() mutable {
+  read_texts(cost * text_count, [this, scan, replies = std::move(replies)]() mutable {
     std::vector<Seconds>& latencies = fleet_.get_recorder().stage_latencies["node"];
     latencies.insert(latencies.end(), replies.size(), fleet_.get_simulation().get_time() - scan->start_time);
-    send_replies(scan->call, std::move(replies), row_count);
+    send_replies(scan->call, std::move(replies));
   });
 }
 

@@ -48,8 +48,7 @@ void ScanServer::send_update(const ScanCallPointer& call, UpdateScan update) {
   });
 }
 
-void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies,
-                              size_t shard_row_count) {
+void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies) {
   Packet& packet = unsent_packets_[&call->caller];
   for (const QueryReply& reply : replies) {
     const size_t text_count =
@@ -66,8 +65,7 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
     }
   }
   call->sent_count += replies.size();
-  ScanReplies message{std::move(replies), call->arrival_time, machine_.get_time_point() - call->arrival_time,
-                      shard_row_count};
+  ScanReplies message{std::move(replies), call->arrival_time, machine_.get_time_point() - call->arrival_time};
   packet.handlers.emplace_back([call, message = std::move(message),
                                 is_last = call->sent_count == call->request.plans->size()]() mutable {
     call->on_replies(std::move(message), is_last);

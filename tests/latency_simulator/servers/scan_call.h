@@ -57,7 +57,7 @@ class ScanServer {
   // The call has at least one query.
   virtual void receive_scan(const ScanCallPointer& call) = 0;
   // The replies of one loop iteration to one caller share a packet.
-  void send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies, size_t shard_row_count = 0);
+  void send_replies(const ScanCallPointer& call, std::vector<QueryReply> replies);
 
  private:
   struct Packet {

@@ -15,10 +15,9 @@ bool ScanModel::is_overloaded() const {
 }
 
 void ScanModel::submit(ScanCallPointer call, std::vector<ShardId> shards, ResultCallback on_result) {
-  waiting_.push_back({std::move(call), std::move(shards), std::move(on_result), simulation_.get_time(),
-                      costs_.sector_count});
+  waiting_.push_back({std::move(call), std::move(shards), std::move(on_result), simulation_.get_time()});
   if (!is_scanning_) {
-    costs_.sector_count == 0 ? start_queries(0) : start_sector();
+    costs_.pass == Seconds::zero() ? start_queries(0) : start_pass();
   }
 }
 
@@ -32,7 +31,7 @@ Seconds ScanModel::compute_query_cost(const Submission& submission, uint32_t que
   const double shard_k =
       (plan.limits.max_document_count == 0 ? plan.limits.k : plan.limits.max_document_count) /
       static_cast<double>(submission.shards.size());
-  return (query.is_far ? costs_.far_query : costs_.query) * query.cost_factor * submission.shards.size() *
+  return costs_.query * query.cost_factor * submission.shards.size() *
          (submission.call->get_max_distance(query_index) != UINT32_MAX
               ? costs_.threshold_factor
               : std::pow(shard_k / 10, costs_.k_exponent));
@@ -58,14 +57,15 @@ void ScanModel::start_queries(uint32_t first_index) {
   });
 }
 
-void ScanModel::start_sector() {
-  for (; !waiting_.empty() && running_query_count_ < kMaxRunningQueryCount; waiting_.pop_front()) {
-    running_query_count_ += waiting_.front().call->request.plans->size();
+void ScanModel::start_pass() {
+  for (size_t query_count = 0; !waiting_.empty() && query_count < kMaxRunningQueryCount;
+       waiting_.pop_front()) {
+    query_count += waiting_.front().call->request.plans->size();
     running_.push_back(std::move(waiting_.front()));
   }
   is_scanning_ = !running_.empty();
   if (is_scanning_) {
-    machine_.run_scan_step(compute_pass_cost() / costs_.sector_count, [this] { finish_sector(); });
+    machine_.run_scan_step(compute_pass_cost(), [this] { finish_pass(); });
   }
 }
 
@@ -88,16 +88,11 @@ Seconds ScanModel::compute_pass_cost() const {
   return cost;
 }
 
-void ScanModel::finish_sector() {
-  running_.remove_if([this](Submission& submission) {
-    if (--submission.remaining_sector_count != 0) {
-      return false;
-    }
-    running_query_count_ -= submission.call->request.plans->size();
+void ScanModel::finish_pass() {
+  for (Submission& submission : std::exchange(running_, {})) {
     submission.on_result();
-    return true;
-  });
-  start_sector();
+  }
+  start_pass();
 }
 
 }  // namespace driftless::latency

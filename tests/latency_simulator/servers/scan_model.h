@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <list>
+#include <vector>
 
 #include "latency_simulator/hardware/machine.h"
 #include "latency_simulator/servers/scan_call.h"
@@ -11,17 +11,13 @@ namespace driftless::latency {
 
 // Processor times for one shard. A pass costs a fixed part, which its queries share, and a part per query.
 struct ScanCosts {
-  Seconds pass;
+  // Without it, the cores run the queries in the order of their arrival.
+  Seconds pass{};
   double pass_share_of_one_query = 1;  // Each query needs this share of the fixed part, independently.
   Seconds query;                       // With k = 10.
-  Seconds far_query;
-  double cost_sigma = 0;        // Of the logarithm of a query's cost.
-  double k_exponent = 0;        // A query's cost grows with this power of k.
-  double threshold_factor = 1;  // Replaces that growth if the query has a threshold.
-  // A query joins the circular pass at the next sector, and leaves after all of them.
-  // Without sectors there is no pass, and the cores run the queries in the order of their arrival.
-  size_t sector_count = 1;
-  size_t row_count = 0;  // As replies report it.
+  double cost_sigma = 0;               // Of the logarithm of a query's cost.
+  double k_exponent = 0;               // A query's cost grows with this power of k.
+  double threshold_factor = 1;         // Replaces that growth if the query has a threshold.
 };
 
 class ScanModel {
@@ -41,21 +37,19 @@ class ScanModel {
     std::vector<ShardId> shards;
     ResultCallback on_result;
     Seconds arrival_time;
-    size_t remaining_sector_count = 0;
   };
 
   Seconds compute_query_cost(const Submission& submission, uint32_t query_index) const;
   void start_queries(uint32_t first_index);
-  void start_sector();
+  void start_pass();
   Seconds compute_pass_cost() const;
-  void finish_sector();
+  void finish_pass();
 
   Simulation& simulation_;
   Machine& machine_;
   const ScanCosts costs_;
   std::deque<Submission> waiting_;
-  std::list<Submission> running_;
-  size_t running_query_count_ = 0;
+  std::vector<Submission> running_;
   bool is_scanning_ = false;
 };
 

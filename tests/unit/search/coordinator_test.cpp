@@ -140,7 +140,7 @@ class CoordinatorTest : public testing::Test {
             entry != late_max_distances.end()) {
           std::erase_if(reply.hits, [&](const SearchHit& hit) { return hit.distance > entry->second; });
         }
-        coordinator->receive_scan_replies(now, scan.call, {.replies = {reply}, .shard_row_count = 5'000'000});
+        coordinator->receive_scan_replies(now, scan.call, {.replies = {reply}});
       });
       end_time = std::max(end_time, now + behavior.latency);
     }

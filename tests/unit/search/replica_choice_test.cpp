@@ -24,14 +24,15 @@ class ReplicaChoiceTest : public testing::Test {
   }
 
   // Returns the number of shards for each node.
-  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser, ReplicaPreference preference = {}) const {
+  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser,
+                                          std::optional<uint64_t> time_slot = {}) const {
     std::vector<ShardCandidates> shards;
     shards.reserve(routes.shards.size());
     for (uint32_t index = 0; const ShardRoute& route : routes.shards) {
       shards.push_back({ShardId{index++}, route.get_candidates(0)});
     }
     std::vector<size_t> shard_counts(routes.nodes.size());
-    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, shards, 1, preference)) {
+    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, shards, 1, time_slot)) {
       shard_counts[assignment.node] = assignment.shards.size();
     }
     return shard_counts;
@@ -56,19 +57,13 @@ TEST_F(ReplicaChoiceTest, spares_the_only_verified_replica_of_a_shard) {
   EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(2, 1, 0, 3, 0, 0));
 }
 
-TEST_F(ReplicaChoiceTest, spreads_over_the_primaries_unless_one_is_much_slower) {
-  ReplicaChooser chooser({});
-  record_latencies(chooser, {40, 30, 40, 30, 40, 200});
-  EXPECT_THAT(choose_shard_counts(chooser, {.prefers_primary = true}), ElementsAre(1, 1, 1, 2, 1, 0));
-}
-
 TEST_F(ReplicaChoiceTest, time_slots_rotate_through_the_replicas_except_a_slow_one) {
   ReplicaChooser chooser({});
   record_latencies(chooser, {10, 12, 14, 10, 40, 12});
   std::vector<size_t> total_counts(routes.nodes.size());
   for (uint64_t time_slot = 0; time_slot < 6; ++time_slot) {
-    std::ranges::transform(total_counts, choose_shard_counts(chooser, {.time_slot = time_slot}),
-                           total_counts.begin(), std::plus());
+    std::ranges::transform(total_counts, choose_shard_counts(chooser, time_slot), total_counts.begin(),
+                           std::plus());
   }
   EXPECT_THAT(total_counts, ElementsAre(6, 6, 6, 9, 0, 9));
 }

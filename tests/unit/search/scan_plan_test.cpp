@@ -6,7 +6,7 @@ namespace driftless {
 namespace {
 
 SearchJob make_job(SearchRequest request = {}) {
-  return {.request = std::make_shared<SearchRequest>(std::move(request)), .has_cells = true};
+  return {.request = std::make_shared<SearchRequest>(std::move(request))};
 }
 
 ScanLimits plan_node_scan(const ScanLimits& limits, double share, size_t query_count = 1) {
