@@ -9,7 +9,7 @@ contract was back without its wall. A repeated update undid a later one, and a r
 identify them.
 
 **Fix.** Shard 0 keeps a record of each change, and every shard records which of its mutations it has applied
-([replication.md](../docs/internals/replication.md#repeated-and-failed-changes)). A finished change returns its recorded result. An unfinished one
+([replication.md](../docs/internals/retries.md)). A finished change returns its recorded result. An unfinished one
 continues:
 
 - A document write continues only in documents that no other document write or delete has followed. It leaves the passages that it has already
