@@ -15,6 +15,9 @@ from support.waiting import wait_until
 
 # The size of a version follows from its metadata.
 VERSION_SIZES = {"Vendor": 40, "Seller": 25, "Lessor": 90}
+# About 2 MB of text and 40 MB of metadata.
+LONG_CLAUSES = make_clauses(10_000, "Vendor")
+LONG_DOCUMENT = make_document("lease", LONG_CLAUSES, note="x" * 4000)
 
 
 def find_replica_node(cluster, shard_index, is_primary):
@@ -91,6 +94,75 @@ def test_concurrent_amendments_all_succeed_and_each_keeps_the_fields_of_the_othe
     draft = cluster.client.get_passage("lease#0")["metadata"]["draft"]
     reviewers = {f"reviewer{index}": True for index in range(len(versions))}
     check_document(cluster, "lease", versions[draft], draft=draft, **reviewers)
+
+
+@pytest.mark.parametrize(
+    ("search_filter", "expected_outcomes"),
+    [({"document": "lease"}, [(25, 0), (40, 25)]), ({"note": "old"}, [(0, 25), (40, 25)])],
+    ids=["still_matches", "moved_out"],
+)
+def test_delete_by_filter_and_an_uncommitted_amendment_have_one_order(
+    start_cluster, search_filter, expected_outcomes
+):
+    cluster = start_cluster(shards=1)
+    write_documents(cluster, make_document("lease", make_clauses(40), note="old"))
+    paused_names = [find_replica_node(cluster, 0, is_primary=False), *cluster.list_names("controller")]
+    cluster.pause_processes(*paused_names)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(
+            write_documents, cluster, make_document("lease", make_clauses(25), note="new")
+        )
+        time.sleep(0.5)
+        body = {"filter": search_filter, "confirm": True}
+        delete = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/delete", body)
+        time.sleep(0.5)
+        cluster.resume_processes(*paused_names)
+    assert write.result()["errors"] == []
+    passage_count = cluster.client.count_passages()
+    assert (delete.result().expect_json()["deleted_count"], passage_count) in expected_outcomes
+    check_document(cluster, "lease", make_clauses(passage_count), note="new")
+
+
+def test_long_write_succeeds_although_its_primary_is_killed_before_the_commit(start_cluster):
+    cluster = start_cluster(shards=1)
+    write_documents(cluster, make_document("lease", make_clauses(5)))
+    primary_node = find_replica_node(cluster, 0, is_primary=True)
+    paused_names = [find_replica_node(cluster, 0, is_primary=False), *cluster.list_names("controller")]
+    database = cluster.get_data_directory(primary_node) / "database"
+
+    def get_log_bytes():
+        return sum(path.stat().st_size for path in database.glob("*.log"))
+
+    min_log_bytes = get_log_bytes() + 50_000
+    cluster.pause_processes(*paused_names)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(write_documents, cluster, LONG_DOCUMENT)
+        wait_until(lambda: write.done() or get_log_bytes() > min_log_bytes, "the primary logs the write")
+        assert not write.done()
+        cluster.kill_processes(primary_node)
+        cluster.resume_processes(*paused_names)
+    assert write.result()["errors"] == []
+    check_document(cluster, "lease", LONG_CLAUSES, note="x" * 4000)
+
+
+def test_paused_gateway_blocks_no_write_and_its_update_undoes_no_later_one(start_cluster):
+    cluster = start_cluster(shards=1)
+    write_documents(cluster, make_document("a", LONG_CLAUSES, client="acme"), LONG_DOCUMENT)
+    cluster.client.declare_field("state")
+    body = {"filter": {"document": {"exists": True}}, "set": {"state": "first"}}
+    with ThreadPoolExecutor() as executor:
+        update = executor.submit(cluster.get_client(1).send_request, "POST", "/v1/update", body)
+        wait_until(lambda: cluster.client.count_passages({"state": "first"}), "an update", interval_s=0)
+        cluster.pause_processes("gateway-1")
+        try:
+            assert write_documents(cluster, make_document("0", make_clauses(3)))["errors"] == []
+            cluster.client.send_request(
+                "POST", "/v1/update", body | {"set": {"state": "second"}}
+            ).expect_json()
+        finally:
+            cluster.resume_processes("gateway-1")
+    assert update.result().status in (200, 503)
+    assert cluster.client.count_passages({"state": "second"}) == 2 * len(LONG_CLAUSES) + 3
 
 
 def count_parties(passages):

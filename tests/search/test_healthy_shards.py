@@ -77,6 +77,13 @@ def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
         )
         assert "timeout_ms" in response.expect_error(400)
 
+    def is_refused_by_the_read_budget():
+        """The shortest valid timeout_ms is 10. On a busy machine it may pass before the node replies."""
+        response = cluster.client.send_request("POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": 10})
+        return "would read more texts" in response.expect_error(400, 429)
+
+    wait_until(is_refused_by_the_read_budget, "a node refuses the search with timeout_ms=10")
+
 
 @pytest.fixture
 def starve_nodes(tmp_path, monkeypatch):
@@ -125,15 +132,22 @@ def test_node_without_any_processor_time_is_left_out_by_name_until_it_runs(start
         for shard in cluster.client.get_cluster_state()["shards"]
         if shard["replicas"][0]["node"] == "node-0"
     }
+    all_hits = cluster.client.search("rent", k=30, allow_partial=False)["hits"]
+    expected_hits = [
+        hit for hit in all_hits if cluster.client.get_passage(hit["id"])["shard"] not in expected_shards
+    ]
+    assert 0 < len(expected_hits) < len(all_hits)
     cluster.pause_processes("node-0")
     cluster.wait_for_state(lambda state: not all(node["alive"] for node in state["nodes"]), "node-0 is dead")
-    answer = cluster.client.search("rent", timeout_ms=10_000)
+    answer = cluster.client.search("rent", k=30, timeout_ms=10_000)
+    assert answer["hits"] == expected_hits
     assert answer["partial"]
     assert {entry["shard"] for entry in answer["shards"]["excluded"]} == expected_shards
     body = {"query": "rent", "timeout_ms": 10_000, "allow_partial": False}
     cluster.client.send_request("POST", "/v1/search", body).expect_error(503)
     cluster.resume_processes("node-0")
     cluster.wait_for_full_answers()
+    assert cluster.client.search("rent", k=30, allow_partial=False)["hits"] == all_hits
 
 
 def test_starved_node_is_not_left_out_without_a_controller(start_cluster, starve_nodes):

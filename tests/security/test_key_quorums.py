@@ -129,7 +129,7 @@ def test_gateway_that_missed_a_revocation_does_not_verify_a_restored_etcd(start_
 def revoke_during_freeze(tmp_path, monkeypatch):
     """Return a function that revokes a key while gateway-1 and its clocks are stopped.
 
-    The function kills stopped_roles before it resumes the gateway, and returns the revoked key's client.
+    The function kills stopped_roles before it resumes the gateway, and returns the clients of create_clients().
     """
 
     def revoke(cluster, stopped_roles, does_wall_clock_stop):
@@ -153,14 +153,19 @@ def revoke_during_freeze(tmp_path, monkeypatch):
         with lag_path.open("r+b") as file:
             file.write(struct.pack("qq", lag_s, lag_s if does_wall_clock_stop else 0))
         cluster.resume_processes("gateway-1")
-        return former
+        return admin, former
 
     return revoke
 
 
 def test_lease_ends_while_the_monotonic_clock_is_stopped(start_cluster, revoke_during_freeze):
-    former = revoke_during_freeze(start_cluster(), ("node", "controller"), does_wall_clock_stop=False)
+    _, former = revoke_during_freeze(start_cluster(), ("node", "controller"), does_wall_clock_stop=False)
     assert get_access_status(former) == 503
+
+
+def test_lease_ends_on_time_after_all_clocks_were_stopped(start_cluster, revoke_during_freeze):
+    _, former = revoke_during_freeze(start_cluster(), ("node", "controller"), does_wall_clock_stop=True)
+    assert_lease_stays_expired(former)
 
 
 @pytest.mark.parametrize(
@@ -168,16 +173,21 @@ def test_lease_ends_while_the_monotonic_clock_is_stopped(start_cluster, revoke_d
     [
         ("GET", "/v1/passages/p", None),
         ("POST", "/v1/search", {"query": "merger"}),
+        ("POST", "/v1/list", {}),
         ("PUT", "/v1/passages/p", {"text": "Overwritten."}),
+        ("DELETE", "/v1/passages/p", None),
     ],
 )
 def test_revoked_key_reaches_no_passage_after_all_clocks_were_stopped(
     start_cluster, revoke_during_freeze, method, path, body
 ):
     cluster = start_cluster(shards=1, controllers=1, etcd_members=1)
-    former = revoke_during_freeze(cluster, ("controller",), does_wall_clock_stop=True)
+    admin, former = revoke_during_freeze(cluster, ("controller",), does_wall_clock_stop=True)
     former.send_request(method, path, body).expect_error(401, 503)
     wait_for_access_status(former, 401)
+    # A 503 does not say whether a write was applied.
+    wait_until(lambda: admin.send_request("GET", "/v1/passages/p").status != 503, "root has a lease")
+    assert admin.get_passage("p")["text"] == "Merger terms."
 
 
 def test_half_of_the_nodes_renew_the_lease_of_a_restarted_gateway(start_cluster):

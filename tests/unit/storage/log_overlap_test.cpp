@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -60,6 +61,19 @@ TEST_F(LogOverlapTest, consecutive_logs_of_one_history_are_recovered) {
   std::string value;
   EXPECT_TRUE(opened.database->Get({}, "key", &value).ok());
   EXPECT_EQ(value, "later");
+}
+
+// Expected to fail, because these logs have no sync markers: see the README's known issues.
+TEST_F(LogOverlapTest, logs_with_a_gap_are_corruption) {
+  write_rows(1, "earlier");
+  copy_directory("live", "old");
+  write_rows(10, "in a table that the old manifest lacks");
+  write_rows(1, "later");
+  copy_directory("old", "live");
+
+  OpenedDatabase opened;
+  const rocksdb::Status status = open_database_directory(root / "live", {}, false, opened);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.IsCorruption()), "IsCorruption");
 }
 
 // The logs have sync markers, like those of a node.
