@@ -68,6 +68,7 @@ NodeInstance::~NodeInstance() {
   control_.stop();
   erasure_service_.stop();
   migration_service_.stop();
+  damaged_passage_service_.stop();
   host_.stop();
   vector_manager_.stop();
   drift_.stop();
@@ -103,6 +104,7 @@ Result<std::string> NodeInstance::start() {
   schema_service_.register_methods(server_);
   export_service_.register_methods(server_);
   migration_service_.register_methods(server_);
+  damaged_passage_service_.register_methods(server_);
   field_value_service_.register_methods(server_);
   server_.register_method<proto::NodeProbeRequest, proto::NodeProbeResponse>(
       [](const proto::NodeProbeRequest&, Responder<proto::NodeProbeResponse> respond) {

@@ -3,6 +3,7 @@
 
 #include "drift/drift_service.h"
 #include "membership/control_client.h"
+#include "migration/moves/damaged_passage_service.h"
 #include "migration/moves/node_service.h"
 #include "migration/walls/field_value_service.h"
 #include "node/changes/change_service.h"
@@ -51,6 +52,7 @@ class NodeInstance {
   SchemaService schema_service_;
   ExportService export_service_;
   FieldValueService field_value_service_{host_};
+  DamagedPassageService damaged_passage_service_{host_, loop_};
   MigrationService migration_service_{host_, loop_, options_.credentials};
   ErasureService erasure_service_{options_, loop_, host_};
 };

@@ -1,6 +1,9 @@
 #include "gateway/api/migration_guard.h"
 
+#include "common/json.h"
 #include "common/random_id.h"
+#include "gateway/api/entity_tags.h"
+#include "gateway/api/query_parameters.h"
 #include "gateway/routing/replica_call.h"
 #include "migration/moves/protocol.h"
 #include "migration/moves/stored_state.h"
@@ -14,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSwitchTimeout = 10s;
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kDeleteTimeout = 3s;
 constexpr Duration kStateTimeout = 500ms;
 constexpr Duration kStateHedgeDelay = 20ms;
 
@@ -45,6 +49,29 @@ Task<HttpResponse> refuse_if_migrating(const GatewayContext& context, const ApiH
          "the migration, it serves only searches, counts, lists and reads of single passages"}));
   }
   return run_api_handler(handler, std::move(request));
+}
+
+// A passage whose text is damaged on all replicas cannot be copied, and the migration waits until it is
+// deleted.
+Task<HttpResponse> delete_if_damaged(const GatewayContext& context, const ApiHandler& handler,
+                                     ApiRequest request) {
+  const Result<TopologyPointer> topology = context.topology_source.get_topology();
+  Result<QueryParameters> parameters = parse_query_parameters(request.query_string, {"id"});
+  if (topology && (*topology)->shard_map.is_legacy() && parameters && refuse_write_condition(request) &&
+      request.caller.mandatory_filter.empty()) {
+    proto::MigrationDeleteRequest message;
+    message.set_id(request.path_parameter.empty() ? (*parameters)["id"] : request.path_parameter);
+    const ShardId shard = (*topology)->find_shard(message.id());
+    message.set_shard(to_underlying(shard));
+    const auto reply = co_await call_any_replica<proto::MigrationDeleteResponse>(
+        context, shard, message, Clock::now() + kDeleteTimeout, kDeleteTimeout / 2);
+    if (reply) {
+      std::string body = R"({"id":)";
+      append_json_string(body, message.id());
+      co_return HttpResponse{.body = fmt::format(R"({},"version":{}}})", body, reply->version())};
+    }
+  }
+  co_return co_await refuse_if_migrating(context, handler, std::move(request));
 }
 
 // Any one shard can tell. Returns nothing if the one that is asked does not answer.
@@ -114,8 +141,11 @@ ApiHandler MigrationGuard::wrap_handler(const Route& route) const {
   if (!is_refused(route) && !reads_passages(route)) {
     return route.handler;
   }
+  const auto run_refused_route = route.method == "DELETE" && has_prefix(route, {"/v1/passage"})
+                                     ? delete_if_damaged
+                                     : refuse_if_migrating;
   return ApiCoroutine([this, handler = route.handler,
-                       run = is_refused(route) ? refuse_if_migrating : run_checked_read](ApiRequest request) {
+                       run = is_refused(route) ? run_refused_route : run_checked_read](ApiRequest request) {
     return run(context_, handler, std::move(request));
   });
 }

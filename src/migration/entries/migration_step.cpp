@@ -32,6 +32,18 @@ Status delete_outgoing_passages(const EntryContext& context, const proto::Migrat
   return {};
 }
 
+Status delete_damaged_passage(const EntryContext& context, Version version, proto::MigrationState& state) {
+  auto records = StoreReader(context.tables, context.shard).find_records(std::span(&version, 1));
+  DRIFTLESS_RETURN_IF_ERROR(records);
+  if (records->front()) {
+    context.applied.changes.push_back({.previous = std::move(records->front())});
+    PassageWriter(context.tables, context.shard, context.state, context.batch)
+        .write_passage_rows(context.applied.changes);
+    state.set_frozen_passage_count(state.frozen_passage_count() - 1);
+  }
+  return {};
+}
+
 Status add_document_rows(const EntryContext& context, const proto::MigrationStep::Sweep& sweep) {
   auto records = find_records(context, sweep.staying_versions());
   DRIFTLESS_RETURN_IF_ERROR(records);
@@ -65,6 +77,8 @@ Status change_rows(const EntryContext& context, const proto::MigrationStep& step
     DRIFTLESS_RETURN_IF_ERROR(
         delete_outgoing_passages(context, step.sweep(), MoveRules(context.shard, state)));
     return add_document_rows(context, step.sweep());
+  } else if (step.has_delete_damaged()) {
+    return delete_damaged_passage(context, step.delete_damaged().version(), state);
   } else if (step.has_finish()) {
     context.state.set_migration_end_position(to_underlying(context.entry.position));
     for (const StateRow kind :

@@ -261,9 +261,15 @@ class MigrationService::Worker {
     CopyBatches batches(command.version_floor());
     for (auto task = tasks.begin(); task != tasks.end() && !batches.is_full(); ++task) {
       const PrimaryShard& shard = *task->first;
+      std::vector<std::string> damaged_ids;
       const Result<Version> copied_version = shard.create_view().and_then([&](const auto& view) {
-        return read_copies(shard.get_shard(), *view, shard.report.state(), batches);
+        return read_copies(shard.get_shard(), *view, shard.report.state(), batches, damaged_ids);
       });
+      for (const std::string& id : damaged_ids) {
+        if (logged_damaged_ids_.insert(id).second) {
+          spdlog::warn("the migration waits for the passage {:?}, whose text is damaged", id);
+        }
+      }
       if (!copied_version) {
         record_status(tl::unexpected(copied_version.error()));
         continue;
@@ -359,6 +365,7 @@ class MigrationService::Worker {
   // These are used on the worker thread only.
   std::map<ShardId, std::pair<std::weak_ptr<ReplicaData>, proto::ShardCensus>> censuses_;
   std::optional<CopyRound> copy_round_;
+  absl::flat_hash_set<std::string> logged_damaged_ids_;
   bool has_progressed_ = false;
   std::string error_;
   TimePoint next_log_time_;

@@ -74,6 +74,8 @@ bool change_state(const Step& step, proto::MigrationState& state, const ShardCou
       }
       state.clear_unfinished_document_hashes();
       return true;
+    case Step::kDeleteDamaged:
+      return may_delete_passage(state, step.delete_damaged().version());
     case Step::KIND_NOT_SET:
       break;
   }

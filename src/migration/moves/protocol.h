@@ -56,6 +56,13 @@ inline bool is_legacy_read_valid(const proto::MigrationState& state) {
   return state.stage() < proto::MIGRATION_SEALED;
 }
 
+// Whether the passage with this version may still be deleted, given that its text is unreadable. No round
+// that has read it has ended then, so no other shard is expected to have a copy.
+inline bool may_delete_passage(const proto::MigrationState& state, Version version) {
+  return state.stage() == proto::MIGRATION_FROZEN && state.attempt() <= 1 &&
+         version > state.copied_version() && version <= state.frozen_version();
+}
+
 // What a shard's log has made of the step's other inputs.
 struct ShardCounters {
   Version last_version = 0;

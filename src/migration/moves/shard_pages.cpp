@@ -92,28 +92,44 @@ std::vector<proto::MigrationCopyRequest> CopyBatches::take_requests() {
 }
 
 Result<Version> read_copies(ShardId shard, const ShardView& view, const proto::MigrationState& state,
-                            CopyBatches& batches) {
+                            CopyBatches& batches, std::vector<std::string>& damaged_ids) {
   const MoveRules rules(shard, state);
   const Version last_version =
       std::min(state.frozen_version(), state.copied_version() + kMaxPageVersionCount);
   Version read_version = state.copied_version();
   while (read_version < last_version && !batches.is_full()) {
     std::vector<PassageRecord> records;
-    std::vector<ShardId> destinations;
+    std::vector<std::optional<ShardId>> destinations;
     DRIFTLESS_RETURN_IF_ERROR(
         view.visit_records({read_version + 1, last_version + 1}, [&](PassageRecord& record) {
-          if (const std::optional<ShardId> destination = rules.find_destination(record.id, record.version)) {
-            destinations.push_back(*destination);
+          // The sweep needs the text of a staying passage without a digest, but only now may it be deleted.
+          if (const std::optional<ShardId> destination = rules.find_destination(record.id, record.version);
+              destination || (record.text_digest == 0 && parse_passage_id(record.id))) {
+            destinations.push_back(destination);
             records.push_back(std::move(record));
           }
           return records.size() < kTextReadCount;
         }));
     read_version = records.size() < kTextReadCount ? last_version : records.back().version;
     Result<std::vector<std::string>> texts = view.read_texts(records);
-    DRIFTLESS_RETURN_IF_ERROR(texts);
+    if (!texts) {
+      for (const PassageRecord& record : records) {
+        if (!view.read_texts({&record, 1})) {
+          damaged_ids.push_back(record.id);
+        }
+      }
+      return make_error(
+          texts.error().code,
+          "{}. If no replica has it, put the file back, or delete the passages that this node's log "
+          "names as damaged",
+          texts.error().message);
+    }
     for (size_t index = 0; index < records.size(); ++index) {
+      if (!destinations[index]) {
+        continue;
+      }
       DRIFTLESS_RETURN_IF_ERROR(check_digests(shard, view.get_state(), records[index]));
-      batches.add_copy(destinations[index], std::move(records[index]), std::move((*texts)[index]));
+      batches.add_copy(*destinations[index], std::move(records[index]), std::move((*texts)[index]));
     }
   }
   return read_version;

@@ -37,9 +37,11 @@ class CopyBatches {
 };
 
 // Adds the passages that move, from state.copied_version on, until batches is full. Returns the version up to
-// which it has read.
+// which it has read. If it fails on a text, it adds the IDs of some passages with unreadable texts to
+// damaged_ids.
 [[nodiscard]] Result<Version> read_copies(ShardId shard, const ShardView& view,
-                                          const proto::MigrationState& state, CopyBatches& batches);
+                                          const proto::MigrationState& state, CopyBatches& batches,
+                                          std::vector<std::string>& damaged_ids);
 
 // Reads all records, unless is_cancelled is set.
 [[nodiscard]] Result<proto::ShardCensus> take_census(ShardId shard, const ShardView& view,

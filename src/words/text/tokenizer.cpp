@@ -189,6 +189,8 @@ class TokenGraph::Tokenizer {
     const bool is_optional =
         category == UTF8PROC_CATEGORY_SO && (code_point < kFirstRadical || code_point > kLastRadical);
     const bool is_detached = is_optional || category == UTF8PROC_CATEGORY_SC;
+    const std::optional<HyphenatedWord> word =
+        state_ == State::kBetweenTokens ? hyphenated_word_ : std::nullopt;
     if (is_detached) {
       read_separator('*');
     }
@@ -202,6 +204,7 @@ class TokenGraph::Tokenizer {
     }
     if (is_optional) {
       add_symbol_skip(begin);
+      hyphenated_word_ = word;
     }
   }
 

@@ -156,6 +156,32 @@ TEST_F(EntriesTest, shard_accepts_copies_during_the_migration_and_writes_after_i
   EXPECT_THAT(read_all_texts(*store), IsEmpty());
 }
 
+TEST_F(EntriesTest, damaged_passage_is_deleted_only_until_the_copy_has_passed_it) {
+  const auto commit_step = [&](const proto::MigrationStep& step) {
+    proto::LogRecord record;
+    record.set_migration_step(step.SerializeAsString());
+    commit(record);
+  };
+  const auto delete_version = [&](Version version) {
+    proto::MigrationStep step;
+    step.mutable_delete_damaged()->set_version(version);
+    commit_step(step);
+    commit_step(step);
+  };
+  commit_legacy(make_legacy_write("", {{"a#0", "copied"}, {"a#1", "damaged"}, {"a#2", "sealed"}}));
+  delete_version(1);
+  reach_goal(proto::MigrationCommand::FREEZE);
+  proto::MigrationStep progress;
+  progress.mutable_copy_progress()->set_copied_version(1);
+  commit_step(progress);
+  delete_version(1);
+  delete_version(2);
+  reach_goal(proto::MigrationCommand::SEAL);
+  delete_version(3);
+  EXPECT_THAT(read_all_texts(*store), ElementsAre(testing::Key("a#0"), testing::Key("a#2")));
+  EXPECT_EQ(count_visible_passages(store->get_state()), 2);
+}
+
 TEST_F(EntriesTest, sweep_deletes_what_has_moved_and_lists_each_staying_passage_once) {
   const std::string whole = find_own_document("whole");
   const std::string mixed = find_own_document("mixed");

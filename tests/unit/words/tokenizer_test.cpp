@@ -88,6 +88,7 @@ TEST(TokenizerTest, each_hyphen_at_a_line_end_either_joins_or_separates) {
        {"third party change of control", "con trol", "haftungsbeschrankung"}) {
     EXPECT_TRUE(has_phrase(text, phrase)) << phrase;
   }
+  EXPECT_TRUE(has_phrase("change of con-\n™\ntrol", "change of control"));
   EXPECT_FALSE(has_phrase(text, "contro"));
   EXPECT_FALSE(has_phrase("re-sign or re- sign\nit", "resign"));
   EXPECT_FALSE(has_phrase("pages 10-\n20", "1020"));
