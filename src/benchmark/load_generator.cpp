@@ -38,6 +38,7 @@ Status send_bulk(HttpClient& client, const std::string& body) {
 LoadGenerator::LoadGenerator(const Corpus& corpus, LoadOptions options)
     : corpus_(corpus),
       options_(std::move(options)),
+      gateways_(options_.urls.size(), options_.is_round_robin),
       random_(options_.queries.seed, RandomPurpose::kSchedule, 0),
       next_insert_index_(corpus.get_options().passage_count),
       sample_random_(options_.queries.seed, RandomPurpose::kSchedule, 1) {}
@@ -85,6 +86,21 @@ TimePoint LoadGenerator::run_phases(Callback<std::optional<LoadPhase>()> get_nex
   return start_time;
 }
 
+HttpClient& LoadGenerator::get_client(size_t gateway_index) {
+  return *clients_[random_.draw_integer(0, options_.thread_count - 1) * options_.urls.size() + gateway_index];
+}
+
+void LoadGenerator::send_request(HttpRequest request, Duration timeout,
+                                 Callback<void(const Result<HttpResponse>&)> on_response) {
+  const size_t index = gateways_.start_request(Clock::now());
+  get_client(index).send(
+      std::move(request), timeout,
+      [this, index, on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
+        gateways_.finish_request(Clock::now(), index, /*has_failed=*/!response || response->status >= 500);
+        on_response(response);
+      });
+}
+
 void LoadGenerator::send_search(TimePoint scheduled_time) {
   BenchmarkQuery query = generate_query(corpus_, options_.queries, searches_.size());
   SearchRecord& record = searches_.emplace_back(
@@ -94,7 +110,7 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
   }
   ++searches_in_flight_;
   HttpRequest request{"POST", "/v1/search", query.format_request_body(options_.timeout_ms)};
-  choose_client().send(
+  send_request(
       std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
       [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
         record.reply_time = Clock::now();
@@ -141,12 +157,11 @@ void LoadGenerator::send_write(TimePoint scheduled_time) {
     append_json_string(request.body, passage.text);
     request.body += '}';
   }
-  choose_client().send(std::move(request), kWriteTimeout,
-                       [this, &record](const Result<HttpResponse>& response) {
-                         record.reply_time = Clock::now();
-                         record.outcome = classify_response(response);
-                         --writes_in_flight_;
-                       });
+  send_request(std::move(request), kWriteTimeout, [this, &record](const Result<HttpResponse>& response) {
+    record.reply_time = Clock::now();
+    record.outcome = classify_response(response);
+    --writes_in_flight_;
+  });
 }
 
 Outcome LoadGenerator::classify_response(const Result<HttpResponse>& response) {
@@ -193,10 +208,10 @@ Status LoadGenerator::restore_corpus() {
                   : fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(index));
       body += '\n';
     }
-    Status status = send_bulk(choose_client(), body);
+    Status status = send_bulk(get_client(0), body);
     for (int attempt = 1; !status && attempt < kRestoreAttemptCount; ++attempt) {
       std::this_thread::sleep_for(milliseconds(500));
-      status = send_bulk(choose_client(), body);
+      status = send_bulk(get_client(attempt % options_.urls.size()), body);
     }
     DRIFTLESS_RETURN_IF_ERROR(status);
   }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "benchmark/gateway_chooser.h"
 #include "benchmark/records.h"
 #include "common/concurrency/mutex.h"
 #include "http/client.h"
@@ -17,6 +18,9 @@ struct LoadOptions {
   TlsContextPointer tls;
   HttpHeaders headers;
   QueryOptions queries;
+  // Otherwise a request goes to the URL with the fewest open ones. Round robin lets the slowest gateway set
+  // the p99, so use it only to show that effect. See journal/gateway-choice.md.
+  bool is_round_robin = false;
   size_t thread_count = 2;
   uint64_t timeout_ms = 1000;
   size_t max_in_flight = 4096;  // For searches and for writes, each.
@@ -63,7 +67,9 @@ class LoadGenerator {
   void send_search(TimePoint scheduled_time);
   uint64_t draw_written_index();
   void send_write(TimePoint scheduled_time);
-  HttpClient& choose_client() { return *clients_[random_.draw_integer(0, clients_.size() - 1)]; }
+  HttpClient& get_client(size_t gateway_index);
+  void send_request(HttpRequest request, Duration timeout,
+                    Callback<void(const Result<HttpResponse>&)> on_response);
   Outcome classify_response(const Result<HttpResponse>& response);
   void record_error(const std::string& message);
   void offer_sample(SampledAnswer sample);
@@ -71,7 +77,8 @@ class LoadGenerator {
   const Corpus& corpus_;
   const LoadOptions options_;
   std::deque<EventLoop> loops_;
-  std::vector<std::unique_ptr<HttpClient>> clients_;
+  std::vector<std::unique_ptr<HttpClient>> clients_;  // By thread, and then by URL.
+  GatewayChooser gateways_;
   RandomStream random_;
   // A reply's callback completes its record, and then decrements the matching counter.
   std::deque<SearchRecord> searches_;

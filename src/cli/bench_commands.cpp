@@ -231,6 +231,8 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   add_query_options(command, load.queries);
   add_positive("--timeout-ms", load.timeout_ms, "timeout_ms of each search");
   add_positive("--threads", load.thread_count, "Threads for connections");
+  command.add_flag("--round-robin", load.is_round_robin,
+                   "Rotate through the URLs, instead of preferring the one with the fewest open requests");
   add_positive("--max-in-flight", load.max_in_flight,
                "Beyond this many open requests, new ones count as misses");
   add_non_negative("--check-count", load.sample_count, "Answers to check against an exhaustive scan");

@@ -4,6 +4,8 @@ import contextlib
 import gzip
 import importlib
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.binary import REPOSITORY, run_driftless
@@ -212,6 +214,29 @@ def test_nginx_moves_searches_away_from_a_dead_gateway(nginx, secured, gateway_l
     for _ in gateway_links:
         assert client.send_request("GET", "/v1/cluster").status == 200
     assert all(client.search("notice")["hits"] for _ in range(4))
+
+
+def test_nginx_avoids_a_paused_gateway(nginx, secured, gateway_links):
+    held_requests, is_resumed = [], threading.Event()
+
+    def search():
+        return connect_to_proxy(secured).search("notice")["hits"]
+
+    def occupy_paused_gateway():
+        while not held_requests and not is_resumed.is_set():
+            search()
+
+    for _ in gateway_links:  # Opens a connection to each gateway, since a handshake would time out.
+        search()
+    gateway_links[0].on_request = lambda data: (held_requests.append(data), is_resumed.wait())
+    with ThreadPoolExecutor(2) as executor:
+        try:
+            executor.submit(occupy_paused_gateway)
+            wait_until(lambda: held_requests, "a search reaches the paused gateway")
+            assert all(executor.submit(search).result(30) for _ in range(10))
+            assert len(held_requests) == 1
+        finally:
+            is_resumed.set()
 
 
 def test_head_is_a_get_without_the_body(secured):

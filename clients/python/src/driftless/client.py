@@ -94,7 +94,8 @@ def encode_header(parameter_name: str, value: str) -> str:
 class Client:
     """A thread-safe client of one cluster.
 
-    A request that a gateway fails or refuses goes to the next one, and is repeated for retry_timeout_s.
+    A request goes to the gateway with the fewest open requests. If that one fails or refuses, it goes to the
+    next, and is repeated for retry_timeout_s.
     Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
     certificate authorities. date_order converts metadata such as 01/03/2024 to YYYY-MM-DD. It is "dmy", "mdy"
     or "ymd", or a list such as "signed=dmy:1950,matter=keep". wall_removal says which writes may take a passage out of another

@@ -1,4 +1,4 @@
-"""Sends a request to the gateways in turn until one serves it."""
+"""Sends a request to the least busy gateway, and then to the others in turn until one serves it."""
 
 import contextlib
 import http.client
@@ -23,6 +23,8 @@ from driftless.tls import TlsConnection
 CONNECT_TIMEOUT_S = 3.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
+# A gateway that fails at once has no open requests, so it ranks last for this long.
+AVOIDANCE_S = 5.0
 # After a cancellation with one of these statuses, the original request changes nothing.
 FINAL_STATUSES = (400, 403, 409, 412, 413)
 
@@ -113,8 +115,28 @@ class Gateway:
         self._headers = headers
         # A forked process must not use its parent's sockets. There is no lock, which fork could copy while held.
         self._idle_connections_by_pid: dict[int, deque[http.client.HTTPConnection]] = {}
+        self._open_requests_by_pid: dict[int, set[object]] = {}
+        self._failure_time_s = -math.inf
+
+    def count_open_requests(self) -> int:
+        return len(self._open_requests_by_pid.get(os.getpid(), ()))
+
+    def get_recent_failure_time(self) -> float:
+        """The monotonic time of a failure within AVOIDANCE_S that no response has followed, or else -inf."""
+        failure_time_s = self._failure_time_s
+        return failure_time_s if time.monotonic() - failure_time_s < AVOIDANCE_S else -math.inf
 
     def send_request(self, request: Request) -> Attempt:
+        open_requests, token = self._open_requests_by_pid.setdefault(os.getpid(), set()), object()
+        try:
+            open_requests.add(token)
+            attempt = self._exchange_messages(request)
+            self._failure_time_s = time.monotonic() if attempt.failure else -math.inf
+            return attempt
+        finally:
+            open_requests.discard(token)
+
+    def _exchange_messages(self, request: Request) -> Attempt:
         try:
             connection = self._acquire_connection()
         except OSError as error:
@@ -197,11 +219,12 @@ class Gateway:
 
 
 class Transport:
-    """Keeps using one gateway, chosen at random, and moves to the next when it fails. Thread-safe."""
+    """Prefers the gateway with the fewest open requests, and moves to the next when it fails. Thread-safe."""
 
     def __init__(self, gateways: Sequence[Gateway], retry_timeout_s: float) -> None:
         self._gateways = gateways
         self._retry_timeout_s = retry_timeout_s
+        # The gateway that has last answered. It wins a tie, so a single thread keeps its connection.
         self._current_index = random.randrange(len(gateways))
         # The writes with an unknown outcome, which a proxy or the network may still deliver.
         self._abandoned_writes: set[Request] = set()
@@ -217,13 +240,14 @@ class Transport:
         """
         deadline = math.inf
         backoff_s = MIN_BACKOFF_S
-        first_index = self._current_index
+        indexes = self._rank_gateways()
         while True:
             delay_s = backoff_s
-            for offset in range(len(self._gateways)):
-                index = self._current_index = (first_index + offset) % len(self._gateways)
+            for index in indexes:
                 with self._abandon_on_interrupt(request):
                     attempt = self._send_attempt(self._gateways[index], request)
+                if not attempt.failure:
+                    self._current_index = index
                 yield attempt
                 delay_s = max(delay_s, attempt.retry_after_s)
             deadline = min(deadline, time.monotonic() + self._retry_timeout_s)
@@ -257,6 +281,17 @@ class Transport:
     def abandon_write(self, request: Request) -> None:
         """Has request cancelled before any later write that it could undo."""
         self._abandoned_writes.add(request)
+
+    def _rank_gateways(self) -> list[int]:
+        """Returns the indexes of all gateways, in the order in which a request tries them."""
+        count, first_index = len(self._gateways), self._current_index
+        return sorted(
+            ((first_index + offset) % count for offset in range(count)),
+            key=lambda index: (
+                self._gateways[index].get_recent_failure_time(),
+                self._gateways[index].count_open_requests(),
+            ),
+        )
 
     def _send_attempt(self, gateway: Gateway, request: Request) -> Attempt:
         if request.idempotency_key is None:

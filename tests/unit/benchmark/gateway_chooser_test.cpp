@@ -1,0 +1,48 @@
+#include "benchmark/gateway_chooser.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace driftless {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+// Sends 3,000 requests, one each millisecond. Returns the count for each gateway.
+std::vector<size_t> count_requests(bool is_round_robin, const std::vector<Duration>& latencies,
+                                   std::optional<size_t> failing_index = {}) {
+  GatewayChooser chooser(latencies.size(), is_round_robin);
+  std::vector<size_t> counts(latencies.size());
+  std::multimap<TimePoint, size_t> replies;
+  for (TimePoint now; now < TimePoint(3s); now += 1ms) {
+    for (; !replies.empty() && replies.begin()->first <= now; replies.erase(replies.begin())) {
+      chooser.finish_request(now, replies.begin()->second, replies.begin()->second == failing_index);
+    }
+    const size_t index = chooser.start_request(now);
+    ++counts[index];
+    replies.emplace(now + latencies[index], index);
+  }
+  return counts;
+}
+
+TEST(GatewayChooser, divides_requests_evenly_among_equal_gateways) {
+  EXPECT_THAT(count_requests(false, {0ms, 0ms, 0ms}), ElementsAre(1000, 1000, 1000));
+  EXPECT_THAT(count_requests(false, {20ms, 20ms, 20ms}), ElementsAre(1000, 1000, 1000));
+}
+
+TEST(GatewayChooser, avoids_a_slow_or_paused_gateway_unless_it_is_round_robin) {
+  EXPECT_LE(count_requests(false, {20ms, 200ms, 20ms})[1], 160);
+  EXPECT_LE(count_requests(false, {20ms, 1h, 20ms})[1], 10);
+  EXPECT_THAT(count_requests(true, {20ms, 1h, 20ms}), ElementsAre(1000, 1000, 1000));
+}
+
+TEST(GatewayChooser, only_probes_a_gateway_that_fails_at_once) {
+  EXPECT_THAT(count_requests(false, {20ms, 0ms, 20ms}, 1)[1],
+              testing::AllOf(testing::Ge(20), testing::Le(30)));
+}
+
+}  // namespace
+}  // namespace driftless
