@@ -28,7 +28,7 @@ Status check_segment(const Filter& filter, const Condition& condition, const Seg
           find_rows(select_undecided_passages(filter, condition), view, cost)) {
     rows->visit_rows([&](uint32_t row) {
       if (status && is_row_visible(view, row)) {
-        status = check_condition_is_decided(condition, view.segment->get_id(row),
+        status = check_condition_is_decided(condition, view.segment->get_id(row).format(),
                                             view.attributes->get_attributes(row));
       }
     });

@@ -31,11 +31,11 @@ Result<RowBitmap> evaluate_filter(const SegmentView& view, const Filter& filter,
 // Collects the `limit` rows with the smallest IDs after after_id.
 class PageCollector {
  public:
-  PageCollector(std::string_view after_id, size_t limit) : after_id_(after_id), limit_(limit) {}
+  PageCollector(std::string_view after_id, size_t limit) : after_id_(RowId::parse(after_id)), limit_(limit) {}
 
   // Returns the segments that may have a later ID, each with a lower bound of those IDs, by that bound.
-  std::vector<std::pair<std::string_view, size_t>> order_segments(const IndexSnapshot& snapshot) const {
-    std::vector<std::pair<std::string_view, size_t>> segments;
+  std::vector<std::pair<RowId, size_t>> order_segments(const IndexSnapshot& snapshot) const {
+    std::vector<std::pair<RowId, size_t>> segments;
     for (size_t index = 0; index < snapshot.get_segments().size(); ++index) {
       const SegmentView& view = snapshot.get_segments()[index];
       const auto ordered_rows = view.segment->find_rows_by_id();
@@ -49,11 +49,11 @@ class PageCollector {
     return segments;
   }
 
-  bool has_room_for(std::string_view id) const { return heap_.size() < limit_ || id < heap_.front().id; }
+  bool has_room_for(RowId id) const { return heap_.size() < limit_ || id < heap_.front().id; }
 
   void add_rows(const SegmentView& view, const RowBitmap& rows) {
     size_t ordered_count = 0;
-    if (!after_id_.empty() && rows.count_rows() >= kMinOrderedRowCount) {
+    if (!after_id_.stem.empty() && rows.count_rows() >= kMinOrderedRowCount) {
       const auto ordered_rows = view.segment->get_rows_by_id(view.row_count);
       ordered_count = ordered_rows->size();
       for (const uint32_t row : skip_earlier_rows(view, *ordered_rows)) {
@@ -83,7 +83,7 @@ class PageCollector {
 
   // Returns false if the page is full of smaller IDs.
   bool offer_row(const SegmentView& view, uint32_t row) {
-    const std::string_view id = view.segment->get_verified_id(row);
+    const RowId id = view.segment->get_verified_id(row);
     if (!has_room_for(id)) {
       return false;
     }
@@ -98,7 +98,7 @@ class PageCollector {
     return true;
   }
 
-  std::string_view after_id_;
+  RowId after_id_;
   size_t limit_;
   std::vector<SelectedRow> heap_;  // A max-heap.
 };

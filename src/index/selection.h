@@ -6,6 +6,7 @@
 
 #include "index/attributes/row_bitmap.h"
 #include "index/snapshot.h"
+#include "index/store/row_id.h"
 #include "query/filter.h"
 
 namespace driftless {
@@ -18,7 +19,7 @@ namespace driftless {
 uint64_t count_visible_rows(const IndexSnapshot& snapshot, const SegmentRows& rows);
 
 struct SelectedRow {
-  std::string_view id;  // Valid while the snapshot exists.
+  RowId id;  // Valid while the snapshot exists.
   RowLocation location;
 
   auto operator<=>(const SelectedRow& other) const { return id <=> other.id; }

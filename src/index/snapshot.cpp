@@ -23,7 +23,7 @@ IndexSnapshot::IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vect
 }
 
 bool is_row_hidden(const SegmentView& view, uint32_t row) {
-  return (*view.is_hidden)(view.segment->get_id(row), view.segment->get_version(row));
+  return (*view.is_hidden)(view.segment->get_id(row).format(), view.segment->get_version(row));
 }
 
 IndexSnapshotPointer IndexSnapshot::hide_rows(RowPredicate is_hidden) const {
@@ -53,7 +53,7 @@ void IndexSnapshot::visit_rows(
   for (const SegmentView& view : segments_) {
     for (uint32_t row = 0; row < view.row_count; ++row) {
       if (is_row_visible(view, row)) {
-        visitor(view.segment->get_id(row), view.segment->get_values(row));
+        visitor(view.segment->get_id(row).format(), view.segment->get_values(row));
       }
     }
   }
@@ -63,7 +63,7 @@ std::vector<std::pair<std::string, Version>> IndexSnapshot::find_damaged_rows(si
   std::vector<std::pair<std::string, Version>> rows;
   const auto add_row = [&](const SegmentView& view, uint32_t row) {
     if (is_row_visible(view, row)) {
-      rows.emplace_back(view.segment->get_id(row), view.segment->get_version(row));
+      rows.emplace_back(view.segment->get_id(row).format(), view.segment->get_version(row));
     }
   };
   for (const SegmentView& view : segments_) {

@@ -32,7 +32,8 @@ bool HitCollector::offer_row(int32_t distance, const SegmentView& view, uint32_t
     if (std::cmp_less(distance, after->distance)) {
       return false;
     }
-    if (!query_.collapse && std::cmp_equal(distance, after->distance) && entry.get_id() <= after->id) {
+    if (!query_.collapse && std::cmp_equal(distance, after->distance) &&
+        entry.get_id() <= RowId::parse(after->id)) {
       return true;
     }
   }
@@ -67,7 +68,7 @@ Result<IndexHits> HitCollector::make_hits() {
   hits.reserve(entries->size());
   for (const auto& [distance, row, segment, group_key, copy_count] : *entries) {
     hits.push_back({static_cast<uint32_t>(distance),
-                    std::string(segment->get_id(row)),
+                    segment->get_id(row).format(),
                     segment->get_version(row),
                     segment->get_text_digest(row),
                     copy_count,

@@ -49,7 +49,7 @@ class NearestDocuments : public HitSet {
     if (is_full() && !(entry < rows_.back().entry)) {
       return false;
     }
-    const std::optional<PassageLocation> location = parse_passage_id(entry.get_id());
+    const std::optional<PassageLocation> location = entry.get_id().find_location();
     Row row{entry, location ? location->document_id : std::string_view()};
     const auto first_row = std::ranges::find_if(rows_, [&](const Row& other) {
       return location && other.is_first && other.document_id == row.document_id;

@@ -15,7 +15,7 @@ struct HitEntry {
   bool operator<(const HitEntry& other) const {
     return distance != other.distance ? distance < other.distance : get_id() < other.get_id();
   }
-  std::string_view get_id() const { return segment->get_id(row); }
+  RowId get_id() const { return segment->get_id(row); }
 
   int32_t distance;
   uint32_t row;

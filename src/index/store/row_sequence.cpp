@@ -2,22 +2,17 @@
 
 #include <utility>
 
-#include "common/passages/document_id.h"
-
 namespace driftless {
 
-void RowSequence::append_row(uint32_t row, std::string_view id, Version version,
-                             std::string_view previous_id) {
+void RowSequence::append_row(uint32_t row, RowId id, Version version, RowId previous_id) {
   if (std::exchange(last_version_, version) + 1 != version) {
     insert_row(&Block::starts_version_run, row);
   }
-  const std::optional<PassageLocation> location = parse_passage_id(id);
-  if (!location || location->index == 0) {
+  if (!id.has_index() || id.index == 0) {
     return;
   }
   insert_row(&Block::continues_document, row);
-  if (const std::optional<PassageLocation> previous = parse_passage_id(previous_id);
-      previous && previous->index + 1 == location->index && previous->document_id == location->document_id) {
+  if (previous_id == RowId{id.stem, id.index - 1}) {
     insert_row(&Block::continues_previous_row, row);
   }
 }

@@ -3,10 +3,10 @@
 
 #include <atomic>
 #include <bit>
-#include <string_view>
 #include <vector>
 
 #include "common/types.h"
+#include "index/store/row_id.h"
 
 namespace driftless {
 
@@ -16,7 +16,7 @@ class RowSequence {
   explicit RowSequence(size_t capacity) : blocks_(capacity / kBlockRowCount + 1) {}
 
   // previous_id is that of the row before, or empty.
-  void append_row(uint32_t row, std::string_view id, Version version, std::string_view previous_id);
+  void append_row(uint32_t row, RowId id, Version version, RowId previous_id);
 
   // True if the row's ID is X#N with N > 0.
   bool continues_document(uint32_t row) const { return has_row(&Block::continues_document, row); }

@@ -7,7 +7,8 @@
 namespace driftless {
 namespace {
 
-constexpr int kIdTableBits = 8;
+// The ID table is sized for the expected rows once one in this many has shown how many entries they need.
+constexpr size_t kExpectedRowsPerSample = 16;
 constexpr size_t kCompactionStepBytes = size_t{128} << 10;
 constexpr size_t kMaxUnmergedTableCount = 256;
 // For AttributeIndex::plan_merge() in a segment that is not full.
@@ -20,19 +21,7 @@ constexpr size_t kCapacityPerDeletion = 64;
 }  // namespace
 
 RowStore::RowStore(size_t segment_capacity, ColumnFactory create_column)
-    : segment_capacity_(segment_capacity),
-      create_column_(std::move(create_column)),
-      id_tables_(size_t{1} << kIdTableBits, IdTable(0, IdHash{this}, IdEqual{this})) {}
-
-void RowStore::reserve(size_t row_count) {
-  for (IdTable& table : id_tables_) {
-    table.reserve(row_count / id_tables_.size() * 21 / 20);
-  }
-}
-
-size_t RowStore::get_table_index(std::string_view id) {
-  return hash_bytes(id) >> (std::numeric_limits<size_t>::digits - kIdTableBits);
-}
+    : segment_capacity_(segment_capacity), create_column_(std::move(create_column)) {}
 
 Segment& RowStore::open_segment() {
   if (!append_slot_) {
@@ -58,80 +47,57 @@ bool RowStore::try_append_attributes(const AttributeBatch& batch) {
   return true;
 }
 
-RowStore::RowAddress RowStore::append_row(std::string_view id, const RowValues& values,
-                                          std::string_view vector, RowAttributesPointer attributes) {
-  const uint32_t row = open_segment().append_row(id, values, vector, std::move(attributes));
-  const RowAddress address{*append_slot_, static_cast<uint16_t>(row)};
-  if (address.row == segment_capacity_ - 1) {
-    append_slot_.reset();
-  }
-  return address;
-}
-
 void RowStore::put(std::string_view id, const RowValues& values, std::string_view vector,
                    RowAttributesPointer attributes) {
-  IdTable& table = id_tables_[get_table_index(id)];
-  const RowAddress address = append_row(id, values, vector, std::move(attributes));
-  const auto [entry, inserted] = table.insert(address);
-  if (inserted) {
-    ++row_count_;
-  } else {
-    redirect_entry(*entry, address);
-  }
+  put_row(RowId::parse(id), values, vector, std::move(attributes));
 }
 
-void RowStore::redirect_entry(const RowAddress& entry, RowAddress address) {
-  slots_[entry.slot]->delete_row(entry.row);
-  entry.slot = address.slot;
-  entry.row = address.row;
+void RowStore::put_row(RowId id, const RowValues& values, std::string_view vector,
+                       RowAttributesPointer attributes) {
+  row_count_ -= id_table_.delete_row(id) ? 1 : 0;
+  const uint32_t row = open_segment().append_row(id, values, vector, std::move(attributes));
+  id_table_.insert_row({*append_slot_, static_cast<uint16_t>(row)}, id);
+  if (row == segment_capacity_ - 1) {
+    append_slot_.reset();
+  }
+  if (++row_count_ == expected_row_count_ / kExpectedRowsPerSample) {
+    id_table_.reserve(id_table_.get_entry_count() * kExpectedRowsPerSample);
+  }
 }
 
 bool RowStore::erase(std::string_view id) {
-  IdTable& table = id_tables_[get_table_index(id)];
-  const auto entry = table.find(id);
-  if (entry == table.end()) {
-    return false;
-  }
-  slots_[entry->slot]->delete_row(entry->row);
-  table.erase(entry);
-  --row_count_;
-  return true;
+  const bool was_live = id_table_.delete_row(RowId::parse(id));
+  row_count_ -= was_live ? 1 : 0;
+  return was_live;
 }
 
-const RowStore::RowAddress* RowStore::find_entry(std::string_view id) const {
-  const IdTable& table = id_tables_[get_table_index(id)];
-  const auto entry = table.find(id);
-  return entry == table.end() ? nullptr : &*entry;
-}
-
-std::optional<RowStore::RowAddress> RowStore::find_address(std::string_view id) const {
+std::optional<RowAddress> RowStore::find_address(RowId id) const {
   const Segment* segment = slots_.empty() ? nullptr : slots_[last_found_.slot].get();
   if (const uint32_t row = last_found_.row + 1; segment != nullptr && row < segment->get_row_count() &&
-                                                segment->get_id(row) == id &&
-                                                !segment->is_deleted(row, segment->get_deletion_count())) {
+                                                segment->get_id(row) == id && segment->is_live(row)) {
     last_found_.row = row;
     return last_found_;
   }
-  const RowAddress* entry = find_entry(id);
-  return entry == nullptr ? std::nullopt : std::optional(last_found_ = *entry);
+  const std::optional<RowAddress> address = id_table_.find_row(id);
+  last_found_ = address.value_or(last_found_);
+  return address;
 }
 
 std::optional<RowStore::StoredRow> RowStore::find_intact_row(std::string_view id, const RowValues& values,
                                                              const RowAttributes& attributes) const {
-  const RowAddress* entry = find_entry(id);
-  if (entry == nullptr) {
+  const std::optional<RowAddress> entry = id_table_.find_row(RowId::parse(id));
+  if (!entry) {
     return std::nullopt;
   }
   Segment& segment = *slots_[entry->slot];
   const uint32_t row = entry->row;
-  const bool is_intact = segment.get_values(row) == values &&
-                         !segment.is_deleted(row, segment.get_deletion_count()) &&
-                         segment.get_attribute_index()->get_attributes(row) == attributes;
+  const bool is_intact =
+      segment.get_values(row) == values && segment.get_attribute_index()->get_attributes(row) == attributes;
   return is_intact ? std::optional(StoredRow{&segment, row}) : std::nullopt;
 }
 
 std::optional<RowStore::StoredRow> RowStore::find_row(std::string_view id) const {
-  const std::optional<RowAddress> entry = find_address(id);
+  const std::optional<RowAddress> entry = find_address(RowId::parse(id));
   return entry ? std::optional(StoredRow{slots_[entry->slot].get(), entry->row}) : std::nullopt;
 }
 
@@ -222,17 +188,17 @@ bool RowStore::run_compaction_step() {
       compaction_slot_.reset();
       break;
     }
-    if (!segment.is_deleted(compaction_row_, segment.get_deletion_count())) {
+    if (segment.is_live(compaction_row_)) {
       const std::string_view vector = segment.get_vectors()->read_vector(compaction_row_);
       if (segment.get_attribute_index()->is_row_damaged(compaction_row_) ||
           !segment.verify_row(compaction_row_)) {
         return false;  // The row is about to be repaired.
       }
-      const std::string_view id = segment.get_id(compaction_row_);
+      const RowId id = segment.get_id(compaction_row_);
       RowAttributes attributes = segment.get_attribute_index()->get_attributes(compaction_row_);
       moved_bytes += sizeof(RowValues) + vector.size() + estimate_size_bytes(attributes);
-      put(id, segment.get_values(compaction_row_), vector,
-          std::make_shared<const RowAttributes>(std::move(attributes)));
+      put_row(id, segment.get_values(compaction_row_), vector,
+              std::make_shared<const RowAttributes>(std::move(attributes)));
     }
   }
   return true;

@@ -1,14 +1,11 @@
 // The rows of one index: a log of segments, and a table from ID to row.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "common/hash.h"
-#include "index/store/segment.h"
+#include "index/store/id_table.h"
 
 namespace driftless {
 
@@ -31,21 +28,20 @@ class RowStore {
   RowStore(const RowStore&) = delete;
   RowStore& operator=(const RowStore&) = delete;
 
-  void reserve(size_t row_count);
+  void reserve(size_t row_count) { expected_row_count_ = row_count; }
   // Returns false if the batch does not fit in the open segment. Otherwise the batch's rows must be put next,
   // with null attributes.
   [[nodiscard]] bool try_append_attributes(const AttributeBatch& batch);
   void put(std::string_view id, const RowValues& values, std::string_view vector,
            RowAttributesPointer attributes);
-  [[gnu::always_inline]] void prefetch_entry(std::string_view id) const {
-    id_tables_[get_table_index(id)].prefetch(id);
-  }
+  void prefetch_entry(std::string_view id) const { id_table_.prefetch_entry(RowId::parse(id)); }
   bool erase(std::string_view id);
   std::optional<StoredRow> find_row(std::string_view id) const;
   // Returns the row of id if its entry in the ID table, its values and its attributes are all intact.
   std::optional<StoredRow> find_intact_row(std::string_view id, const RowValues& values,
                                            const RowAttributes& attributes) const;
   size_t get_row_count() const { return row_count_; }
+  size_t get_id_entry_count() const { return id_table_.get_entry_count(); }
 
   // Returns the current state of all segments, oldest first.
   std::vector<SegmentView> get_views() const;
@@ -65,39 +61,11 @@ class RowStore {
   bool has_attribute_merge_backlog() const;
 
  private:
-  struct RowAddress {
-    // Mutable, because a row moves without changing its ID, which alone is hashed.
-    mutable uint16_t slot;
-    mutable uint16_t row;
-  };
-
-  // The table stores only addresses, and reads their IDs from the segments.
-  struct IdReader {
-    using is_transparent = void;
-    std::string_view get_id(std::string_view id) const { return id; }
-    std::string_view get_id(RowAddress address) const {
-      return store->slots_[address.slot]->get_id(address.row);
-    }
-    const RowStore* store;
-  };
-  struct IdHash : IdReader {
-    size_t operator()(const auto& key) const { return hash_bytes(get_id(key)); }
-  };
-  struct IdEqual : IdReader {
-    bool operator()(const auto& left, const auto& right) const { return get_id(left) == get_id(right); }
-  };
-  using IdTable = absl::flat_hash_set<RowAddress, IdHash, IdEqual>;
-
-  static size_t get_table_index(std::string_view id);
   // Returns the segment of append_slot_, which it creates if there is none.
   Segment& open_segment();
-  RowAddress append_row(std::string_view id, const RowValues& values, std::string_view vector,
-                        RowAttributesPointer attributes);
-  const RowAddress* find_entry(std::string_view id) const;
+  void put_row(RowId id, const RowValues& values, std::string_view vector, RowAttributesPointer attributes);
   // First tries the row after the last one found, because repair visits rows in the order of their appends.
-  std::optional<RowAddress> find_address(std::string_view id) const;
-  // Deletes the row that entry, an element of an ID table, points to, and points it to address.
-  void redirect_entry(const RowAddress& entry, RowAddress address);
+  std::optional<RowAddress> find_address(RowId id) const;
   std::optional<uint16_t> choose_slot_to_compact() const;
 
   size_t segment_capacity_;
@@ -105,8 +73,8 @@ class RowStore {
   std::vector<std::shared_ptr<Segment>> slots_;  // Null where free.
   std::vector<uint16_t> slots_by_age_;
   std::optional<uint16_t> append_slot_;
-  // Partitioned by hash, so that growing one table stalls the writer only briefly.
-  std::vector<IdTable> id_tables_;
+  IdTable id_table_{slots_};
+  size_t expected_row_count_ = 0;
   size_t row_count_ = 0;
   uint64_t next_segment_number_ = 0;
   std::optional<uint16_t> compaction_slot_;

@@ -9,6 +9,7 @@
 #include "common/concurrency/mutex.h"
 #include "index/attributes/attribute_index.h"
 #include "index/row.h"
+#include "index/store/id_column.h"
 #include "index/store/mapped_array.h"
 #include "index/store/row_sequence.h"
 #include "index/store/segment_view.h"
@@ -33,7 +34,7 @@ class Segment {
 
   // Returns the new row's number. Requires that the segment is not full. attributes is null if the row's
   // batch has been appended to the attribute writer.
-  uint32_t append_row(std::string_view id, const RowValues& values, std::string_view vector,
+  uint32_t append_row(RowId id, const RowValues& values, std::string_view vector,
                       RowAttributesPointer attributes);
   // Requires that row is not deleted yet.
   void delete_row(uint32_t row);
@@ -41,6 +42,7 @@ class Segment {
   // For the writer. Readers take these from their view.
   uint32_t get_row_count() const { return row_count_; }
   uint32_t get_deletion_count() const { return deletion_count_; }
+  bool is_live(uint32_t row) const { return !is_deleted(row, deletion_count_); }
   const AttributeIndex::Pointer& get_attribute_index() const { return attributes_.get_index(); }
   AttributeIndexWriter& get_attribute_writer() { return attributes_; }
   const std::shared_ptr<VectorColumn>& get_vectors() const { return vectors_; }
@@ -53,17 +55,10 @@ class Segment {
     return (deleted_bits_[row / kWordBits].load(std::memory_order_acquire) >> (row % kWordBits) & 1) != 0 &&
            deletion_numbers_[row] < deletion_count;
   }
-  std::string_view get_id(uint32_t row) const {
-    const size_t begin = get_relative_id_offset(row);
-    return {&id_bytes_[id_group_offsets_[row / kIdGroupRowCount] + begin], id_ends_[row] - begin};
-  }
-  Version get_version(uint32_t row) const {
-    const Version high_bits = has_high_versions_.load(std::memory_order_relaxed) ? high_versions_[row] : 0;
-    return (high_bits << 32 | packed_values_[row].low_version) ^ first_version_;
-  }
-  ValueDigest get_text_digest(uint32_t row) const {
-    return absl::MakeUint128(packed_values_[row].text_digest_high, packed_values_[row].text_digest_low);
-  }
+  RowId get_id(uint32_t row) const { return ids_.get_id(row); }
+  Version get_version(uint32_t row) const { return ids_.get_version(row); }
+  bool starts_run(uint32_t row) const { return ids_.starts_run(row); }
+  ValueDigest get_text_digest(uint32_t row) const { return text_digests_[row]; }
   RowValues get_values(uint32_t row) const { return {get_version(row), get_text_digest(row)}; }
 
   const RowSequence& get_sequence() const { return sequence_; }
@@ -73,7 +68,7 @@ class Segment {
   bool verify_row(uint32_t row) const;
   bool verify_deletions(uint32_t deletion_count) const;
   // Returns an empty ID after a mismatch.
-  std::string_view get_verified_id(uint32_t row) const { return verify_row(row) ? get_id(row) : ""; }
+  RowId get_verified_id(uint32_t row) const { return verify_row(row) ? get_id(row) : RowId(); }
   bool is_damaged() const { return is_damaged_; }
 
   // Returns the first n rows ordered by ID, where n is at least about row_count, which a view must cover.
@@ -83,17 +78,6 @@ class Segment {
 
  private:
   static constexpr size_t kWordBits = 64;
-  static constexpr size_t kIdGroupRowCount = 64;
-
-  struct [[gnu::packed]] PackedValues {
-    uint64_t text_digest_high;
-    uint64_t text_digest_low;
-    uint32_t low_version;
-  };
-
-  size_t get_relative_id_offset(uint32_t row) const {
-    return row % kIdGroupRowCount == 0 ? 0 : id_ends_[row - 1];
-  }
 
   uint32_t compute_row_checksum(uint32_t row) const;
   void discard_damaged_order() const EXCLUSIVE_LOCKS_REQUIRED(sort_mutex_);
@@ -101,18 +85,11 @@ class Segment {
   uint64_t number_;
   size_t capacity_;
   std::shared_ptr<VectorColumn> vectors_;
-  MappedArray<PackedValues> packed_values_;
-  // Versions are stored as their XOR with the first, so the high halves are zero and take no memory as a
-  // rule.
-  MappedArray<uint32_t> high_versions_;
-  Version first_version_ = 0;
-  std::atomic<bool> has_high_versions_ = false;
+  IdColumn ids_;
+  MappedArray<ValueDigest> text_digests_;
   MappedArray<uint16_t> deletion_numbers_;  // The value of deletion_count_ before each row's deletion.
   // One bit per row with a deletion number. Unlike the numbers, these stay in the cache.
   std::vector<std::atomic<uint64_t>> deleted_bits_;
-  std::vector<uint32_t> id_group_offsets_;  // Where the IDs of each group of rows begin in id_bytes_.
-  MappedArray<uint16_t> id_ends_;           // Relative to the row's group.
-  MappedArray<char> id_bytes_;
   MappedArray<uint32_t> row_checksums_;
   RowSequence sequence_;
   mutable std::atomic<bool> is_damaged_ = false;

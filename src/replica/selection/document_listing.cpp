@@ -15,7 +15,7 @@ void list_documents(const IndexSnapshot& snapshot, const SegmentRows& rows,
     const SegmentView& view = snapshot.get_segments()[index];
     rows[index].visit_rows([&](uint32_t row) {
       const auto location =
-          is_row_visible(view, row) ? parse_passage_id(view.segment->get_verified_id(row)) : std::nullopt;
+          is_row_visible(view, row) ? view.segment->get_verified_id(row).find_location() : std::nullopt;
       if (location && std::exchange(previous_id, location->document_id) != location->document_id &&
           location->document_id > request.after_id() && ids.insert(location->document_id).second &&
           ids.size() > request.limit()) {

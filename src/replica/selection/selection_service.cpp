@@ -22,7 +22,7 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
   Result<TextSelection> selection = TextSelection::create(workers, {shard}, request.filter(), budget);
   DRIFTLESS_RETURN_IF_ERROR(selection);
   // A list reads the candidates in the order of their IDs, until its page is full.
-  std::string_view after_id = request.after_id();
+  std::string after_id = request.after_id();
   for (size_t read_count = request.limit();
        read_count != 0 && !selection->should_read_all(request.limit(), read_count, kReadsPerListedRow);
        read_count *= kListGrowthFactor) {
@@ -36,7 +36,7 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
     if (rows.size() < read_count || (page.size() == request.limit() && page.back().id <= rows.back().id)) {
       return selection->get_matches();
     }
-    after_id = rows.back().id;
+    after_id = rows.back().id.format();
   }
   return selection->read_all_candidates().map([&] { return selection->get_matches(); });
 }
@@ -84,7 +84,7 @@ Status list_matches(TextWorkers& workers, const SelectedShard& shard, const prot
   DRIFTLESS_RETURN_IF_ERROR(page);
   for (const auto& [id, location] : *page) {
     proto::SelectedPassage& passage = *response.add_passages();
-    passage.set_id(id.data(), id.size());
+    passage.set_id(id.format());
     passage.set_version(location.segment->get_version(location.row));
   }
   return {};

@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kStepsPerClockRead = 4096;
 
-std::string_view get_id(RowLocation location) {
+RowId get_id(RowLocation location) {
   return location.segment->get_id(location.row);
 }
 

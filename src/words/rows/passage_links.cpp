@@ -12,15 +12,14 @@ void join_rows(const ShardRows& rows, std::span<const ShardRow> hashed_rows,
                absl::FunctionRef<void(ShardRow, ShardRow)> visit) {
   absl::flat_hash_map<std::string, ShardRow> rows_by_neighbor_id(hashed_rows.size());
   for (const ShardRow row : hashed_rows) {
-    if (const std::optional<PassageLocation> location = parse_passage_id(rows.get_id(row))) {
+    if (const std::optional<PassageLocation> location = rows.get_id(row).find_location()) {
       rows_by_neighbor_id.emplace(format_passage_id({location->document_id, location->index + index_change}),
                                   row);
     }
   }
   for (const ShardRow row : rows_by_neighbor_id.empty() ? probed_rows.first(0) : probed_rows) {
-    const std::string_view id = rows.get_id(row);
-    if (const auto entry = rows_by_neighbor_id.find(absl::string_view(id.data(), id.size()));
-        entry != rows_by_neighbor_id.end()) {
+    const std::string id = rows.get_id(row).format();
+    if (const auto entry = rows_by_neighbor_id.find(id); entry != rows_by_neighbor_id.end()) {
       visit(entry->second, row);
     }
   }

@@ -24,7 +24,7 @@ class ShardRows {
   const Segment& get_segment(ShardRow row) const { return *get_view(row).segment; }
 
   bool is_visible(ShardRow row) const { return is_row_visible(get_view(row), get_segment_row(row)); }
-  std::string_view get_id(ShardRow row) const { return get_segment(row).get_id(get_segment_row(row)); }
+  RowId get_id(ShardRow row) const { return get_segment(row).get_id(get_segment_row(row)); }
   Version get_version(ShardRow row) const { return get_segment(row).get_version(get_segment_row(row)); }
 
   RowBitmap create_bitmap() const {

@@ -44,7 +44,7 @@ TEST(SelectionTest, pages_through_full_and_open_segments_in_id_order) {
     const auto page = list_visible_rows(*snapshot, rows, ids.empty() ? "" : ids.back(), 100);
     ASSERT_EQ(page.size(), std::min<size_t>(100, expected_ids.size() - ids.size()));
     for (const SelectedRow& row : page) {
-      ids.emplace_back(row.id);
+      ids.push_back(row.id.format());
     }
   }
   EXPECT_EQ(ids, std::vector(expected_ids.begin(), expected_ids.end()));
@@ -79,8 +79,8 @@ TEST_F(DamagedSelectionTest, refuses_a_sorted_page_that_reads_a_changed_id) {
   const auto list_page = [&] {
     return list_matching_rows(*snapshot, {}, "1100", 5, TimePoint::max()).value();
   };
-  ASSERT_EQ(list_page().front().id, "1101");
-  const_cast<char&>(snapshot->get_segments()[0].segment->get_id(101).back()) ^= 1;
+  ASSERT_EQ(list_page().front().id.format(), "1101");
+  const_cast<char&>(snapshot->get_segments()[0].segment->get_id(101).stem.back()) ^= 1;
   list_page();
   EXPECT_FALSE(verify_selection(*snapshot, false));
 }
@@ -88,7 +88,8 @@ TEST_F(DamagedSelectionTest, refuses_a_sorted_page_that_reads_a_changed_id) {
 TEST_F(DamagedSelectionTest, sorts_the_rows_again_after_their_order_has_changed) {
   const IndexSnapshotPointer snapshot = publish_snapshot();
   const_cast<uint16_t&>(snapshot->get_segments()[0].segment->get_rows_by_id(280)->at(101)) ^= 128;
-  EXPECT_EQ(list_matching_rows(*snapshot, {}, "1100", 5, TimePoint::max()).value().front().id, "1101");
+  EXPECT_EQ(list_matching_rows(*snapshot, {}, "1100", 5, TimePoint::max()).value().front().id.format(),
+            "1101");
 }
 
 TEST_F(DamagedSelectionTest, refuses_a_view_whose_deletion_marks_differ_from_its_count) {
@@ -139,9 +140,9 @@ TEST(SelectionTest, pages_skip_segments_without_losing_rows_that_are_written_mea
       while (!filter.matches(expected->second.attributes)) {
         ++expected;
       }
-      ASSERT_EQ(row.id, expected++->first);
+      ASSERT_EQ(row.id.format(), expected++->first);
     }
-    after_id = page.back().id;
+    after_id = page.back().id.format();
   }
 }
 
@@ -165,7 +166,7 @@ TEST(SelectionTest, search_of_selected_rows_equals_the_filtered_search) {
       const IndexHits hits = engine.search({snapshot}, {query}).value()[0];
       EXPECT_EQ(hits, expected) << filter;
       for (const IndexHit& hit : hits) {
-        EXPECT_EQ(hit.location.segment->get_id(hit.location.row), hit.id);
+        EXPECT_EQ(hit.location.segment->get_id(hit.location.row).format(), hit.id);
       }
     }
   }

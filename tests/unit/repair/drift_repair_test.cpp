@@ -226,7 +226,7 @@ TEST(VectorReplica, background_scrub_reports_an_id_that_changes_in_memory) {
   shard.load_passages(100);
   ASSERT_TRUE(shard.wait_until_exact());
   const auto snapshot = shard.get_node().replica->acquire_snapshot(get_reference_space()).value().index;
-  const_cast<char&>(snapshot->get_segments().at(0).segment->get_id(7).front()) ^= 1;
+  const_cast<char&>(snapshot->get_segments().at(0).segment->get_id(7).stem.front()) ^= 1;
   EXPECT_TRUE(wait_until([&] { return shard.get_node().is_source_damaged.load(); }));
 }
 

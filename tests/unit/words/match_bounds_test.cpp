@@ -83,8 +83,8 @@ class GeneratedShard {
       if (rows.is_visible(row)) {
         const bool is_match = bounds.candidates.contains(row) ? evaluate_row(expression, rows, links, row)
                                                               : bounds.matches.contains(row);
-        EXPECT_EQ(is_match, generated.is_satisfied(list_chain(rows.get_id(row))))
-            << rows.get_id(row) << ": " << passages_[rows.get_version(row)].stored_text;
+        EXPECT_EQ(is_match, generated.is_satisfied(list_chain(rows.get_id(row).format())))
+            << rows.get_id(row).format() << ": " << passages_[rows.get_version(row)].stored_text;
         counts.first += is_match ? 1 : 0;
         counts.second += bounds.candidates.contains(row) ? 1 : 0;
       }

@@ -110,7 +110,7 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
     cell.duplicate_lists[slot.duplicate_list].push_back(rows[index].entry);
   }
   for (std::vector<LayoutEntry>& list : cell.duplicate_lists) {
-    std::vector<std::pair<std::string_view, LayoutEntry>> ids;
+    std::vector<std::pair<RowId, LayoutEntry>> ids;
     ids.reserve(list.size());
     for (const LayoutEntry row : list) {
       ids.emplace_back(segments_[row.get_segment_index()].segment->get_id(row.get_row()), row);
