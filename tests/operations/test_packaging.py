@@ -134,6 +134,12 @@ def test_packaged_manual_has_no_broken_link(package_root):
     assert list_broken_links(package_root / "usr/share/doc/driftless") == []
 
 
+def test_package_has_the_manual_without_the_journal(package_root):
+    manual_directory = package_root / "usr/share/doc/driftless"
+    assert (manual_directory / "docs/known-issues.md").exists()
+    assert not (manual_directory / "journal").exists()
+
+
 def test_all_parts_have_one_unreleased_version(package_root):
     version = run_driftless("--version").stdout.strip()
     assert version != "0.1.0"

@@ -63,7 +63,7 @@ TEST_F(LogOverlapTest, consecutive_logs_of_one_history_are_recovered) {
   EXPECT_EQ(value, "later");
 }
 
-// Expected to fail, because these logs have no sync markers: see the README's known issues.
+// Expected to fail, because these logs have no sync markers: see docs/known-issues.md.
 TEST_F(LogOverlapTest, logs_with_a_gap_are_corruption) {
   write_rows(1, "earlier");
   copy_directory("live", "old");
