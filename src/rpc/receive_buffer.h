@@ -37,17 +37,19 @@ class ReceiveBuffer {
   void commit_read(size_t byte_count) {
     end_ += byte_count;
     if (end_ == capacity_) {
-      read_bytes_ = kLargeReadBytes;
+      read_bytes_ = std::clamp(2 * read_bytes_, kLargeReadBytes, kMaxReadBytes);
     }
   }
 
  private:
   static constexpr size_t kSmallReadBytes = size_t{4} << 10;
   static constexpr size_t kLargeReadBytes = size_t{64} << 10;
+  // One read has to keep up with what a peer with hundreds of shards sends in one iteration of its loop.
+  static constexpr size_t kMaxReadBytes = size_t{256} << 10;
   static constexpr size_t kMaxIdleBytes = size_t{4} << 20;
 
   std::unique_ptr<char[]> storage_;
-  size_t read_bytes_ = kSmallReadBytes;  // Large once a read has filled the buffer.
+  size_t read_bytes_ = kSmallReadBytes;  // Grows whenever a read fills the buffer.
   size_t capacity_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;

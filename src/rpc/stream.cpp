@@ -4,9 +4,7 @@
 #include <poll.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/write.hpp>
 #include <charconv>
 #include <list>
 
@@ -15,13 +13,13 @@
 #include "rpc/host_resolver.h"
 #include "rpc/socket_stream.h"
 #include "rpc/tls_context.h"
+#include "rpc/tls_socket.h"
 
 namespace driftless {
 namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using TlsSocket = asio::ssl::stream<tcp::socket>;
 using SystemError = boost::system::error_code;
 using StreamCallback = Callback<void(Result<std::unique_ptr<Stream>>)>;
 
@@ -70,28 +68,33 @@ class SocketStream final : public Stream {
   explicit SocketStream(Socket socket) : socket_(std::move(socket)) {}
 
   void read_some(std::span<char> buffer, Callback<void(Result<size_t>)> on_read) override {
-    socket_.async_read_some(
-        asio::buffer(buffer.data(), buffer.size()),
-        [on_read = std::move(on_read), validity = validity_](SystemError error, size_t read_bytes) mutable {
-          if (const Status status = validity.check_certificate(); !status) {
-            on_read(tl::unexpected(status.error()));
-            return;
-          }
-          on_read(error ? Result<size_t>(make_stream_error(error)) : read_bytes);
-        });
+    auto on_finished = [on_read = std::move(on_read), validity = validity_](SystemError error,
+                                                                            size_t read_bytes) mutable {
+      if (const Status status = validity.check_certificate(); !status) {
+        on_read(tl::unexpected(status.error()));
+        return;
+      }
+      on_read(error ? Result<size_t>(make_stream_error(error)) : read_bytes);
+    };
+    if constexpr (kIsTls) {
+      socket_.read_some(buffer, std::move(on_finished));
+    } else {
+      socket_.async_read_some(asio::buffer(buffer.data(), buffer.size()), std::move(on_finished));
+    }
   }
 
   void write(std::string_view head, std::string_view body, Callback<void(Status)> on_written) override {
     if (!validity_.check_certificate()) {
       close();
     }
-    const std::array<asio::const_buffer, 2> buffers{asio::buffer(head), asio::buffer(body)};
-    // The default completion condition would limit each system call to 64 KiB.
-    const auto get_next_size = [](SystemError error, size_t) -> size_t { return error ? 0 : SIZE_MAX; };
-    asio::async_write(socket_, buffers, get_next_size,
-                      [on_written = std::move(on_written)](SystemError error, size_t) mutable {
-                        on_written(error ? Status(make_stream_error(error)) : Status());
-                      });
+    auto on_finished = [on_written = std::move(on_written)](SystemError error, size_t = 0) mutable {
+      on_written(error ? Status(make_stream_error(error)) : Status());
+    };
+    if constexpr (kIsTls) {
+      socket_.write(head, body, std::move(on_finished));
+    } else {
+      write_buffers(socket_, std::array{asio::buffer(head), asio::buffer(body)}, std::move(on_finished));
+    }
   }
 
   void close() override {
@@ -127,8 +130,8 @@ class SocketStream final : public Stream {
   }
 
   PeerCertificate get_peer_certificate() override {
-    if constexpr (std::is_same_v<Socket, TlsSocket>) {
-      return classify_peer_certificate(*socket_.native_handle());
+    if constexpr (kIsTls) {
+      return classify_peer_certificate(*socket_.get_tls_stream().native_handle());
     }
     return PeerCertificate::kNone;
   }
@@ -137,6 +140,8 @@ class SocketStream final : public Stream {
   void set_validity(PeerValidity validity) { validity_ = std::move(validity); }
 
  private:
+  static constexpr bool kIsTls = std::is_same_v<Socket, TlsSocket>;
+
   Socket socket_;
   PeerValidity validity_;
   mutable Mutex descriptor_mutex_;
@@ -247,7 +252,7 @@ Stream* open_stream(tcp::socket socket, const TlsContextPointer& tls, const std:
       expected_host.empty() ? socket.remote_endpoint(ignored).address().to_string() : expected_host;
   auto handshake = std::make_shared<Handshake>(asio::steady_timer(socket.get_executor(), kHandshakeTimeout));
   handshake->stream = std::make_unique<SocketStream<TlsSocket>>(TlsSocket(std::move(socket), tls->context));
-  TlsSocket& tls_socket = handshake->stream->get_socket();
+  auto& tls_socket = handshake->stream->get_socket().get_tls_stream();
   if (!expected_host.empty()) {
     // Both accept a name or an IP address.
     DRIFTLESS_CHECK(SSL_set1_host(tls_socket.native_handle(), expected_host.c_str()) == 1);
@@ -259,12 +264,12 @@ Stream* open_stream(tcp::socket socket, const TlsContextPointer& tls, const std:
     }
   });
   tls_socket.async_handshake(
-      expected_host.empty() ? TlsSocket::server : TlsSocket::client,
+      expected_host.empty() ? asio::ssl::stream_base::server : asio::ssl::stream_base::client,
       [handshake, tls, peer = std::move(peer), on_opened = std::move(on_opened)](SystemError error) mutable {
         auto stream = std::move(handshake->stream);
         handshake->timer.cancel();
         if (!error) {
-          const SSL& connection = *stream->get_socket().native_handle();
+          const SSL& connection = *stream->get_socket().get_tls_stream().native_handle();
           const PeerValidity validity{get_peer_expiry_time(connection),
                                       tls->watch_peer_certificate(connection)};
           if (const Status status = validity.check_certificate(); !status) {
@@ -277,7 +282,8 @@ Stream* open_stream(tcp::socket socket, const TlsContextPointer& tls, const std:
           on_opened(std::move(stream));
           return;
         }
-        const auto verification = SSL_get_verify_result(stream->get_socket().native_handle());
+        const auto verification =
+            SSL_get_verify_result(stream->get_socket().get_tls_stream().native_handle());
         const std::string reason =
             verification == X509_V_OK ? error.message() : X509_verify_cert_error_string(verification);
         // The other categories are closed connections, such as a load balancer's TCP checks.
