@@ -12,7 +12,7 @@ constexpr Duration kFailureRetention = std::chrono::seconds(1);
 }  // namespace
 
 void PendingReads::add_read(Replica& replica, ReadKind kind, TimePoint now, ReadCallback on_finished) {
-  if (unconfirmed_reads_.size() + confirmed_reads_.size() >= kMaxReadCount) {
+  if (unconfirmed_reads_.size() + confirmed_reads_.size() + stale_scans_.size() >= kMaxReadCount) {
     on_finished(make_error(ErrorCode::kOverloaded, "{} reads are waiting for shard {}", kMaxReadCount,
                            replica.get_configuration().shard()));
     return;
@@ -66,6 +66,7 @@ void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
     failure_time_ = unconfirmed_reads_.empty() ? failure_time_ : now;
     const auto error = make_error(ErrorCode::kUnavailable, "no majority of the shard confirmed the read");
     finish_through(confirmed_reads_, actions.failed_fence, error);
+    finish_through(stale_scans_, actions.failed_fence, error);
     finish_through(unconfirmed_reads_, actions.failed_fence, error);
     release_through(kMaxLogPosition, error);
   }
@@ -76,18 +77,26 @@ void PendingReads::finish_reads(const ReplicaActions& actions, TimePoint now) {
   while (!unconfirmed_reads_.empty() && unconfirmed_reads_.front().fence <= actions.confirmed_fence) {
     Read read = std::move(unconfirmed_reads_.front());
     unconfirmed_reads_.pop_front();
-    if (read.scanned_position && *read.scanned_position >= actions.min_scanned_position) {
+    if (!read.scanned_position) {
+      confirmed_reads_.push_back(std::move(read));
+    } else if (*read.scanned_position >= actions.min_scanned_position) {
       read.on_finished(ValidState::kInitial);
     } else {
-      confirmed_reads_.push_back(std::move(read));
+      read.required_position = actions.min_scanned_position;
+      stale_scans_.push_back(std::move(read));
     }
+  }
+  while (!stale_scans_.empty() && stale_scans_.front().required_position <= actions.visible_position) {
+    ReadCallback on_finished = std::move(stale_scans_.front().on_finished);
+    stale_scans_.pop_front();
+    on_finished(ValidState::kCurrent);
   }
   finish_through(confirmed_reads_, actions.completed_fence, ValidState::kCurrent);
 }
 
 void PendingReads::fail_reads(const Error& error) {
   release_through(kMaxLogPosition, tl::unexpected(error));
-  for (std::deque<Read>* reads : {&confirmed_reads_, &unconfirmed_reads_}) {
+  for (std::deque<Read>* reads : {&confirmed_reads_, &stale_scans_, &unconfirmed_reads_}) {
     finish_through(*reads, std::numeric_limits<FenceId>::max(), tl::unexpected(error));
   }
 }

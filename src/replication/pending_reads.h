@@ -47,14 +47,17 @@ class PendingReads {
     FenceId fence = 0;
     std::optional<LogPosition> scanned_position;
     ReadCallback on_finished;
+    LogPosition required_position{};  // In stale_scans_.
   };
 
   static void finish_through(std::deque<Read>& reads, FenceId last_fence, const Result<ValidState>& outcome);
   void release_through(LogPosition last_position, const Status& status);
 
-  // Both by ascending fence.
+  // All by ascending fence.
   std::deque<Read> unconfirmed_reads_;
   std::deque<Read> confirmed_reads_;
+  // Confirmed scans that are repeated once required_position is visible, however many entries follow it.
+  std::deque<Read> stale_scans_;
   std::multimap<LogPosition, Callback<void(Status)>> unstable_reads_;
   TimePoint stall_start_time_;
   std::optional<TimePoint> failure_time_;  // Set until the next confirmation.

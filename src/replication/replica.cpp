@@ -190,6 +190,7 @@ class Replica::State {
       actions.snapshot_source = configuration_.primary();
     }
     quorum_.collect_actions(indexed_position_, actions);
+    actions.visible_position = get_visible_position();
     actions.stable_position = quorum_.get_stable_position();
     if (primary_) {
       primary_->collect_requests(actions);

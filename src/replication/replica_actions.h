@@ -61,14 +61,14 @@ struct ReplicaActions {
   // its Replica, since all applied state is committed.
   std::optional<std::string> snapshot_source;
 
-  // These five are for PendingReads. Each fence stands for all earlier ones too, and failure comes first.
+  // These six are for PendingReads. Each fence stands for all earlier ones too, and failure comes first.
   FenceId failed_fence = 0;
   // A majority has ruled out a later epoch. If the log was visible up to min_scanned_position when the
   // fence started, so was every entry that had been stable by then.
   FenceId confirmed_fence = 0;
   LogPosition min_scanned_position{};
-  // Every entry that any replica had applied when the fence started is indexed now, and the log is visible
-  // up to min_scanned_position as of the fence's confirmation.
+  LogPosition visible_position{};
+  // Every entry that any replica had applied when the fence started is indexed now.
   FenceId completed_fence = 0;
   // Every valid scan that starts from now on, on any replica, sees the log up to here.
   LogPosition stable_position{};

@@ -72,6 +72,9 @@ check_removal "stable position before a read's reply"
 replace_text replication/replica.cpp 'std::max(admission_position_, quorum_.get_served_position())' 'admission_position_'
 check_removal "repeating a scan that is behind a written-back position"
 
+replace_text replication/pending_reads.cpp 'stale_scans_.front().required_position <= actions.visible_position' 'true'
+check_removal "visible written-back position before a repeated scan"
+
 replace_text replication/replica.cpp 'std::max(admission_position_,' 'std::max(LogPosition{},'
 check_removal "visible admission before a scan that runs beside its fence"
 

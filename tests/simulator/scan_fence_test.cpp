@@ -103,6 +103,31 @@ TEST_F(ScanFence, sees_an_unacknowledged_write_that_an_earlier_read_returned) {
   EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 2);
 }
 
+TEST_F(ScanFence, repeated_scan_waits_for_no_entry_after_the_one_that_a_read_has_revealed) {
+  cluster->run_for(milliseconds(10));
+  const LogPosition position = get_image("a").get_last_position() + 1;
+  const auto get_status = [&](const std::string& node) { return get_node(node).get_replica()->get_status(); };
+  get_node("c").set_min_apply_delay(milliseconds(900));
+  start_write("a", "revealed");
+  for (const auto& node : cluster->get_node_names()) {
+    get_node(node).set_max_disk_delay(std::chrono::microseconds(100));
+    get_node(node).set_min_apply_delay(milliseconds(900));
+  }
+  // The get writes its position back after a delay, in which the next entry is committed.
+  get_node("a").submit_read([](bool is_success) { EXPECT_TRUE(is_success); });
+  get_node("a").submit_write("unapplied", [](bool) {});
+  wait_until([&] { return get_status("b").applying_position == position + 1; });
+  ASSERT_LT(get_status("b").visible_position, position);
+  get_node("b").pause_process();
+  bool has_scanned = false;
+  get_node("b").submit_read([&](bool is_success) { has_scanned = is_success; }, ReadKind::kScan);
+  wait_until([&] { return cluster->get_checker().get_revealed_position() == position; });
+  get_node("b").resume_process();
+  wait_until([&] { return has_scanned; });
+  EXPECT_EQ(cluster->get_statistics().repeated_scan_count, 1);
+  EXPECT_EQ(get_status("b").indexed_position, position);
+}
+
 TEST_F(ScanFence, visibility_timeout_acknowledges_no_write_that_an_in_sync_member_has_not_indexed) {
   start_cluster({.replica = {.visibility_timeout_intervals = 1}, .fence_broadcast_delay = milliseconds(10)});
   get_node("c").set_max_disk_delay(milliseconds(800));
