@@ -16,6 +16,8 @@ constexpr size_t kMaxShardPendingBytes = size_t{32} << 20;
 constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 // What a request costs beyond its payload.
 constexpr size_t kRequestOverheadBytes = 1024;
+// Smaller writes do not wait for the apply queue: they share its tasks, which admitting them singly prevents.
+constexpr size_t kMaxUndelayedWriteBytes = size_t{16} << 10;
 
 Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, TimePoint deadline) {
   if (Clock::now() > deadline) {
@@ -43,7 +45,10 @@ uint64_t get_epoch(const ReplicaDriver& driver) {
 // One more thread than cores, because an arbitration blocks its thread.
 WriteService::WriteService(ReplicaHost& host, EventLoop& loop, ChangeRunner& change_runner,
                            size_t thread_count)
-    : host_(host), loop_(loop), change_runner_(change_runner), check_pool_("write-check", thread_count + 1) {}
+    : host_(host),
+      loop_(loop),
+      change_runner_(change_runner),
+      check_pool_("write-check", thread_count + 1, set_write_priority) {}
 
 void WriteService::register_methods(RpcServer& server) {
   server.register_method<proto::WriteTicketRequest, proto::WriteTicket>(
@@ -168,9 +173,12 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
       return response;
     }));
   };
-  check_pool_.submit([this, ticket = request.ticket(), deadline, data = std::move(*data),
+  check_pool_.submit([this, ticket = request.ticket(), deadline, size_bytes, data = std::move(*data),
                       batch = std::move(*request.mutable_batch()),
                       on_applied = std::move(on_applied)]() mutable {
+    if (size_bytes > kMaxUndelayedWriteBytes) {
+      host_.wait_for_apply_capacity();
+    }
     auto log_write = [this, ticket, deadline, payload = check_and_encode(*data, std::move(batch), deadline),
                       on_applied = std::move(on_applied)]() mutable {
       propose_write(ticket, std::move(payload), deadline, std::move(on_applied));

@@ -183,7 +183,7 @@ void ManagedReplica::propose_space_change(const proto::SpaceSettings& settings) 
   if (!get_context().is_primary() || Clock::now() < proposal_time) {
     return;
   }
-  auto record = plan_space_change(get_context().store->get_state(), settings,
+  auto record = plan_space_change(*get_context().store->share_state(), settings,
                                   [&](SpaceId space) { return get_context().node.drift.is_ready(space); });
   if (record && next_proposal_time_->compare_exchange_strong(proposal_time, TimePoint::max())) {
     get_context().hooks.propose(std::move(*record), [next_time = next_proposal_time_](const Status& status) {

@@ -30,7 +30,7 @@ class ReplicaData {
 
   // Fails while the shard holds only a part of a backup. Every read of a client starts with it.
   [[nodiscard]] Status check_restore_finished() const {
-    return has_unfinished_restore(store->get_state())
+    return has_unfinished_restore(*store->share_state())
                ? make_error(ErrorCode::kUnavailable, "{}", kUnfinishedRestoreMessage)
                : Status();
   }

@@ -80,7 +80,10 @@ void ReplicaDriver::on_timer() {
     write_next_pack();
     poll_word_index();
     pack_tail_after_last_write();
-    update_vector_role();
+    if (!vector_role_ || role_view_ != environment_.view ||
+        was_controller_connected_ != environment_.is_controller_connected) {
+      update_vector_role();
+    }
     schedule_actions();
   } else if (is_outvoted() && !is_stopped_ && data_ && !is_handing_over_) {
     prepare_rebuild();
@@ -151,6 +154,8 @@ void ReplicaDriver::update_vector_role() {
   if (!data_) {
     return;
   }
+  role_view_ = environment_.view;
+  was_controller_connected_ = environment_.is_controller_connected;
   const ClusterView& view = *environment_.view;
   const auto assignment = view.assignments.find(shard_);
   ReplicaRole role{

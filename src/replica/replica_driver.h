@@ -6,6 +6,7 @@
 
 #include "membership/view_store.h"
 #include "replica/host_options.h"
+#include "replica/io/apply_queue.h"
 #include "replica/io/node_storage.h"
 #include "replica/io/peer_links.h"
 #include "replica/replica_data.h"
@@ -37,7 +38,7 @@ struct ReplicaEnvironment {
   std::set<ShardId> reopened_shards;
   std::unique_ptr<NodeStorage> storage;
   PeerLinks peers{loop, options.name, options.credentials};
-  ThreadPool apply_pool{"apply", options.thread_count, shorten_time_slice};
+  ApplyQueue apply_queue{options.thread_count};
   // Opens and closes replicas, and reads logs.
   ThreadPool maintenance_pool{"maintenance", 2};
   // Purges and writes packs.
@@ -133,7 +134,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   [[nodiscard]] Status check_availability(ErrorCode code) const;
   void fail_requests();
 
-  // Runs work on a thread of pool, and the task that it returns on the loop's thread.
+  // Returns a task for a worker thread. It runs work, and then the task that work returns on the loop's
+  // thread.
+  Callback<void()> create_storage_action(Callback<Result<Callback<void()>>()> work);
   void run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work);
   void finish_storage_action(Callback<void()> on_finished);
   void write_log(LogSlice slice);
@@ -183,6 +186,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   std::optional<ReplicaRole> vector_role_;  // The last one passed to data_.
   Epoch logged_epoch_{};                    // Of the last log write.
   LogPosition released_position_{};         // The last one passed to VectorReplica::release_snapshots().
+  // What vector_role_ was computed from. A change of any other input updates it at once.
+  ClusterViewPointer role_view_;
+  bool was_controller_connected_ = false;
   std::atomic<bool> is_stopped_ = false;
   bool is_owner_recorded_ = false;
   bool is_disputed_ = false;

@@ -328,7 +328,7 @@ void ReplicaHost::collect_statuses(proto::MemberReport& report) const {
     status.set_is_disputed(replica.is_disputed);
     if (replica.data) {
       *status.mutable_vectors() = replica.data->vectors->get_report();
-      status.set_passage_count(replica.data->store->get_state().passage_count());
+      status.set_passage_count(replica.data->store->share_state()->passage_count());
     }
   }
 }
@@ -357,7 +357,7 @@ void ReplicaHost::stop() {
     pack_handover_->stop();
   }
   environment_.maintenance_pool.stop();
-  environment_.apply_pool.stop();
+  environment_.apply_queue.stop();
   environment_.text_pool.stop();
   environment_.word_pool.stop();
   // The loop may have been handed the database until now.

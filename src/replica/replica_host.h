@@ -62,6 +62,8 @@ class ReplicaHost {
   std::set<ShardId> list_quarantined_shards() const;
   ReplicaDataPointer find_data(ShardId shard) const;
   void collect_statuses(proto::MemberReport& report) const;
+  // Thread-safe. See ApplyQueue.
+  void wait_for_apply_capacity() { environment_.apply_queue.wait_for_capacity(); }
 
   // Fails all requests and joins the worker threads. Call it from another thread, while the loop runs.
   void stop();

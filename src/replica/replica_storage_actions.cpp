@@ -91,16 +91,20 @@ VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
           .on_missing_digests = std::move(on_missing_digests)};
 }
 
-void ReplicaDriver::run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work) {
+Callback<void()> ReplicaDriver::create_storage_action(Callback<Result<Callback<void()>>()> work) {
   ++storage_action_count_;
-  pool.submit([this, self = shared_from_this(), work = std::move(work)]() mutable {
+  return [this, self = shared_from_this(), work = std::move(work)]() mutable {
     Result<Callback<void()>> on_finished = work();
     if (on_finished) {
       finish_storage_action(std::move(*on_finished));
     } else {
       environment_.on_failure(on_finished.error());
     }
-  });
+  };
+}
+
+void ReplicaDriver::run_storage_action(ThreadPool& pool, Callback<Result<Callback<void()>>()> work) {
+  pool.submit(create_storage_action(std::move(work)));
 }
 
 void ReplicaDriver::finish_storage_action(Callback<void()> on_finished) {
@@ -176,7 +180,7 @@ void ReplicaDriver::store_entries(LogSlice slice) {
       index_stored_batch();
     };
   };
-  run_storage_action(environment_.apply_pool, std::move(store));
+  environment_.apply_queue.submit(create_storage_action(std::move(store)));
 }
 
 void ReplicaDriver::index_stored_batch() {
@@ -208,7 +212,7 @@ void ReplicaDriver::index_stored_batch() {
       index_stored_batch();
     };
   };
-  run_storage_action(environment_.apply_pool, std::move(index_batch));
+  environment_.apply_queue.submit(create_storage_action(std::move(index_batch)));
 }
 
 void ReplicaDriver::purge_superseded_versions() {
@@ -258,7 +262,8 @@ void ReplicaDriver::write_next_pack() {
 }
 
 void ReplicaDriver::poll_word_index() {
-  if (data_ && !is_building_word_index_ && data_->store->poll_word_index()) {
+  if (data_ && !is_building_word_index_ &&
+      data_->store->poll_word_index(environment_.apply_queue.has_recent_backlog())) {
     build_word_segment();
   }
 }

@@ -89,7 +89,9 @@ class ShardStore {
   virtual ~ShardStore() = default;
 
   virtual ShardId get_shard() const = 0;
-  virtual proto::ShardState get_state() const = 0;
+  // Copies nothing, unlike get_state(). A search calls it for each shard.
+  virtual std::shared_ptr<const proto::ShardState> share_state() const = 0;
+  proto::ShardState get_state() const { return *share_state(); }
   virtual std::shared_ptr<const ShardView> create_view() const = 0;
   virtual std::unique_ptr<SnapshotReader> create_snapshot_reader() const = 0;
   virtual ChangeCache& get_change_cache() = 0;
@@ -139,7 +141,8 @@ class ShardStore {
   virtual std::shared_ptr<const std::vector<std::shared_ptr<const WordSegment>>> acquire_word_segments()
       const = 0;
   // Call it several times a second. When it returns true, call build_word_segment until that returns false.
-  virtual bool poll_word_index() = 0;
+  // While is_node_loading, a pause in the writes of this shard is not the end of a load.
+  virtual bool poll_word_index(bool is_node_loading) = 0;
   // Builds one missing, outdated or damaged segment, which takes up to a second or two.
   [[nodiscard]] virtual Result<bool> build_word_segment() = 0;
 

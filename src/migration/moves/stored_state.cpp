@@ -13,12 +13,12 @@ proto::MigrationState parse_migration_state(const proto::ShardState& state) {
 IndexSnapshotPointer hide_moving_rows(const ShardStore& store, IndexSnapshotPointer snapshot,
                                       LogPosition position) {
   // The store is ahead of the index, which may still have rows that the last sweep has deleted.
-  const proto::ShardState state = store.get_state();
-  if (!state.is_migrating() && position >= LogPosition{state.migration_end_position()}) {
+  const std::shared_ptr<const proto::ShardState> state = store.share_state();
+  if (!state->is_migrating() && position >= LogPosition{state->migration_end_position()}) {
     return snapshot;
   }
   return snapshot->hide_rows(
-      std::bind_front(&MoveRules::is_hidden, MoveRules(store.get_shard(), parse_migration_state(state))));
+      std::bind_front(&MoveRules::is_hidden, MoveRules(store.get_shard(), parse_migration_state(*state))));
 }
 
 uint64_t count_visible_passages(const proto::ShardState& state) {

@@ -68,7 +68,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     shard.snapshot = driver.get_data()->vectors->acquire_snapshot(space_, context_->queries.size(),
                                                                   driver.get_visible_position());
     if (shard.snapshot) {
-      shard.schema_version = driver.get_data()->store->get_state().schema_version();
+      shard.schema_version = driver.get_data()->store->share_state()->schema_version();
       begin_wait(shard);
       driver.wait_until_stable(shard.snapshot->position, objective_.get_step_timeout(),
                                std::bind_front(&FencedScan::end_wait, shared_from_this(), std::ref(shard)));

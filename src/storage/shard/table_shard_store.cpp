@@ -40,7 +40,7 @@ void update_stored_versions(const AppliedEntry& previous_entry,
 class TableShardStore final : public ShardStore {
  public:
   TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
-      : tables_(tables), shard_(shard), state_(std::move(state)) {}
+      : tables_(tables), shard_(shard), state_(std::make_shared<proto::ShardState>(std::move(state))) {}
 
   Status open_files() {
     DRIFTLESS_RETURN_IF_ERROR(texts_.open_texts());
@@ -53,13 +53,13 @@ class TableShardStore final : public ShardStore {
       DRIFTLESS_RETURN_IF_ERROR((*migration)->upgrade_store(tables_, *this, get_vector_files(), state));
     }
     const MutexLock lock(state_mutex_);
-    state_ = std::move(state);
+    state_ = std::make_shared<proto::ShardState>(std::move(state));
     return {};
   }
 
   ShardId get_shard() const override { return shard_; }
 
-  proto::ShardState get_state() const override {
+  std::shared_ptr<const proto::ShardState> share_state() const override {
     const MutexLock lock(state_mutex_);
     return state_;
   }
@@ -164,7 +164,7 @@ class TableShardStore final : public ShardStore {
         DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
       }
       const MutexLock state_lock(state_mutex_);
-      state_ = std::move(state);
+      state_ = std::make_shared<proto::ShardState>(std::move(state));
       applied_entries.push_back(std::move(*applied));
     }
     return applied_entries;
@@ -223,7 +223,9 @@ class TableShardStore final : public ShardStore {
   std::shared_ptr<const WordSegmentList> acquire_word_segments() const override {
     return words_.acquire_segments();
   }
-  bool poll_word_index() override { return words_.poll_due_segment(get_last_version()); }
+  bool poll_word_index(bool is_node_loading) override {
+    return words_.poll_due_segment(get_last_version(), is_node_loading);
+  }
   Result<bool> build_word_segment() override { return words_.build_due_segment(*this); }
 
   Result<Version> check_texts(Version begin, size_t text_count) const override {
@@ -251,7 +253,7 @@ class TableShardStore final : public ShardStore {
  private:
   Version get_last_version() const {
     const MutexLock lock(state_mutex_);
-    return state_.last_version();
+    return state_->last_version();
   }
 
   bool has_pack_backlog() const {
@@ -358,7 +360,7 @@ class TableShardStore final : public ShardStore {
   // Exclusive while the tables are ahead of state_.
   mutable SharedMutex write_mutex_;
   mutable Mutex state_mutex_;
-  proto::ShardState state_ GUARDED_BY(state_mutex_);
+  std::shared_ptr<const proto::ShardState> state_ GUARDED_BY(state_mutex_);
   VectorFiles vector_files_ GUARDED_BY(state_mutex_);
 
   ChangeCache change_cache_;

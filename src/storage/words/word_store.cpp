@@ -117,12 +117,12 @@ std::shared_ptr<const WordSegmentList> WordStore::get_segments() const {
   return segments_;
 }
 
-bool WordStore::poll_due_segment(Version last_version) {
+bool WordStore::poll_due_segment(Version last_version, bool is_node_loading) {
   const MutexLock lock(mutex_);
   if (const TimePoint now = Clock::now(); now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
     // While a load runs and nobody asks, small segments would only be replaced.
-    const bool is_idle = std::exchange(polled_version_, last_version) == last_version;
+    const bool is_idle = std::exchange(polled_version_, last_version) == last_version && !is_node_loading;
     if (std::exchange(has_new_request_, false) || is_idle) {
       small_segment_end_ = last_version + 1;
     }

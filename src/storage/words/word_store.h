@@ -28,7 +28,7 @@ class WordStore {
 
   // See the word index in ShardStore for these three.
   std::shared_ptr<const WordSegmentList> acquire_segments() const;
-  bool poll_due_segment(Version last_version);
+  bool poll_due_segment(Version last_version, bool is_node_loading);
   [[nodiscard]] Result<bool> build_due_segment(const ShardStore& store);
 
   // Selects a segment for a rebuild once many of its passages are purged.

@@ -1,0 +1,61 @@
+#include "replica/io/apply_queue.h"
+
+namespace driftless {
+namespace {
+
+constexpr Duration kBacklogRetention = std::chrono::seconds(1);
+
+}  // namespace
+
+void set_write_priority() {
+  lower_thread_priority();
+  shorten_time_slice();
+}
+
+ApplyQueue::ApplyQueue(size_t thread_count, Duration stall_timeout)
+    : max_queued_count_(kMaxQueuedTasksPerThread * thread_count),
+      stall_timeout_(stall_timeout),
+      pool_("apply", thread_count, set_write_priority) {}
+
+void ApplyQueue::submit(Callback<void()> task) {
+  {
+    const MutexLock lock(mutex_);
+    if (submitted_count_++ == started_count_) {
+      progress_time_ = Clock::now();
+    } else if (has_backlog()) {
+      backlog_expiry_time_ = Clock::now() + kBacklogRetention;
+    }
+  }
+  pool_.submit([this, task = std::move(task)]() mutable {
+    record_start();
+    task();
+  });
+}
+
+void ApplyQueue::record_start() {
+  {
+    const MutexLock lock(mutex_);
+    ++started_count_;
+    progress_time_ = Clock::now();
+  }
+  task_started_.notify_all();
+}
+
+void ApplyQueue::wait_for_capacity() {
+  MutexLock lock(mutex_);
+  const uint64_t awaited_count = submitted_count_;
+  while (has_backlog() && started_count_ < awaited_count && Clock::now() < progress_time_ + stall_timeout_) {
+    task_started_.wait_until(lock, progress_time_ + stall_timeout_);
+  }
+}
+
+bool ApplyQueue::has_backlog() const {
+  return submitted_count_ - started_count_ > max_queued_count_;
+}
+
+bool ApplyQueue::has_recent_backlog() const {
+  const MutexLock lock(mutex_);
+  return Clock::now() < backlog_expiry_time_;
+}
+
+}  // namespace driftless
