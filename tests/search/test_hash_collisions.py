@@ -47,6 +47,7 @@ def test_collapse_keeps_colliding_texts_and_lists_apart(start_cluster, shard_cou
 def test_entity_tag_of_a_colliding_text_is_outdated(start_cluster):
     cluster = start_cluster(shards=1)
     client = cluster.client
+    client.declare_field("client")
     for body in (
         {"name": "root", "role": "admin"},
         {"name": "ann", "role": "write", "deny": {"client": "rival"}},
