@@ -5,84 +5,106 @@ wall all leave no such order.
 """
 
 import collections
+import heapq
+import itertools
 
 from .model import apply_write, explains_read, parse_runs
 
 START, END = 0, 1
+# An outage leaves a hundred failed writes open, of which few were applied. So before the search assumes one more
+# whose tag no reply has, it reconsiders the order of this many operations.
+UNOBSERVED_WRITE_COST = 20
+# The search gives up after this many candidates without progress, and reports a violation.
+MAX_STALLED_CANDIDATE_COUNT = 300_000
+
+
+def has_failed(record):
+    return record.get("outcome") == "unknown"
+
+
+def is_superseded(record, write):
+    """P7: a failed write is not applied after a write that began later."""
+    return has_failed(record) and record["end"] < write["start"]
 
 
 class DocumentHistory:
-    """Tracks the candidates: pairs of a state and of the open operations that are ordered before it."""
+    """A best-first search. A candidate has a state, and the open operations that are ordered before it."""
 
     def __init__(self, document_id, records):
         self._document_id = document_id
         self._records = records
-        self._open_reads, self._open_writes = set(), set()
-        self._candidates = {((), frozenset())}
+        self._observed_tags = {
+            tag
+            for record in records
+            for run in record.get("runs", {}).get(document_id, ())
+            for tag in (run.tag, run.metadata.stamp)
+        }
+        self._steps = list(self._list_steps())
 
-    def find_violation(self):
-        """Return the first operation that no order explains, or None."""
-        events = [(record["start"], START, index) for index, record in enumerate(self._records)]
-        # A write with an unknown outcome stays open, until a later write is ordered.
+    def _list_steps(self):
+        """Yield the index of each operation that has a result, in the order of their ends, with the open ones."""
+        records, open_indexes = self._records, set()
+        events = [(record["start"], START, index) for index, record in enumerate(records)]
         events += [
-            (record["end"], END, index)
-            for index, record in enumerate(self._records)
-            if record.get("outcome") != "unknown"
+            (record["end"], END, index) for index, record in enumerate(records) if not has_failed(record)
         ]
         for _, event, index in sorted(events):
-            record = self._records[index]
-            open_indexes = self._open_writes if "outcome" in record else self._open_reads
             if event == START:
                 open_indexes.add(index)
                 continue
-            candidates = self._order_operation(index)
-            if not candidates:
-                return {
-                    "kind": f"unexplained_{record['operation']}",
-                    "document": self._document_id,
-                    "record": record,
-                    "states": list({runs for runs, _ in self._candidates})[:5],
-                    "open_writes": [self._records[write] for write in sorted(self._open_writes)],
+            yield index, frozenset(open_indexes)
+            open_indexes.remove(index)
+            if "outcome" in records[index]:
+                open_indexes -= {
+                    other for other in open_indexes if is_superseded(records[other], records[index])
                 }
-            finished = frozenset.intersection(*(ordered for _, ordered in candidates))
-            finished = {index} | {other for other in finished if self._has_failed(other)}
-            self._open_reads -= finished
-            self._open_writes -= finished
-            self._candidates = {(runs, ordered - finished) for runs, ordered in candidates}
-        return None
 
-    def _has_failed(self, index):
-        return self._records[index].get("outcome") == "unknown"
-
-    def _order_operation(self, index):
-        """Return the candidates that have ordered the operation index, after any of the open writes."""
-        results, visited, stack = set(), set(self._candidates), list(self._candidates)
-        while stack:
-            runs, ordered = stack.pop()
-            ordered |= {
-                read
-                for read in self._open_reads - ordered
-                if explains_read(runs, self._document_id, self._records[read])
-            }
-            if index in ordered:
-                results.add((runs, ordered))
-                continue
-            for write in self._open_writes - ordered:
-                record = self._records[write]
-                next_runs = apply_write(runs, record)
-                if next_runs is None or (next_runs == runs and self._has_failed(write)):
-                    continue
-                # P7: a failed write is not applied after a write that began later.
-                superseded = {
-                    other
-                    for other in self._open_writes
-                    if self._has_failed(other) and self._records[other]["end"] < record["start"]
-                }
-                candidate = (next_runs, ordered | superseded | {write})
+    def find_violation(self):
+        """Return the first operation that no order explains, or None."""
+        heap, visited, numbers = [(0, 0, (0, (), frozenset()))], set(), itertools.count(-1, -1)
+        last_step, last_runs, last_visited_count = 0, (), 0
+        while heap and len(visited) < last_visited_count + MAX_STALLED_CANDIDATE_COUNT:
+            priority, _, (step, runs, ordered) = heapq.heappop(heap)
+            if step == len(self._steps):
+                return None
+            if step > last_step:
+                last_step, last_runs, last_visited_count = step, runs, len(visited)
+            for cost, candidate in self._list_successors(step, runs, ordered):
                 if candidate not in visited:
                     visited.add(candidate)
-                    stack.append(candidate)
-        return results
+                    heapq.heappush(heap, (priority + cost, next(numbers), candidate))
+        index, open_indexes = self._steps[last_step]
+        return {
+            "kind": f"unexplained_{self._records[index]['operation']}",
+            "document": self._document_id,
+            "record": self._records[index],
+            "state": last_runs,
+            "open_writes": [
+                self._records[other] for other in open_indexes if "outcome" in self._records[other]
+            ],
+        }
+
+    def _list_successors(self, step, runs, ordered):
+        """Yield the costs and candidates that follow: the next step if this one is ordered, or else one more write."""
+        records, (index, open_indexes) = self._records, self._steps[step]
+        writes = {other for other in open_indexes - ordered if "outcome" in records[other]}
+        reads = open_indexes - ordered - writes
+        ordered |= {read for read in reads if explains_read(runs, self._document_id, records[read])}
+        if index in ordered:
+            next_open_indexes = self._steps[step + 1][1] if step + 1 < len(self._steps) else frozenset()
+            yield -1, (step + 1, runs, ordered & next_open_indexes)
+            return
+        for write_index in writes:
+            write = records[write_index]
+            next_runs = apply_write(runs, write)
+            if next_runs is None or (next_runs == runs and has_failed(write)):
+                continue
+            superseded = {other for other in writes if is_superseded(records[other], write)}
+            is_unobserved = has_failed(write) and write.get("tag") not in self._observed_tags
+            yield (
+                UNOBSERVED_WRITE_COST * is_unobserved,
+                (step, next_runs, ordered | superseded | {write_index}),
+            )
 
 
 def list_erased_tags(writes, erasure):

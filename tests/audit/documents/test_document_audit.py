@@ -55,6 +55,10 @@ PHRASE = f"{get_color('old')} {get_color('old')}"
 CORRECT_HISTORIES = {
     "either version during a write": [SLOW_AMENDMENT, make_read(4, OLD), make_read(6, NEW)],
     "failed write applied": [FAILED_AMENDMENT, make_read(4, OLD), make_read(6, NEW)],
+    "one of many failed writes applied": [
+        *(make_amendment(2 + index / 100, f"failed{index}", 20 + index, "unknown") for index in range(100)),
+        make_record("count", 9, counts={"d": 70}),
+    ],
     "best hits": [make_read(2, make_run("old", 1, 2), make_run("old", 7, 9), is_complete=False)],
     "list page": [make_read(2, make_run("old", 1, 3), make_run("old", 10, 12), id_range=["d#0", "d#2"])],
     "kept field": [
