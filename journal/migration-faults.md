@@ -8,6 +8,7 @@ each full answer of the new binary with those, while a writer sent deletes and p
 
 A node that was empty, had its old disk, or stayed on it throughout; pauses of a node, a gateway and the controller; a gateway that slept through the migration;
 etcd from before or during it; all directories rolled back; only the nodes rolled back, whereupon the shards wait; a drain, a drift, an erasure and a model upgrade.
+Stale entity tags got a 412, and a restore that 0.2.0 had left unfinished was refused to readers and could be resumed.
 A stage of this small cluster lasts well under a second, so some faults struck a stage late. Only a document's `digest` changed, which makes a reader start again.
 
 ## Finds
@@ -36,3 +37,4 @@ passage now becomes a migration step. A passage that stays needs its text in the
 - If a text is damaged after its copy was sent and before that progress is logged, deleting the passage leaves the copy behind. The census then normally
   blocks the migration, and shows the copy if no other passage leaves that shard. A text that is damaged during a repeated copy cannot be deleted. The step should
   first delete the copy on its destination. Neither case was reproduced, and the migration's simulation does not have the step.
+- Creating a key with a wall took 10 s during a blocked migration. Its barriers are writes, which the frozen shards presumably refuse until the timeout.

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 import write_pack_archive
 from migration_checks import read_answer, read_stage, start_without_waiting
+from support.audit_log import read_audit_lines
 from support.client import make_passage_path
 from support.cluster import Cluster
 from support.database_files import flip_bit
@@ -91,6 +92,7 @@ def test_migration_waits_for_a_lost_text_until_its_passage_is_deleted(packed_clu
     connect(cluster, walled_secret).send_request("DELETE", make_passage_path(damaged_id)).expect_error(503)
 
     client.delete_passage(damaged_id)
+    assert [damaged_id] in [line.get("intended_deletes") for line in read_audit_lines(cluster, "root")]
     wait_until(lambda: read_stage(client) == "finished", "the migration has finished")
     cluster.start_all()
     document = client.send_request("GET", "/v1/document?id=lease").expect_json()

@@ -8,6 +8,7 @@
 #include "migration/moves/protocol.h"
 #include "migration/moves/stored_state.h"
 #include "proto/backup.pb.h"
+#include "schema/passage.h"
 #include "words/text_conditions.h"
 
 namespace driftless {
@@ -61,14 +62,25 @@ Task<HttpResponse> delete_if_damaged(const GatewayContext& context, const ApiHan
       request.caller.mandatory_filter.empty()) {
     proto::MigrationDeleteRequest message;
     message.set_id(request.path_parameter.empty() ? (*parameters)["id"] : request.path_parameter);
+    if (const Status status = validate_id(message.id()); !status) {
+      co_return make_error_response(status.error());
+    }
     const ShardId shard = (*topology)->find_shard(message.id());
     message.set_shard(to_underlying(shard));
+    std::string quoted_id;
+    append_json_string(quoted_id, message.id());
+    if (request.caller.audit) {
+      const std::string fields = fmt::format(R"(,"intended_puts":[],"intended_deletes":[{}])", quoted_id);
+      const Status status = co_await await_callback<Status>(
+          [&](auto on_done) { request.caller.audit->record_intent(fields, std::move(on_done)); });
+      if (!status) {
+        co_return make_error_response(status.error());
+      }
+    }
     const auto reply = co_await call_any_replica<proto::MigrationDeleteResponse>(
         context, shard, message, Clock::now() + kDeleteTimeout, kDeleteTimeout / 2);
     if (reply) {
-      std::string body = R"({"id":)";
-      append_json_string(body, message.id());
-      co_return HttpResponse{.body = fmt::format(R"({},"version":{}}})", body, reply->version())};
+      co_return HttpResponse{.body = fmt::format(R"({{"id":{},"version":{}}})", quoted_id, reply->version())};
     }
   }
   co_return co_await refuse_if_migrating(context, handler, std::move(request));
