@@ -103,10 +103,12 @@ class PageCollector {
   std::vector<SelectedRow> heap_;  // A max-heap.
 };
 
-bool has_intact_attributes(const SegmentView& view) {
+// Without a filter, it verifies the whole tables.
+bool has_intact_attributes(const SegmentView& view, const Filter* filter) {
   const auto is_visible = [&](uint32_t row) { return is_row_visible(view, row); };
   for (const auto& part : view.attributes->get_parts()) {
-    if ((part.table->is_damaged() || !part.table->matches_checksum()) &&
+    if ((part.table->is_damaged() || !(filter != nullptr ? part.table->matches_filter_checksums(*filter)
+                                                         : part.table->matches_checksum())) &&
         std::ranges::any_of(std::views::iota(part.first_row, part.first_row + part.table->get_row_count()),
                             is_visible)) {
       return false;
@@ -120,17 +122,25 @@ bool has_intact_attributes(const SegmentView& view) {
   return true;
 }
 
-}  // namespace
-
-Status verify_selection(const IndexSnapshot& snapshot, bool uses_attributes) {
+Status verify_segments(const IndexSnapshot& snapshot, bool uses_attributes, const Filter* filter) {
   for (const SegmentView& view : snapshot.get_segments()) {
     if (!view.segment->verify_deletions(view.deletion_count) || view.segment->is_damaged() ||
-        (uses_attributes && !has_intact_attributes(view))) {
+        (uses_attributes && !has_intact_attributes(view, filter))) {
       return make_error(ErrorCode::kUnavailable, "segment {} of a shard's index is damaged in memory",
                         view.segment->get_number());
     }
   }
   return {};
+}
+
+}  // namespace
+
+Status verify_selection(const IndexSnapshot& snapshot, bool uses_attributes) {
+  return verify_segments(snapshot, uses_attributes, nullptr);
+}
+
+Status verify_filtered_selection(const IndexSnapshot& snapshot, const Filter& filter) {
+  return verify_segments(snapshot, !filter.conditions.empty(), &filter);
 }
 
 Result<SegmentRows> select_rows(const IndexSnapshot& snapshot, const Filter& filter, TimePoint deadline) {

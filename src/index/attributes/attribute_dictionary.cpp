@@ -176,6 +176,9 @@ AttributeDictionary::AttributeDictionary(std::span<const FieldInput> fields,
   names_.shrink_to_fit();
   blocks_.shrink_to_fit();
   entries_.shrink_to_fit();
+  field_checksum_ = compute_field_checksum();
+  block_checksums_ = ChunkChecksums(view_element_bytes(blocks_));
+  entry_checksums_ = ChunkChecksums(entries_);
 }
 
 std::string_view AttributeDictionary::get_field_name(uint32_t field) const {
@@ -409,7 +412,27 @@ size_t AttributeDictionary::get_size_bytes() const {
 }
 
 uint64_t AttributeDictionary::compute_checksum(uint64_t seed) const {
-  return hash_elements(fields_, hash_bytes(names_, hash_elements(blocks_, hash_bytes(entries_, seed))));
+  seed = hash_elements(block_checksums_.get_checksums(),
+                       hash_elements(entry_checksums_.get_checksums(), seed + field_checksum_));
+  return hash_elements(blocks_, hash_bytes(entries_, seed + compute_field_checksum()));
+}
+
+uint64_t AttributeDictionary::compute_field_checksum() const {
+  return hash_elements(fields_, hash_bytes(names_));
+}
+
+bool AttributeDictionary::matches_field_checksums(const AttributeInterval& names) const {
+  if (compute_field_checksum() != field_checksum_) {
+    return false;
+  }
+  const OrdinalRange fields = find_fields(names);
+  const size_t first_block = fields_[fields.begin].first_block;
+  const size_t end_block = fields_[fields.end].first_block;  // A lookup reads its offsets.
+  return fields.get_size() == 0 ||
+         (block_checksums_.matches_range(view_element_bytes(blocks_), first_block * sizeof(Block),
+                                         (end_block + 1) * sizeof(Block)) &&
+          entry_checksums_.matches_range(entries_, blocks_[first_block].entry_offset,
+                                         blocks_[end_block].entry_offset));
 }
 
 }  // namespace driftless

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "index/attributes/chunk_checksums.h"
 #include "query/filter.h"
 
 namespace driftless {
@@ -98,8 +99,12 @@ class AttributeDictionary {
 
   size_t get_size_bytes() const;
   uint64_t compute_checksum(uint64_t seed) const;
+  // Verifies only what lookups in the fields with these names read.
+  bool matches_field_checksums(const AttributeInterval& names) const;
 
  private:
+  friend class AttributeTestPeer;
+
   static constexpr uint32_t kBlockAttributeCount = 16;
 
   struct Field {
@@ -123,6 +128,7 @@ class AttributeDictionary {
   }
   std::string_view get_prefix(uint32_t field) const;
   std::string_view get_suffix(uint32_t field) const;
+  uint64_t compute_field_checksum() const;
   uint32_t find_first_field(std::string_view min_name) const;
   Position get_block_start(uint32_t field, uint32_t block) const;
 
@@ -131,6 +137,9 @@ class AttributeDictionary {
   std::string names_;
   std::vector<Block> blocks_;
   std::string entries_;
+  uint64_t field_checksum_ = 0;
+  ChunkChecksums block_checksums_;
+  ChunkChecksums entry_checksums_;
 };
 
 // Returns the first eight bytes as a number, so that a smaller number implies a smaller string.

@@ -109,13 +109,33 @@ std::vector<ValueDigest> AttributeIndex::compute_group_keys(std::string_view fie
   std::vector<ValueDigest> keys(std::max(row_count, first_buffered_row_));
   for (const Part& part : parts_) {
     if (!part.table->is_damaged()) {
-      part.table->compute_group_keys(Grouping(field), std::span(keys).subspan(part.first_row), cost);
+      const std::span table_keys = std::span(keys).subspan(part.first_row, part.table->get_row_count());
+      part.table->compute_group_keys(Grouping(field), table_keys, cost);
+      part.table->get_group_key_cache().store_keys(field, table_keys);
     }
   }
   for (uint32_t row = first_buffered_row_; row < row_count; ++row) {
     keys[row] = compute_group_key(field, row, cost);
   }
   return keys;
+}
+
+bool AttributeIndex::has_only_known_groups(std::string_view field, uint32_t row_count,
+                                           absl::FunctionRef<bool(ValueDigest)> is_known,
+                                           WorkCost& cost) const {
+  for (const Part& part : parts_) {
+    cost += kRowAccessCost;
+    const GroupKeyCache::KeyList keys = part.table->get_group_key_cache().find_keys(field);
+    if (!keys || !std::ranges::all_of(*keys, is_known)) {
+      return false;
+    }
+  }
+  for (uint32_t row = first_buffered_row_; row < row_count; row = find_buffered_run_end(row, row_count)) {
+    if (!is_known(compute_group_key(field, row, cost))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool AttributeIndex::matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const {

@@ -47,6 +47,10 @@ class AttributeIndex {
   // The same for all rows, which is much faster. row_count is that of the SegmentView that holds this index.
   std::vector<ValueDigest> compute_group_keys(std::string_view field, uint32_t row_count,
                                               WorkCost& cost) const;
+  // True if is_known holds for the key of every row. It also returns false for a table whose keys are many,
+  // or have not been through compute_group_keys() yet.
+  bool has_only_known_groups(std::string_view field, uint32_t row_count,
+                             absl::FunctionRef<bool(ValueDigest)> is_known, WorkCost& cost) const;
   bool matches_filter(const Filter& filter, uint32_t row, WorkCost& cost) const;
   // Returns the first row after a buffered row that does not share its attributes, or row_count.
   uint32_t find_buffered_run_end(uint32_t row, uint32_t row_count) const;

@@ -175,10 +175,57 @@ void AttributeTable::insert_runs(const AttributeRange& attributes, RowBitmap& ru
   runs.insert_rows(postings.subspan(begin, end - begin));
 }
 
+uint64_t AttributeTable::compute_run_checksum() const {
+  return hash_elements(bitmap_offsets_, runs_.compute_checksum());
+}
+
 uint64_t AttributeTable::compute_checksum() const {
-  const uint64_t checksum =
-      run_ordinals_.compute_checksum(dictionary_.compute_checksum(runs_.compute_checksum()));
-  return hash_elements(postings_, hash_elements(bitmap_offsets_, checksum));
+  const uint64_t seed =
+      hash_elements(posting_checksums_.get_checksums(), run_checksum_) + compute_run_checksum();
+  return hash_elements(postings_, run_ordinals_.compute_checksum(dictionary_.compute_checksum(seed)));
+}
+
+void AttributeTable::store_checksums() {
+  run_checksum_ = compute_run_checksum();
+  posting_checksums_ = ChunkChecksums(view_element_bytes(postings_));
+  checksum_ = compute_checksum();
+}
+
+// FilterEvaluation reads only the dictionary if a positive condition has no attribute in the table. For a
+// single positive condition, it also reads the postings and the runs. Otherwise it may read anything.
+bool AttributeTable::matches_filter_checksums(const Filter& filter) const {
+  bool accepts_no_row = false;
+  std::vector<AttributeRange> attributes;
+  for (const Condition& condition : filter.conditions) {
+    if (!dictionary_.matches_field_checksums(condition.fields)) {
+      return false;
+    }
+    attributes.clear();
+    if (!condition.undecided_intervals.empty()) {
+      find_attributes({condition.fields, condition.undecided_intervals}, attributes);
+    }
+    if (!attributes.empty()) {
+      return matches_checksum();  // check_ranges_are_decided() reads their rows.
+    }
+    find_attributes(condition, attributes);
+    accepts_no_row |= !condition.negated && attributes.empty();
+  }
+  if (accepts_no_row) {
+    return compute_run_checksum() == run_checksum_;
+  }
+  if (filter.conditions.size() != 1 || filter.conditions.front().negated) {
+    return matches_checksum();
+  }
+  size_t verified_end = 0;  // The ranges ascend, and many may lie in one chunk.
+  return compute_run_checksum() == run_checksum_ &&
+         std::ranges::all_of(attributes, [&](const AttributeRange& range) {
+           constexpr size_t kChunkBytes = ChunkChecksums::kChunkBytes;
+           const size_t end = range.postings.end * sizeof(uint16_t);
+           const size_t begin =
+               std::max(range.postings.begin * sizeof(uint16_t),
+                        std::exchange(verified_end, (end + kChunkBytes - 1) / kChunkBytes * kChunkBytes));
+           return posting_checksums_.matches_range(view_element_bytes(postings_), begin, end);
+         });
 }
 
 bool AttributeTable::verify_checksum() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "index/attributes/group_key.h"
+#include "index/attributes/group_key_cache.h"
 #include "index/attributes/row_runs.h"
 #include "index/attributes/run_ordinals.h"
 #include "index/work_cost.h"
@@ -51,6 +52,7 @@ class AttributeTable {
   ValueDigest compute_group_key(const Grouping& grouping, uint32_t run, WorkCost& cost) const;
   // Sets the element of each row to that sum.
   void compute_group_keys(const Grouping& grouping, std::span<ValueDigest> keys, WorkCost& cost) const;
+  GroupKeyCache& get_group_key_cache() const { return group_key_cache_; }
   bool satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const;
 
   // Appends the attributes in the fields and intervals of condition, in order.
@@ -72,6 +74,8 @@ class AttributeTable {
   bool verify_checksum() const;
   // The same comparison, which leaves is_damaged() as it is.
   bool matches_checksum() const { return compute_checksum() == checksum_; }
+  // The same for the parts that decide which rows the filter accepts.
+  bool matches_filter_checksums(const Filter& filter) const;
   void mark_damaged() const { is_damaged_.store(true, std::memory_order_relaxed); }
   bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
 
@@ -85,6 +89,8 @@ class AttributeTable {
   // A posting list of this length is a bitmap. A shorter one holds run numbers.
   uint32_t get_bitmap_length() const { return runs_.get_run_count() / 16 + 2; }
   uint64_t compute_checksum() const;
+  uint64_t compute_run_checksum() const;
+  void store_checksums();
 
   mutable std::atomic<bool> is_damaged_ = false;
   AttributeDictionary dictionary_;
@@ -94,6 +100,9 @@ class AttributeTable {
   RunOrdinals run_ordinals_;
   size_t decoded_size_bytes_ = 0;
   uint64_t checksum_ = 0;
+  uint64_t run_checksum_ = 0;
+  ChunkChecksums posting_checksums_;
+  mutable GroupKeyCache group_key_cache_;
 };
 
 }  // namespace driftless

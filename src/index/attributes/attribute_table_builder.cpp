@@ -65,7 +65,7 @@ class AttributeTableBuilder {
     table->run_ordinals_ = RunOrdinals(fields_, run_offsets_, run_attributes_);
     table->dictionary_ = AttributeDictionary(fields_, attributes_, store_postings(*table));
     table->decoded_size_bytes_ = compute_decoded_size_bytes();
-    table->checksum_ = table->compute_checksum();
+    table->store_checksums();
     return table;
   }
 

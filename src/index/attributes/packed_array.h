@@ -47,8 +47,13 @@ class PackedArray {
 
 // The elements must have no padding.
 template <typename Array>
+std::string_view view_element_bytes(const Array& elements) {
+  return {reinterpret_cast<const char*>(elements.data()), std::span(elements).size_bytes()};
+}
+
+template <typename Array>
 uint64_t hash_elements(const Array& elements, uint64_t seed) {
-  return hash_bytes({reinterpret_cast<const char*>(elements.data()), std::span(elements).size_bytes()}, seed);
+  return hash_bytes(view_element_bytes(elements), seed);
 }
 
 // The range may exceed its array.

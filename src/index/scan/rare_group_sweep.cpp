@@ -1,11 +1,15 @@
 #include "index/scan/rare_group_sweep.h"
 
+#include <bit>
+
 namespace driftless {
 namespace {
 
 // The sweep starts after this many offers, plus some per hit. A search with a useful bound makes fewer.
 constexpr size_t kMinSampleCount = 4096;
 constexpr size_t kSamplesPerHit = 16;
+// From this many offers on, each doubling tests whether all groups have been offered.
+constexpr size_t kMinCompletionTestOfferCount = 32;
 // A group is frequent if it has one in this many of those offers.
 constexpr size_t kMaxFrequentGroupCount = 128;
 
@@ -32,7 +36,11 @@ RareGroupSweep::Progress RareGroupSweep::advance_sweep(const HitEntry& entry, Wo
   if (++offer_count_ <= sample_count && entry.group_key != 0) {
     ++groups_[entry.group_key].offer_count;
   }
-  if (offer_count_ == sample_count) {
+  if (offer_count_ < sample_count && offer_count_ >= kMinCompletionTestOfferCount &&
+      std::has_single_bit(offer_count_) && has_only_offered_groups(cost)) {
+    offer_count_ = sample_count;
+    segment_index_ = segments_.size();
+  } else if (offer_count_ == sample_count) {
     absl::erase_if(groups_, [&](const auto& group) {
       return group.second.offer_count < sample_count / kMaxFrequentGroupCount;
     });
@@ -59,6 +67,14 @@ RareGroupSweep::Progress RareGroupSweep::advance_sweep(const HitEntry& entry, Wo
     progress.rare_hits = std::exchange(rare_hits_, nullptr)->list_entries().value();
   }
   return progress;
+}
+
+bool RareGroupSweep::has_only_offered_groups(WorkCost& cost) const {
+  return groups_.size() < query_.k && std::ranges::all_of(segments_, [&](const SegmentView* view) {
+           return view->attributes->has_only_known_groups(
+               query_.group_field, view->row_count, [&](ValueDigest key) { return groups_.contains(key); },
+               cost);
+         });
 }
 
 WorkCost RareGroupSweep::run_step() {

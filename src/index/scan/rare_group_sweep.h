@@ -3,6 +3,9 @@
 // Such a search gets no useful bound from its hits, and would offer nearly every row. Most of those belong to
 // a few frequent groups that have a near hit already. The sweep reads the segments in order, and finds the
 // best row of every other group. After it, only the rows that could improve a frequent group matter.
+//
+// A sweep leaves each table's groups in its GroupKeyCache. A later search that has been offered all of them
+// needs no sweep.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -38,6 +41,8 @@ class RareGroupSweep {
   };
 
   Progress advance_sweep(const HitEntry& entry, WorkCost& cost);
+  // True if groups_ has fewer than k groups, and every row belongs to one of them.
+  bool has_only_offered_groups(WorkCost& cost) const;
   WorkCost run_step();
   // rows are those of the segment at segment_index_.
   void add_rare_rows(const RowBitmap& rows, WorkCost& cost);

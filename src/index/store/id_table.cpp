@@ -41,7 +41,8 @@ std::optional<RowAddress> IdTable::resolve_entry(RowAddress entry, RowId id) con
   }
   uint32_t row = entry.row;
   for (uint32_t index = first_id.index; index < id.index; ++index) {
-    if (++row == segment.get_row_count() || segment.starts_run(row)) {
+    ++row;
+    if (row == segment.get_row_count() || segment.starts_run(row)) {
       return std::nullopt;
     }
   }

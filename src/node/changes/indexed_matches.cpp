@@ -22,7 +22,7 @@ Result<std::vector<Version>> list_versions(const IndexSnapshot& index, const Fil
       return true;
     });
   }
-  DRIFTLESS_RETURN_IF_ERROR(verify_selection(index, /*uses_attributes=*/true));
+  DRIFTLESS_RETURN_IF_ERROR(verify_filtered_selection(index, filter));
   std::ranges::sort(versions);
   return versions;
 }

@@ -41,23 +41,25 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
   return selection->read_all_candidates().map([&] { return selection->get_matches(); });
 }
 
-Result<Filter> parse_metadata_filter(const proto::SelectRequest& request, TimePoint deadline) {
+// Returns nothing for a filter with text conditions, which select_text_matches() parses.
+Result<std::optional<Filter>> parse_metadata_filter(const proto::SelectRequest& request, TimePoint deadline) {
+  if (!request.lists_documents() && has_text_conditions(request.filter())) {
+    return std::nullopt;
+  }
   if (Clock::now() > deadline) {
     return make_error(ErrorCode::kTimeout, "the selection was queued for timeout_ms={}",
                       request.timeout_ms());
   }
-  return parse_filter_text(request.filter());
+  return parse_filter_text(request.filter()).map([](Filter filter) {
+    return std::optional(std::move(filter));
+  });
 }
 
 Status count_matches(TextWorkers& workers, const SelectedShard& shard, const ShardStore& store,
-                     const proto::SelectRequest& request, const TextBudget& budget,
-                     proto::SelectResponse& response) {
-  const Result<SegmentRows> rows =
-      has_text_conditions(request.filter())
-          ? select_text_matches(workers, shard, request, budget)
-          : parse_metadata_filter(request, budget.deadline).and_then([&](const Filter& filter) {
-              return select_rows(*shard.snapshot, filter, budget.deadline);
-            });
+                     const proto::SelectRequest& request, const std::optional<Filter>& filter,
+                     const TextBudget& budget, proto::SelectResponse& response) {
+  const Result<SegmentRows> rows = filter ? select_rows(*shard.snapshot, *filter, budget.deadline)
+                                          : select_text_matches(workers, shard, request, budget);
   DRIFTLESS_RETURN_IF_ERROR(rows);
   response.set_match_count(count_visible_rows(*shard.snapshot, *rows));
   return request.group_field().empty() && request.distinct_field().empty()
@@ -66,20 +68,18 @@ Status count_matches(TextWorkers& workers, const SelectedShard& shard, const Sha
 }
 
 Status list_matches(TextWorkers& workers, const SelectedShard& shard, const proto::SelectRequest& request,
-                    const TextBudget& budget, proto::SelectResponse& response) {
+                    const std::optional<Filter>& filter, const TextBudget& budget,
+                    proto::SelectResponse& response) {
   if (request.lists_documents()) {
-    return parse_metadata_filter(request, budget.deadline)
-        .and_then([&](const Filter& filter) { return select_rows(*shard.snapshot, filter, budget.deadline); })
-        .map([&](const SegmentRows& rows) { list_documents(*shard.snapshot, rows, request, response); });
+    return select_rows(*shard.snapshot, filter.value(), budget.deadline).map([&](const SegmentRows& rows) {
+      list_documents(*shard.snapshot, rows, request, response);
+    });
   }
   const Result<std::vector<SelectedRow>> page =
-      has_text_conditions(request.filter())
-          ? select_text_matches(workers, shard, request, budget).map([&](const SegmentRows& rows) {
+      filter
+          ? list_matching_rows(*shard.snapshot, *filter, request.after_id(), request.limit(), budget.deadline)
+          : select_text_matches(workers, shard, request, budget).map([&](const SegmentRows& rows) {
               return list_visible_rows(*shard.snapshot, rows, request.after_id(), request.limit());
-            })
-          : parse_metadata_filter(request, budget.deadline).and_then([&](const Filter& filter) {
-              return list_matching_rows(*shard.snapshot, filter, request.after_id(), request.limit(),
-                                        budget.deadline);
             });
   DRIFTLESS_RETURN_IF_ERROR(page);
   for (const auto& [id, location] : *page) {
@@ -103,12 +103,14 @@ Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPoint
   }
   const SelectedShard shard{ShardId{request.shard()}, snapshot->index};
   proto::SelectResponse response;
-  DRIFTLESS_RETURN_IF_ERROR(request.limit() == 0
-                                ? count_matches(workers, shard, *data->store, request, budget, response)
-                                : list_matches(workers, shard, request, budget, response));
-  DRIFTLESS_RETURN_IF_ERROR(verify_selection(*snapshot->index, !request.filter().empty() ||
-                                                                   !request.group_field().empty() ||
-                                                                   !request.distinct_field().empty()));
+  const Result<std::optional<Filter>> filter = parse_metadata_filter(request, budget.deadline);
+  DRIFTLESS_RETURN_IF_ERROR(filter);
+  DRIFTLESS_RETURN_IF_ERROR(
+      request.limit() == 0 ? count_matches(workers, shard, *data->store, request, *filter, budget, response)
+                           : list_matches(workers, shard, request, *filter, budget, response));
+  DRIFTLESS_RETURN_IF_ERROR(*filter && request.group_field().empty() && request.distinct_field().empty()
+                                ? verify_filtered_selection(*snapshot->index, **filter)
+                                : verify_selection(*snapshot->index, /*uses_attributes=*/true));
   if (!snapshot->is_still_verified() || data->is_discarded) {
     return make_unverified_error();
   }

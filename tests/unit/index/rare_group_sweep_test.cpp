@@ -60,5 +60,39 @@ TEST(RareGroupSweepTest, bounds_a_search_with_few_groups_and_finds_the_rare_ones
   }
 }
 
+TEST(RareGroupSweepTest, needs_no_sweep_once_the_groups_are_known_and_finds_a_new_group) {
+  std::mt19937_64 random(1);
+  MirroredIndex mirrored({.segment_capacity = 4096});
+  for (size_t row = 0; row < kRowCount; ++row) {
+    mirrored.put(std::to_string(row), generate_uniform_vector(random, 5),
+                 fmt::format(R"({{"group":{}}})", row % 3));
+  }
+  mirrored.finish_maintenance();
+  const auto count_offers = [&] {
+    const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
+    const IndexQuery query{.vector = generate_uniform_vector(random, 5),
+                           .filter = make_filter(""),
+                           .group_field = encode_field("group")};
+    const std::unique_ptr<Search> search = Search::create(query, {&snapshot, 1});
+    const size_t offer_count = offer_near_rows(*search);
+    EXPECT_EQ(search->collector.make_hits().value(), search_reference(mirrored.reference, query));
+    return offer_count;
+  };
+  EXPECT_GT(count_offers(), 4000);
+  EXPECT_LT(count_offers(), 200);
+  // Each of these rows is far from the queries. It is first buffered, and then in a table.
+  for (const char* metadata : {R"({"group":"new"})", R"({"other":1})"}) {
+    mirrored.put("far", generate_uniform_vector(random), metadata);
+    mirrored.index.publish();
+    count_offers();
+    for (size_t row = 0; row < 4096; ++row) {
+      mirrored.put(fmt::format("later-{}", row), generate_uniform_vector(random, 5), R"({"group":0})");
+    }
+    mirrored.finish_maintenance();
+    count_offers();
+    count_offers();
+  }
+}
+
 }  // namespace
 }  // namespace driftless

@@ -119,6 +119,52 @@ TEST_F(DamagedSelectionTest, refuses_a_changed_buffered_attribute_also_after_its
   EXPECT_EQ(index.find_damaged_rows().size(), 128);
 }
 
+TEST(FilteredVerificationTest, finds_the_damage_that_a_filter_can_read_and_skips_other_fields) {
+  MirroredIndex mirrored({.segment_capacity = 16384});
+  for (int row = 0; row < 16384; ++row) {
+    mirrored.put(std::to_string(row), kZeroVector,
+                 fmt::format(R"({{"a":"matter {}","z":"user {}"}})", row / 4 % 7, row));
+  }
+  mirrored.finish_maintenance();
+  const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
+  const AttributeTable& table = *snapshot->get_segments().at(0).attributes->get_parts().front().table;
+  const auto is_verified = [&](const char* filter) {
+    return verify_filtered_selection(*snapshot, *make_filter(filter)).has_value();
+  };
+  const auto select_all = [&](const char* filter) {
+    const RowBitmap rows = select_rows(*snapshot, *make_filter(filter), TimePoint::max()).value().at(0);
+    return std::vector(rows.get_words().begin(), rows.get_words().end());
+  };
+  const std::array filters = {R"({"a":"matter 3"})", R"({"z":["user 5","user 77","user 9000"]})",
+                              R"({"a":"matter 3","z":"user 12"})", R"({"a":{"none_of":"matter 3"}})"};
+  std::vector<uint16_t>& postings = AttributeTestPeer::get_postings(table);
+  for (const char* filter : filters) {
+    ASSERT_TRUE(is_verified(filter));
+    const std::vector<uint64_t> expected = select_all(filter);
+    size_t changed_count = 0;
+    for (size_t begin = 0; begin < postings.size(); begin += 256) {
+      const std::span range =
+          std::span(postings).subspan(begin, std::min<size_t>(256, postings.size() - begin));
+      const auto flip_bits = [&] { std::ranges::for_each(range, [](uint16_t& posting) { posting ^= 1; }); };
+      flip_bits();
+      if (select_all(filter) != expected) {
+        ++changed_count;
+        EXPECT_FALSE(is_verified(filter)) << filter << ", begin=" << begin;
+      }
+      flip_bits();
+    }
+    EXPECT_GT(changed_count, 0) << filter;
+  }
+
+  std::string& entries = AttributeTestPeer::get_entries(table);
+  postings.back() ^= 1;
+  entries[entries.size() - 100] ^= 1;
+  EXPECT_TRUE(is_verified(filters[0]));
+  EXPECT_FALSE(is_verified(R"({"z":"nobody"})"));
+  entries.front() ^= 1;
+  EXPECT_FALSE(is_verified(R"({"a":"nothing"})"));
+}
+
 TEST(SelectionTest, pages_skip_segments_without_losing_rows_that_are_written_meanwhile) {
   MirroredIndex mirrored({.segment_capacity = 1024});
   std::mt19937_64 random(1);
