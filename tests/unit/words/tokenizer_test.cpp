@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "common/passages/stored_text.h"
@@ -113,8 +114,10 @@ TEST(TokenizerTest, a_phrase_skips_a_page_label_between_blank_lines) {
        {"Page 3", "  PAGE 13 OF 120\t", "- 3 -", "-3-", "Page 3 sur 12", "Seite 3", "Seite 3 von 12", "第3页",
         "第 ３ 页 共 12 页", "\u00a0Page 3", "-3-\n\nPage 4"}) {
     for (const std::string gap : {"\n\n", "\f", "\r\n \r\n", "\u2029", "\u2028\u0085"}) {
-      EXPECT_TRUE(has_phrase("a change of" + gap + label + gap + "control", "change of control")) << label;
-      EXPECT_TRUE(has_phrase("a change of con-" + gap + label + gap + "trol", "change of control")) << label;
+      EXPECT_TRUE(has_phrase(fmt::format("a change of{0}{1}{0}control", gap, label), "change of control"))
+          << label;
+      EXPECT_TRUE(has_phrase(fmt::format("a change of con-{0}{1}{0}trol", gap, label), "change of control"))
+          << label;
     }
   }
   EXPECT_TRUE(has_phrase("change of\n\nPage 3\n\ncontrol", "of page 3 control"));
