@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -219,3 +220,30 @@ def test_retry_of_a_finished_delete_keeps_later_matches(proxied):
         cluster.client.send_request("POST", "/v1/delete", body, headers).expect_json()["deleted_count"] == 3
     )
     check_document(cluster, "finished", make_clauses(3), stage="done")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a line is recorded only on the shard that applies it"
+)
+def test_two_running_attempts_of_a_line_with_alternative_ids_change_one_document(proxied):
+    cluster, proxy = proxied
+    ids = [choose_id("preferred", 0, "#0"), choose_id("fallback", 1, "#0")]
+    request = ("POST", "/v1/documents", {"id": ids, "text": "Retried."}, {"Idempotency-Key": "alternatives"})
+    is_held, is_released = threading.Event(), threading.Event()
+
+    def hold_first_write(data):
+        if TICKET_METHOD.to_bytes(4, "little") in data and not is_held.is_set():
+            is_held.set()
+            is_released.wait(10)
+
+    earlier_handler, proxy.on_request = proxy.on_request, hold_first_write
+    with ThreadPoolExecutor() as executor:
+        first_attempt = executor.submit(cluster.get_client(1).send_request, *request)
+        wait_until(is_held.is_set, "the first attempt has chosen the last ID")
+        write_documents(cluster, {"id": ids[0], "text": "Unrelated."})
+        cluster.client.send_request(*request)
+        is_released.set()
+        first_attempt.result()
+    proxy.on_request = earlier_handler
+    texts = [passage["text"] for passage in cluster.client.list_passages({"document": ids})]
+    assert texts.count("Retried.") == 1
