@@ -1,6 +1,6 @@
 # Where a passage's bytes go
 
-The targets are 180 bytes of memory and 380 of disk. Release 0.2.0 took 256 and 553 among 5 million passages. Both targets are still missed: a further passage takes about 206 bytes
+The targets are 180 bytes of memory and 380 of disk. Release 0.2.0 took 256 and 553 among 5 million passages. Both targets are still missed: a further passage takes about 195 bytes
 of memory, by the sum below, and 591 of disk. All figures are for the mixed profile, with 703 bytes of text and 50 passages a document. They are single runs unless stated otherwise.
 
 ## Memory
@@ -13,18 +13,18 @@ The layout's rows come from [`index_memory.cpp`](../experiments/density/README.m
 | Postings in slot lists | 29.0 | 13.6 postings of 0.91 lists |
 | Hash tables of the partitions' terms | 11.1 | |
 | Filter index | 15.9 | Eight fields |
-| Fingerprints | 15.2 | Only merges and the scrub read them. |
+| Fingerprints | 3.8 | 15.2 before the second change below |
 | Coordinates | 7.6 | |
 | Slot to row, row to slot, duplicate lists | 3.8, 4.0, 0.2 | |
 | Cones and centers | 0.6 | |
-| **Layout** | **174.5** | |
+| **Layout** | **163.2** | 174.5 before |
 | Text digest, row checksum | 16, 4 | |
-| IDs, versions and ID table | 3.3 | 28.2 before the change below |
+| IDs, versions and ID table | 3.3 | 28.2 before the first change below |
 | Attribute tables | 1.1 | |
 | Packs' offsets and metadata runs, RocksDB's Bloom filters | About 2, 4 and 1.3 | From the code and `sst_dump` |
-| **Sum** | **About 206** | 231 before the change |
+| **Sum** | **About 195** | 231 before both changes |
 
-An empty node with the fitted model has 85 MB of anonymous memory, and 40 MB of mapped files. With a million passages it had 336 MB after a restart, before the change. That is 251 bytes a passage more,
+An empty node with the fitted model has 85 MB of anonymous memory, and 40 MB of mapped files. With a million passages it had 336 MB after a restart, before both changes. That is 251 bytes a passage more,
 of which the table explains 231. I did not attribute the rest; the block cache of 16 MiB and partly used huge pages would cover it. After the load it had 392 MB.
 
 **The peak is the larger problem.** It was 1,055 MB in that restart, and 1,110 MB in the load. A restore holds all encoded vectors and the new layout, and each building thread has a workspace for a whole partition.
@@ -45,6 +45,20 @@ The passages `X#0`, `X#1` and so on have consecutive versions, so a segment now 
 So plain IDs pay about 10% on a put and 25% on a lookup of the row store. One entry for a whole document would save another 0.5 bytes, but passages that are written out of order would then all share one hash.
 With 16, at most 16 entries do. A node with a million passages had 36.8 MB in the segments' and slots' mappings, instead of 54.3.
 
+### Short fingerprints
+
+A fingerprint lets a merge unite equal vectors without their encoding, and lets the scrub compare a row. Only the first needs 120 bits, because a collision there is a wrong answer.
+
+| Option | Verdict |
+|---|---|
+| 4 bytes, and equal text digests as the proof | The digest omits a text's margins, and I did not establish that the vector does. Texts that differ only in ignored characters would not be united. |
+| 4 bytes, and a comparison of the postings | A merge would have to invert both rows' lists. |
+| 12 bytes | Saves only 3.8. |
+| **Whole in small layouts and for slots with several rows, otherwise 4 bytes** | Chosen. Saves 11.4 in layouts of 500,000 rows or more. |
+
+A vector that was alone in a large layout keeps a slot of its own when copies arrive, until the next restart. So each vector has at most one more slot for each large layout that was merged. I did not
+measure that after a load; 4.8% of the mixed corpus are copies, which bounds it. The scrub now compares 24 bits of the digest and the size, beside the cell, the coordinates and the partition's checksum.
+
 ### Plan
 
 All savings are estimates. None needs a stored format.
@@ -53,12 +67,11 @@ All savings are estimates. None needs a stored format.
 |---|---|---|
 | Denser tile maps | 25 to 35 | They take 8.6 bits a posting, and the logarithms of the gaps sum to 3.1. An Elias-Fano list takes about 2 bits more than those, and 1 more where gaps are uneven. Stage 1 needs the tile bits, so keep them, and pack the lanes: 6 bits each and a unary count, where a tile with one to three lanes now takes 8, 24 or 40 bits. Count the tiles by their lanes first. It costs stage 3 a select, so measure the search too. |
 | Rare terms once for each layout | 12 to 16 | Slot lists and hash tables take 40 bytes for 13.6 postings, of which 13 are keys, references and counts. With a dictionary for each layout, a rare term needs one list of layout slots, with Elias-Fano coding. |
-| Fingerprints of 4 bytes | 11 | A flush compares the vectors themselves. A merge keeps the rows of one old slot together, and compares other candidates by their postings. Text digests cannot replace that: they omit the margins, and I did not establish that vectors do. |
 | Text digests out of memory | 12 | Only `collapse: true` reads them for more than the final hits. Keep 4 bytes to rule out equality, and read the rest from the record. Or map them from an unlinked file. |
 | No row-to-slot array | 4 | It serves filters by bitmap, so this trades against narrow filters. Do it last. |
 | One restore at a time builds its layout, from the mapped vector file | The peak | The encoded vectors, 135 bytes a row, then stay in the page cache. Thirteen shards that restore at once would otherwise need about 22 GB for vectors and layouts alone. |
 
-The first three reach about 150, and the second and third alone about 180.
+The first two reach about 150, and the second and third alone about 170.
 
 ## Disk
 

@@ -58,8 +58,8 @@ int main(int argc, char** argv) {
       add_array("bucket bytes", partition.bytes.data(), first_list);
       add_array("tile bound bytes", partition.groups, partition.coordinates);
       add_array("coordinate bytes", partition.coordinates, partition.entries);
-      add_array("entry bytes", partition.entries, partition.fingerprints);
-      add_array("fingerprint bytes", partition.fingerprints, partition.duplicate_offsets);
+      add_array("entry bytes", partition.entries, partition.fingerprints.whole_values);
+      add_array("fingerprint bytes", partition.fingerprints.whole_values, partition.duplicate_offsets);
       add_array("duplicate list bytes", partition.duplicate_offsets,
                 partition.bytes.data() + partition.bytes.size());
       SlotSet all_slots;

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "index/cells/layout/vector_fingerprint.h"
 #include "index/cells/postings/posting_table.h"
 #include "index/layout/layout.h"
 
@@ -37,21 +38,6 @@ struct TileCone {
 // The same cosine for each quad of a tile, times kQuadCosineScale. Zero stands for any angle.
 using QuadCosines = std::array<uint8_t, kTileQuadCount>;
 inline constexpr float kQuadCosineScale = 255;
-
-// Identifies an encoded vector. Rows of one cell with equal coordinates and fingerprints share a slot. Its
-// 112 bits are those of a ValueDigest with a random salt for each process, so nobody can search for a
-// collision.
-struct VectorFingerprint {
-  static VectorFingerprint compute(std::string_view vector);
-  // An upper bound, for any vector below a megabyte.
-  size_t get_size_bytes() const { return ((bits & kSizeMask) + 1) * kSizeUnitBytes; }
-  auto operator<=>(const VectorFingerprint&) const = default;
-
-  static constexpr uint64_t kSizeMask = 0xFFFF;
-  static constexpr size_t kSizeUnitBytes = 16;
-  uint64_t bits;  // The size, below 48 bits of the digest.
-  uint64_t high_bits;
-};
 
 // The slots of one cell in a partition. They begin with a tile, and have no gap.
 struct CellRange {
@@ -120,7 +106,7 @@ struct Partition {
   mutable std::atomic<bool> is_damaged = false;
   mutable std::atomic<bool> is_vacated = false;  // It is damaged, and a search has seen all its rows deleted.
 
-  const VectorFingerprint* fingerprints = nullptr;  // By element.
+  FingerprintArray fingerprints;
   const uint32_t* duplicate_offsets = nullptr;
   const LayoutEntry* duplicates = nullptr;
   size_t duplicate_count = 0;

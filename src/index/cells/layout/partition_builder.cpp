@@ -3,6 +3,9 @@
 namespace driftless {
 namespace {
 
+// Smaller layouts are soon merged, which unites the copies of a vector by its whole fingerprint.
+constexpr size_t kMinShortFingerprintRowCount = 500'000;
+
 // The arrays of a partition, before they are copied to one allocation.
 struct PartitionArrays {
   std::vector<CellRange> ranges;
@@ -12,6 +15,7 @@ struct PartitionArrays {
   std::vector<int8_t> coordinates;
   std::vector<LayoutEntry> entries;
   std::vector<VectorFingerprint> fingerprints;
+  std::vector<uint32_t> short_fingerprints;
   std::vector<uint32_t> duplicate_offsets = {0};
   std::vector<LayoutEntry> duplicates;
 };
@@ -43,6 +47,19 @@ std::vector<SourceRows::SlotAssignment> assign_slots(std::span<const CellPiece> 
   }
   arrays.tile_cells.resize((arrays.tile_cells.size() + kWordTileCount - 1) / kWordTileCount * kWordTileCount);
   return assignments;
+}
+
+// Keeps the whole fingerprints only for the duplicate lists.
+void shorten_fingerprints(PartitionArrays& arrays) {
+  std::vector<VectorFingerprint> list_fingerprints(arrays.duplicate_offsets.size() - 1);
+  for (size_t element = 0; const LayoutEntry entry : arrays.entries) {
+    const VectorFingerprint fingerprint = arrays.fingerprints[element++];
+    arrays.short_fingerprints.push_back(fingerprint.get_short_part());
+    if (entry.is_duplicate_list()) {
+      list_fingerprints[entry.get_list_index()] = fingerprint;
+    }
+  }
+  arrays.fingerprints = std::move(list_fingerprints);
 }
 
 // coordinates are those of all slots, in order.
@@ -98,8 +115,8 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
       get_padded_size(table.buckets) + get_padded_size(table.lists) + get_padded_size(arrays.groups) +
           get_padded_size(arrays.tile_cells) + get_padded_size(arrays.quad_cosines) +
           get_padded_size(arrays.coordinates) + get_padded_size(arrays.entries) +
-          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.duplicate_offsets) +
-          get_padded_size(arrays.duplicates),
+          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.short_fingerprints) +
+          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -115,7 +132,9 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   partition.quad_cosines = store(arrays.quad_cosines);
   partition.coordinates = store(arrays.coordinates);
   partition.entries = store(arrays.entries);
-  partition.fingerprints = store(arrays.fingerprints);
+  partition.fingerprints = {store(arrays.fingerprints),
+                            arrays.short_fingerprints.empty() ? nullptr : store(arrays.short_fingerprints),
+                            partition.entries};
   partition.duplicate_offsets = store(arrays.duplicate_offsets);
   partition.duplicates = store(arrays.duplicates);
   partition.duplicate_count = arrays.duplicates.size();
@@ -148,6 +167,9 @@ void build_partition(std::span<const CellPiece> pieces, const SourceRows& source
   write_coordinates(sources.read_vectors(assign_slots(pieces, arrays), workspace), partition.axis_count,
                     arrays);
   write_tile_bounds(pieces, arrays, partition);
+  if (layout.row_count >= kMinShortFingerprintRowCount) {
+    shorten_fingerprints(arrays);
+  }
   store_arrays(arrays, workspace.writer.finish_table(), layout, partition);
   record_slots(partition, layout);
 }

@@ -79,7 +79,8 @@ std::pair<CellCoordinates, VectorFingerprint> SourceRows::read_summary(SourceRow
   }
   const Partition& partition = *partitions_[row.partition].partition;
   const CellRange& range = *partition.find_range(row.slot);
-  return {partition.get_coordinates(range, row.slot), partition.fingerprints[range.get_element(row.slot)]};
+  return {partition.get_coordinates(range, row.slot),
+          partition.fingerprints[range.get_element(row.slot)].value};
 }
 
 SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
@@ -94,7 +95,8 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
     uint64_t key = fingerprint.bits;
     uint32_t slot_index = 0;
     do {
-      slot_index = slot_indexes.try_emplace(key++, slots.size()).first->second;
+      slot_index = fingerprint.is_complete() ? slot_indexes.try_emplace(key++, slots.size()).first->second
+                                             : slots.size();
     } while (slot_index < slots.size() &&
              (coordinates[slot_index] != row_coordinates || slots[slot_index].fingerprint != fingerprint));
     if (slot_index == slots.size()) {
