@@ -101,7 +101,7 @@ class MetadataGenerator {
     const size_t field = random_() % kFields.size();
     const Distribution& values = distributions_[field];
     const auto format_condition = [&](std::string_view name, std::string_view operand) {
-      return fmt::format(R"({{"{}":{{"{}":{}}}}})", kFields[field], name, operand);
+      return fmt::format(R"({{"{}":{{"{}":{},"{}":true}}}})", kFields[field], name, operand, kSkipOperator);
     };
     const uint64_t kind = is_exclusion ? 0 : random_() % 8;
     if (kind < 3) {
@@ -113,8 +113,7 @@ class MetadataGenerator {
                               generate_list(values, 1 << random_() % 12));
     }
     if (kind < 7) {
-      return format_condition(draw_element(random_, {"gt", "gte", "lt", "lte"}),
-                              fmt::format(R"({},"{}":true)", generate_value(values), kSkipOperator));
+      return format_condition(draw_element(random_, {"gt", "gte", "lt", "lte"}), generate_value(values));
     }
     return format_condition("exists", draw_element(random_, {"true", "false"}));
   }
