@@ -49,6 +49,12 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
       ->transform(CLI::CheckedTransformer(faults));
   command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
       ->check(CLI::PositiveNumber);
+  command.add_option("--nodes", scenario->node_count, "All nodes")->check(CLI::Range(3, 100000));
+  command.add_flag("--random-balancing", scenario->has_random_balancing,
+                   "Clients ignore their open searches");
+  command.add_flag_callback(
+      "--no-fence", [scenario] { scenario->has_fence = false; },
+      "Nodes answer without a peer's confirmation");
   command.add_option("--node-cores", scenario->node_core_count, "Cores of each node")
       ->check(CLI::PositiveNumber);
   command
@@ -61,6 +67,9 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
           "--warmup", [scenario](double seconds) { scenario->warm_up = Seconds(seconds); },
           "Unmeasured seconds")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--ramp", scenario->initial_rate_share, "The share of --rate at which the warm-up begins")
+      ->check(CLI::Range(0.01, 1.0));
   command.add_option("--gateways", scenario->gateway_count, "All gateways, with the aggregators");
   command.add_option("--dedicated-aggregators", scenario->dedicated_aggregator_count,
                      "Gateways without clients");

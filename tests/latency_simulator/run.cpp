@@ -33,7 +33,8 @@ class Run {
 
  private:
   // A load balancer is assumed to avoid a lost gateway at once. Its open searches count as refused.
-  GatewayModel& select_gateway(Random& random) {
+  // With a client, the result is one of the gateways at which it has the fewest open searches.
+  GatewayModel& select_gateway(Random& random, const Machine* client = nullptr) {
     const size_t first_index = scenario_.dedicated_aggregator_count;
     std::vector<GatewayModel*> gateways;
     for (size_t index = first_index; index < scenario_.gateway_count; ++index) {
@@ -41,7 +42,14 @@ class Run {
         gateways.push_back(&fleet_.get_gateway(index));
       }
     }
-    return gateways.empty() ? fleet_.get_gateway(first_index) : *random.draw_element(gateways);
+    if (gateways.empty()) {
+      return fleet_.get_gateway(first_index);
+    }
+    std::ranges::rotate(gateways,
+                        gateways.begin() + static_cast<ptrdiff_t>(random.draw_below(gateways.size())));
+    return *std::ranges::min(gateways, {}, [&](const GatewayModel* gateway) {
+      return open_counts_[{client, gateway}];
+    });
   }
 
   void schedule_search(Seconds send_time) {
@@ -49,19 +57,27 @@ class Run {
       return;
     }
     simulation_.schedule_at(send_time, [this, send_time] {
-      GatewayModel& gateway = select_gateway(query_random_);
+      Machine& client = clients_[search_count_++ % clients_.size()];
+      GatewayModel& gateway =
+          select_gateway(query_random_, scenario_.has_random_balancing ? nullptr : &client);
+      size_t& open_count = open_counts_[{&client, &gateway}];
+      ++open_count;
       ++unanswered_count_;
       gateway.send_search(
-          clients_[search_count_++ % clients_.size()],
+          client,
           fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
-          [this, send_time](Outcome outcome) {
+          [this, send_time, &open_count](Outcome outcome) {
+            --open_count;
             --unanswered_count_;
             if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
               fleet_.get_recorder().record_search(outcome, simulation_.get_time() - send_time);
             }
           });
-      schedule_search(send_time +
-                      Seconds(draw_exponential(query_random_) / scenario_.traffic.searches_per_s));
+      const double rate_share =
+          std::lerp(scenario_.initial_rate_share, 1,
+                    2 * send_time < scenario_.warm_up ? 2 * send_time / scenario_.warm_up : 1);
+      schedule_search(send_time + Seconds(draw_exponential(query_random_) /
+                                          (rate_share * scenario_.traffic.searches_per_s)));
     });
   }
 
@@ -101,6 +117,7 @@ class Run {
   Simulation& simulation_ = fleet_.get_simulation();
   const Seconds end_time_ = scenario_.warm_up + scenario_.duration;
   std::deque<Machine> clients_;
+  std::map<std::pair<const Machine*, const GatewayModel*>, size_t> open_counts_;  // By client and gateway.
   size_t search_count_ = 0;
   Random query_random_;  // Separate, so that a seed gives every design the same queries.
   size_t unanswered_count_ = 0;

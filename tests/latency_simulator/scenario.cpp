@@ -23,6 +23,7 @@ std::map<std::string, Scenario> create_scenarios() {
   width.scan_costs.pass /= 10;
   width.scan_costs.query /= 6;
   Scenario measured = width;
+  measured.has_random_balancing = true;
   measured.shard_count = 96;
   measured.node_count = 48;
   measured.gateway_count = 4;
@@ -43,6 +44,11 @@ std::map<std::string, Scenario> create_scenarios() {
   dense_slice.shard_count = slice.shard_count;
   dense_slice.node_count = slice.node_count;
   dense_slice.gateway_count = slice.gateway_count;
+  // 32 groups on 640 cores. It assumes that a scan costs a third as much as in full_size.
+  Scenario narrow_fleet = full_size;
+  narrow_fleet.node_count = 96;
+  narrow_fleet.gateway_count = 8;
+  narrow_fleet.scan_costs.query /= 3;
   Scenario tenfold_fleet = fleet;
   tenfold_fleet.shard_count *= 10;
   tenfold_fleet.node_count *= 10;
@@ -54,6 +60,7 @@ std::map<std::string, Scenario> create_scenarios() {
           {"dense-slice", dense_slice},
           {"measured-width", measured_width},
           {"full-size", full_size},
+          {"narrow-fleet", narrow_fleet},
           {"tenfold-fleet", tenfold_fleet}};
 }
 

@@ -27,6 +27,7 @@ struct Scenario {
   uint32_t node_count = 0;
   size_t node_core_count = 6;
   ScanCosts scan_costs;
+  bool has_fence = true;
 
   size_t gateway_count = 2;
   size_t dedicated_aggregator_count = 0;  // The first gateways, which get no client requests.
@@ -35,8 +36,12 @@ struct Scenario {
   SearchOptions search;
 
   size_t client_count = 1;
+  bool has_random_balancing =
+      false;  // Otherwise each client prefers the gateway with its fewest open searches.
   Traffic traffic;
   Seconds warm_up = 1s;
+  double initial_rate_share =
+      1;  // The rate of searches rises from this share in the first half of the warm-up.
   Seconds duration = 10s;
 
   std::vector<Fault> faults;  // They begin after a tenth of the duration.

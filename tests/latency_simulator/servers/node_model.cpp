@@ -44,7 +44,7 @@ void NodeModel::receive_scan(const ScanCallPointer& call) {
     }
   }
   scan->is_scanned = scan->shards.empty();
-  scan->is_confirmed = scan->shards.empty();
+  scan->is_confirmed = scan->shards.empty() || !fleet_.get_scenario().has_fence;
   flush_replies(scan);
   if (!scan->is_scanned) {
     engine_.submit(call, scan->shards, [this, scan] {
