@@ -6,13 +6,16 @@
 namespace driftless {
 namespace {
 
-// The median's target under overload, as a share of the target latency. The 99th percentile is then about
-// twice the median. A cluster that is slow without a queue gains nothing from refusals, so the target stays
-// above its usual median.
-constexpr double kMinMedianShare = 0.4;
-constexpr double kMaxMedianShare = 0.75;
-constexpr double kUsualMedianFactor = 1.25;
-constexpr double kUsualMedianWeight = 0.025;  // Of one interval.
+// Queueing delays, as shares of the target latency. Refusals begin at a growing or at a standing one, and
+// then hold the allowed one.
+constexpr double kGrowingDelayShare = 0.75;
+constexpr double kStandingDelayShare = 0.5;
+constexpr double kAllowedDelayShare = 0.3;
+constexpr double kMaxRefusedShare = 0.6;        // The allowance shrinks by the refused share, up to this one.
+constexpr int kStandingTargetLatencyCount = 5;  // The least duration of a standing queue.
+// Of the target latency. It is the base latency of a gateway whose first searches exceed the target.
+constexpr double kFallbackBaseShare = 0.25;
+constexpr double kIntervalWeight = 0.25;  // In the moving averages.
 constexpr int kIntervalsPerTargetLatency = 4;
 constexpr double kMaxLimitFactor = 1.1;  // Per interval.
 // A few closed-loop clients are never refused, however slow their searches are.
@@ -25,11 +28,6 @@ constexpr size_t kMinSampleCount = 16;
 AdmissionControl::AdmissionControl(const SearchOptions& options)
     : target_latency_(options.target_latency.value_or(2 * options.objective.latency)) {}
 
-AdmissionControl::Seconds AdmissionControl::get_median_target() const {
-  return std::clamp<Seconds>(kUsualMedianFactor * usual_median_, kMinMedianShare * target_latency_,
-                             kMaxMedianShare * target_latency_);
-}
-
 Status AdmissionControl::acquire(size_t gateway_count) {
   min_limit_ = std::max(kMinSampleCount, kMinClusterLimit / std::max<size_t>(gateway_count, 2));
   ++interval_.arrival_count;
@@ -38,7 +36,7 @@ Status AdmissionControl::acquire(size_t gateway_count) {
     return make_error(ErrorCode::kOverloaded,
                       "the gateway is at its current limit of {:.0f} running searches", limit_);
   }
-  ++running_count_;
+  interval_.max_running_count = std::max(interval_.max_running_count, ++running_count_);
   return {};
 }
 
@@ -55,22 +53,35 @@ void AdmissionControl::release(TimePoint now, std::optional<Duration> latency) {
 }
 
 void AdmissionControl::finish_interval(TimePoint now) {
-  Interval interval = std::exchange(interval_, {.start_time = now});
+  Interval interval = std::exchange(interval_, {.start_time = now, .max_running_count = running_count_});
   const Seconds duration = now - interval.start_time;
   const auto middle = interval.latencies.begin() + std::ssize(interval.latencies) / 2;
   std::ranges::nth_element(interval.latencies, middle);
   const Seconds median = interval.latencies.empty() ? Duration::zero() : *middle;
+  update_base_latency(interval, median);
+
+  // By Little's law, this many searches run at a given queueing delay.
   const double throughput = static_cast<double>(interval.latencies.size()) / duration.count();
   const double best_throughput = std::max(throughput, std::exchange(previous_throughput_, throughput));
+  const auto compute_running_count = [&](double delay_share) {
+    return best_throughput * (base_latency_ + delay_share * target_latency_).count();
+  };
   const auto running_count = static_cast<double>(running_count_);
-  const Seconds target = get_median_target();
-  const double max_running_count = best_throughput * Seconds(kMaxMedianShare * target_latency_).count();
-  const bool is_congested = median > target && interval.arrival_count > interval.latencies.size() &&
-                            running_count > max_running_count;
-  if (std::exchange(was_congested_, is_congested) && is_congested && interval.refusal_count == 0) {
+  // A queue shrinks at least in proportion to the load, so this allowance cannot sustain needless refusals.
+  const double refused_share = static_cast<double>(interval.refusal_count) /
+                               static_cast<double>(std::max<size_t>(interval.arrival_count, 1));
+  smoothed_refused_share_ = std::lerp(smoothed_refused_share_, refused_share, kIntervalWeight);
+  const Seconds target = base_latency_ + (1 - std::min(smoothed_refused_share_, kMaxRefusedShare)) *
+                                             kAllowedDelayShare * target_latency_;
+  const bool is_growing = median > target && interval.arrival_count > interval.latencies.size() &&
+                          running_count > compute_running_count(kGrowingDelayShare);
+  const bool keeps_growing = std::exchange(was_growing_, is_growing) && is_growing;
+  // A gateway's queue can be stable under overload, because the other gateways' refusals make room for it.
+  const bool is_standing = detect_standing_queue(now);
+  if (interval.refusal_count == 0 && (keeps_growing || is_standing)) {
     // The cause may be a stall that has ended, so the first cut is mild.
-    limit_ = std::min(limit_, max_running_count);
-  } else if (interval.refusal_count == 0 && !is_congested) {
+    limit_ = std::min(limit_, compute_running_count(kStandingDelayShare));
+  } else if (interval.refusal_count == 0 && !is_growing) {
     limit_ *= kMaxLimitFactor;
   } else if (interval.refusal_count != 0 && running_count <= std::ceil(limit_)) {
     // Searches from before the last cut would say nothing about the present limit. The root damps the
@@ -78,10 +89,32 @@ void AdmissionControl::finish_interval(TimePoint now) {
     limit_ *=
         std::clamp(std::sqrt(target / std::max(median, target / 2)), 1 / kMaxLimitFactor, kMaxLimitFactor);
   }
-  if (limit_ >= kMaxLimit) {
-    usual_median_ += (std::min<Seconds>(median, target_latency_) - usual_median_) * kUsualMedianWeight;
-  }
   limit_ = std::clamp<double>(limit_, static_cast<double>(min_limit_), kMaxLimit);
+}
+
+// The base latency rises only if so few searches ran that no refusal could have shortened them.
+void AdmissionControl::update_base_latency(const Interval& interval, Seconds median) {
+  if (interval.latencies.empty()) {
+    return;
+  }
+  if (smoothed_median_ == Seconds::zero()) {
+    smoothed_median_ = median;
+    const Seconds shortest = std::ranges::min(interval.latencies);
+    base_latency_ = shortest < target_latency_ ? shortest : kFallbackBaseShare * target_latency_;
+  }
+  smoothed_median_ += (median - smoothed_median_) * kIntervalWeight;
+  if (smoothed_median_ < base_latency_ || interval.max_running_count <= min_limit_) {
+    base_latency_ = smoothed_median_;
+  }
+}
+
+bool AdmissionControl::detect_standing_queue(TimePoint now) {
+  if (smoothed_median_ - base_latency_ <= kStandingDelayShare * target_latency_) {
+    long_queue_start_time_.reset();
+    return false;
+  }
+  long_queue_start_time_ = long_queue_start_time_.value_or(now);
+  return now - *long_queue_start_time_ >= kStandingTargetLatencyCount * target_latency_;
 }
 
 }  // namespace driftless

@@ -8,16 +8,18 @@
 
 namespace driftless {
 
-// A queue is standing if most searches are slow while more arrive than succeed. The limit then falls to what
-// the measured throughput completes in time, by Little's law, and follows the median from there. A few
-// expensive searches change nothing, and neither does the backlog of a stall, which drains. Not thread-safe.
+// The queueing delay is the median latency minus the base latency, which searches have while few are running.
+// Refusals begin when that delay is long and either grows or persists. The limit then holds it at an
+// allowance. A slow network, a few expensive searches and the draining backlog of a stall cause no refusals.
+// Not thread-safe.
 class AdmissionControl {
  public:
   static constexpr size_t kMaxLimit = 8192;
 
   explicit AdmissionControl(const SearchOptions& options);
 
-  // Fails with kOverloaded at the limit. Each success needs one release.
+  // Fails with kOverloaded at the limit. Each success needs one release. Delay the reply to a refused search
+  // by the latency objective, or clients that prefer the fewest open requests would all choose this gateway.
   [[nodiscard]] Status acquire(size_t gateway_count);
   // latency is unset for a search whose duration does not reflect the load.
   void release(TimePoint now, std::optional<Duration> latency);
@@ -31,19 +33,24 @@ class AdmissionControl {
     size_t arrival_count = 0;
     size_t release_count = 0;
     size_t refusal_count = 0;
+    size_t max_running_count = 0;
     std::vector<Duration> latencies;
   };
 
-  Seconds get_median_target() const;
   void finish_interval(TimePoint now);
+  void update_base_latency(const Interval& interval, Seconds median);
+  bool detect_standing_queue(TimePoint now);
 
-  const Duration target_latency_;
-  Seconds usual_median_{};  // A moving average over the times without refusals.
+  const Seconds target_latency_;
   size_t running_count_ = 0;
   size_t min_limit_ = 0;
   double limit_ = kMaxLimit;
   Interval interval_;
-  bool was_congested_ = false;
+  bool was_growing_ = false;
+  std::optional<TimePoint> long_queue_start_time_;
+  double smoothed_refused_share_ = 0;
+  Seconds smoothed_median_{};
+  Seconds base_latency_{};
   double previous_throughput_ = 0;  // Per second.
 };
 

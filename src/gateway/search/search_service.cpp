@@ -113,6 +113,10 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   if (const Status admission = admit_search(request.k); !admission) {
     const Result<SearchAnswer> refusal = tl::unexpected(admission.error());
     count_search(classify_outcome(refusal));
+    if (admission.error().code == ErrorCode::kOverloaded) {
+      co_await sleep_for(
+          std::min<Duration>(objective_.latency, request.timeout));  // See AdmissionControl::acquire.
+    }
     co_return refusal;
   }
   const auto shared_request = std::make_shared<const SearchRequest>(std::move(request));

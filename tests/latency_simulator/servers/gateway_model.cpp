@@ -60,7 +60,8 @@ SearchJob GatewayModel::create_job(QueryPointer query, uint32_t k, TimePoint dea
 
 void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished) {
   if (!admission_.acquire(fleet_.get_scenario().gateway_count)) {
-    on_finished(Outcome::kRefused);
+    get_machine().run_after(fleet_.get_scenario().search.objective.latency,
+                            std::bind_front(std::move(on_finished), Outcome::kRefused));
     return;
   }
   const TimePoint start_time = get_machine().get_time_point();

@@ -96,6 +96,41 @@ TEST_F(AdmissionControlTest, cuts_a_queue_that_the_nodes_hold_steady_by_refusing
   EXPECT_LE(simulate(100, 10, 10).max_latency, milliseconds(60));
 }
 
+TEST_F(AdmissionControlTest, refuses_nothing_after_a_slow_episode_behind_a_slow_network) {
+  min_latency = milliseconds(90);
+  for (int step = 0; step < 2500; ++step) {
+    simulate(1, 1, 10);
+    simulate(1, 0, 10);
+  }
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_EQ(simulate(100, 6, 4).refused_count + simulate(400, 6, 10).refused_count, 0);
+  }
+}
+
+TEST_F(AdmissionControlTest, does_not_mistake_a_slowly_growing_queue_for_the_base_latency) {
+  for (int round = 0; round < 400; ++round) {
+    simulate(1, 12, 10);
+    simulate(49, 10, 10);
+  }
+  simulate(1000, 20, 10);
+  EXPECT_LE(simulate(1000, 20, 10).max_latency, milliseconds(40));
+}
+
+TEST_F(AdmissionControlTest, cuts_a_long_queue_that_does_not_grow) {
+  simulate(1000, 6, 10);
+  simulate(60, 20, 10);
+  EXPECT_EQ(simulate(400, 10, 10).refused_count, 0);
+  simulate(1000, 10, 10);
+  EXPECT_LE(simulate(1000, 10, 10).max_latency, milliseconds(52));
+}
+
+TEST_F(AdmissionControlTest, adopts_a_network_that_has_become_slow) {
+  simulate(1000, 6, 10);
+  min_latency = milliseconds(120);
+  simulate(15000, 6, 10);
+  EXPECT_EQ(simulate(2000, 6, 10).refused_count, 0);
+}
+
 TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {
   simulate(2000, 10, 0);
   EXPECT_EQ(queue.size(), AdmissionControl::kMaxLimit);
