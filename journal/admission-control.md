@@ -1,5 +1,7 @@
 # Refusing searches under overload
 
+[admission-by-queueing-delay.md](admission-by-queueing-delay.md) has replaced the last rule of this entry.
+
 ## Problem
 
 Open-loop clients do not slow down. Without a limit, queues grow until nodes refuse scans, and the cluster then spends its

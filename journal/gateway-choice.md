@@ -1,0 +1,34 @@
+# Clients avoid a slow gateway
+
+## Problem
+
+A client that ignores its open requests sends a slow gateway its full share, so that gateway sets the p99. The Python client stayed on one gateway
+until it failed, nginx used round robin, and the benchmark drew a gateway at random.
+
+## Choice
+
+All three prefer the gateway with the fewest open requests.
+
+- A gateway that fails at once has no open requests. The Python client ranks it last for 5 s, and the benchmark counts a failed request as open for 1 s.
+  A 429 has the same effect, which the gateway itself prevents: see [admission-by-queueing-delay.md](admission-by-queueing-delay.md).
+- In the Python client, the gateway that last answered wins a tie. A single thread therefore keeps one connection, and cannot notice that its gateway is slow.
+- The HAProxy example passes TLS through, so it balances connections only. Balancing requests needs `mode http`, with the certificate on the proxy. Not built.
+
+## Measurements
+
+Three real gateways of a development build on a busy machine, 5,000 passages. One gateway was stopped for 300 of every 400 ms. The variants alternated, in runs of 3 s, and
+all answers were full. Each cell has the p99 in ms.
+
+| Searches/s | `--round-robin` | Fewest open |
+|---|---|---|
+| 200 | 304, 302, 301 | 294, 297, 296 |
+| 1,000 | 311, 314, 314 | 198, 241, 216 |
+
+The gain is small, because each pause still catches the requests that reveal it, and these were over 1% here. Only a client that also sends a late search to a second gateway would hide a pause.
+
+In the latency simulator, on `narrow-fleet` with one tier at 6,000 searches/s, seeds 1 to 3:
+
+| Gateways | Random: p99 in ms | Fewest open |
+|---|---|---|
+| All healthy | 49, 42, 44 | 47, 41, 42 |
+| One at half speed | 216 (2.7% refused), 46, 56 | 53, 42, 46 |
