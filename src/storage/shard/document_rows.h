@@ -43,9 +43,13 @@ std::string compute_metadata_digest(const proto::DocumentRow& row);
 // By document ID, the new DocumentRow.is_incomplete of some of the documents that an entry changes.
 using DocumentMarks = std::map<std::string, bool, std::less<>>;
 
-// Adds to batch the rows that follow from the changes of one log entry. Call it once per batch.
+// By document ID, the rows that a batch has changed and not written yet.
+using PendingDocumentRows = std::map<std::string, proto::DocumentRow, std::less<>>;
+
+// Adds to batch the rows that follow from the changes of one log entry. All calls for one batch need the same
+// pending_rows, which may be null if there is only one call.
 [[nodiscard]] Status update_document_rows(const Tables& tables, ShardId shard,
                                           std::span<const PassageChange> changes, const DocumentMarks& marks,
-                                          RowBatch& batch);
+                                          RowBatch& batch, PendingDocumentRows* pending_rows = nullptr);
 
 }  // namespace driftless

@@ -18,12 +18,13 @@ constexpr int kMinBlockTextCount = 64;
 }  // namespace
 
 EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch,
-                           ChangeCache& change_cache)
+                           PendingDocumentRows& pending_rows, ChangeCache& change_cache)
     : tables_(tables),
       shard_(shard),
       reader_(tables, shard),
       state_(state),
       batch_(batch),
+      pending_rows_(pending_rows),
       change_cache_(change_cache) {}
 
 Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, DecodedEntry decoded) {
@@ -69,7 +70,6 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
   }
   state_.set_applied_position(to_underlying(entry.position));
   state_.set_applied_epoch(to_underlying(entry.epoch));
-  batch_.put(Table::kState, Key(shard_, StateRow::kShardState), state_.SerializeAsString());
   return std::move(applied_);
 }
 
@@ -86,7 +86,7 @@ Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload
   block_row_.mutable_versions()->Assign(write.get_text_versions().begin(), write.get_text_versions().end());
   write_texts(payload);
   return PassageWriter(tables_, shard_, state_, batch_)
-      .write_changes(applied_.changes, write.get_document_marks());
+      .write_changes(applied_.changes, write.get_document_marks(), &pending_rows_);
 }
 
 Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {

@@ -4,6 +4,7 @@
 #include "replication/deduplication.h"
 #include "storage/changes/change_cache.h"
 #include "storage/shard/decoded_entry.h"
+#include "storage/shard/document_rows.h"
 #include "storage/shard/store_rows.h"
 #include "storage/texts/text_block.h"
 
@@ -13,9 +14,9 @@ namespace driftless {
 // state, so all replicas agree, also on rejecting it.
 class EntryApplier final : private RequestStore {
  public:
-  // state is the store's, and is updated in place.
+  // state is the store's, and is updated in place. The caller adds its row to batch.
   EntryApplier(const Tables& tables, ShardId shard, proto::ShardState& state, RowBatch& batch,
-               ChangeCache& change_cache);
+               PendingDocumentRows& pending_rows, ChangeCache& change_cache);
 
   // Call once. An error is a storage failure; a rejection is in AppliedEntry::versions.
   [[nodiscard]] Result<AppliedEntry> apply_entry(const CommittedEntry& entry, DecodedEntry decoded);
@@ -40,6 +41,7 @@ class EntryApplier final : private RequestStore {
   StoreReader reader_;
   proto::ShardState& state_;
   RowBatch& batch_;
+  PendingDocumentRows& pending_rows_;
   ChangeCache& change_cache_;
   AppliedEntry applied_;
   proto::TextBlockRow block_row_;

@@ -4,9 +4,10 @@
 
 namespace driftless {
 
-Status PassageWriter::write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks) {
+Status PassageWriter::write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks,
+                                    PendingDocumentRows* pending_rows) {
   write_passage_rows(changes);
-  return update_document_rows(tables_, shard_, changes, marks, batch_);
+  return update_document_rows(tables_, shard_, changes, marks, batch_, pending_rows);
 }
 
 void PassageWriter::write_passage_rows(std::span<const PassageChange> changes) {

@@ -5,6 +5,7 @@
 #include "common/gradual_release.h"
 #include "storage/shard/document_queries.h"
 #include "storage/shard/entry_applier.h"
+#include "storage/shard/entry_group.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/write_applier.h"
 #include "storage/storage_migration.h"
@@ -140,32 +141,31 @@ class TableShardStore final : public ShardStore {
     std::vector<Result<DecodedEntry>> decoded_entries = decode_entries(entries);
     // The versions that the earlier entries have changed since the lookups.
     absl::flat_hash_map<std::string_view, Version> changed_versions;
-    for (size_t index = 0; index < entries.size(); ++index) {
+    for (size_t index = 0; index < entries.size();) {
       DRIFTLESS_RETURN_IF_ERROR(decoded_entries[index]);
       DRIFTLESS_RETURN_IF_ERROR(limit_pack_backlog());
-      DecodedEntry& decoded = *decoded_entries[index];
-      if (index > 0) {
-        update_stored_versions(applied_entries.back(), changed_versions, decoded);
-      }
       proto::ShardState state = get_state();
+      // A single put would otherwise write more rows of summaries and state than of its own.
+      const size_t group_end =
+          index + count_independent_entries(std::span(decoded_entries).subspan(index), state);
       RowBatch batch(tables_, entries[index].payload.size() * 3);
-      EntryApplier applier(tables_, shard_, state, batch, change_cache_);
-      Result<AppliedEntry> applied = applier.apply_entry(entries[index], std::move(decoded));
-      DRIFTLESS_RETURN_IF_ERROR(applied);
-      const WriterLock write_lock(write_mutex_);
-      if (applier.get_text_block()) {
-        texts_.add_block(applier.get_text_block());
+      PendingDocumentRows pending_rows;
+      std::vector<std::shared_ptr<const TextBlock>> text_blocks;
+      for (; index < group_end; ++index) {
+        DecodedEntry& decoded = *decoded_entries[index];
+        if (index > 0) {
+          update_stored_versions(applied_entries.back(), changed_versions, decoded);
+        }
+        EntryApplier applier(tables_, shard_, state, batch, pending_rows, change_cache_);
+        Result<AppliedEntry> applied = applier.apply_entry(entries[index], std::move(decoded));
+        DRIFTLESS_RETURN_IF_ERROR(applied);
+        applied_entries.push_back(std::move(*applied));
+        if (applier.get_text_block()) {
+          text_blocks.push_back(applier.get_text_block());
+        }
       }
-      DRIFTLESS_RETURN_IF_ERROR(batch.write());
-      if (applied->retired_space) {
-        GradualRelease::get_instance().expect_large_release();
-      }
-      if (applied->opened_space || applied->retired_space) {
-        DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
-      }
-      const MutexLock state_lock(state_mutex_);
-      state_ = std::make_shared<proto::ShardState>(std::move(state));
-      applied_entries.push_back(std::move(*applied));
+      DRIFTLESS_RETURN_IF_ERROR(
+          write_entry_group(batch, std::move(state), text_blocks, applied_entries.back()));
     }
     return applied_entries;
   }
@@ -286,6 +286,27 @@ class TableShardStore final : public ShardStore {
   std::unique_ptr<const PinnedShard> pin_shard() const {
     const ReaderLock lock(write_mutex_);
     return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_, get_vector_files());
+  }
+
+  // An entry that opens or retires a space is the only one of its group.
+  Status write_entry_group(RowBatch& batch, proto::ShardState state,
+                           std::span<const std::shared_ptr<const TextBlock>> text_blocks,
+                           const AppliedEntry& last_entry) {
+    batch.put(Table::kState, Key(shard_, StateRow::kShardState), state.SerializeAsString());
+    const WriterLock write_lock(write_mutex_);
+    for (const std::shared_ptr<const TextBlock>& block : text_blocks) {
+      texts_.add_block(block);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(batch.write());
+    if (last_entry.retired_space) {
+      GradualRelease::get_instance().expect_large_release();
+    }
+    if (last_entry.opened_space || last_entry.retired_space) {
+      DRIFTLESS_RETURN_IF_ERROR(update_vector_files(state));
+    }
+    const MutexLock state_lock(state_mutex_);
+    state_ = std::make_shared<proto::ShardState>(std::move(state));
+    return {};
   }
 
   // The stored versions are those before the first entry.
