@@ -206,6 +206,7 @@ class CellRetriever final : public Retriever {
              kMinDeferredLiveShare * layout->initial_live_estimate;
     }
     return is_layout_depleted(segments, *layout) || get_cell_layout(layout).filter_index.is_damaged() ||
+           get_cell_layout(layout).term_directory.is_damaged() ||
            std::ranges::any_of(get_cell_layout(layout).partitions,
                                [](const Partition& partition) { return partition.is_damaged.load(); });
   }

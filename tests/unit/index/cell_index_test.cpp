@@ -10,6 +10,15 @@
 #include "unit/index/cell_corpus.h"
 
 namespace driftless {
+
+class TermDirectoryTestPeer {
+ public:
+  // Every term then seems to occur nowhere.
+  static void erase_terms(const TermDirectory& directory) {
+    std::memset(const_cast<std::byte*>(directory.bytes_.data()), 0, directory.bytes_.size());
+  }
+};
+
 namespace {
 
 const CellLayoutOptions kSmallLayouts{
@@ -289,6 +298,72 @@ TEST(CellIndexTest, notices_a_lost_posting_and_is_exact_after_its_repair) {
   EXPECT_EQ(cells.count_intact_rows(), cells.reference.size());
   EXPECT_TRUE(std::ranges::none_of(cells.get_first_layout().partitions,
                                    [](const Partition& other) { return other.is_damaged.load(); }));
+}
+
+TEST(CellIndexTest, the_term_directory_has_exactly_the_words_of_each_term) {
+  // More than 16 partitions of two words, so that both forms of an entry occur, with several indexes.
+  CellIndex cells(CellDistribution::kClustered, 16,
+                  {.defers_layouts_during_load = false, .cells = {.partition_tile_count = 66}});
+  cells.load_rows(75'000);
+  const CellLayout& layout = cells.get_first_layout();
+  ASSERT_GT(layout.partitions.size(), 16);
+  ASSERT_TRUE(layout.term_directory.is_usable());
+  SlotSet all_slots;
+  all_slots.lanes.fill(~LaneMask{0});
+  all_slots.tiles.fill(~uint64_t{0});
+  std::map<TermKey, std::vector<WordMask>> expected;
+  for (size_t index = 0; index < layout.partitions.size(); ++index) {
+    layout.partitions[index].postings.visit_postings(
+        all_slots, [&](TermKey key, std::span<const Slot> slots) {
+          std::vector<WordMask>& words = expected.try_emplace(key, layout.partitions.size()).first->second;
+          for (const Slot slot : slots) {
+            words[index] |= 1U << slot / kWordSlotCount;
+          }
+        });
+  }
+  for (const auto& [key, expected_words] : expected) {
+    std::vector<WordMask> words(layout.partitions.size());
+    layout.term_directory.decode_entry(layout.term_directory.find_entry(key), words.data());
+    ASSERT_EQ(words, expected_words) << key;
+  }
+  ASSERT_FALSE(expected.contains(4));
+  EXPECT_EQ(layout.term_directory.find_entry(4), nullptr);
+}
+
+// One of the terms is in two rows, which lie in at most two of the partitions.
+TEST_P(CellPruningTest, a_rare_term_leads_to_its_partitions) {
+  constexpr TermKey kRareKey = 4;
+  CellIndex cells(CellDistribution::kClustered, get_axis_count(),
+                  {.defers_layouts_during_load = false, .cells = kSmallLayouts});
+  for (const uint8_t cell : {0, 5}) {
+    cells.put(fmt::format("rare-{}", cell), encode_cell_passage({cell, {127}, {kRareKey}}, get_axis_count()),
+              "");
+  }
+  cells.load_rows(9000);
+  const IndexQuery query{.vector = encode_cell_query({.terms = {{kRareKey, 100}}}),
+                         .max_distance = kZeroScoreDistance - 100 * kTermWeightUnit};
+  const IndexHits hits = engine_.search({cells.index.get_snapshot()}, {query}).value()[0];
+  EXPECT_EQ(hits.size(), 2);
+  EXPECT_EQ(hits, cells.search_expected(query));
+  engine_.stop();
+  EXPECT_LE(engine_.get_statistics().stage_pair_counts[0],
+            2 * kSmallLayouts.partition_tile_count * kTileRowCount);
+}
+
+TEST(CellIndexTest, a_damaged_term_directory_is_ignored_and_rebuilt) {
+  CellIndex cells;
+  cells.load_rows(4500);
+  ASSERT_TRUE(cells.get_first_layout().term_directory.is_usable());
+  TermDirectoryTestPeer::erase_terms(cells.get_first_layout().term_directory);
+  for (size_t check = 0; check < cells.get_first_layout().partitions.size(); ++check) {
+    EXPECT_TRUE(cells.index.find_damaged_rows().empty());
+  }
+  ASSERT_TRUE(cells.get_first_layout().term_directory.is_damaged());
+  ScanEngine engine({});
+  cells.check_queries(engine, 20);
+  cells.finish_maintenance();
+  EXPECT_TRUE(cells.get_first_layout().term_directory.is_usable());
+  cells.check_queries(engine, 20);
 }
 
 TEST(CellIndexTest, a_restore_replaces_the_old_layouts_without_a_search) {

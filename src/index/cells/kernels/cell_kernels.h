@@ -32,16 +32,24 @@ inline int32_t bound_cell_score(const ProjectedQuery& query, const Partition& pa
   return static_cast<int32_t>(query.norms[cell] * partition.max_norm) + 2;
 }
 
+// Returns a bit for each word of 64 tiles that has slots of the range.
+inline uint32_t get_words(const CellRange& range) {
+  return (2U << (range.get_end_tile() - 1) / kWordTileCount) - (1U << range.first_tile / kWordTileCount);
+}
+
 // A search's view of one partition.
 struct PartitionScan {
   const Partition* partition;
   uint32_t layout_index;  // In Search::layouts.
   int32_t max_score;
+  int32_t max_dense_score;
   int32_t term_score;  // Of all terms that occur in the partition.
   int32_t priority;
+  const uint8_t* word_weights;                          // See WordWeights::get_weights().
   std::array<uint32_t, kMaxQueryTermCount> references;  // To the posting list of each of the query's terms.
   uint16_t partition_index;
-  bool is_masked;  // Only the slots of its BatchPartition::mask are searched.
+  uint16_t possible_terms;  // A bit for each term that may occur in a word that can reach the limit.
+  bool is_masked;           // Only the slots of its BatchPartition::mask are searched.
 };
 
 struct TileCandidate {
@@ -79,6 +87,8 @@ struct CellWorkspace;
 struct CellKernels {
   // Completes projected from its query, whose code has no component -128.
   void (*project_query)(const CellAxes& axes, ProjectedQuery& projected);
+  // Adds weight to the elements of weights whose bit is set. Their count is a multiple of 64.
+  void (*add_term_weight)(const uint8_t* bits, uint8_t weight, std::span<uint8_t> weights);
   // Runs stages 1 and 2 on up to kMaxBatchSize partitions, and sets the workspace's tiles. With a
   // best_tile_count, it may omit those that are not among that many with the best centers and terms.
   void (*select_tiles)(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,

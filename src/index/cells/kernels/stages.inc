@@ -19,10 +19,6 @@ constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   }
 }
 
-uint64_t get_words(const CellRange& range) {
-  return make_bit_range(range.first_tile / kWordTileCount, (range.get_end_tile() - 1) / kWordTileCount + 1);
-}
-
 // Returns the first lane of each quad that has one of the lanes.
 constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
   lanes |= lanes >> 1;
@@ -53,6 +49,12 @@ constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
   return mask & -uint64_t{min_weight <= kMaxTermWeightSum};
 }
 
+[[DRIFTLESS_KERNEL]] void add_term_weight(const uint8_t* bits, uint8_t weight, std::span<uint8_t> weights) {
+  for (size_t line = 0; line < weights.size() / sizeof(CacheLine); ++line) {
+    add_weight(&weights[line * sizeof(CacheLine)], load_unaligned<uint64_t>(bits, line), weight);
+  }
+}
+
 // Returns the dot products of the query's coordinates in the cell with the centers of a group.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline std::array<Ints, kPartCount> multiply_group(
     const CacheLine* centers, const ProjectedQuery& query, size_t cell) {
@@ -74,4 +76,4 @@ constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
 // Stage 3 uses the cone bound of stage 2.
 #include "index/cells/kernels/row_stages.inc"
 
-constexpr CellKernels kKernels = {project_code, select_tiles, select_rows, score_rows};
+constexpr CellKernels kKernels = {project_code, add_term_weight, select_tiles, select_rows, score_rows};

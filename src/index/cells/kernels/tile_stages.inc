@@ -16,9 +16,9 @@
   }
   uint32_t words = 0;
   for (const CellRange& range : scan.partition->ranges) {
-    const bool is_reachable =
-        bound_cell_score(query, *scan.partition, range.cell) + scan.term_score >= min_score;
-    words |= get_words(range) & -uint64_t{is_reachable};
+    const int32_t min_term_score = min_score - bound_cell_score(query, *scan.partition, range.cell);
+    words |= get_words(range) & select_weights(scan.word_weights, min_term_score) &
+             -uint64_t{scan.term_score >= min_term_score};
   }
   return words;
 }

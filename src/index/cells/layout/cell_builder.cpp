@@ -38,9 +38,13 @@ size_t CellBuilder::start_next_phase() {
     return partition_pieces_.size();
   }
   if (phase_ == Phase::kBuild) {
-    phase_ = Phase::kIndexAttributes;
+    phase_ = Phase::kIndexTerms;
     partition_pieces_.clear();
     cells_.clear();
+    return 1;
+  }
+  if (phase_ == Phase::kIndexTerms) {
+    phase_ = Phase::kIndexAttributes;
     filter_index_builder_.emplace(*layout_, sources_.get_segments());
   }
   return filter_index_builder_ ? filter_index_builder_->start_next_phase() : 0;
@@ -58,6 +62,10 @@ double CellBuilder::run_phase_step(size_t step) {
   }
   if (phase_ == Phase::kBuild) {
     return (1 - kArrangementShare) * static_cast<double>(build_partition_at(step));
+  }
+  if (phase_ == Phase::kIndexTerms) {
+    layout_->term_directory.build(*layout_);
+    return 0;
   }
   if (phase_ == Phase::kIndexAttributes) {
     filter_index_builder_->run_phase_step(step);

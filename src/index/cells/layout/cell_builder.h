@@ -1,5 +1,5 @@
-// Builds a CellLayout in steps: one for each source, then for each cell, then for each partition, and
-// then those of its filter index.
+// Builds a CellLayout in steps: one for each source, then for each cell, then for each partition, one
+// for its term directory, and then those of its filter index.
 #pragma once
 
 #include "index/cells/filter/filter_index_builder.h"
@@ -23,7 +23,7 @@ class CellBuilder : public BuildJob {
   LayoutPointer get_layout() const { return has_failed_ ? nullptr : layout_; }
 
  private:
-  enum class Phase { kNone, kCollect, kArrange, kBuild, kIndexAttributes };
+  enum class Phase { kNone, kCollect, kArrange, kBuild, kIndexTerms, kIndexAttributes };
 
   size_t start_next_phase() override;
   double run_phase_step(size_t step) override;

@@ -75,6 +75,9 @@ void CellLayout::visit_damaged_rows(std::optional<size_t> check_number,
   if (check_number) {
     partitions[*check_number % partitions.size()].verify_checksum();
     filter_index.verify_part(*check_number);
+    if (*check_number % partitions.size() == 0) {
+      term_directory.verify_checksum();
+    }
   }
   for (const Partition& partition : partitions) {
     if (partition.is_damaged) {
@@ -88,7 +91,7 @@ void CellLayout::visit_damaged_rows(std::optional<size_t> check_number,
 
 size_t CellLayout::get_size_bytes() const {
   size_t size_bytes =
-      filter_index.get_size_bytes() +
+      term_directory.get_size_bytes() + filter_index.get_size_bytes() +
       sizeof(uint32_t) * (segment_slots.back().first_index + get_slots(segment_slots.size() - 1).size());
   for (const Partition& partition : partitions) {
     size_bytes += partition.bytes.size();

@@ -7,6 +7,7 @@
 #include "common/concurrency/mutex.h"
 #include "index/cells/filter/filter_index.h"
 #include "index/cells/layout/partition.h"
+#include "index/cells/layout/term_directory.h"
 
 namespace driftless {
 
@@ -65,6 +66,7 @@ struct CellLayout : Layout {
   std::vector<uint32_t> word_partitions;  // The partition of each kWordTileCount tiles.
   std::vector<SegmentSlots> segment_slots;
   std::optional<MappedArray<uint32_t>> slots;
+  TermDirectory term_directory;
   FilterIndex filter_index;
   PartitionStorage storage;
 };

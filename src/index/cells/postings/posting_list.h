@@ -27,6 +27,7 @@ namespace driftless {
 
 inline constexpr size_t kTileRowCount = 64;
 inline constexpr size_t kWordTileCount = 64;
+inline constexpr size_t kWordSlotCount = kWordTileCount * kTileRowCount;
 inline constexpr size_t kMaxPartitionWordCount = 16;
 inline constexpr size_t kMaxPartitionTileCount = kMaxPartitionWordCount * kWordTileCount;
 inline constexpr size_t kMaxPartitionSlotCount = kMaxPartitionTileCount * kTileRowCount;

@@ -65,6 +65,9 @@ class PostingTable {
         bucket_count_(bucket_count),
         home_bucket_count_(home_bucket_count) {}
 
+  // Returns an upper bound on the number of terms.
+  size_t get_capacity() const { return bucket_count_ * Bucket::kEntryCount; }
+
   void prefetch_entry(TermKey key) const {
     __builtin_prefetch(&get_bucket(get_home_bucket(key, home_bucket_count_)));
   }

@@ -150,11 +150,21 @@ struct ListForm {
 
 }  // namespace
 
-void PostingTableWriter::add_list(TermKey key, std::span<const TileLanes> tiles) {
-  if (const size_t min_bytes = list_bytes_ + kMaxTileMapBytes + kWordTileCount; lists_.size() < min_bytes) {
+uint8_t* PostingTableWriter::reserve_list(size_t size_bytes) {
+  if (const size_t min_bytes = list_bytes_ + size_bytes; lists_.size() < min_bytes) {
     lists_.resize(2 * min_bytes);
   }
-  const ListForm form = encode_list(tiles, &lists_[list_bytes_]);
+  return &lists_[list_bytes_];
+}
+
+void PostingTableWriter::add_bytes(TermKey key, std::span<const std::byte> bytes) {
+  std::memcpy(reserve_list(bytes.size()), bytes.data(), bytes.size());
+  entries_.push_back({key, static_cast<uint32_t>(2 * list_bytes_)});
+  list_bytes_ += bytes.size();
+}
+
+void PostingTableWriter::add_list(TermKey key, std::span<const TileLanes> tiles) {
+  const ListForm form = encode_list(tiles, reserve_list(kMaxTileMapBytes + kWordTileCount));
   entries_.push_back({key, static_cast<uint32_t>(2 * list_bytes_ + (form.is_tile_map ? 1 : 0))});
   list_bytes_ += form.size_bytes;
 }

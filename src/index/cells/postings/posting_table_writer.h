@@ -26,6 +26,8 @@ class PostingTableWriter {
  public:
   // Terms must ascend by PostingTable::hash_key(). tiles is ascending and not empty.
   void add_list(TermKey key, std::span<const TileLanes> tiles);
+  // The same for a list in a format of the caller's.
+  void add_bytes(TermKey key, std::span<const std::byte> bytes);
   // Begins the next table. The result is valid until the next call of any method.
   EncodedTable finish_table();
 
@@ -34,6 +36,9 @@ class PostingTableWriter {
     TermKey key;
     uint32_t reference;  // Relative to lists_.
   };
+
+  // Returns the end of the used part of lists_, after which size_bytes may be written.
+  uint8_t* reserve_list(size_t size_bytes);
 
   std::vector<Entry> entries_;
   ScratchVector<uint8_t> lists_;

@@ -81,6 +81,7 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   }
   step.workspace.kernels.project_query(axes_, *projected_);
   step.cost += kAxisCost * axes_.axes.size();
+  word_weights_.emplace(layouts, projected_->query, step.workspace.kernels);
   unflushed_scan_.emplace(*this, axes_, *projected_);
   if (filter) {
     filter_plan_.emplace(*this);
@@ -114,7 +115,8 @@ Status CellSearch::list_partitions() {
       const Partition& partition = layout.partitions[partition_index];
       if (!partition.is_damaged.load(std::memory_order_relaxed)) [[likely]] {
         __builtin_prefetch(partition.ranges.data());
-        unread_partitions_.push_back({&partition, index, partition_index});
+        unread_partitions_.push_back(
+            {&partition, index, partition_index, word_weights_->get_weights(index, partition_index)});
       } else if (!partition.is_vacated) {
         std::vector<const SegmentView*> views(layout.segment_numbers.size());
         for (size_t segment = 0; segment < views.size(); ++segment) {
@@ -158,24 +160,38 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
   return Phase::kSeeding;
 }
 
+PartitionScan CellSearch::create_scan(const UnreadPartition& unread, int32_t min_score) const {
+  uint32_t words = 0;
+  for (size_t word = 0; word < kMaxPartitionWordCount; ++word) {
+    words |= uint32_t{unread.max_dense_score + kTermWeightUnit * unread.word_weights[word] >= min_score}
+             << word;
+  }
+  uint32_t terms = 0;
+  for (size_t term = 0; term < projected_->query.terms.size(); ++term) {
+    const WordMask term_words =
+        word_weights_->get_term_words(term, unread.layout_index, unread.partition_index);
+    terms |= uint32_t{(term_words & words) != 0} << term;
+  }
+  return {.partition = unread.partition,
+          .layout_index = unread.layout_index,
+          .max_score = unread.max_score,
+          .max_dense_score = unread.max_dense_score,
+          .term_score = max_term_score_,
+          .priority = unread.priority,
+          .word_weights = unread.word_weights,
+          .partition_index = static_cast<uint16_t>(unread.partition_index),
+          .possible_terms = static_cast<uint16_t>(terms),
+          .is_masked = filter_plan_.has_value()};
+}
+
 void CellSearch::prepare_scans(size_t scan_count, Step& step) {
   const int32_t min_score = get_min_score();
   while (scans_.size() < next_scan_ + scan_count && !unread_partitions_.empty()) {
     const size_t first_index = scans_.size();
     for (; !unread_partitions_.empty() && scans_.size() < first_index + kLookupBatchSize;
          unread_partitions_.pop_back()) {
-      const auto [partition, layout_index, partition_index, max_dense_score, priority] =
-          unread_partitions_.back();
-      const int32_t max_score = max_dense_score + max_term_score_;
-      if (max_score >= min_score) {
-        scans_.push_back({partition,
-                          layout_index,
-                          max_score,
-                          max_term_score_,
-                          priority + max_term_score_,
-                          {},
-                          static_cast<uint16_t>(partition_index),
-                          filter_plan_.has_value()});
+      if (unread_partitions_.back().max_score >= min_score) {
+        scans_.push_back(create_scan(unread_partitions_.back(), min_score));
       }
     }
     step.cost += kTermLookupCost * (scans_.size() - first_index) * projected_->query.terms.size();

@@ -4,6 +4,7 @@
 #include "index/cells/scan/filter_plan.h"
 #include "index/cells/scan/partition_ranking.h"
 #include "index/cells/scan/unflushed_scan.h"
+#include "index/cells/scan/word_weights.h"
 
 namespace driftless {
 
@@ -37,6 +38,7 @@ class CellSearch final : public Search {
   Status list_partitions();
   // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
   void prepare_scans(size_t scan_count, Step& step);
+  PartitionScan create_scan(const UnreadPartition& unread, int32_t min_score) const;
   bool needs_filter_step() const { return filter_plan_ && filter_plan_->needs_step(); }
   void prefetch_batch(std::span<const PartitionScan> batch) const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
@@ -54,6 +56,7 @@ class CellSearch final : public Search {
   Phase phase_ = Phase::kPlanning;
   std::unique_ptr<ProjectedQuery> projected_;
   int32_t max_term_score_ = 0;
+  std::optional<WordWeights> word_weights_;
   std::optional<FilterPlan> filter_plan_;
 
   std::vector<UnreadPartition> unread_partitions_;

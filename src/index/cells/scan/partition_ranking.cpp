@@ -19,18 +19,21 @@ constexpr int32_t kMaxSeedShortfall = 1000;
 
 [[DRIFTLESS_MULTIVERSIONED]] void look_up_term(std::span<PartitionScan> scans, size_t term_index,
                                                QueryTerm term) {
-  for (const PartitionScan& scan : scans) {
-    scan.partition->postings.prefetch_entry(term.key);
-  }
   const int32_t score = kTermWeightUnit * term.weight;
+  for (const PartitionScan& scan : scans) {
+    if ((scan.possible_terms >> term_index & 1) != 0) {
+      scan.partition->postings.prefetch_entry(term.key);
+    }
+  }
   for (PartitionScan& scan : scans) {
+    const bool is_possible = (scan.possible_terms >> term_index & 1) != 0;
     const uint32_t reference = scan.references[term_index] =
-        scan.partition->postings.find_reference(term.key);
+        is_possible ? scan.partition->postings.find_reference(term.key) : 0;
     const int32_t lost_score = reference == 0 ? score : 0;
-    scan.max_score -= lost_score;
     scan.term_score -= lost_score;
+    scan.max_score = std::min(scan.max_score, scan.max_dense_score + scan.term_score);
     // A term with a slot list is in few of the partition's rows, so it counts half.
-    scan.priority -= (lost_score + (reference % 2 == 0 ? score : 0)) / 2;
+    scan.priority -= is_possible ? (lost_score + (reference % 2 == 0 ? score : 0)) / 2 : 0;
   }
 }
 
@@ -103,19 +106,26 @@ void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery
   constexpr uint32_t kFullSlotCount = 4096;
   for (UnreadPartition& unread : partitions) {
     const Partition& partition = *unread.partition;
-    unread.max_dense_score = unread.priority = 0;
-    const auto add_cell = [&](size_t cell, uint32_t slot_count) {
-      const int32_t score = bound_cell_score(query, partition, cell);
-      unread.max_dense_score = std::max(unread.max_dense_score, score);
+    unread.max_dense_score = unread.max_score = unread.priority = 0;
+    const auto add_cell = [&](size_t cell, uint32_t slot_count, size_t first_tile, size_t end_tile) {
+      const int32_t dense_score = bound_cell_score(query, partition, cell);
+      uint8_t weight = 0;
+      for (size_t word = first_tile / kWordTileCount; word * kWordTileCount < end_tile; ++word) {
+        weight = std::max(weight, unread.word_weights[word]);
+      }
+      const int32_t score = dense_score + kTermWeightUnit * weight;
+      unread.max_dense_score = std::max(unread.max_dense_score, dense_score);
+      unread.max_score = std::max(unread.max_score, score);
       const auto doubling_count = static_cast<int32_t>(std::bit_width(std::min(kFullSlotCount, slot_count)));
       unread.priority = std::max(unread.priority, score + kScorePerDoubling * doubling_count);
     };
     if (partition.is_mixed()) {
-      add_cell(query.best_cell, partition.tile_count * kTileRowCount / kMaxCellCount);
+      add_cell(query.best_cell, partition.tile_count * kTileRowCount / kMaxCellCount, 0,
+               partition.tile_count);
       continue;
     }
     for (const CellRange& range : partition.ranges) {
-      add_cell(range.cell, range.slot_count);
+      add_cell(range.cell, range.slot_count, range.first_tile, range.get_end_tile());
     }
   }
   sort_by_priority(partitions);

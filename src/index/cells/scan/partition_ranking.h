@@ -10,14 +10,16 @@ struct UnreadPartition {
   const Partition* partition;
   uint32_t layout_index;
   uint32_t partition_index;
+  const uint8_t* word_weights;  // See WordWeights::get_weights().
   int32_t max_dense_score;
+  int32_t max_score;
   int32_t priority;  // Grows with that score, and with the rows of the best cells.
 };
 
 // Sets the scores and priorities of the partitions, and orders them by priority, the highest last.
 void rank_partitions(std::span<UnreadPartition> partitions, const ProjectedQuery& query);
 
-// Each scan's max_score and term_score assume that it has all terms. Looks those up for as long as it can
+// Each scan's term_score assumes that it has all terms. Looks up its possible_terms for as long as it can
 // reach min_score, and returns how many scans can. They are moved to the front, by falling priority.
 size_t find_posting_lists(std::span<PartitionScan> scans, const CellQuery& query, int32_t min_score);
 

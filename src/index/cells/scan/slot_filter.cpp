@@ -68,7 +68,6 @@ std::vector<SearchRow> list_accepted_rows(const Search& search) {
 
 SlotFilter::SlotFilter(const Search& search) {
   constexpr size_t kPrefetchDistance = 48;
-  constexpr size_t kWordSlotCount = kWordTileCount * kTileRowCount;
   size_t partition_count = 0;
   for (const SearchLayout& layout : search.layouts) {
     first_partitions_.push_back(partition_count);

@@ -1,0 +1,52 @@
+// For each term of a layout, the words of 64 tiles in which it occurs.
+//
+// A search bounds the term scores of all partitions with one lookup for each term, and then reads the posting
+// tables of only those partitions that can reach its limit.
+#pragma once
+
+#include <atomic>
+
+#include "index/cells/postings/posting_table.h"
+
+namespace driftless {
+
+struct CellLayout;
+
+// A bit for each word of a partition.
+using WordMask = uint16_t;
+static_assert(8 * sizeof(WordMask) == kMaxPartitionWordCount);
+
+// A PostingTable whose lists are entries of u16: the number of partitions with the term; their indexes, or a
+// bitmap of them if that is smaller; and their word masks. Immutable once built, except for is_damaged().
+class TermDirectory {
+ public:
+  // With fewer partitions, the directory would take about as much memory and time as their own tables.
+  static constexpr size_t kMinPartitionCount = 4;
+
+  // Requires that the layout's partitions are complete, and allocates from its storage.
+  void build(CellLayout& layout);
+
+  // The next three methods require it.
+  bool is_usable() const { return !bytes_.empty() && !is_damaged(); }
+  void prefetch_term(TermKey key) const { table_.prefetch_entry(key); }
+  // Returns null if no row has the term. Starts to load the entry.
+  const uint8_t* find_entry(TermKey key) const;
+  // Sets the element of each partition that has the entry's term.
+  void decode_entry(const uint8_t* entry, WordMask* partition_words) const;
+
+  size_t get_size_bytes() const { return bytes_.size(); }
+  // After a mismatch, is_damaged() is true.
+  void verify_checksum() const;
+  bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class TermDirectoryTestPeer;
+
+  PostingTable table_;
+  size_t bitmap_length_ = 0;  // In u16.
+  std::span<const std::byte> bytes_;
+  uint64_t checksum_ = 0;
+  mutable std::atomic<bool> is_damaged_ = false;
+};
+
+}  // namespace driftless

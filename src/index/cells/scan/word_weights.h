@@ -1,0 +1,32 @@
+// Which of a query's terms each word of 64 tiles may have, in all layouts of a search.
+#pragma once
+
+#include "index/cells/kernels/cell_kernels.h"
+#include "index/cells/layout/term_directory.h"
+#include "index/scan/search.h"
+
+namespace driftless {
+
+// In a layout without a usable TermDirectory, every word may have every term.
+class WordWeights {
+ public:
+  WordWeights(std::span<const SearchLayout> layouts, const CellQuery& query, const CellKernels& kernels);
+
+  // Returns the sum of those terms' weights for each word of the partition. 64 bytes may be read.
+  const uint8_t* get_weights(size_t layout_index, size_t partition_index) const {
+    return &weights_[(first_partitions_[layout_index] + partition_index) * kMaxPartitionWordCount];
+  }
+  WordMask get_term_words(size_t term, size_t layout_index, size_t partition_index) const {
+    return term_words_[term * partition_count_ + first_partitions_[layout_index] + partition_index];
+  }
+
+ private:
+  void decode_terms(std::span<const SearchLayout> layouts, const CellQuery& query);
+
+  std::vector<uint32_t> first_partitions_;  // By layout, and one more. Partitions are numbered through them.
+  size_t partition_count_ = 0;              // Rounded up, for the kernel.
+  std::vector<WordMask> term_words_;        // By term and partition.
+  std::vector<uint8_t> weights_;            // By partition and word.
+};
+
+}  // namespace driftless
