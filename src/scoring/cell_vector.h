@@ -19,6 +19,8 @@ using TermKey = uint32_t;
 
 inline constexpr size_t kMaxCellCount = 256;
 inline constexpr size_t kMaxAxisCount = 32;
+// A fitted model leaves all but the first group of most cells zero.
+inline constexpr size_t kAxisGroupSize = 8;
 inline constexpr size_t kMaxQueryTermCount = 16;
 // The score that one unit of QueryTerm::weight adds.
 inline constexpr int32_t kTermWeightUnit = 128;
@@ -34,6 +36,8 @@ struct CellAxes {
   uint32_t cell_count = 0;
   uint32_t axis_count = 0;  // Of each cell: 16, 24 or 32.
   std::vector<Code> axes;   // [cell][axis]. Each is a unit vector times 128.
+  // The first index in `axes` of each group of kAxisGroupSize that is not all zero. A SpaceScorer sets it.
+  std::vector<uint16_t> nonzero_groups;
 };
 
 struct CellPassage {

@@ -1,5 +1,7 @@
 #include "scoring/space_scorer.h"
 
+#include <algorithm>
+
 #include "common/hash.h"
 
 namespace driftless {
@@ -7,17 +9,34 @@ namespace {
 
 constexpr double kUnitDotProduct = 127 * 127;
 
+CellAxes list_nonzero_groups(CellAxes axes) {
+  axes.nonzero_groups.clear();
+  for (size_t first_axis = 0; first_axis < axes.axes.size(); first_axis += kAxisGroupSize) {
+    if (std::ranges::any_of(std::span(axes.axes).subspan(first_axis, kAxisGroupSize),
+                            [](const Code& axis) { return axis != Code{}; })) {
+      axes.nonzero_groups.push_back(first_axis);
+    }
+  }
+  return axes;
+}
+
+template <typename Element>
+uint64_t hash_vector(const std::vector<Element>& elements, uint64_t seed) {
+  return hash_bytes({reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(Element)},
+                    seed);
+}
+
 }  // namespace
 
 SpaceScorer::SpaceScorer(CellAxes cell_axes)
-    : cell_axes_(std::move(cell_axes)), checksum_(compute_checksum()) {}
+    : cell_axes_(list_nonzero_groups(std::move(cell_axes))), checksum_(compute_checksum()) {}
 
 uint64_t SpaceScorer::compute_checksum() const {
   const CellAxes* axes = find_cell_axes();
-  return axes == nullptr ? 0
-                         : hash_bytes({reinterpret_cast<const char*>(axes->axes.data()),
-                                       axes->axes.size() * sizeof(Code)},
-                                      uint64_t{axes->cell_count} << 32 | axes->axis_count);
+  return axes == nullptr
+             ? 0
+             : hash_vector(axes->axes, hash_vector(axes->nonzero_groups,
+                                                   uint64_t{axes->cell_count} << 32 | axes->axis_count));
 }
 
 void SpaceScorer::restore_axes(const SpaceScorer& pristine) const {

@@ -24,6 +24,12 @@ class CellCorpus {
     axes.axes.resize(size_t{axes.cell_count} * axis_count);
     std::ranges::generate(axes.axes, [&] { return generate_uniform_code(random_, is_extreme() ? 127 : 40); });
     axes.axes[0][0] = is_extreme() ? -128 : 0;
+    // As in a fitted model, some groups of axes are zero.
+    if (axes.cell_count > 3) {
+      for (const size_t first_axis : {axis_count + 8, 3 * axis_count}) {
+        std::fill_n(&axes.axes[first_axis], kAxisGroupSize, Code{});
+      }
+    }
     scorer_ = std::make_shared<const SpaceScorer>(std::move(axes));
   }
 

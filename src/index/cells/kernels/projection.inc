@@ -16,21 +16,36 @@ template <size_t kCount>
   }
 }
 
+// Returns the products of code with kWidth axes: those from first_axis on, in the concatenation of the nonzero
+// groups. The last group fills up the last vector.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints multiply_nonzero_axes(const CellAxes& axes, size_t first_axis,
+                                                                           const Code& code) {
+  const size_t group = first_axis / kAxisGroupSize;
+  const Code* const first = &axes.axes[axes.nonzero_groups[group] + first_axis % kAxisGroupSize];
+  if constexpr (kWidth > kAxisGroupSize) {
+    const Code* const second = &axes.axes[axes.nonzero_groups[std::min(group + 1, axes.nonzero_groups.size() - 1)]];
+    return add_pairs(multiply_axes<kAxisGroupSize>(first, code), multiply_axes<kAxisGroupSize>(second, code));
+  } else {
+    return multiply_axes<kWidth>(first, code);
+  }
+}
+
 [[DRIFTLESS_KERNEL]] void project_code(const CellAxes& axes, ProjectedQuery& projected) {
   using NarrowBytes [[gnu::vector_size(kWidth)]] = int8_t;
   const Code code = projected.query.code;
   const int32_t offset = 64 - kProductBias * std::accumulate(code.begin(), code.end(), 0);
-  const size_t total_count = axes.axes.size();
-  std::array<int8_t, (kMaxCellCount + 1) * kMaxAxisCount> values;
-  for (size_t next = 0; next < total_count; next += kWidth) {
-    const size_t first = std::min(next, total_count - kWidth);
-    const Ints rounded = (multiply_axes<kWidth>(&axes.axes[first], code) + offset) >> 7;
+  std::array<int8_t, kMaxCellCount * kMaxAxisCount + kWidth> products;
+  for (size_t first_axis = 0; first_axis < axes.nonzero_groups.size() * kAxisGroupSize; first_axis += kWidth) {
+    const Ints rounded = (multiply_nonzero_axes(axes, first_axis, code) + offset) >> 7;
     const Ints clamped = -select_maximum(-select_maximum(rounded, Ints{} - 127), Ints{} - 127);
-    store(__builtin_convertvector(clamped, NarrowBytes), &values[first]);
+    store(__builtin_convertvector(clamped, NarrowBytes), &products[first_axis]);
+  }
+  std::array<int8_t, (kMaxCellCount + 1) * kMaxAxisCount> values{};
+  for (size_t group = 0; group < axes.nonzero_groups.size(); ++group) {
+    std::memcpy(&values[axes.nonzero_groups[group]], &products[group * kAxisGroupSize], kAxisGroupSize);
   }
   CellCoordinates axis_mask{};
   std::fill_n(axis_mask.begin(), axes.axis_count, -1);
-  std::fill_n(&values[total_count], kMaxAxisCount, 0);
   for (size_t cell = 0; cell < axes.cell_count; ++cell) {
     CellCoordinates coordinates;
     int32_t sum = 0;

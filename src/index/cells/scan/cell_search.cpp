@@ -80,7 +80,7 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
     max_term_score_ += kTermWeightUnit * term.weight;
   }
   step.workspace.kernels.project_query(axes_, *projected_);
-  step.cost += kAxisCost * axes_.axes.size();
+  step.cost += kAxisCost * kAxisGroupSize * axes_.nonzero_groups.size();
   word_weights_.emplace(layouts, projected_->query, step.workspace.kernels);
   unflushed_scan_.emplace(*this, axes_, *projected_);
   if (filter) {
