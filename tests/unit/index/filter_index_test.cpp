@@ -13,6 +13,9 @@ class FilterIndexTestPeer {
   static void flip_position_bit(const FilterIndex& index) {
     const_cast<Slot&>(index.blocks_.front().positions[0]) ^= 1;
   }
+  static void flip_run_bit(const FilterIndex& index) {
+    const_cast<uint32_t&>(index.runs_.at(0).row_count) ^= 1;
+  }
   static void flip_offset_bit(const FilterIndex& index) {
     const_cast<uint32_t&>(index.group_offsets_.front()) ^= 1;
   }
@@ -105,9 +108,9 @@ struct FilteredIndex : MirroredIndex {
                            .k = hit_counts[random() % hit_counts.size()],
                            .filter = make_filter(filter),
                            .collapse = random() % 4 == 0};
-    ASSERT_EQ(engine.search({index.get_snapshot()}, {query}).value()[0],
-              search_reference(reference, query, corpus.get_scorer()))
-        << filter;
+    const ScanResult result = engine.search({index.get_snapshot()}, {query});
+    ASSERT_TRUE(result) << filter << ": " << result.error().message;
+    ASSERT_EQ(result->front(), search_reference(reference, query, corpus.get_scorer())) << filter;
   }
 
   void check_random_filters(ScanEngine& engine, size_t filter_count) {
@@ -175,6 +178,93 @@ TEST(FilterIndexTest, a_mask_has_all_accepted_rows_and_few_others) {
   }
 }
 
+// Document d has 12 rows. Field `a` is unique, and `b` and `c` are wide conditions with a narrow conjunction.
+void put_documents(FilteredIndex& rows, int document_count) {
+  for (int row = 0; row < 12 * document_count; ++row) {
+    const int document = row / 12;
+    rows.put(std::to_string(row), rows.corpus.generate_passage(),
+             fmt::format(R"({{"a":{},"b":{},"c":{}}})", document, document % 13, document % 17));
+  }
+  rows.finish_maintenance();
+}
+
+TEST(FilterIndexTest, a_narrow_filter_on_documents_reads_only_their_rows) {
+  for (const CellDistribution distribution : {CellDistribution::kClustered, CellDistribution::kFewDistinct,
+                                              CellDistribution::kExtreme, CellDistribution::kTied}) {
+    FilteredIndex rows(distribution);
+    put_documents(rows, 3000);
+    for (int row = 0; row < 36'000; row += 7) {
+      rows.erase(std::to_string(row));
+    }
+    rows.index.publish();
+    // The first two are scored directly, and the slots of the third become the masks of the kernels.
+    for (const auto& [filter, is_direct] :
+         {std::pair(R"({"a":{"gte":169,"lte":172}})", true),
+          std::pair(R"({"a":{"gte":2000.0},"b":3,"c":{"none_of":[0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15]}})",
+                    true),
+          std::pair(R"({"b":3,"c":5})", false)}) {
+      ScanEngine engine({});
+      for (int count = 0; count < 20; ++count) {
+        rows.check_filter(engine, filter);
+      }
+      engine.stop();
+      EXPECT_EQ(engine.get_statistics().stage_pair_counts[0] == 0, is_direct) << filter;
+    }
+  }
+}
+
+TEST(FilterIndexTest, a_direct_scan_fails_on_a_damaged_partition_until_its_repair) {
+  FilteredIndex rows(CellDistribution::kClustered);
+  put_documents(rows, 1000);
+  rows.get_first_layout().partitions.at(1).is_damaged = true;
+  const std::string filter = R"({"a":{"lt":4}})";
+  ScanEngine engine({});
+  const IndexQuery query{.vector = rows.corpus.generate_query(), .filter = make_filter(filter)};
+  EXPECT_EQ(engine.search({rows.index.get_snapshot()}, {query}).error().code, ErrorCode::kUnavailable);
+  for (const auto& [id, version] : rows.index.find_damaged_rows()) {
+    const ReferenceRow& row = rows.reference.at(id);
+    rows.index.put({id, row.values, row.vector, row.metadata});
+  }
+  rows.index.publish();
+  for (int count = 0; count < 10; ++count) {
+    rows.check_filter(engine, filter);
+  }
+}
+
+// Without a reference, which would take too long at this size.
+TEST(FilterIndexTest, runs_span_several_blocks) {
+  constexpr uint32_t kRunCount = FilterIndex::kBlockPositionCount + 100;
+  CellCorpus corpus(CellDistribution::kFewDistinct, 16, 1);
+  ShardIndex index(SpaceId{1}, {.defers_layouts_during_load = false});
+  index.set_scorer(corpus.get_scorer());
+  const EncodedVector vector = corpus.generate_passage();
+  for (uint32_t run = 0; run < kRunCount; ++run) {
+    const auto attributes =
+        std::make_shared<const RowAttributes>(extract_attributes(fmt::format(R"({{"a":{}}})", run % 1000)));
+    for (uint32_t row = 8 * run; row < 8 * run + 8; ++row) {
+      index.put_rows(std::array{PreparedRow{std::to_string(row), {row, row}, vector, attributes}});
+    }
+  }
+  index.publish();
+  while (index.run_maintenance_step()) {
+  }
+  const IndexSnapshotPointer snapshot = index.get_snapshot();
+  const FilterIndex& filter_index = get_cell_layout(snapshot->get_layouts().at(0).layout).filter_index;
+  const Filter filter = parse_filter_text(R"({"a":600})").value();
+  const IndexedCondition condition = filter_index.look_up_condition(filter.conditions.at(0)).value();
+  const std::vector<RowRun> runs = filter_index.select_runs(std::array{&condition}, 10'000).value();
+  std::set<size_t> run_indexes;
+  for (const RowRun run : runs) {
+    EXPECT_EQ(run.row_count, 8);
+    run_indexes.insert((run.first_row.get_segment_index() * Segment::kMaxCapacity + run.first_row.get_row()) /
+                       8);
+  }
+  for (size_t run = 600; run < kRunCount; run += 1000) {
+    EXPECT_TRUE(run_indexes.contains(run)) << run;
+  }
+  EXPECT_FALSE(filter_index.select_runs(std::array{&condition}, 100));
+}
+
 TEST(FilterIndexTest, duplicate_lists_span_several_blocks) {
   FilteredIndex rows(CellDistribution::kFewDistinct);
   for (int row = 0; row < 70'000; ++row) {
@@ -210,9 +300,10 @@ TEST(FilterIndexTest, a_field_with_very_many_values_a_row_gets_no_postings) {
 }
 
 TEST(FilterIndexTest, a_damaged_index_is_ignored_and_rebuilt) {
-  for (const auto damage : {FilterIndexTestPeer::flip_position_bit, FilterIndexTestPeer::flip_offset_bit}) {
+  for (const auto damage : {FilterIndexTestPeer::flip_position_bit, FilterIndexTestPeer::flip_offset_bit,
+                            FilterIndexTestPeer::flip_run_bit}) {
     FilteredIndex rows(CellDistribution::kClustered);
-    rows.put_rows(3000, 1);
+    rows.put_rows(3000, damage == FilterIndexTestPeer::flip_run_bit ? 20 : 1);
     rows.finish_maintenance();
     damage(rows.get_first_layout().filter_index);
     for (int check = 0; check < 10; ++check) {

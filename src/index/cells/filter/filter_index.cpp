@@ -1,5 +1,7 @@
 #include "index/cells/filter/filter_index.h"
 
+#include <numeric>
+
 #include "index/attributes/packed_array.h"
 #include "index/multiversioned.h"
 
@@ -83,6 +85,11 @@ using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
 
 }  // namespace
 
+size_t count_run_rows(std::span<const RowRun> runs) {
+  return std::transform_reduce(runs.begin(), runs.end(), size_t{0}, std::plus(),
+                               std::mem_fn(&RowRun::row_count));
+}
+
 void BlockMask::reset_tiles(size_t tile_count) {
   tiles = {};
   std::fill_n(tiles.begin(), tile_count / kWordTileCount, ~uint64_t{0});
@@ -98,6 +105,20 @@ size_t BlockMask::count_tiles() const {
 }
 
 void BlockMask::retain_positions(std::span<const std::span<const Slot>> lists) {
+  // Up to here, visiting the positions twice is faster than visiting all tiles.
+  constexpr size_t kMaxSparsePositionCount = 200;
+  size_t position_count = 0;
+  for (const std::span<const Slot> positions : lists) {
+    position_count += positions.size();
+  }
+  if (position_count > kMaxSparsePositionCount) {
+    alignas(64) std::array<LaneMask, kMaxPartitionTileCount> listed_lanes{};
+    for (const std::span<const Slot> positions : lists) {
+      insert_positions(positions, listed_lanes.data());
+    }
+    intersect_mask(listed_lanes.data(), *this);
+    return;
+  }
   TileSet listed_tiles{};
   for (const std::span<const Slot> positions : lists) {
     for (const size_t position : positions) {
@@ -181,19 +202,13 @@ void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t b
 }
 
 void FilterIndex::apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const {
-  // Up to here, visiting the positions twice is faster than visiting all tiles.
-  constexpr size_t kMaxSparsePositionCount = 200;
   const Block& arrays = blocks_[block];
   absl::InlinedVector<std::span<const Slot>, 16> lists;
-  size_t position_count = 0;
   for (const OrdinalRange range : condition.bins.ranges) {
-    position_count += lists
-                          .emplace_back(arrays.positions + find_list_offset(range.begin, block),
-                                        arrays.positions + find_list_offset(range.end, block))
-                          .size();
+    lists.emplace_back(arrays.positions + find_list_offset(range.begin, block),
+                       arrays.positions + find_list_offset(range.end, block));
   }
-  if (position_count <= kMaxSparsePositionCount && !mask.has_lanes && condition.bitmaps.empty() &&
-      !condition.bins.is_negated) {
+  if (!mask.has_lanes && condition.bitmaps.empty() && !condition.bins.is_negated) {
     mask.retain_positions(lists);
     return;
   }
@@ -215,8 +230,46 @@ void FilterIndex::apply_condition(const IndexedCondition& condition, size_t bloc
   intersect_mask(lanes.data(), mask);
 }
 
+std::optional<std::vector<RowRun>> FilterIndex::select_runs(
+    std::span<const IndexedCondition* const> conditions, size_t max_row_count) const {
+  for (size_t block = first_run_block_; block < blocks_.size(); ++block) {
+    for (const IndexedCondition* condition : conditions) {
+      prefetch_condition(*condition, block);
+    }
+  }
+  std::vector<uint32_t> run_indexes;
+  BlockMask mask;
+  for (size_t block = first_run_block_; block < blocks_.size(); ++block) {
+    mask.reset_tiles(blocks_[block].tile_count);
+    for (size_t index = 0; index < conditions.size() && mask.count_tiles() > 0; ++index) {
+      apply_condition(*conditions[index], block, mask);
+    }
+    for (size_t word = 0; word < mask.tiles.size(); ++word) {
+      visit_bits(mask.tiles[word], [&](size_t word_tile) {
+        const size_t tile = word * kWordTileCount + word_tile;
+        visit_bits(mask.get_lanes(tile), [&](size_t lane) {
+          // A negated condition also keeps the positions after the last run.
+          if (const size_t run =
+                  (block - first_run_block_) * kBlockPositionCount + tile * kTileRowCount + lane;
+              run < runs_.size()) {
+            __builtin_prefetch(&runs_[run]);
+            run_indexes.push_back(run);
+          }
+        });
+      });
+    }
+    if (run_indexes.size() > max_row_count) {
+      return std::nullopt;
+    }
+  }
+  std::vector<RowRun> runs(run_indexes.size());
+  std::ranges::transform(run_indexes, runs.begin(), [&](uint32_t run) { return runs_[run]; });
+  return count_run_rows(runs) <= max_row_count ? std::optional(std::move(runs)) : std::nullopt;
+}
+
 size_t FilterIndex::get_size_bytes() const {
-  size_t size_bytes = bins_.get_size_bytes() + std::span(group_offsets_).size_bytes();
+  size_t size_bytes =
+      bins_.get_size_bytes() + std::span(group_offsets_).size_bytes() + std::span(runs_).size_bytes();
   for (const Block& block : blocks_) {
     size_bytes += block.bytes.size();
   }
@@ -224,8 +277,9 @@ size_t FilterIndex::get_size_bytes() const {
 }
 
 uint64_t FilterIndex::compute_checksum() const {
-  return bins_.compute_checksum(
-      hash_elements(bitmap_bins_, hash_elements(group_offsets_, hash_elements(duplicate_positions_, 0))));
+  return bins_.compute_checksum(hash_elements(
+      bitmap_bins_, hash_elements(group_offsets_, hash_elements(duplicate_positions_,
+                                                                hash_elements(runs_, first_run_block_)))));
 }
 
 void FilterIndex::verify_part(size_t check_number) const {

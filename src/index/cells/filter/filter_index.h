@@ -6,17 +6,29 @@
 // A block is up to 65,536 positions. Each partition is a block whose positions are its slots, and there a
 // duplicate list has the attributes of all its rows. Those rows also have positions of their own, in further
 // blocks. A block stores its positions ordered by bin, so that a range of bins is one array.
+//
+// Where rows form long runs, as the passages of documents do, the last blocks have a position for each run. A
+// condition has far fewer postings there, so a whole filter can be evaluated before the scan.
 #pragma once
 
 #include <atomic>
 
 #include "index/attributes/attribute_bins.h"
 #include "index/cells/postings/posting_list.h"
+#include "index/layout/layout.h"
 
 namespace driftless {
 
 // A cache line of a bitmap has this many tiles.
 inline constexpr size_t kLineTileCount = 8;
+
+// Consecutive rows of one segment that have the same bins.
+struct RowRun {
+  LayoutEntry first_row;
+  uint32_t row_count;
+};
+
+size_t count_run_rows(std::span<const RowRun> runs);
 
 // One condition in one FilterIndex.
 struct IndexedCondition {
@@ -68,6 +80,14 @@ class FilterIndex {
   // Removes positions that the condition rejects.
   void apply_condition(const IndexedCondition& condition, size_t block, BlockMask& mask) const;
 
+  bool has_runs() const { return !runs_.empty(); }
+  // Returns the runs that no condition rejects, or nothing if they have more than max_row_count rows.
+  // Requires has_runs().
+  std::optional<std::vector<RowRun>> select_runs(std::span<const IndexedCondition* const> conditions,
+                                                 size_t max_row_count) const;
+
+  double get_run_share() const { return static_cast<double>(runs_.size()) / static_cast<double>(row_count_); }
+
   double get_mean_tile_row_count() const {
     return static_cast<double>(row_count_) / static_cast<double>(tile_count_);
   }
@@ -118,12 +138,14 @@ class FilterIndex {
 
   AttributeBins bins_;
   size_t row_count_ = 0;
-  size_t tile_count_ = 0;               // Of all blocks.
+  size_t tile_count_ = 0;               // Of all blocks of rows.
   std::vector<BitmapBin> bitmap_bins_;  // Ascending.
   std::vector<Block> blocks_;
   // The list offset of every kGroupBinCount-th bin. A search reads those of all blocks, so they are adjacent.
   std::vector<uint32_t> group_offsets_;
   std::vector<size_t> duplicate_positions_;
+  std::vector<RowRun> runs_;
+  size_t first_run_block_ = 0;
   uint64_t checksum_ = 0;  // Of everything but the blocks.
   mutable std::atomic<bool> is_damaged_ = false;
 };

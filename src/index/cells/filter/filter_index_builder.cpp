@@ -10,6 +10,8 @@ namespace driftless {
 namespace {
 
 constexpr int kPositionBits = 8 * sizeof(Slot);
+// Shorter runs get no blocks. At this length, eight values take 3 bytes a row in them.
+constexpr size_t kMinMeanRunRowCount = 8;
 
 // Each bin costs a bit in every block, and its bound about ten bytes. A condition keeps a bin's rows at each
 // end of an interval, so small layouts, of which a search has many, get small bins.
@@ -27,7 +29,7 @@ struct FilterIndexBuilder::BlockRows {
 };
 
 FilterIndexBuilder::FilterIndexBuilder(CellLayout& layout, std::span<const SegmentView> segments)
-    : layout_(layout), index_(layout.filter_index), segment_count_(segments.size()) {
+    : layout_(layout), index_(layout.filter_index) {
   for (const Partition& partition : layout.partitions) {
     index_.duplicate_positions_.push_back(layout.partitions.size() * FilterIndex::kBlockPositionCount +
                                           duplicates_.size());
@@ -40,6 +42,7 @@ FilterIndexBuilder::FilterIndexBuilder(CellLayout& layout, std::span<const Segme
   for (const SegmentView& view : segments) {
     inputs.push_back(
         {view.attributes, {find_row(view, layout.positions.begin), find_row(view, layout.positions.end)}});
+    segment_rows_.push_back(inputs.back().rows);
     index_.row_count_ += inputs.back().rows.get_size();
   }
   binning_.emplace(inputs, choose_bin_size(index_.row_count_, index_.blocks_.size()));
@@ -48,18 +51,21 @@ FilterIndexBuilder::FilterIndexBuilder(CellLayout& layout, std::span<const Segme
 size_t FilterIndexBuilder::start_next_phase() {
   if (phase_ == Phase::kNone) {
     phase_ = Phase::kSample;
-    return segment_count_;
+    return segment_rows_.size();
   }
   if (phase_ == Phase::kSample) {
     phase_ = Phase::kBin;
     choose_bins();
-    return segment_count_;
+    return segment_rows_.size();
   }
   if (phase_ == Phase::kBin) {
     phase_ = Phase::kBuild;
+    add_run_blocks();
+    index_.group_offsets_.resize(
+        index_.get_group_index(has_bitmap_.size() / FilterIndex::kGroupBinCount + 2, 0));
     return index_.blocks_.size();
   }
-  for (const FilterIndex::Block& block : index_.blocks_) {
+  for (const FilterIndex::Block& block : std::span(index_.blocks_).first(index_.first_run_block_)) {
     index_.tile_count_ += block.tile_count;
   }
   index_.checksum_ = index_.compute_checksum();
@@ -88,11 +94,41 @@ void FilterIndexBuilder::choose_bins() {
       index_.bitmap_bins_.push_back({bin, count});
     }
   }
-  index_.group_offsets_.resize(index_.get_group_index(bin_count / FilterIndex::kGroupBinCount + 2, 0));
+}
+
+void FilterIndexBuilder::add_run_blocks() {
+  index_.first_run_block_ = index_.blocks_.size();
+  std::vector<RowRun> runs;
+  for (size_t segment = 0; segment < segment_rows_.size(); ++segment) {
+    const OrdinalRange* run_bins = nullptr;
+    for (uint32_t row = segment_rows_[segment].begin; row < segment_rows_[segment].end; ++row) {
+      const OrdinalRange& bins = binning_->get_bin_indexes(segment, row);
+      if (run_bins == nullptr || bins.begin != run_bins->begin || bins.end != run_bins->end) {
+        run_bins = &bins;
+        runs.push_back({{segment, row}, 0});
+      }
+      ++runs.back().row_count;
+    }
+    if (runs.size() * kMinMeanRunRowCount > index_.row_count_) {
+      return;
+    }
+  }
+  index_.runs_.assign(runs.begin(), runs.end());
+  index_.blocks_.resize(index_.blocks_.size() +
+                        divide_rounding_up(runs.size(), FilterIndex::kBlockPositionCount));
 }
 
 FilterIndexBuilder::BlockRows FilterIndexBuilder::list_block_rows(size_t block) const {
   BlockRows rows;
+  if (block >= index_.first_run_block_) {
+    const size_t first_index = (block - index_.first_run_block_) * FilterIndex::kBlockPositionCount;
+    const size_t count = std::min(FilterIndex::kBlockPositionCount, index_.runs_.size() - first_index);
+    for (size_t position = 0; position < count; ++position) {
+      rows.single_rows.emplace_back(index_.runs_[first_index + position].first_row, position);
+    }
+    rows.tile_count = divide_rounding_up(count, kTileRowCount);
+    return rows;
+  }
   if (block >= layout_.partitions.size()) {
     const size_t first_index = (block - layout_.partitions.size()) * FilterIndex::kBlockPositionCount;
     const size_t count = std::min(FilterIndex::kBlockPositionCount, duplicates_.size() - first_index);

@@ -21,6 +21,8 @@ class FilterIndexBuilder {
   struct BlockRows;
 
   void choose_bins();
+  // Adds the blocks of the runs, if those are long enough.
+  void add_run_blocks();
   BlockRows list_block_rows(size_t block) const;
   // Returns a bin above a position in each element.
   std::vector<uint64_t> list_postings(const BlockRows& rows) const;
@@ -28,7 +30,7 @@ class FilterIndexBuilder {
 
   CellLayout& layout_;
   FilterIndex& index_;
-  const size_t segment_count_;
+  std::vector<OrdinalRange> segment_rows_;
   std::vector<LayoutEntry> duplicates_;  // Of all partitions.
   std::optional<RowBinning> binning_;
   std::vector<bool> has_bitmap_;  // By bin.

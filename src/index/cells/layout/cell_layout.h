@@ -41,9 +41,32 @@ struct CellLayout : Layout {
     const SegmentSlots& segment = segment_slots[segment_index];
     return {slots->data() + segment.first_index, segment.end_row - segment.first_row};
   }
+  std::span<const uint32_t> get_slots(RowRun run) const {
+    const size_t index = run.first_row.get_segment_index();
+    return get_slots(index).subspan(run.first_row.get_row() - segment_slots[index].first_row, run.row_count);
+  }
   uint32_t get_slot(LayoutEntry row) const {
     return get_slots(
         row.get_segment_index())[row.get_row() - segment_slots[row.get_segment_index()].first_row];
+  }
+  // Calls visit with each row of the runs, and its slot. Even a damaged slot number lies in word_partitions.
+  template <typename Visitor>
+  void visit_slots(std::span<const RowRun> runs, const Visitor& visit) const {
+    constexpr size_t kPrefetchDistance = 16;
+    constexpr size_t kMaxPrefetchedBytes = 256;
+    const auto max_slot = static_cast<uint32_t>(word_partitions.size() * kWordSlotCount - 1);
+    for (size_t index = 0; index < runs.size() + kPrefetchDistance; ++index) {
+      if (index < runs.size()) {
+        const std::span<const uint32_t> run_slots = get_slots(runs[index]);
+        prefetch_bytes(run_slots.data(), std::min(run_slots.size_bytes(), kMaxPrefetchedBytes));
+      }
+      if (index >= kPrefetchDistance) {
+        const RowRun run = runs[index - kPrefetchDistance];
+        for (uint32_t row = run.first_row.get_row(); const uint32_t slot : get_slots(run)) {
+          visit(LayoutEntry(run.first_row.get_segment_index(), row++), std::min(slot, max_slot));
+        }
+      }
+    }
   }
   Location locate_row(LayoutEntry row) const;
   // Returns nothing if the row is outside the layout's positions.

@@ -18,11 +18,11 @@ namespace {
     return false;
   }
   if (!is_tile_map) {
-    bool is_found = false;
-    for (size_t index = 0; index < get_slot_count(); ++index) {
-      is_found |= get_slot(index) == slot;
+    uint16_t match_count = 0;
+    for (size_t index = 0, count = get_slot_count(); index < count; ++index) {
+      match_count += get_slot(index) == slot ? 1 : 0;
     }
-    return is_found;
+    return match_count > 0;
   }
   const size_t word_index = slot / kTileRowCount / kWordTileCount;
   if ((get_words() >> word_index & 1) == 0) {

@@ -54,6 +54,8 @@ void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& work
       phase_ = advance_filter_plan(step);
     } else if (phase_ == Phase::kRanking) {
       phase_ = start_scan(step);
+    } else if (phase_ == Phase::kScoringRuns) {
+      phase_ = score_runs(step);
     } else if (phase_ == Phase::kDecoding) {
       phase_ = score_unflushed_rows(step);
     } else if (!drain_candidates(step)) {
@@ -92,12 +94,13 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
 // The candidates were selected with less of the filter, so the scan starts again. Its limit stays.
 CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
   filter_plan_->run_step(step.cost, step.max_cost);
-  if (phase_ != Phase::kSeeding && phase_ != Phase::kScanning) {
+  if (phase_ != Phase::kSeeding && phase_ != Phase::kScanning && phase_ != Phase::kScoringRuns) {
     return phase_;
   }
   collector.clear_rows();
   unread_partitions_.clear();
   scans_.clear();
+  direct_scan_.reset();
   candidates_.clear();
   matches_.clear();
   next_scan_ = next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
@@ -105,37 +108,63 @@ CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
   return Phase::kRanking;
 }
 
-Status CellSearch::list_partitions() {
+Status CellSearch::check_partition_is_vacated(size_t layout_index, const Partition& partition) const {
+  if (partition.is_vacated) {
+    return {};
+  }
+  const CellLayout& layout = get_cell_layout(layouts[layout_index].view->layout);
+  std::vector<const SegmentView*> views(layout.segment_numbers.size());
+  for (size_t segment = 0; segment < views.size(); ++segment) {
+    const std::optional<SearchRow> row = layouts[layout_index].find_row({segment, 0});
+    views[segment] = row ? segments[row->segment] : nullptr;
+  }
+  if (has_visible_rows(layout, partition, views)) {
+    return make_error(ErrorCode::kUnavailable, "a partition of the index is damaged, and awaits its repair");
+  }
+  partition.is_vacated = true;
+  return {};
+}
+
+Status CellSearch::list_partitions(WorkCost& cost) {
   for (uint32_t index = 0; index < layouts.size(); ++index) {
     const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
+    const std::vector<RowRun>* const runs = filter_plan_ ? filter_plan_->find_direct_runs(index) : nullptr;
+    if (runs != nullptr && runs->empty()) {
+      continue;
+    }
+    std::vector<const Partition*> direct_partitions(runs != nullptr ? layout.partitions.size() : 0);
     for (uint32_t partition_index = 0; partition_index < layout.partitions.size(); ++partition_index) {
       if (filter_plan_ && !filter_plan_->may_have_rows(index, partition_index)) {
         continue;
       }
       const Partition& partition = layout.partitions[partition_index];
-      if (!partition.is_damaged.load(std::memory_order_relaxed)) [[likely]] {
-        __builtin_prefetch(partition.ranges.data());
+      if (partition.is_damaged.load(std::memory_order_relaxed)) [[unlikely]] {
+        DRIFTLESS_RETURN_IF_ERROR(check_partition_is_vacated(index, partition));
+        continue;
+      }
+      __builtin_prefetch(partition.ranges.data());
+      if (runs != nullptr) {
+        direct_partitions[partition_index] = &partition;
+      } else {
         unread_partitions_.push_back(
             {&partition, index, partition_index, word_weights_->get_weights(index, partition_index)});
-      } else if (!partition.is_vacated) {
-        std::vector<const SegmentView*> views(layout.segment_numbers.size());
-        for (size_t segment = 0; segment < views.size(); ++segment) {
-          const std::optional<SearchRow> row = layouts[index].find_row({segment, 0});
-          views[segment] = row ? segments[row->segment] : nullptr;
-        }
-        if (has_visible_rows(layout, partition, views)) {
-          return make_error(ErrorCode::kUnavailable,
-                            "a partition of the index is damaged, and awaits its repair");
-        }
-        partition.is_vacated = true;
       }
+    }
+    if (runs != nullptr) {
+      if (!direct_scan_) {
+        direct_scan_.emplace(*this, *projected_, *word_weights_, *filter_plan_);
+      }
+      direct_scan_->add_runs(index, *runs, direct_partitions, cost);
     }
   }
   return {};
 }
 
 CellSearch::Phase CellSearch::start_scan(Step& step) {
-  if (const Status status = list_partitions(); !status) {
+  if (filter_plan_) {
+    filter_plan_->select_runs(step.cost);
+  }
+  if (const Status status = list_partitions(step.cost); !status) {
     error = status.error();
     return Phase::kFinished;
   }
@@ -146,7 +175,8 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }
   const double searched_share = filter_plan_ ? filter_plan_->get_accepted_share() : 1;
-  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || has_max_distance()) {
+  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || unread_partitions_.empty() ||
+      has_max_distance()) {
     return Phase::kScanning;
   }
   prepare_scans(CellWorkspace::kMaxBatchSize, step);
@@ -218,7 +248,7 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   };
   const std::span<const PartitionScan> batch = take_scans(next_scan_, batch_size_);
   if (batch.empty()) {
-    return Phase::kDecoding;
+    return direct_scan_ ? Phase::kScoringRuns : Phase::kDecoding;
   }
   if (next_scan_ == 0) {
     prefetch_batch(batch);
@@ -358,6 +388,11 @@ bool CellSearch::drain_candidates(Step& step) {
   matches_.clear();
   sorted_match_count_ = next_duplicate_ = 0;
   return true;
+}
+
+CellSearch::Phase CellSearch::score_runs(Step& step) {
+  return direct_scan_->run_step(step.cost, step.max_cost, step.statistics) ? Phase::kDecoding
+                                                                           : Phase::kScoringRuns;
 }
 
 CellSearch::Phase CellSearch::score_unflushed_rows(Step& step) {

@@ -1,6 +1,7 @@
 // One query in progress, in model format 3. It shares no pass with other searches.
 #pragma once
 
+#include "index/cells/scan/direct_scan.h"
 #include "index/cells/scan/filter_plan.h"
 #include "index/cells/scan/partition_ranking.h"
 #include "index/cells/scan/unflushed_scan.h"
@@ -21,7 +22,7 @@ class CellSearch final : public Search {
                                          WorkCost& cost) override;
 
  private:
-  enum class Phase { kPlanning, kRanking, kSeeding, kScanning, kDecoding, kFinished };
+  enum class Phase { kPlanning, kRanking, kSeeding, kScanning, kScoringRuns, kDecoding, kFinished };
   struct Step;
 
   int32_t get_min_score() const { return kZeroScoreDistance - collector.get_max_distance(); }
@@ -32,10 +33,13 @@ class CellSearch final : public Search {
   Phase start_scan(Step& step);
   Phase finish_seeding();
   Phase scan_next_batch(Step& step);
+  Phase score_runs(Step& step);
   Phase score_unflushed_rows(Step& step);
 
-  // Fails unless every damaged partition has lost all its rows.
-  Status list_partitions();
+  // Fails unless the damaged partition has lost all its rows.
+  Status check_partition_is_vacated(size_t layout_index, const Partition& partition) const;
+  // Gives each layout's rows to direct_scan_, or its partitions to unread_partitions_.
+  Status list_partitions(WorkCost& cost);
   // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
   void prepare_scans(size_t scan_count, Step& step);
   PartitionScan create_scan(const UnreadPartition& unread, int32_t min_score) const;
@@ -70,6 +74,7 @@ class CellSearch final : public Search {
   std::vector<SlotMatch> matches_;  // A heap by score, and then the best sorted_match_count_, the best last.
   size_t sorted_match_count_ = 0;
   size_t next_duplicate_ = 0;  // Of the best match.
+  std::optional<DirectScan> direct_scan_;
   std::optional<UnflushedScan> unflushed_scan_;
 };
 

@@ -35,6 +35,12 @@ constexpr size_t kPrefetchedLayoutCount = 16;
 constexpr size_t kMaxPlannedConditionCount = 8;
 // For finding the slot of a row in the bitmaps.
 constexpr double kLocatedRowNs = 8;
+// A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount. Up to
+// the second share, the slots of a conjunction's runs make masks faster than its conditions do.
+// journal/filters-by-document.md has the measurements.
+constexpr double kMaxDirectShare = 0.0003;
+constexpr double kMaxSlotFilterShare = 0.006;
+constexpr double kMinDirectRowCount = 100;
 
 WorkCost round_cost(double nanoseconds) {
   return WorkCost(std::llround(nanoseconds));
@@ -130,6 +136,7 @@ void FilterPlan::look_up_next_condition(WorkCost& cost) {
       planned.kept_tile_share = 1 - std::exp(tile_exponent);
       planned.kept_group_share = 1 - std::exp(kGroupTileCount * tile_exponent);
     }
+    layout.slot_filter.reset();
     duplicate_masks_.clear();
   }
   if (++next_layout_ < layouts_.size()) {
@@ -158,13 +165,59 @@ void FilterPlan::finish_bitmaps(WorkCost& cost) {
       kTestedRowNs * search_.query.get_likely_hit_count()) {
     return;
   }
-  slot_filter_.emplace(search_);
+  for (size_t index = 0; index < layouts_.size(); ++index) {
+    const SearchLayout& layout = search_.layouts[index];
+    layouts_[index].slot_filter.emplace(get_cell_layout(layout.view->layout),
+                                        list_accepted_runs(layout, filter));
+  }
   cost += round_cost(kLocatedRowNs * accepted_count);
 }
 
+void FilterPlan::select_runs(WorkCost& cost) {
+  for (size_t index = 0; index < layouts_.size(); ++index) {
+    LayoutPlan& plan = layouts_[index];
+    plan.direct_runs.reset();
+    if (plan.is_empty || plan.conditions.empty() || !plan.index->has_runs() ||
+        search_.filter->has_all_bitmaps()) {
+      continue;
+    }
+    const CellLayout& layout = get_cell_layout(search_.layouts[index].view->layout);
+    const auto row_count = static_cast<double>(layout.row_count);
+    const double max_direct_count = kMaxDirectShare * row_count + kMinDirectRowCount;
+    const double max_listed_count =
+        std::max(max_direct_count, plan.conditions.size() > 1 ? kMaxSlotFilterShare * row_count : 0);
+    if (plan.conditions.back().kept_row_share * row_count > max_listed_count) {
+      continue;
+    }
+    absl::InlinedVector<const IndexedCondition*, kMaxPlannedConditionCount> conditions;
+    for (const PlannedCondition& planned : plan.conditions) {
+      conditions.push_back(&planned.condition);
+      cost += round_cost(plan.index->get_run_share() *
+                         estimate_condition_ns(planned.condition, layout.row_count / kTileRowCount,
+                                               layout.row_count / kTileRowCount));
+    }
+    std::optional<std::vector<RowRun>> runs =
+        plan.index->select_runs(conditions, static_cast<size_t>(2 * max_listed_count));
+    if (!runs) {
+      continue;
+    }
+    if (const auto count = static_cast<double>(count_run_rows(*runs)); count <= max_direct_count) {
+      plan.direct_runs = std::move(runs);
+    } else if (plan.conditions.size() > 1) {
+      plan.slot_filter.emplace(layout, *runs);
+      cost += round_cost(kLocatedRowNs * count);
+    }
+  }
+}
+
+const std::vector<RowRun>* FilterPlan::find_direct_runs(size_t layout_index) const {
+  const std::optional<std::vector<RowRun>>& runs = layouts_[layout_index].direct_runs;
+  return runs ? &*runs : nullptr;
+}
+
 bool FilterPlan::may_have_rows(size_t layout_index, size_t partition_index) const {
-  return !layouts_[layout_index].is_empty &&
-         (!slot_filter_ || !slot_filter_->get_slots(layout_index, partition_index).empty());
+  const LayoutPlan& layout = layouts_[layout_index];
+  return !layout.is_empty && (!layout.slot_filter || !layout.slot_filter->get_slots(partition_index).empty());
 }
 
 // A group is bounded once for each of its cells, so in a small layout about once for each tile.
@@ -222,6 +275,9 @@ bool FilterPlan::restrict_block(const LayoutPlan& layout, size_t block, Savings 
 void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const {
   for (const PartitionScan& scan : scans) {
     const LayoutPlan& layout = layouts_[scan.layout_index];
+    if (layout.slot_filter) {
+      continue;
+    }
     Savings savings = estimate_initial_savings(*scan.partition);
     savings.tile_ns += kPrefetchTileNs * scan.partition->tile_count;
     const size_t count =
@@ -238,8 +294,8 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
     const LayoutPlan& layout = layouts_[scan.layout_index];
     BlockMask& mask = workspace.partitions[index++].mask;
     mask.reset_tiles(scan.partition->tile_count);
-    if (slot_filter_) {
-      const std::span<const Slot> slots = slot_filter_->get_slots(scan.layout_index, scan.partition_index);
+    if (layout.slot_filter) {
+      const std::span<const Slot> slots = layout.slot_filter->get_slots(scan.partition_index);
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
       mask.retain_positions({&slots, 1});
       mask.applied_count = layout.conditions.size();

@@ -24,6 +24,12 @@ class FilterPlan {
   bool needs_step() const { return rejected_test_cost_ >= next_step_test_cost_; }
   void run_step(WorkCost& cost, WorkCost max_cost);
 
+  // Evaluates the conditions that have been looked up on the runs of each layout in which they are narrow.
+  void select_runs(WorkCost& cost);
+  // Returns the runs of a layout in which so few rows are left that a DirectScan is the fastest. Requires
+  // that no step has run since select_runs().
+  const std::vector<RowRun>* find_direct_runs(size_t layout_index) const;
+
   // An estimate from the conditions that have been looked up.
   double get_accepted_share() const { return accepted_share_; }
   // Returns false if the partition certainly has no accepted row.
@@ -57,7 +63,9 @@ class FilterPlan {
   struct LayoutPlan {
     const FilterIndex* index;
     std::vector<PlannedCondition> conditions;  // In the order of application.
-    bool is_empty = false;                     // It has no accepted row.
+    std::optional<std::vector<RowRun>> direct_runs;
+    std::optional<SlotFilter> slot_filter;
+    bool is_empty = false;  // It has no accepted row.
   };
   // The time that a search saves if all remaining positions of a block are removed.
   struct Savings {
@@ -84,7 +92,6 @@ class FilterPlan {
   double accepted_share_ = 1;
   WorkCost rejected_test_cost_{};
   WorkCost next_step_test_cost_{};
-  std::optional<SlotFilter> slot_filter_;
   // By layout and block.
   absl::flat_hash_map<std::pair<size_t, size_t>, std::unique_ptr<BlockMask>> duplicate_masks_;
 };

@@ -1,5 +1,5 @@
-// The slots of the few rows in a filter's bitmaps, grouped by their partitions. It lets the kernels skip all
-// others.
+// The slots of the few rows that a filter leaves in one layout, grouped by their partitions. It lets the
+// kernels skip all others.
 #pragma once
 
 #include "index/cells/kernels/cell_kernels.h"
@@ -8,20 +8,20 @@
 
 namespace driftless {
 
+// Returns the rows of the layout that the filter accepts. The filter has all its bitmaps.
+std::vector<RowRun> list_accepted_runs(const SearchLayout& layout, const RowFilter& filter);
+
 class SlotFilter {
  public:
-  // The filter of search has all its bitmaps.
-  explicit SlotFilter(const Search& search);
+  SlotFilter(const CellLayout& layout, std::span<const RowRun> runs);
 
-  // Returns the slots of a partition's accepted rows. Rows with one vector repeat a slot.
-  std::span<const Slot> get_slots(size_t layout_index, size_t partition_index) const {
-    const size_t index = first_partitions_[layout_index] + partition_index;
-    return {&slots_[offsets_[index]], &slots_[offsets_[index + 1]]};
+  // Rows with one vector repeat a slot.
+  std::span<const Slot> get_slots(size_t partition_index) const {
+    return {&slots_[offsets_[partition_index]], &slots_[offsets_[partition_index + 1]]};
   }
 
  private:
-  std::vector<uint32_t> first_partitions_;  // By layout. Partitions are numbered through all layouts.
-  std::vector<uint32_t> offsets_;           // By partition, and one more.
+  std::vector<uint32_t> offsets_;  // By partition, and one more.
   std::unique_ptr<Slot[]> slots_;
 };
 
