@@ -105,7 +105,8 @@ TEST_F(CompleteReadTest, fails_a_document_read_at_a_damaged_first_block_of_an_id
   // Its IDs sort first, and span several table files.
   const std::string document_id = "#" + make_id(0);
   Edits edits;
-  for (int index = 0; index < 3 * kPassageCount; ++index) {
+  // With ascending versions, the read would look up only its first ID.
+  for (int index = 3 * kPassageCount - 1; index >= 0; --index) {
     edits.emplace_back(fmt::format("{}#{}", document_id, index), "text");
   }
   commit(make_write("document", edits));
