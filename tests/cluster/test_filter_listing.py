@@ -1,4 +1,4 @@
-"""A change by filter and a read list the shards at different times, and still miss no document."""
+"""A change by filter and a read miss no document that is amended while they are on their way to its shard."""
 
 import itertools
 from contextlib import ExitStack, closing
@@ -11,25 +11,23 @@ from support.recovery import set_argument
 from support.waiting import wait_until
 
 
-def create_document_without_first_passage(cluster, document_ids):
-    """Return the ID of a document whose only passage is ID#1, and the shard of that, which ID#0 is not on."""
-    for document_id in document_ids:
-        write_documents(cluster, make_document(document_id, make_clauses(2), client=f"of-{document_id}"))
-        shards = [cluster.client.get_passage(f"{document_id}#{index}")["shard"] for index in (0, 1)]
-        if shards[0] != shards[1]:
-            cluster.client.delete_passage(f"{document_id}#0")
-            return document_id, shards[1]
+def create_document_without_first_passage(cluster, document_id):
+    """Return the shard of a new document whose only passage is ID#1."""
+    write_documents(cluster, make_document(document_id, make_clauses(2), client=f"of-{document_id}"))
+    cluster.client.delete_passage(f"{document_id}#0")
+    return cluster.client.get_passage(f"{document_id}#1")["shard"]
 
 
 @pytest.mark.parametrize("is_read", [False, True], ids=["delete", "read"])
-def test_request_finds_a_document_that_moves_to_a_listed_shard(start_cluster, is_read):
+def test_request_finds_a_document_whose_passages_are_all_replaced_meanwhile(start_cluster, is_read):
     # Without TLS, a proxy recognizes a listing by the filter's value, and a read by the ID.
     cluster = start_cluster(shards=2, replicas=1, nodes=2, insecure=True)
     document_ids = (f"lease-{index}" for index in itertools.count())
 
     def try_request():
         """Return the filter and the reply, or None if the amendment has outlasted the listing's timeout."""
-        document_id, shard = create_document_without_first_passage(cluster, document_ids)
+        document_id = next(document_ids)
+        shard = create_document_without_first_passage(cluster, document_id)
         (replica,) = cluster.client.get_cluster_state()["shards"][shard]["replicas"]
         proxy, search_filter = proxies[replica["node"]], {"client": f"of-{document_id}"}
         amendment_replies = []
