@@ -28,6 +28,10 @@ lines for one document would embed all of them. If the schema refuses the combin
 For a list of IDs, only the chosen document is compared. Comparing all would need a transaction over shards again. Two concurrent writes can thus
 create two documents from one list, which loses nothing.
 
+Two attempts of one such line could still choose documents on two shards, and both apply. A barrier on each listed shard ended only an attempt that
+was already in a log. Now the shard of the last ID decides: it records either the line's outcome or the choice of another ID, and later attempts
+follow that choice. A line that chooses another shard pays one more log entry, as it did for the barriers. A new file pays nothing.
+
 ## The document's row
 
 | Option | Result |

@@ -31,8 +31,10 @@ bool has_decided_line(const proto::LineOutcomes& outcomes, const proto::Document
 void merge_line_outcomes(proto::LineOutcomes& outcomes, const proto::LineOutcomes& added) {
   outcomes.MergeFrom(added);
   auto& documents = *outcomes.mutable_document_lines();
-  std::sort(documents.pointer_begin(), documents.pointer_end(),
-            [](const auto* first, const auto* second) { return first->line_index() < second->line_index(); });
+  std::sort(documents.pointer_begin(), documents.pointer_end(), [](const auto* first, const auto* second) {
+    return std::pair(first->line_index(), first->has_chosen_id_index()) <
+           std::pair(second->line_index(), second->has_chosen_id_index());
+  });
   if (std::ranges::is_sorted(outcomes.line_indexes())) {
     return;
   }

@@ -19,7 +19,8 @@ const proto::DocumentLineOutcome* find_document_line(const proto::LineOutcomes& 
                                                      uint32_t line_index);
 bool has_decided_line(const proto::LineOutcomes& outcomes, const proto::DocumentMutation& document);
 
-// added has other lines than outcomes, in any order.
+// added may be in any order. If a line has an outcome and a chosen_id_index, find_document_line() then
+// returns the outcome.
 void merge_line_outcomes(proto::LineOutcomes& outcomes, const proto::LineOutcomes& added);
 
 // Removes the IDs, texts and metadata of the decided lines from an expanded batch, because an erasure may

@@ -222,9 +222,6 @@ def test_retry_of_a_finished_delete_keeps_later_matches(proxied):
     check_document(cluster, "finished", make_clauses(3), stage="done")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a line is recorded only on the shard that applies it"
-)
 def test_two_running_attempts_of_a_line_with_alternative_ids_change_one_document(proxied):
     cluster, proxy = proxied
     ids = [choose_id("preferred", 0, "#0"), choose_id("fallback", 1, "#0")]

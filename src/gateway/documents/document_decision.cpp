@@ -118,7 +118,7 @@ void DocumentDecider::add_stored_document(std::string id, proto::DocumentState s
 }
 
 LineDecision DocumentDecider::decide_line(DocumentLine line) {
-  const std::string& id = find_target_id(line);
+  const std::string& id = line.ids[choose_id_index(line)];
   Document& document = documents_.at(id);
   Result<std::string> metadata = validate_line(line, id);
   const Result<size_t> excess_bytes = metadata.and_then(
@@ -149,19 +149,19 @@ LineDecision DocumentDecider::decide_line(DocumentLine line) {
 }
 
 Status DocumentDecider::check_line(const DocumentLine& line) const {
-  return validate_line(line, find_target_id(line)).map([](const std::string& /*metadata*/) {});
+  return validate_line(line, line.ids[choose_id_index(line)]).map([](const std::string& /*metadata*/) {});
 }
 
-const std::string& DocumentDecider::find_target_id(const DocumentLine& line) const {
-  if (line.ids.size() == 1) {
-    return line.ids.front();
+size_t DocumentDecider::choose_id_index(const DocumentLine& line) const {
+  if (line.chosen_id_index || line.ids.size() == 1) {
+    return line.chosen_id_index.value_or(0);
   }
   std::vector<StoredDocument> candidates;
   candidates.reserve(line.ids.size());
   for (const std::string& id : line.ids) {
     candidates.push_back(describe_source(id, documents_.at(id).metadata, line.metadata));
   }
-  return line.ids[find_target_index(line.metadata, candidates)];
+  return find_target_index(line.metadata, candidates);
 }
 
 Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, const std::string& id) const {

@@ -21,9 +21,10 @@ class WallGuard;
 struct DocumentLine {
   uint32_t line_index = 0;  // Under its request ID.
   bool has_id_list = false;
-  std::vector<std::string> ids;    // See find_target_index().
-  std::string metadata;            // As the line gives it.
-  std::vector<std::string> texts;  // Of the passages, as stored. Empty for a delete.
+  std::vector<std::string> ids;           // See find_target_index().
+  std::optional<size_t> chosen_id_index;  // Replaces find_target_index().
+  std::string metadata;                   // As the line gives it.
+  std::vector<std::string> texts;         // Of the passages, as stored. Empty for a delete.
 };
 
 // Each passage is indexed with its document's metadata. So that a small request cannot exhaust a node, the
@@ -57,6 +58,9 @@ class DocumentDecider {
   // Call it for each ID of a line before that line is decided.
   void add_stored_document(std::string id, proto::DocumentState state);
 
+  // Returns the index in line.ids of the document that decide_line would change now.
+  size_t choose_id_index(const DocumentLine& line) const;
+
   // Call it for the lines in their order. Each sees the effects of those before it.
   //
   // The new passages keep each stored metadata field that the line does not name, because any field may place
@@ -79,7 +83,6 @@ class DocumentDecider {
     bool is_changed = false;  // By one of those lines.
   };
 
-  const std::string& find_target_id(const DocumentLine& line) const;
   // Returns the metadata of the new passages, or an empty string for a delete.
   [[nodiscard]] Result<std::string> validate_line(const DocumentLine& line, const std::string& id) const;
   bool compares_text(const DocumentLine& line, const std::string& id) const;

@@ -7,7 +7,8 @@
 
 namespace driftless {
 
-DocumentRounds::DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines) : rules_(rules) {
+DocumentRounds::DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines, ShardMap shard_map)
+    : rules_(rules), shard_map_(std::move(shard_map)) {
   for (const InputLine& input : lines) {
     lines_.push_back({input});
   }
@@ -55,20 +56,6 @@ std::vector<std::string> DocumentRounds::list_document_ids() const {
   return ids;
 }
 
-std::vector<std::string> DocumentRounds::list_ambiguous_ids(const DocumentStates& states) const {
-  const auto exists = [&](const std::string& id) {
-    const auto state = states.documents.find(id);
-    return state != states.documents.end() && !state->second.index_bounds().empty();
-  };
-  std::vector<std::string> ids;
-  for (const DocumentLine& document : round_.value().documents) {
-    if (rules_.records_refusals && std::any_of(document.ids.begin(), document.ids.end() - 1, exists)) {
-      ids.insert(ids.end(), document.ids.begin(), document.ids.end());
-    }
-  }
-  return ids;
-}
-
 void DocumentRounds::set_states(DocumentStates states) {
   Round& round = round_.value();
   round.outcomes = std::move(states.outcomes);
@@ -89,10 +76,12 @@ bool DocumentRounds::decide_next_line() {
   Line& line = lines_[document.line_index];
   const proto::DocumentLineOutcome* outcome = find_document_line(round.outcomes, document.line_index);
   if (!std::ranges::all_of(line.ids, [&](const std::string& id) { return round.known_ids.contains(id); })) {
-    // The line waits for a retry of the request. The later lines of its other documents must not overtake it.
-    std::ranges::for_each(line.ids, [&](const std::string& id) { round.known_ids.erase(id); });
+    defer_line(document);
   } else if (outcome == nullptr) {
-    line.decision = decider.decide_line(std::move(document));
+    decide_line(std::move(document));
+  } else if (outcome->has_chosen_id_index()) {
+    document.chosen_id_index = outcome->chosen_id_index();
+    decide_line(std::move(document));
   } else if (outcome->error_code() == 0) {
     finish_line(line, Status(), outcome->passage_count());
   } else {
@@ -109,9 +98,46 @@ bool DocumentRounds::decide_next_line() {
   return true;
 }
 
+void DocumentRounds::decide_line(DocumentLine document) {
+  Round& round = round_.value();
+  DocumentDecider& decider = round.decider.value();
+  const size_t id_index = decider.choose_id_index(document);
+  const std::string& id = document.ids.at(id_index);
+  if (round.unchosen_ids.contains(id)) {
+    defer_line(document);
+    return;
+  }
+  if (!document.chosen_id_index) {
+    std::ranges::remove_copy(document.ids, std::inserter(round.unchosen_ids, round.unchosen_ids.end()), id);
+    const std::string& last_id = document.ids.back();
+    if (rules_.records_refusals &&
+        shard_map_.find_document_shard(id) != shard_map_.find_document_shard(last_id)) {
+      proto::DocumentLineOutcome& choice = *round.choices[last_id].add_lines();
+      choice.set_line_index(document.line_index);
+      choice.set_chosen_id_index(id_index);
+    }
+  }
+  Line& line = lines_[document.line_index];
+  line.decision = decider.decide_line(std::move(document));
+}
+
+void DocumentRounds::defer_line(const DocumentLine& document) {
+  for (const std::string& id : document.ids) {
+    round_.value().known_ids.erase(id);
+  }
+}
+
 std::vector<proto::DocumentMutation> DocumentRounds::take_mutations() {
   Round& round = round_.value();
   std::vector<proto::DocumentMutation> mutations;
+  if (!round.choices.empty()) {
+    for (auto& [id, mutation] : round.choices) {
+      mutation.set_id(id);
+      mutations.push_back(std::move(mutation));
+    }
+    round.sent_lines.resize(mutations.size());
+    return mutations;
+  }
   for (proto::DocumentMutation& mutation : round.decider.value().take_mutations()) {
     if (mutation.change_case() == proto::DocumentMutation::CHANGE_NOT_SET && !rules_.records_refusals) {
       finish_decided_lines(mutation.lines());

@@ -4,12 +4,19 @@
 // and takes the shards' results for the mutations. The states may be of any age, and a mutation may be
 // delivered late or twice: its shard applies it only to the state from which it was decided, and only if none
 // of its lines is recorded. Otherwise the next round finds the line's record, or decides it again.
+//
+// A line with a list of IDs could be applied on one shard by each of two attempts. So the shard of its last
+// ID always records it first: either with its outcome, or with the choice of an ID on another shard, which
+// binds all attempts. A round that has to record such choices sends nothing else.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <map>
+
 #include "gateway/documents/document_decision.h"
+#include "placement/shard_map.h"
 #include "schema/line_reader.h"
 
 namespace driftless {
@@ -31,7 +38,7 @@ class DocumentRounds {
  public:
   // rules and the texts of lines must outlive it. It takes what its lines use from
   // rules.remaining_excess_bytes.
-  DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines);
+  DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines, ShardMap shard_map);
 
   bool is_finished() const { return finished_.size() == lines_.size(); }
   const std::vector<FinishedLine>& get_finished_lines() const { return finished_; }
@@ -40,9 +47,6 @@ class DocumentRounds {
   void begin_round();
   bool parse_next_line();
   std::vector<std::string> list_document_ids() const;
-  // Returns the IDs of the lines that may choose another document than an earlier attempt did, because one of
-  // their preferred documents exists. The shards record a line only where it is applied.
-  std::vector<std::string> list_ambiguous_ids(const DocumentStates& states) const;
   void set_states(DocumentStates states);
   bool decide_next_line();
   std::vector<proto::DocumentMutation> take_mutations();
@@ -66,15 +70,22 @@ class DocumentRounds {
     std::vector<DocumentLine> documents;  // Of the valid lines.
     size_t decided_count = 0;
     absl::flat_hash_set<std::string> known_ids;
+    // A decided line may still choose one of these if its mutation is skipped.
+    absl::flat_hash_set<std::string> unchosen_ids;
+    std::map<std::string, proto::DocumentMutation> choices;  // By the last ID of their lines.
     proto::LineOutcomes outcomes;
     std::optional<DocumentDecider> decider;
     std::vector<LineOutcomeList> sent_lines;  // By mutation.
   };
 
+  void decide_line(DocumentLine document);
+  // Leaves the line to a later round or attempt. The later lines of its documents must not overtake it.
+  void defer_line(const DocumentLine& document);
   void finish_decided_lines(const LineOutcomeList& outcomes);
   void finish_line(Line& line, Status status, size_t passage_count = 0);
 
   DocumentRules& rules_;
+  ShardMap shard_map_;
   std::vector<Line> lines_;  // By line index.
   std::vector<FinishedLine> finished_;
   // Cleared once a shard has refused the metadata that several lines leave, to find the line that is the

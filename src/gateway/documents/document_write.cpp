@@ -1,13 +1,10 @@
 #include "gateway/documents/document_write.h"
 
-#include <map>
-
 #include "common/hash.h"
 #include "gateway/documents/document_plan.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/schema/schema_access.h"
 #include "gateway/selection/change_audit.h"
-#include "gateway/selection/shard_selection.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
 #include "gateway/write/shard_write.h"
@@ -49,7 +46,7 @@ class DocumentWrite {
 
  private:
   Task<Status> write_group(const DocumentGroup& group) {
-    DocumentRounds rounds(rules_, list_group_lines(group));
+    DocumentRounds rounds(rules_, list_group_lines(group), context_.topology_source.get_shard_map());
     const std::vector<FinishedLine>& finished = rounds.get_finished_lines();
     TimePoint deadline;
     for (size_t previous_count = SIZE_MAX; !rounds.is_finished();) {
@@ -88,7 +85,7 @@ class DocumentWrite {
     if (const Status status = co_await run_in_slices(parse_line, list_ids); !status) {
       co_return status;
     }
-    DocumentStates states = co_await read_settled_states(rounds, std::move(ids), request_id);
+    DocumentStates states = co_await read_document_states(context_, std::move(ids), request_id);
     const Status read_status = states.status;
     rounds.set_states(std::move(states));
 
@@ -116,35 +113,6 @@ class DocumentWrite {
                  });
     });
     co_return status ? read_status : status;
-  }
-
-  // An abandoned attempt may still be in the log of another shard than the one that a line chooses now. A
-  // barrier there makes its record visible, or ends it.
-  Task<DocumentStates> read_settled_states(const DocumentRounds& rounds, std::vector<std::string> ids,
-                                           const std::string& request_id) {
-    const ShardMap shard_map = context_.topology_source.get_shard_map();
-    const ShardVisitor settle_shard = [&](ShardId shard) -> Task<Status> {
-      Status& status = barrier_results_.at(shard);
-      status = co_await commit_barrier(context_, shard, request_, proto::WriteBatch());
-      co_return Status();
-    };
-    while (true) {
-      DocumentStates states = co_await read_document_states(context_, ids, request_id);
-      std::vector<ShardId> unsettled_shards;
-      for (const std::string& id : rounds.list_ambiguous_ids(states)) {
-        const auto [barrier, is_new] = barrier_results_.try_emplace(shard_map.find_document_shard(id));
-        if (is_new) {
-          unsettled_shards.push_back(barrier->first);
-        } else if (!barrier->second) {
-          states.documents.erase(id);
-          states.status = barrier->second;
-        }
-      }
-      if (unsettled_shards.empty()) {
-        co_return states;
-      }
-      std::ignore = co_await visit_shards(std::move(unsettled_shards), SIZE_MAX, settle_shard);
-    }
   }
 
   // Calls step on the workers until it returns false, and then finish.
@@ -191,7 +159,6 @@ class DocumentWrite {
   DocumentRules rules_;
   ChangeAudit audited_documents_{request_, "documents"};
   ChangeAudit audited_deletes_{request_, "deleted_ids"};
-  std::map<ShardId, Status> barrier_results_;
   BulkResult result_;  // Its errors are in no order yet.
   size_t passage_count_ = 0;
   bool has_sent_batch_ = false;

@@ -26,16 +26,17 @@ using Fields = std::map<std::string, std::string>;
 using ModelDocument = std::map<uint64_t, std::pair<std::string, Fields>>;
 
 struct ModelLine {
-  std::string id;
+  std::vector<std::string> ids;
   std::vector<std::string> texts;  // Empty for a delete.
   Fields fields;
 };
 
 // Returns the ErrorCode of the line, or zero if it has changed document.
-uint32_t apply_model_line(const ModelLine& line, bool has_wall, ModelDocument& document) {
+uint32_t apply_model_line(const ModelLine& line, const std::string& id, bool has_wall,
+                          ModelDocument& document) {
   const auto is_hidden = [&](Fields fields) { return has_wall && fields["client"] != "open"; };
   Fields named = line.fields;
-  named["document"] = line.id;
+  named["document"] = id;
   std::set<Fields> results;
   bool is_named = document.empty();
   for (const auto& [index, passage] : document) {
@@ -134,8 +135,9 @@ class DocumentSimulation {
     std::string request_id;
     bool has_wall = false;
     std::vector<ModelLine> lines;
-    std::vector<std::string> texts;            // The JSON of each line.
-    std::map<uint32_t, uint32_t> error_codes;  // Of the lines that an entry has decided.
+    std::vector<std::string> texts;                            // The JSON of each line.
+    std::map<uint32_t, uint32_t> error_codes;                  // Of the lines that an entry has decided.
+    std::map<std::string, std::vector<uint32_t>> line_orders;  // Of those lines, by document.
     bool has_reply = false;
   };
 
@@ -152,7 +154,9 @@ class DocumentSimulation {
   std::string choose_document_id() {
     return fmt::format("{}-{}", seed_, random_() % kSimulatedDocumentCount);
   }
-  static size_t find_shard_index(std::string_view id) { return id.back() % kSimulatedShardCount; }
+  size_t find_shard_index(std::string_view id) const {
+    return to_underlying(shard_map_.find_document_shard(id));
+  }
 
   Fields choose_fields() {
     Fields fields;
@@ -168,12 +172,17 @@ class DocumentSimulation {
     Request& request =
         requests_.emplace_back(Request{fmt::format("{}/{}", seed_, requests_.size()), random_() % 3 == 0});
     for (size_t count = 1 + random_() % 4; count > 0; --count) {
-      ModelLine& line = request.lines.emplace_back(ModelLine{choose_document_id(), {}, choose_fields()});
+      ModelLine& line = request.lines.emplace_back(ModelLine{{choose_document_id()}, {}, choose_fields()});
+      if (std::string id = choose_document_id(); has_id_lists_ && id != line.ids.front()) {
+        line.ids.push_back(std::move(id));
+      }
+      const json::value id =
+          line.ids.size() == 1 ? json::value(line.ids.front()) : json::value_from(line.ids);
       line.texts.resize(random_() % 5);
       std::ranges::generate(line.texts, [&] { return fmt::format("text {}", random_()); });
       request.texts.push_back(
-          json::serialize(line.texts.empty() ? json::object{{"id", line.id}, {"delete", true}}
-                                             : json::object{{"id", line.id},
+          json::serialize(line.texts.empty() ? json::object{{"id", id}, {"delete", true}}
+                                             : json::object{{"id", id},
                                                             {"passages", json::value_from(line.texts)},
                                                             {"metadata", json::value_from(line.fields)}}));
     }
@@ -208,7 +217,7 @@ class DocumentSimulation {
     for (const std::string& text : request.texts) {
       lines.push_back({lines.size(), text});
     }
-    attempt->rounds.emplace(attempt->rules, lines);
+    attempt->rounds.emplace(attempt->rules, lines, shard_map_);
     start_round(attempt);
   }
 
@@ -296,16 +305,18 @@ class DocumentSimulation {
     skipped_count_ += is_applied ? 0 : 1;
     for (int position = 0; is_applied && position < mutation.lines_size(); ++position) {
       const proto::DocumentLineOutcome& outcome = mutation.lines(position);
-      const uint32_t expected_code = attempt.rules.is_cancellation
-                                         ? static_cast<uint32_t>(ErrorCode::kConflict)
-                                         : apply_model_line(request.lines[outcome.line_index()],
-                                                            request.has_wall, model_[mutation.id()]);
+      if (outcome.has_chosen_id_index()) {
+        continue;
+      }
+      const uint32_t expected_code =
+          attempt.rules.is_cancellation ? static_cast<uint32_t>(ErrorCode::kConflict)
+                                        : apply_model_line(request.lines[outcome.line_index()], mutation.id(),
+                                                           request.has_wall, model_[mutation.id()]);
       EXPECT_EQ(outcome.error_code(), expected_code) << request.texts[outcome.line_index()];
       EXPECT_TRUE(request.error_codes.emplace(outcome.line_index(), expected_code).second) << "decided twice";
-      for (uint32_t earlier = 0; earlier < outcome.line_index(); ++earlier) {
-        EXPECT_TRUE(request.lines[earlier].id != mutation.id() || request.error_codes.contains(earlier))
-            << "overtaken";
-      }
+      std::vector<uint32_t>& line_order = request.line_orders[mutation.id()];
+      line_order.push_back(outcome.line_index());
+      EXPECT_TRUE(std::ranges::is_sorted(line_order)) << "overtaken";
     }
     finish_entry(shard, record, mutation.id());
     return is_applied;
@@ -358,6 +369,8 @@ class DocumentSimulation {
   SimulatedShards& shards_;
   const uint32_t seed_;
   std::mt19937 random_;
+  const ShardMap shard_map_{kSimulatedShardCount};
+  const bool has_id_lists_ = seed_ % 2 == 1;
   bool has_faults_ = true;
   std::deque<Request> requests_;
   std::vector<std::function<void()>> messages_;
@@ -373,7 +386,7 @@ TEST(DocumentSimulationTest, each_line_takes_effect_once_and_as_in_a_sequential_
     shard.secondary.commit(make_open_space(kFirstSpace));
   }
   const char* count_text = std::getenv("DOCUMENT_SEED_COUNT");
-  const uint32_t seed_count = count_text == nullptr ? 20 : std::stoul(count_text);
+  const uint32_t seed_count = count_text == nullptr ? 40 : std::stoul(count_text);
   size_t skipped_count = 0;
   for (uint32_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
