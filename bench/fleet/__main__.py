@@ -1,6 +1,6 @@
 """Run `python3 -m bench.fleet ROLE` on every machine, with the same options except --host.
 
-The machines read each other's result files over HTTP, and the cluster runs without TLS: use a private network.
+The machines read each other's result files over plain HTTP: use a private network.
 """
 
 import argparse
@@ -9,7 +9,7 @@ import shlex
 from pathlib import Path
 
 from . import checking, deployment, loading, maintenance, phases
-from .machine import Machine
+from .machine import Machine, use_member_certificate
 
 STEPS = {
     "start": deployment.start_roles,
@@ -55,6 +55,11 @@ def parse_machine() -> Machine:
     add("--client-hosts", nargs="+", default=[], help="send searches too, during the measure step")
     add("--driftless", default="driftless", help="the binary; etcd must be on PATH")
     add("--server-driftless", help="another binary for the servers, to compare versions")
+    add(
+        "--tls-directory",
+        type=Path,
+        help="this machine's certificates; enables TLS, API keys and the audit log",
+    )
     add("--model", type=Path, required=True)
     add("--files", nargs="+", type=Path, required=True, help="passage files to splice")
     add("--profile", choices=["mixed", "stale"], default="mixed")
@@ -102,6 +107,8 @@ def parse_machine() -> Machine:
 
 def main() -> None:
     machine = parse_machine()
+    if machine.tls_directory:
+        use_member_certificate(machine.tls_directory)
     for directory in (machine.data_directory, machine.result_directory):
         directory.mkdir(parents=True, exist_ok=True)
     (machine.result_directory / "failure.signal.json").unlink(missing_ok=True)

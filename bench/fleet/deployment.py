@@ -12,10 +12,9 @@ def start_server(machine: Machine, service: str, role: str, name: str, *options:
         role,
         f"--name={name}",
         f"--listen={machine.get_address(service, machine.bind_address)}",
+        *(machine.list_tls_options() or ["--insecure"]),
     ]
-    machine.start_process(
-        service, *command, "--insecure", f"--data-directory={machine.data_directory / service}", *options
-    )
+    machine.start_process(service, *command, f"--data-directory={machine.data_directory / service}", *options)
 
 
 def make_controller_option(machine: Machine) -> str:
@@ -37,6 +36,10 @@ def start_gateway(machine: Machine, service: str, index: int, *options: object) 
 
 def start_control_plane(machine: Machine) -> None:
     etcd_url, peer_url = (machine.get_url(service, "127.0.0.1") for service in ("etcd", "etcd-peer"))
+    tls_options = []
+    if tls := machine.tls_directory:
+        tls_options = ["--client-cert-auth", f"--trusted-ca-file={tls / 'ca.crt'}"]
+        tls_options += [f"--cert-file={tls / 'member.crt'}", f"--key-file={tls / 'member.key'}"]
     machine.start_process(
         "etcd",
         "etcd",
@@ -44,6 +47,7 @@ def start_control_plane(machine: Machine) -> None:
         f"--listen-client-urls={etcd_url}",
         f"--advertise-client-urls={etcd_url}",
         f"--listen-peer-urls={peer_url}",
+        *tls_options,
     )
     start_server(
         machine,
@@ -65,9 +69,8 @@ def start_usage_sampler(machine: Machine) -> None:
     services = {"node": "node-metrics", "gateway": "gateway"}
     urls = [f"{role}={machine.get_url(services[role])}/metrics" for role in machine.roles if role in services]
     interval_s = max(0.2, machine.step_seconds / 5)
-    machine.start_process(
-        "sampler", sys.executable, "-m", f"{__package__}.sampler", machine.data_directory, interval_s, *urls
-    )
+    arguments = [machine.data_directory, interval_s, machine.tls_directory or "", *urls]
+    machine.start_process("sampler", sys.executable, "-m", f"{__package__}.sampler", *arguments)
 
 
 def start_roles(machine: Machine) -> None:

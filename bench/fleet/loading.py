@@ -49,6 +49,7 @@ def load_selection(machine: Machine, selection: list[str]) -> bool:
     # The requests of `load` grow with the shard count, but a task fills them with the passages of few shards.
     concurrency = max(2, min(8, 512 // machine.shards))
     command = [machine.server_driftless or machine.driftless, "load", "--documents", "-", f"--url={url}"]
+    command += machine.list_tls_options()
     with subprocess.Popen(
         machine.make_bench_command("corpus", "--documents", *selection), stdout=subprocess.PIPE
     ) as corpus:

@@ -8,10 +8,12 @@ import math
 import os
 import select
 import signal
+import ssl
 import subprocess
 import time
 import urllib.error
 import urllib.request
+import uuid
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -20,10 +22,18 @@ from typing import Any
 
 # Each takes the next port from --base-port.
 SERVICES = ("gateway", "gateway-rpc", "loader", "loader-rpc", "node", "node-metrics", "controller", "etcd", "etcd-peer", "results", "tasks")  # fmt: skip
+TLS_SERVICES = ("gateway", "loader", "node-metrics", "etcd")
 REQUEST_ERRORS = (OSError, ValueError, http.client.HTTPException)
 # A machine or server that has been unreachable for this long is lost, and no step waits for it.
 MAX_OUTAGE_S = 20
 PROBE_TIMEOUT_S = 3
+
+
+def use_member_certificate(tls_directory: Path) -> None:
+    """Makes this process's HTTPS requests those of an admin."""
+    context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+    context.load_cert_chain(tls_directory / "member.crt", tls_directory / "member.key")
+    urllib.request.install_opener(urllib.request.build_opener(urllib.request.HTTPSHandler(context=context)))
 
 
 def fetch_json(url: str, body: object = None, timeout_s: float = 10) -> Any:
@@ -74,6 +84,7 @@ class Machine:
     client_hosts: list[str]
     driftless: str
     server_driftless: str | None
+    tls_directory: Path | None
     model: Path
     files: list[Path]
     profile: str
@@ -145,7 +156,22 @@ class Machine:
         return f"{host or self.host}:{self.base_port + SERVICES.index(service)}"
 
     def get_url(self, service: str, host: str | None = None) -> str:
-        return f"http://{self.get_address(service, host)}"
+        scheme = "https" if self.tls_directory and service in TLS_SERVICES else "http"
+        return f"{scheme}://{self.get_address(service, host)}"
+
+    def list_tls_options(self) -> list[str]:
+        """For a server, or a command that acts as admin."""
+        return [f"--tls-directory={self.tls_directory}"] if self.tls_directory else []
+
+    @functools.cached_property
+    def client_options(self) -> list[str]:
+        """For the traffic, which has an API key as a customer's does. Creates that key."""
+        if not self.tls_directory:
+            return []
+        key = fetch_json(
+            self.cluster_url + "/v1/keys", {"name": f"fleet-{uuid.uuid4().hex}", "role": "admin"}
+        )
+        return [f"--ca-file={self.tls_directory / 'ca.crt'}", f"--api-key={key['secret']}"]
 
     def get_node_name(self, host: str | None = None) -> str:
         return f"node-{self.node_hosts.index(host or self.host)}"

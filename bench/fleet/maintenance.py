@@ -38,7 +38,7 @@ def measure_upgrade(machine: Machine) -> None:
     def upgrade_model() -> None:
         start_time = time.monotonic()
         command = [machine.driftless, "space", "upgrade", f"--model={machine.upgrade_model}", f"--url={url}"]
-        subprocess.run(command, check=True)
+        subprocess.run(command + machine.list_tls_options(), check=True)
         while upgrade := fetch_json(url + "/v1/cluster")["upgrade"]:
             elapsed_s = round(time.monotonic() - start_time)
             progress.append((elapsed_s, round(upgrade["progress"], 3), upgrade["remaining_seconds"]))

@@ -310,5 +310,7 @@ def execute_phases(machine: Machine) -> None:
 
 
 def measure_phases(machine: Machine) -> None:
+    if {"control", "client"} & set(machine.roles):
+        machine.wait_until(lambda: machine.client_options is not None, "the traffic has an API key")
     machine.write_result("ready.signal", {"host": machine.host}, is_printed=False)
     machine.run_roles(direct_phases, execute_phases)

@@ -1,6 +1,6 @@
 """Appends this machine's cumulative processor times and server metrics to a file, until it is killed.
 
-Usage: python3 -m bench.fleet.sampler DATA_DIRECTORY INTERVAL_SECONDS [ROLE=METRICS_URL...]
+Usage: python3 -m bench.fleet.sampler DATA_DIRECTORY INTERVAL_SECONDS TLS_DIRECTORY_OR_EMPTY [ROLE=METRICS_URL...]
 """
 
 import collections
@@ -12,7 +12,7 @@ import sys
 import time
 from pathlib import Path
 
-from .machine import REQUEST_ERRORS, fetch_text
+from .machine import REQUEST_ERRORS, fetch_text, use_member_certificate
 
 SAMPLE_FILE_NAME = "usage-samples.jsonl"
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
@@ -55,12 +55,14 @@ def read_process_times(data_directory: Path) -> dict[str, float]:
 
 def main() -> None:
     data_directory, interval_s = Path(sys.argv[1]), float(sys.argv[2])
+    if sys.argv[3]:
+        use_member_certificate(Path(sys.argv[3]))
     os.nice(10)
     with open(data_directory / SAMPLE_FILE_NAME, "a") as output:
         while True:
             groups = {"machine": read_machine_usage(), "processes": read_process_times(data_directory)}
             unix_s = time.time()
-            for role, _, url in (argument.partition("=") for argument in sys.argv[3:]):
+            for role, _, url in (argument.partition("=") for argument in sys.argv[4:]):
                 with contextlib.suppress(*REQUEST_ERRORS):
                     groups[role] = {
                         name: float(value) for name, value in COUNTER_PATTERN.findall(fetch_text(url, 1))

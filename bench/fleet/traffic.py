@@ -55,7 +55,12 @@ def summarize_step(step: dict[str, Any]) -> dict[str, Any]:
 def make_run_command(machine: Machine, gateway_hosts: Sequence[str], *options: object) -> list[str]:
     urls = ",".join(machine.get_url("gateway", host) for host in gateway_hosts)
     return machine.make_bench_command(
-        "run", f"--model={machine.model}", f"--url={urls}", *options, *machine.run_options
+        "run",
+        f"--model={machine.model}",
+        f"--url={urls}",
+        *machine.client_options,
+        *options,
+        *machine.run_options,
     )
 
 

@@ -78,6 +78,21 @@ def test_sends_all_searches_from_the_control_machine_without_client_hosts(run_st
     assert read_result("steady-1-report")["clients"] == {}
 
 
+def test_measures_with_tls_and_api_keys(run_steps, read_result, tmp_path):
+    command = [BINARY, "certificates", "create", f"--authority={tmp_path / 'authority'}"]
+    subprocess.run([*command, f"--output={tmp_path / 'tls'}", "--host", *ROLES], check=True)
+    arguments = ["start", "load", "measure", "check", "--phases", "steady", "storm", "--target-rate=100"]
+    assert run_steps(*arguments, f"--tls-directory={tmp_path / 'tls'}") == [0] * len(ROLES)
+    check = read_result("check")
+    assert check["checked"] > 0 and check["errors"] == []
+    assert [(step["error"], step["generator_count"]) for step in read_result("steady")["steps"]] == [
+        (0, 3)
+    ] * 3
+    assert read_result("usage")["intervals"]["steady-1"]["node_metrics"]
+    audit_text = "".join(path.read_text() for path in (tmp_path / "127.0.0.1/data/gateway/audit").iterdir())
+    assert '"fleet-' in audit_text and "/v1/search" in audit_text
+
+
 def test_reports_failed_and_silent_clients(run_steps, read_result):
     assert run_steps("start", "load") == [0] * len(ROLES)
     # The first client's generator refuses its option, and the second client's driver ends at its first request.
