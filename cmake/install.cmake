@@ -4,7 +4,8 @@ set(packaging_directory ${PROJECT_SOURCE_DIR}/packaging)
 
 install(TARGETS driftless DESTINATION bin)
 install(CODE "set(manual_directory share/doc/driftless)" SCRIPT ${CMAKE_CURRENT_LIST_DIR}/install_manual.cmake)
-install(FILES ${packaging_directory}/prometheus/alerts.yml DESTINATION share/driftless)
+install(FILES ${packaging_directory}/prometheus/alerts.yml ${packaging_directory}/grafana/dashboard.json
+        DESTINATION share/driftless)
 install(DIRECTORY ${packaging_directory}/config/ DESTINATION share/driftless/examples)
 install(FILES ${packaging_directory}/systemd/driftless.conf DESTINATION lib/sysusers.d)
 install(SCRIPT ${CMAKE_CURRENT_LIST_DIR}/install_units.cmake)

@@ -34,7 +34,8 @@ ldd "$binary" | awk '$2 == "=>" && $1 !~ /^lib(c|m|dl|rt|pthread)\.so/ { print $
 done
 cp "$repository/packaging/systemd/install-units.sh" "$root"
 cmake -DCMAKE_INSTALL_PREFIX="$root" -Dmanual_directory=. -P "$repository/cmake/install_manual.cmake"
-install -D -m 644 -t "$root/share/driftless" "$repository/packaging/prometheus/alerts.yml"
+install -D -m 644 -t "$root/share/driftless" "$repository/packaging/prometheus/alerts.yml" \
+  "$repository/packaging/grafana/dashboard.json"
 install -D -m 644 -t "$root/share/driftless/examples" "$repository"/packaging/config/*
 install -D -m 644 -t "$root/lib/sysusers.d" "$repository/packaging/systemd/driftless.conf"
 DESTDIR=$staging_directory cmake -DCMAKE_INSTALL_PREFIX=/opt/driftless -P "$repository/cmake/install_units.cmake"

@@ -1,5 +1,6 @@
-"""Prometheus with the example settings, the alert rules, and reports of faulty certificates."""
+"""Prometheus with the example settings, the alert rules, the Grafana dashboard, and reports of faulty certificates."""
 
+import contextlib
 import json
 import re
 import subprocess
@@ -13,6 +14,7 @@ from support.secured import SecuredCluster
 from support.waiting import wait_until
 
 RULES_PATH = REPOSITORY / "packaging/prometheus/alerts.yml"
+DASHBOARD_PATH = REPOSITORY / "packaging/grafana/dashboard.json"
 
 
 @pytest.fixture
@@ -41,7 +43,9 @@ def test_alert_rules_pass_their_tests_and_name_an_action():
     assert rules and [rule.split()[0] for rule in rules if " action: " not in rule] == []
 
 
-def test_prometheus_scrapes_every_metric_of_the_rules(secured, start_program, adapt_example, tmp_path):
+@pytest.fixture
+def count_series(secured, start_program, adapt_example, tmp_path):
+    """Starts Prometheus, and returns a function that counts the series of a query that have a number."""
     secured.admin.search("notice")
     issue_certificate(secured, tmp_path / "tls", "--metrics-only")
     targets = [
@@ -63,16 +67,39 @@ def test_prometheus_scrapes_every_metric_of_the_rules(secured, start_program, ad
         "--storage.tsdb.path=data",
     )
 
-    def count_series(expression):
+    def count_query_series(expression):
         try:
             response = Client(f"http://{address}").send_request(
                 "GET", f"/api/v1/query?query={quote(expression)}"
             )
         except CONNECTION_ERRORS:
             return 0
-        return len(response.parse_json()["data"]["result"]) if response.status == 200 else 0
+        series = response.parse_json()["data"]["result"] if response.status == 200 else []
+        return sum(item["value"][1] != "NaN" for item in series)
 
-    wait_until(lambda: count_series("up == 1") == len(targets), "every target is scraped")
+    wait_until(lambda: count_query_series("up == 1") == len(targets), "every target is scraped")
+    return count_query_series
+
+
+def test_every_query_of_the_dashboard_has_data(secured, count_series):
+    expressions = {
+        target["expr"].replace("$job", "driftless").replace("$__rate_interval", "1m")
+        for panel in json.loads(DASHBOARD_PATH.read_text())["panels"]
+        for target in panel["targets"]
+    }
+    assert len(expressions) > 15
+
+    def have_data():
+        secured.admin.put_passage("monitored", "Notice is given in writing.")
+        secured.admin.search("notice")
+        return all(map(count_series, expressions))
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(have_data, "every query has data")
+    assert [expression for expression in expressions if not count_series(expression)] == []
+
+
+def test_prometheus_scrapes_every_metric_of_the_rules(count_series):
     assert [
         name for name in re.findall(r"driftless_\w+", RULES_PATH.read_text()) if not count_series(name)
     ] == []

@@ -158,6 +158,7 @@ def test_release_archive_needs_only_glibc(tmp_path, monkeypatch):
     system_libraries = {os.path.basename(path) for path in libraries if not path.startswith(str(tmp_path))}
     assert system_libraries <= {"libc.so.6", "libm.so.6", "libpthread.so.0"}
     assert (tmp_path / "share/driftless/alerts.yml").exists()
+    assert (tmp_path / "share/driftless/dashboard.json").exists()
     (tmp_path / "root").mkdir()
     run_program("fakeroot", tmp_path / "install-units.sh", tmp_path / "root")
     check_units(tmp_path / "root/etc/systemd/system", tmp_path / "bin/driftless")
