@@ -18,6 +18,11 @@ if [[ "${1:-build}" == test ]]; then
     python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
     etcd-client haproxy nginx pandoc prometheus python3-zstandard
   )
+  # Debian has no small S3 server. Without MinIO, the tests of S3 repositories are skipped.
+  minio_directory=$HOME/.cache/driftless/minio
+  if [[ ! -x "$minio_directory/bin/minio" ]] && command -v micromamba >/dev/null; then
+    micromamba create --yes --quiet --prefix "$minio_directory" --channel conda-forge minio-server
+  fi
 fi
 
 missing=()

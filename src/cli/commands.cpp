@@ -35,6 +35,7 @@ int run_command_line(int argc, char** argv) {
   add_load_command(app);
   add_backup_command(app);
   add_restore_command(app);
+  add_repository_commands(app);
   add_erase_command(app);
   add_search_command(app);
   add_selection_commands(app);

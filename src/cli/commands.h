@@ -26,6 +26,7 @@ void add_load_command(CLI::App& app);
 void add_erase_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_repository_commands(CLI::App& app);
 void add_search_command(CLI::App& app);
 void add_selection_commands(CLI::App& app);
 void add_schema_commands(CLI::App& app);

@@ -77,6 +77,7 @@ Gateway::Gateway(GatewayOptions options)
   add_passage_routes(router_, context_);
   add_export_routes(router_, context_);
   add_restore_routes(router_, context_);
+  add_backup_routes(router_, context_, key_cache_);
   add_bulk_routes(router_, context_);
   add_selection_routes(router_, context_);
   add_schema_routes(router_, context_, key_cache_);

@@ -31,7 +31,7 @@ Result<proto::ExportResponse> read_page(const ShardView& view, Version after_ver
   const auto append_passage = [&](PassageRecord& record, std::string_view text) {
     if (const auto location = parse_passage_id(record.id); location && location->document_id != document_id) {
       document_id = location->document_id;
-      is_incomplete = view.is_document_incomplete(document_id);
+      is_incomplete = view.find_document_row(document_id).map(&proto::DocumentRow::is_incomplete);
       if (is_incomplete.value_or(false)) {
         page.add_incomplete_document_ids(document_id);
       }
@@ -60,11 +60,15 @@ Error make_no_replica_error(uint32_t shard) {
 }  // namespace
 
 ExportService::ExportService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
-    : host_(host), loop_(loop), export_pool_("export", thread_count, set_background_priority) {
+    : host_(host),
+      loop_(loop),
+      export_pool_("export", thread_count, set_background_priority),
+      repository_service_(host, loop, thread_count) {
   release_expired_views();
 }
 
 void ExportService::stop() {
+  repository_service_.stop();
   export_pool_.stop();
   const MutexLock lock(mutex_);
   pinned_views_.clear();
@@ -116,6 +120,7 @@ Result<proto::ExportResponse> ExportService::export_page(const ReplicaData& data
 }
 
 void ExportService::register_methods(RpcServer& server) {
+  repository_service_.register_methods(server);
   server.register_method<proto::ExportRequest, proto::ExportResponse>(
       std::bind_front(&ExportService::handle_export, this));
   server.register_method<proto::ShardStateRequest, proto::ShardStateResponse>(

@@ -1,6 +1,7 @@
 // Serves the requests from which backups are made.
 #pragma once
 
+#include "node/backup/backup_service.h"
 #include "proto/backup.pb.h"
 #include "replica/replica_host.h"
 
@@ -39,6 +40,7 @@ class ExportService {
   Mutex mutex_;
   std::map<uint64_t, PinnedView> pinned_views_ GUARDED_BY(mutex_);  // By snapshot ID.
   ThreadPool export_pool_;
+  BackupService repository_service_;
 };
 
 }  // namespace driftless

@@ -9,9 +9,16 @@ Status make_superseded_error() {
 }
 
 Status change_restore_state(const proto::RestoreState& change, proto::ShardState& state) {
-  if (change.stage() == proto::RestoreState::WRITING) {
+  const uint64_t pack_count = has_unfinished_restore(state) ? state.restore().restored_pack_count() : 0;
+  if (change.restored_pack_count() != 0) {
+    if (get_active_attempt_id(state) != change.attempt_id()) {
+      return make_superseded_error();
+    }
+    state.mutable_restore()->set_restored_pack_count(std::max(pack_count, change.restored_pack_count()));
+  } else if (change.stage() == proto::RestoreState::WRITING) {
     DRIFTLESS_RETURN_IF_ERROR(check_restore_may_begin(change.restore_id(), state));
     *state.mutable_restore() = change;
+    state.mutable_restore()->set_restored_pack_count(pack_count);
   } else if (change.stage() == proto::RestoreState::FINISHED) {
     if (state.restore().attempt_id() != change.attempt_id()) {
       return make_superseded_error();
@@ -40,7 +47,7 @@ Status check_restore_may_begin(uint64_t restore_id, const proto::ShardState& sta
         ErrorCode::kPreconditionFailed,
         "the cluster is not empty, and has no unfinished restore for --merge to resume. To overwrite its "
         "passages with those of the backup, run: driftless load --date-order keep "
-        "DIRECTORY/passages-*.jsonl.gz");
+        "DIRECTORY/passages-*.jsonl.gz. To add what it lacks from a repository, use --only-missing");
   }
   return {};
 }

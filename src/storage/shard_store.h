@@ -44,8 +44,8 @@ class ShardView : public ChangeSource {
   [[nodiscard]] virtual Result<std::optional<StoredVector>> find_vector(SpaceId space,
                                                                         Version version) const = 0;
 
-  // See DocumentRow.is_incomplete.
-  [[nodiscard]] virtual Result<bool> is_document_incomplete(std::string_view document_id) const = 0;
+  // Returns an empty row for an absent document.
+  [[nodiscard]] virtual Result<proto::DocumentRow> find_document_row(std::string_view document_id) const = 0;
 
   [[nodiscard]] virtual Status visit_records(VersionRange range,
                                              Callback<bool(PassageRecord&)> visitor) const = 0;

@@ -7,6 +7,7 @@ import pytest
 from jsonschema import Draft202012Validator, RefResolver
 from support.binary import REPOSITORY
 from support.drift import wait_for_repair
+from support.repositories import DirectoryRepository
 from support.waiting import wait_until
 
 
@@ -87,8 +88,9 @@ def api(cluster):
     return DescribedApi(cluster.client)
 
 
-def test_every_operation_replies_as_described(api, cluster, other_model_path, start_cluster):
+def test_every_operation_replies_as_described(api, cluster, other_model_path, start_cluster, tmp_path):
     call_passage_operations(api)
+    call_backup_operations(api, cluster, DirectoryRepository(tmp_path / "repository"))
     call_drift_operations(api, cluster)
     call_admin_operations(api, cluster, other_model_path)
     call_key_operations(api)
@@ -132,6 +134,19 @@ def call_passage_operations(api):
         "filter": [{"signed": {"gte": "2020-01-01"}}, {"x": {"none_of": [1]}}],
     }
     api.call_operation("search", ranged | {"cursor": api.call_operation("search", ranged)["next_cursor"]})
+
+
+def call_backup_operations(api, cluster, repository):
+    repository.create_backup(cluster)
+    body = {"repository": repository.format_location()}
+    assert api.call_operation(
+        "createBackup", body | {"backup": api.call_operation("createBackup", body)["backup"]}
+    )
+    api.call_operation("createBackup", body)
+    api.call_operation("listBackups", body)
+    api.call_operation("verifyBackup", body)
+    api.call_operation("restoreBackup", body | {"only_missing": True, "filter": {"client": "acme"}})
+    assert api.call_operation("pruneBackups", body | {"keep_last": 1})["blocked_by"]
 
 
 def call_drift_operations(api, cluster):

@@ -2,13 +2,16 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/backup/key_backup.h"
 #include "cli/backup/passage_export.h"
+#include "cli/backup/repository_client.h"
 #include "cli/backup/schema_backup.h"
 #include "cli/client/progress_bar.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 #include "common/files/file.h"
 #include "common/json.h"
+#include "schema/schema_export.h"
+#include "security/backup_keys.h"
 
 namespace driftless {
 namespace {
@@ -18,6 +21,8 @@ namespace fs = std::filesystem;
 struct BackupOptions {
   fs::path directory;
   uint32_t concurrency = 8;
+  std::string repository;
+  bool is_full = false;
 };
 
 Status create_empty_directory(const fs::path& directory) {
@@ -43,13 +48,32 @@ Status save_passages(const ExportClient& client, const BackupOptions& options, P
   });
 }
 
+void print_warnings(const std::vector<std::string>& warnings) {
+  for (const std::string& warning : warnings) {
+    print_diagnostic("{}\n", warning);
+  }
+}
+
+Status save_schema(GatewayClient& gateway, const std::string& start_text, const fs::path& directory,
+                   BackupManifest& manifest) {
+  const Result<BackupSchema> schema =
+      fetch_schema_text(gateway).and_then(std::bind_front(select_backup_schema, start_text));
+  DRIFTLESS_RETURN_IF_ERROR(schema);
+  print_warnings(schema->warnings);
+  return write_backup_file(directory, "schema.json", schema->text).map([&](BackupFile file) {
+    manifest.schema = std::move(file);
+  });
+}
+
 Status save_keys(const ExportClient& client, const std::string& start_lines, const fs::path& directory,
                  BackupManifest& manifest) {
-  return client.fetch_key_lines()
-      .and_then([&](const std::string& end_lines) { return select_backup_keys(start_lines, end_lines); })
-      .and_then(
-          [&](const std::string& lines) { return write_backup_file(directory, "api-keys.ndjson", lines); })
-      .map([&](BackupFile file) { manifest.keys = std::move(file); });
+  const Result<BackupKeys> keys =
+      client.fetch_key_lines().and_then(std::bind_front(select_backup_keys, start_lines));
+  DRIFTLESS_RETURN_IF_ERROR(keys);
+  print_warnings(keys->warnings);
+  return write_backup_file(directory, "api-keys.ndjson", keys->lines).map([&](BackupFile file) {
+    manifest.keys = std::move(file);
+  });
 }
 
 Status save_model(const ExportClient& client, const fs::path& directory, BackupManifest& manifest) {
@@ -69,13 +93,13 @@ Status create_backup(GatewayClient& gateway, const BackupOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(client);
   const Result<std::string> start_key_lines = client->fetch_key_lines();
   DRIFTLESS_RETURN_IF_ERROR(start_key_lines);
-  const Result<boost::json::array> start_fields = fetch_declared_fields(gateway);
-  DRIFTLESS_RETURN_IF_ERROR(start_fields);
+  const Result<std::string> start_schema = fetch_schema_text(gateway);
+  DRIFTLESS_RETURN_IF_ERROR(start_schema);
   DRIFTLESS_RETURN_IF_ERROR(create_empty_directory(options.directory));
 
   const Status exported =
       save_passages(*client, options, progress, manifest)
-          .and_then([&] { return save_schema(gateway, *start_fields, options.directory, manifest); })
+          .and_then([&] { return save_schema(gateway, *start_schema, options.directory, manifest); })
           .and_then([&] { return save_keys(*client, *start_key_lines, options.directory, manifest); })
           .and_then([&] { return save_model(*client, options.directory, manifest); });
   progress.clear();
@@ -89,17 +113,53 @@ Status create_backup(GatewayClient& gateway, const BackupOptions& options) {
   return {};
 }
 
+Status add_repository_backup(GatewayClient& gateway, const BackupOptions& options) {
+  // A wrong URL fails here at once, and before the repository is created.
+  DRIFTLESS_RETURN_IF_ERROR(gateway.send({.target = "/healthz"}));
+  const Result<proto::RepositoryLocation> location =
+      resolve_repository(options.repository, /*may_create=*/true);
+  DRIFTLESS_RETURN_IF_ERROR(location);
+  ProgressBar progress("shards");
+  boost::json::object request{{"full", options.is_full}};
+  Result<boost::json::object> reply;
+  while (reply = send_repository_request(gateway, "create", *location, request),
+         reply && !reply->at("finished").as_bool()) {
+    request = {{"backup", reply->at("backup")}};
+    const auto saved_count = reply->at("saved_shard_count").to_number<uint32_t>();
+    progress.update(saved_count, saved_count / reply->at("shard_count").to_number<double>());
+  }
+  progress.clear();
+  DRIFTLESS_RETURN_IF_ERROR(reply);
+  print_warnings(boost::json::value_to<std::vector<std::string>>(reply->at("warnings")));
+  fmt::print("backup {}: {} passages saved to {} in {:.1f} s; {} of its {} bytes were uploaded\n",
+             std::string_view(reply->at("backup").as_string()),
+             reply->at("passage_count").to_number<uint64_t>(), location->url(),
+             progress.get_elapsed_seconds(), reply->at("uploaded_bytes").to_number<uint64_t>(),
+             reply->at("size_bytes").to_number<uint64_t>());
+  return {};
+}
+
 }  // namespace
 
 void add_backup_command(CLI::App& app) {
   auto options = std::make_shared<BackupOptions>();
   CLI::App* command =
       app.add_subcommand("backup", "Copy the passages, schema, model and API keys of a running cluster");
-  command->add_option("directory", options->directory, "A new or empty directory")->required();
-  command->add_option("--concurrency", options->concurrency, "Shards that are read at a time")
+  CLI::App* destination = command->add_option_group("Destination")->require_option(1);
+  destination->add_option("directory", options->directory,
+                          "A new or empty directory, for an export as ordinary files");
+  CLI::Option* repository = destination->add_option(
+      "--repository", options->repository,
+      "A directory or s3://BUCKET/PREFIX, to which the nodes add an incremental backup");
+  command->add_flag("--full", options->is_full, "Reuse nothing of the repository's earlier backups")
+      ->needs(repository);
+  command->add_option("--concurrency", options->concurrency, "Shards that an export reads at a time")
       ->check(CLI::Range(1, 64))
-      ->capture_default_str();
-  set_client_callback(*command, [options](GatewayClient& client) { return create_backup(client, *options); });
+      ->capture_default_str()
+      ->excludes(repository);
+  set_client_callback(*command, [options, repository](GatewayClient& client) {
+    return repository->empty() ? create_backup(client, *options) : add_repository_backup(client, *options);
+  });
 }
 
 }  // namespace driftless

@@ -6,7 +6,6 @@
 #include "cli/standard_streams.h"
 #include "common/hash.h"
 #include "common/json.h"
-#include "schema/line_reader.h"
 #include "security/api_key.h"
 #include "security/key_export.h"
 #include "security/key_table.h"
@@ -65,31 +64,6 @@ Status report_name_conflicts(GatewayClient& client, const proto::KeyList& list) 
 }
 
 }  // namespace
-
-Result<std::string> select_backup_keys(std::string_view start_lines, std::string_view end_lines) {
-  std::set<std::string> start_names;
-  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(start_lines, [&](const InputLine& line) {
-    return parse_json(line.text).map(
-        [&](const boost::json::value& key) { start_names.emplace(key.at("name").as_string()); });
-  }));
-  std::string lines;
-  bool has_admin_key = false;
-  DRIFTLESS_RETURN_IF_ERROR(visit_buffer_lines(end_lines, [&](const InputLine& line) {
-    return parse_json(line.text).map([&](const boost::json::value& key) {
-      if (const std::string name(key.at("name").as_string()); !start_names.contains(name)) {
-        print_diagnostic("API key {} is not saved: it was created during the backup\n", name);
-        return;
-      }
-      has_admin_key |= key.at("role") == "admin" && !key.at("revoked").as_bool();
-      lines.append(line.text).push_back('\n');
-    });
-  }));
-  if (!end_lines.empty() && !has_admin_key) {
-    return make_error(ErrorCode::kConflict,
-                      "all valid admin keys were created during the backup: take another");
-  }
-  return lines;
-}
 
 Result<KeyInstaller> KeyInstaller::connect(const ClientOptions& options) {
   KeyInstaller installer;

@@ -1,17 +1,10 @@
-// Saves a cluster's API keys, and installs them in another.
+// Installs the API keys of a backup in a cluster.
 #pragma once
 
 #include "cli/client/client_options.h"
 #include "proto/access.pb.h"
 
 namespace driftless {
-
-// The arguments are the lines of GET /v1/export/keys from before and after the export of the passages.
-// Returns the earlier keys with the later revocations: a new key's wall may rest on an update that the export
-// lacks, and the export may hold a passage that was written after a revocation. Fails if that leaves no admin
-// key.
-[[nodiscard]] Result<std::string> select_backup_keys(std::string_view start_lines,
-                                                     std::string_view end_lines);
 
 // A client that stays an administrator while it turns on the access control of the cluster.
 class KeyInstaller {

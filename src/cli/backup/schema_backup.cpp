@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cli/standard_streams.h"
 #include "common/json.h"
 
 namespace driftless {
@@ -16,37 +15,16 @@ Result<json::array> parse_fields(std::string_view text) {
 
 }  // namespace
 
-Result<json::array> fetch_declared_fields(GatewayClient& client) {
-  return client.send_with_retries({.target = "/v1/schema"}).and_then([](const HttpResponse& response) {
-    return parse_fields(response.body);
+Result<std::string> fetch_schema_text(GatewayClient& client) {
+  return client.send_with_retries({.target = "/v1/schema"}).map([](HttpResponse response) {
+    return std::move(response.body);
   });
 }
 
-Status save_schema(GatewayClient& client, const json::array& start_fields,
-                   const std::filesystem::path& directory, BackupManifest& manifest) {
-  const Result<json::array> end_fields = fetch_declared_fields(client);
-  DRIFTLESS_RETURN_IF_ERROR(end_fields);
-  json::array fields;
-  for (const json::value& declaration : *end_fields) {
-    if (std::ranges::count(start_fields, declaration) != 0) {
-      fields.push_back(declaration);
-    } else {
-      print_diagnostic("the field {} was declared during the backup, which leaves that declaration out\n",
-                       make_printable(declaration.at("field").as_string()));
-    }
-  }
-  return write_backup_file(directory, "schema.json", format_json(json::object{{"fields", fields}}) + '\n')
-      .map([&](BackupFile file) { manifest.schema = std::move(file); });
-}
-
-Status restore_schema(GatewayClient& client, const std::filesystem::path& directory,
-                      const BackupManifest& manifest) {
-  if (!manifest.schema) {
-    return {};
-  }
-  const Result<json::array> fields = read_backup_file(directory, *manifest.schema).and_then(parse_fields);
+Status restore_schema(GatewayClient& client, std::string_view schema_text) {
+  const Result<json::array> fields = parse_fields(schema_text);
   DRIFTLESS_RETURN_IF_ERROR(fields);
-  const Result<json::array> present_fields = fetch_declared_fields(client);
+  const Result<json::array> present_fields = fetch_schema_text(client).and_then(parse_fields);
   DRIFTLESS_RETURN_IF_ERROR(present_fields);
   for (const json::value& declaration : *fields) {
     if (std::ranges::count(*present_fields, declaration) == 0) {

@@ -9,7 +9,6 @@
 #include "gateway/backup/export_audit.h"
 #include "gateway/backup/export_response.h"
 #include "gateway/backup/shard_states.h"
-#include "replication/restore_state.h"
 
 namespace driftless {
 namespace {
@@ -154,14 +153,6 @@ Task<HttpResponse> handle_model_export(const GatewayContext& context, const ApiR
   });
   response.headers.emplace_back("Driftless-Shard-Count", std::to_string(topology.shards.size()));
   co_return response;
-}
-
-// The shards would refuse the export too, but with an error that a client retries.
-Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards) {
-  if (std::ranges::any_of(shards, has_unfinished_restore, &proto::ShardStateResponse::state)) {
-    return make_error(ErrorCode::kConflict, "{}", kUnfinishedRestoreMessage);
-  }
-  return {};
 }
 
 Task<HttpResponse> handle_state_export(const GatewayContext& context, const ApiRequest& /*request*/,

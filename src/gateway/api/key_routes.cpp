@@ -9,6 +9,7 @@
 #include "query/filter_cost.h"
 #include "security/api_key.h"
 #include "security/audit_log.h"
+#include "security/backup_keys.h"
 #include "security/key_export.h"
 
 namespace driftless {
@@ -113,18 +114,8 @@ void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder re
 
 void handle_export(const GatewayContext& context, KeyCache& keys, const ApiRequest& /*request*/,
                    HttpResponder respond) {
-  const auto format_lines = [](const KeyTable& table) -> Result<std::string> {
-    std::string text;
-    for (const auto& [name, key] : table.get_keys()) {
-      if (lacks_value_rules(key)) {
-        return tl::unexpected(make_pending_rules_error(name));
-      }
-      text += format_key_line(key);
-    }
-    return text;
-  };
   const Result<std::string> lines =
-      keys.read_table(format_lines).and_then([](Result<std::string> text) { return text; });
+      keys.read_table(format_key_table).and_then([](Result<std::string> text) { return text; });
   respond(make_export_response(context, lines, "application/x-ndjson"));
 }
 

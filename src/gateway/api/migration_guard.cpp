@@ -28,7 +28,8 @@ bool has_prefix(const Route& route, std::initializer_list<std::string_view> pref
 }
 
 bool is_refused(const Route& route) {
-  return route.role == Role::kWrite || has_prefix(route, {"/v1/document", "/v1/restore"}) ||
+  return route.role == Role::kWrite ||
+         has_prefix(route, {"/v1/document", "/v1/restore", "/v1/backups/create", "/v1/backups/restore"}) ||
          (has_prefix(route, {"/v1/export"}) && route.path != "/v1/export/keys") ||
          (has_prefix(route, {"/v1/schema"}) && route.method != "GET");
 }

@@ -16,6 +16,7 @@ void add_passage_routes(Router& router, const GatewayContext& context);
 void add_erasure_routes(Router& router, const GatewayContext& context);
 void add_export_routes(Router& router, const GatewayContext& context);
 void add_restore_routes(Router& router, const GatewayContext& context);
+void add_backup_routes(Router& router, const GatewayContext& context, KeyCache& keys);
 void add_bulk_routes(Router& router, const GatewayContext& context);
 void add_selection_routes(Router& router, const GatewayContext& context);
 void add_schema_routes(Router& router, const GatewayContext& context, KeyCache& keys);

@@ -5,6 +5,7 @@
 #include "gateway/api/routes.h"
 #include "gateway/schema/declaration.h"
 #include "gateway/schema/schema_access.h"
+#include "schema/schema_export.h"
 #include "security/api_key.h"
 
 namespace driftless {
@@ -14,13 +15,7 @@ namespace json = boost::json;
 
 Task<Result<std::string>> serve_schema(const GatewayContext& context, const ApiRequest& /*request*/) {
   const Result<SchemaPointer> schema = co_await read_schema(context);
-  co_return schema.map([](const SchemaPointer& current) {
-    json::array fields;
-    for (const auto& [field, declaration] : current->get_declarations()) {
-      fields.push_back(format_declaration(declaration));
-    }
-    return format_json(json::object{{"fields", std::move(fields)}});
-  });
+  co_return schema.map([](const SchemaPointer& current) { return format_schema(*current); });
 }
 
 // A wall keeps the type that its field had. Under another one, it would misread the values of later writes.

@@ -91,6 +91,26 @@ Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest
   co_return status.map([] { return false; });
 }
 
+Task<Result<uint64_t>> read_restore_progress(const GatewayContext& context) {
+  const Result<ShardStates> shards = co_await read_shard_states(context);
+  const ShardId first_shard = context.topology_source.get_shard_map().get_shards().front();
+  co_return shards.map([&](const ShardStates& states) {
+    return states[to_underlying(first_shard)].state().restore().restored_pack_count();
+  });
+}
+
+Task<Status> record_restore_progress(const GatewayContext& context, uint64_t attempt_id,
+                                     uint64_t pack_count) {
+  proto::RestoreState restore;
+  restore.set_attempt_id(attempt_id);
+  restore.set_restored_pack_count(pack_count);
+  const ShardId first_shard = context.topology_source.get_shard_map().get_shards().front();
+  const ClientConnection no_client;
+  const auto reply = co_await commit_to_shard(
+      context, first_shard, make_restore_batch(restore, proto::RestoreState::WRITING), no_client);
+  co_return reply ? Status() : tl::unexpected(reply.error());
+}
+
 Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id) {
   proto::RestoreState restore;
   restore.set_attempt_id(attempt_id);

@@ -18,6 +18,11 @@ struct RestoreAttempt {
 Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest& request,
                                  RestoreAttempt attempt);
 
+// Returns RestoreState.restored_pack_count.
+Task<Result<uint64_t>> read_restore_progress(const GatewayContext& context);
+// Call it once the writes of those packs are acknowledged. It also works after the client has disconnected.
+Task<Status> record_restore_progress(const GatewayContext& context, uint64_t attempt_id, uint64_t pack_count);
+
 // Call it once all writes of the attempt are acknowledged.
 Task<Status> finish_restore(const GatewayContext& context, const ApiRequest& request, uint64_t attempt_id);
 

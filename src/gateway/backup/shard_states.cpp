@@ -2,6 +2,7 @@
 
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
+#include "replication/restore_state.h"
 
 namespace driftless {
 
@@ -17,6 +18,13 @@ Task<Result<std::vector<proto::ShardStateResponse>>> read_shard_states(const Gat
   };
   const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, read_state);
   co_return status.map([&] { return std::move(states); });
+}
+
+Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards) {
+  if (std::ranges::any_of(shards, has_unfinished_restore, &proto::ShardStateResponse::state)) {
+    return make_error(ErrorCode::kConflict, "{}", kUnfinishedRestoreMessage);
+  }
+  return {};
 }
 
 Task<Result<proto::ModelReference>> find_active_model(const GatewayContext& context) {

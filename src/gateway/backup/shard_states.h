@@ -11,6 +11,9 @@ namespace driftless {
 // By shard.
 Task<Result<std::vector<proto::ShardStateResponse>>> read_shard_states(const GatewayContext& context);
 
+// The shards would refuse a backup too, but with an error that a client retries.
+[[nodiscard]] Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards);
+
 // Returns the model that queries run in. It asks the nodes, because the gateway may have missed an upgrade.
 Task<Result<proto::ModelReference>> find_active_model(const GatewayContext& context);
 

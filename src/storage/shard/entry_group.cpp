@@ -15,8 +15,8 @@ constexpr size_t kMaxGroupKeyCount = 256;
 }  // namespace
 
 // A write of passages reads its request's record, its passages' records, and PendingDocumentRows. With a
-// wall, it also reads its documents' stored rows. While a change by filter or a migration runs, it reads
-// more.
+// wall or a deletion, it also reads its documents' stored rows. While a change by filter or a migration runs,
+// it reads more.
 size_t count_independent_entries(std::span<const Result<DecodedEntry>> entries,
                                  const proto::ShardState& state) {
   if (entries.size() == 1 || !state.filter_changes().empty() || state.is_migrating()) {
@@ -30,11 +30,13 @@ size_t count_independent_entries(std::span<const Result<DecodedEntry>> entries,
     }
     const proto::WriteBatch& write = entry->record.write();
     const bool has_walls = !write.access_filter().empty() || write.has_wall_protection();
-    return write.documents().empty() && keys.size() + write.mutations_size() < kMaxGroupKeyCount &&
+    return write.documents().empty() && !write.has_missing_restore() &&
+           keys.size() + write.mutations_size() < kMaxGroupKeyCount &&
            keys.insert(write.request_id()).second &&
            std::ranges::all_of(write.mutations(), [&](const proto::Mutation& mutation) {
              const bool is_new_document = document_ids.insert(get_routing_key(mutation.id())).second;
-             return keys.insert(mutation.id()).second && (is_new_document || !has_walls);
+             return keys.insert(mutation.id()).second &&
+                    (is_new_document || (!has_walls && !mutation.is_delete()));
            });
   };
   return std::max<size_t>(1, std::ranges::find_if_not(entries, add_entry) - entries.begin());

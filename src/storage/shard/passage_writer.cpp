@@ -1,5 +1,6 @@
 #include "storage/shard/passage_writer.h"
 
+#include "storage/shard/deleted_metadata.h"
 #include "storage/texts/text_block.h"
 
 namespace driftless {
@@ -7,6 +8,9 @@ namespace driftless {
 Status PassageWriter::write_changes(std::span<const PassageChange> changes, const DocumentMarks& marks,
                                     PendingDocumentRows* pending_rows) {
   write_passage_rows(changes);
+  // A migration deletes the passages that it has moved.
+  DRIFTLESS_RETURN_IF_ERROR(
+      state_.is_migrating() ? Status() : record_deleted_metadata(tables_, shard_, changes, batch_));
   return update_document_rows(tables_, shard_, changes, marks, batch_, pending_rows);
 }
 

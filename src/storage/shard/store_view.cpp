@@ -51,8 +51,8 @@ class StoreView final : public ShardView {
         .map([&] { return found; });
   }
 
-  Result<bool> is_document_incomplete(std::string_view document_id) const override {
-    return read_document_row(tables_, shard_, document_id, snapshot_).map(&proto::DocumentRow::is_incomplete);
+  Result<proto::DocumentRow> find_document_row(std::string_view document_id) const override {
+    return read_document_row(tables_, shard_, document_id, snapshot_);
   }
 
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {

@@ -112,6 +112,10 @@ Status WriteApplier::apply_write() {
     return {};
   }
 
+  Result<SkippedDocuments> skipped_documents = find_skipped_documents(tables_, shard_, write_, refusals_);
+  DRIFTLESS_RETURN_IF_ERROR(skipped_documents);
+  skipped_documents_ = std::move(*skipped_documents);
+
   state_.set_last_version(std::max(state_.last_version(), write_.migration_version_floor()));
   applied_.changes.reserve(text_versions_.size());
   last_changes_.reserve(write_.mutations_size());
@@ -215,6 +219,12 @@ Result<Version> WriteApplier::apply_mutation(int index, const BatchFilters& filt
     return version;
   };
   proto::Mutation& mutation = *write_.mutable_mutations(index);
+  if (write_.has_missing_restore()) {
+    if (const auto skipped = skipped_documents_.find(std::string(get_routing_key(mutation.id())));
+        skipped != skipped_documents_.end()) {
+      return skipped->second == kRefusedVersion ? kRefusedVersion : record_line(skipped->second);
+    }
+  }
   const Result<const DocumentWalls*> document = inspect_document(mutation.id(), filters.access_filter);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if ((*document)->is_hidden) {

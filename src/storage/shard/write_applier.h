@@ -6,6 +6,7 @@
 #include "replication/deduplication.h"
 #include "replication/write_condition.h"
 #include "storage/shard/decoded_entry.h"
+#include "storage/shard/missing_documents.h"
 #include "storage/shard/passage_writer.h"
 
 namespace driftless {
@@ -72,6 +73,7 @@ class WriteApplier {
   absl::flat_hash_map<std::string, size_t> last_changes_;
   absl::flat_hash_map<uint32_t, std::string> refusals_;  // By the index of the version.
   absl::flat_hash_map<std::string, DocumentWalls> documents_;
+  SkippedDocuments skipped_documents_;
 };
 
 }  // namespace driftless

@@ -27,12 +27,13 @@ class FailStopFileSystem;
 enum class StateRow : char {
   kShardState = 's',
   kLogStart = 'l',
-  kRequestRecord = 'r',  // By request ID.
-  kRequestId = 'o',      // By log position.
-  kSuperseded = 'g',     // By log position.
-  kPack = 'p',           // By pack index.
-  kTextBlock = 'b',      // By log position.
-  kDocument = 'd',       // By the digest of its ID.
+  kRequestRecord = 'r',    // By request ID.
+  kRequestId = 'o',        // By log position.
+  kSuperseded = 'g',       // By log position.
+  kPack = 'p',             // By pack index.
+  kTextBlock = 'b',        // By log position.
+  kDocument = 'd',         // By the digest of its ID.
+  kDeletedMetadata = 'm',  // See storage/shard/deleted_metadata.h.
   kSchema = 'f',
   kFilterChange = 'j',  // By change ID.
   kDocumentLocks = 'k',
@@ -44,7 +45,8 @@ inline constexpr std::array kSnapshotStateRows = {
     StateRow::kShardState,       StateRow::kRequestRecord, StateRow::kRequestId,
     StateRow::kSuperseded,       StateRow::kPack,          StateRow::kTextBlock,
     StateRow::kDocument,         StateRow::kDocumentLocks, StateRow::kUnfinishedDocument,
-    StateRow::kChangedDocuments, StateRow::kSchema,        StateRow::kFilterChange};
+    StateRow::kChangedDocuments, StateRow::kSchema,        StateRow::kFilterChange,
+    StateRow::kDeletedMetadata};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

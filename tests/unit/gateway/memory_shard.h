@@ -93,7 +93,7 @@ class MemoryShard final : public ShardView {
   Result<std::optional<PassageRecord>> find_record(std::string_view /*id*/) const override {
     return make_unused_error();
   }
-  Result<bool> is_document_incomplete(std::string_view /*document_id*/) const override {
+  Result<proto::DocumentRow> find_document_row(std::string_view /*document_id*/) const override {
     return make_unused_error();
   }
   Result<std::optional<StoredVector>> find_vector(SpaceId /*space*/, Version /*version*/) const override {

@@ -1,5 +1,6 @@
 """Client for the Driftless exact semantic search cluster."""
 
+from driftless.backups import Backup, RestoreResult
 from driftless.client import Client
 from driftless.errors import (
     BulkError,
@@ -25,6 +26,7 @@ from driftless.models import (
 )
 
 __all__ = [
+    "Backup",
     "BulkError",
     "Client",
     "Deletion",
@@ -40,6 +42,7 @@ __all__ = [
     "PartialAnswerError",
     "Passage",
     "RequestError",
+    "RestoreResult",
     "SearchAnswer",
     "StoredPassage",
     "UnavailableError",

@@ -9,6 +9,7 @@ from dataclasses import fields
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
+from driftless.backups import BackupMethods
 from driftless.bulk import BulkSender
 from driftless.errors import IncompleteChangeError, PartialAnswerError, RequestError, UnavailableError
 from driftless.json_codec import encode_json
@@ -91,7 +92,7 @@ def encode_header(parameter_name: str, value: str) -> str:
     return value.encode().decode("latin-1")
 
 
-class Client:
+class Client(BackupMethods):
     """A thread-safe client of one cluster.
 
     A request goes to the gateway with the fewest open requests. If that one fails or refuses, it goes to the

@@ -1,0 +1,108 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+
+#include "backup/store/object_store.h"
+
+namespace driftless {
+namespace {
+
+namespace fs = std::filesystem;
+
+using FilePointer = std::unique_ptr<FILE, decltype(&std::fclose)>;
+
+tl::unexpected<Error> make_path_error(std::string_view operation, const fs::path& path,
+                                      ErrorCode code = ErrorCode::kIoError) {
+  return make_error(code, "cannot {} {}: {}", operation, path.string(), std::strerror(errno));
+}
+
+Status sync_path(const fs::path& path) {
+  const FilePointer directory(std::fopen(path.c_str(), "re"), std::fclose);
+  return directory && fsync(fileno(directory.get())) == 0 ? Status() : make_path_error("sync", path);
+}
+
+// The functions of common/files/file.h would report a slow repository as a hung disk of the node.
+class DirectoryStore final : public ObjectStore {
+ public:
+  explicit DirectoryStore(fs::path root) : root_(std::move(root)) {}
+
+  Status create_object(const std::string& name, std::string_view content) override {
+    DRIFTLESS_RETURN_IF_ERROR(check_object_name(name));
+    const fs::path path = root_ / name;
+    if (mkdir(path.parent_path().c_str(), S_IRWXU) == 0) {
+      DRIFTLESS_RETURN_IF_ERROR(sync_path(root_));
+    }
+    std::string temporary_path = path.string() + ".tmp-XXXXXX";
+    const FilePointer file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "wb"), std::fclose);
+    if (!file) {
+      return make_error(ErrorCode::kIoError,
+                        "cannot create {}: its directory is missing, full or not writable", path.string());
+    }
+    const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+    // Unlike a rename, a link replaces nothing.
+    if (std::fwrite(content.data(), 1, content.size(), file.get()) != content.size() ||
+        std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 ||
+        (link(temporary_path.c_str(), path.c_str()) != 0 && errno != EEXIST)) {
+      return make_path_error("write", path);
+    }
+    return sync_path(path.parent_path());
+  }
+
+  Result<std::string> read_object(const std::string& name, uint64_t offset) override {
+    DRIFTLESS_RETURN_IF_ERROR(check_object_name(name));
+    const fs::path path = root_ / name;
+    const FilePointer file(std::fopen(path.c_str(), "rbe"), std::fclose);
+    struct stat status = {};
+    if (!file || fstat(fileno(file.get()), &status) != 0) {
+      return make_path_error("open", path, errno == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError);
+    }
+    std::string content(status.st_size - std::min<uint64_t>(offset, status.st_size), '\0');
+    if (fseeko(file.get(), static_cast<off_t>(offset), SEEK_SET) != 0 ||
+        std::fread(content.data(), 1, content.size(), file.get()) != content.size()) {
+      return make_path_error("read", path);
+    }
+    return content;
+  }
+
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+    const fs::path directory = fs::path(prefix).parent_path();
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator file(root_ / directory, error); file != end(file); file.increment(error)) {
+      if (std::string name = directory / file->path().filename(); name.starts_with(prefix)) {
+        names.push_back(std::move(name));
+      }
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return make_error(ErrorCode::kIoError, "cannot list {}: {}", (root_ / directory).string(),
+                        error.message());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status delete_object(const std::string& name) override {
+    DRIFTLESS_RETURN_IF_ERROR(check_object_name(name));
+    const fs::path path = root_ / name;
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+      return make_path_error("delete", path);
+    }
+    return sync_path(path.parent_path());
+  }
+
+ private:
+  const fs::path root_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_directory_store(const std::string& path) {
+  return std::make_unique<DirectoryStore>(path);
+}
+
+}  // namespace driftless

@@ -1,0 +1,47 @@
+// Immutable named objects in a directory or an S3 bucket.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+namespace proto {
+class RepositoryLocation;
+}
+
+// Thread-safe. Every call blocks, and sees the effect of each call that has returned. A name is FILE or
+// DIRECTORY/FILE.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Stores the object atomically and durably. If it exists, the call succeeds and changes nothing.
+  [[nodiscard]] virtual Status create_object(const std::string& name, std::string_view content) = 0;
+  // Returns the content from offset on. Fails with kNotFound if the object does not exist.
+  [[nodiscard]] virtual Result<std::string> read_object(const std::string& name, uint64_t offset) = 0;
+  // Returns the names that start with prefix, which contains the directory, in ascending order. They include
+  // what an interrupted create_object has left, under the object's name followed by a dot and a suffix.
+  [[nodiscard]] virtual Result<std::vector<std::string>> list_objects(const std::string& prefix) = 0;
+  // Succeeds for a missing object too.
+  [[nodiscard]] virtual Status delete_object(const std::string& name) = 0;
+};
+
+inline bool is_s3_url(std::string_view url) {
+  return url.starts_with("s3://");
+}
+
+// Names come from stored objects and from requests, so both stores refuse one that could leave the
+// repository.
+[[nodiscard]] Status check_object_name(std::string_view name);
+
+std::unique_ptr<ObjectStore> create_directory_store(const std::string& path);
+// A stop request ends the running calls.
+[[nodiscard]] Result<std::unique_ptr<ObjectStore>> create_s3_store(const proto::RepositoryLocation& location,
+                                                                   std::stop_token stop);
+
+}  // namespace driftless

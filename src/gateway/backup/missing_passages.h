@@ -1,0 +1,29 @@
+// Adds to a live shard the passages of a backup that it lacks.
+#pragma once
+
+#include "gateway/write/shard_write.h"
+#include "proto/backup_repository.pb.h"
+
+namespace driftless {
+
+// Passages of the backup that match the filter.
+struct RestoreCounts {
+  uint64_t matched = 0;
+  uint64_t restored = 0;
+  // Missing ones that stay so, because their documents have changed since the backup.
+  uint64_t changed = 0;
+  // Likewise, because they were deleted with other metadata than the backup has.
+  uint64_t withheld = 0;
+  // Likewise, because the schema refuses their documents, or those exceed what one write can hold.
+  uint64_t refused = 0;
+
+  RestoreCounts& operator+=(const RestoreCounts& other);
+};
+
+// restore has whole documents. A document gets its missing passages atomically, and only if all its present
+// ones are as in the backup. The result's `matched` is zero.
+Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& context,
+                                                     proto::RestoreBatch& restore, bool may_remove_walls,
+                                                     ClientConnection connection);
+
+}  // namespace driftless

@@ -1,0 +1,25 @@
+// The API keys that a backup holds, as the lines of security/key_export.h.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+
+namespace driftless {
+
+class KeyTable;
+
+[[nodiscard]] Result<std::string> format_key_table(const KeyTable& table);
+
+struct BackupKeys {
+  std::string lines;
+  std::vector<std::string> warnings;  // One for each key that is left out.
+};
+
+// The arguments are the table's lines from before and after the passages were read. Returns the earlier keys
+// with the later revocations: a new key's wall may rest on an update that the backup lacks, and the backup
+// may hold a passage that was written after a revocation. Fails if that leaves no admin key.
+[[nodiscard]] Result<BackupKeys> select_backup_keys(std::string_view start_lines, std::string_view end_lines);
+
+}  // namespace driftless

@@ -1,0 +1,78 @@
+#include "storage/shard/deleted_metadata.h"
+
+#include <map>
+
+#include "common/hash.h"
+#include "common/passages/document_id.h"
+
+namespace driftless {
+namespace {
+
+// A row is an array with the hashes of this many consecutive passages of one document. It ends with the last
+// deleted one, and has zero for the others.
+constexpr uint64_t kRowPassageCount = 256;
+constexpr size_t kHashBytes = sizeof(uint64_t);
+
+struct HashPosition {
+  Key key;
+  size_t offset = 0;
+};
+
+HashPosition locate_hash(ShardId shard, std::string_view passage_id) {
+  const std::optional<PassageLocation> location = parse_passage_id(passage_id);
+  HashPosition position{Key(shard, StateRow::kDeletedMetadata)};
+  position.key.append(hash_bytes(get_routing_key(passage_id)));
+  if (location) {
+    position.key.append(location->index / kRowPassageCount);
+    position.offset = location->index % kRowPassageCount * kHashBytes;
+  }
+  return position;
+}
+
+// The seed keeps rows with equal metadata from being linked, or tested without a guess of the ID.
+uint64_t hash_metadata(std::string_view passage_id, std::string_view metadata) {
+  return hash_bytes(metadata, hash_bytes(get_routing_key(passage_id), 1)) | 1U;
+}
+
+Result<std::string> read_hashes(const Tables& tables, const Key& key) {
+  rocksdb::PinnableSlice value;
+  return tables.read_row(Table::kState, key, value).map([&](bool /*exists*/) { return value.ToString(); });
+}
+
+}  // namespace
+
+Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
+                               RowBatch& batch) {
+  std::map<std::string, std::string> rows;
+  for (const auto& [previous, current, text] : changes) {
+    if (current) {
+      continue;
+    }
+    const auto [key, offset] = locate_hash(shard, previous->id);
+    const auto [row, is_new] = rows.try_emplace(std::string(key.view()));
+    if (is_new) {
+      Result<std::string> stored = read_hashes(tables, key);
+      DRIFTLESS_RETURN_IF_ERROR(stored);
+      row->second = std::move(*stored);
+    }
+    row->second.resize(std::max(row->second.size(), offset + kHashBytes));
+    row->second.replace(offset, kHashBytes,
+                        Key().append(hash_metadata(previous->id, previous->metadata)).view());
+  }
+  for (const auto& [key, hashes] : rows) {
+    batch.put(Table::kState, Key().append(key), hashes);
+  }
+  return {};
+}
+
+Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
+                                             std::string_view metadata) {
+  const HashPosition position = locate_hash(shard, passage_id);
+  return read_hashes(tables, position.key).map([&](std::string_view hashes) {
+    const uint64_t hash =
+        decode_trailing_number(hashes.substr(std::min(position.offset, hashes.size()), kHashBytes));
+    return hash != 0 && hash != hash_metadata(passage_id, metadata);
+  });
+}
+
+}  // namespace driftless

@@ -1,0 +1,21 @@
+// Remembers a hash of the metadata that each passage had when it was last deleted. A restore into a live
+// cluster can thus tell that a passage was put behind a wall between the backup and its deletion. Private to
+// this module.
+#pragma once
+
+#include <span>
+
+#include "storage/shard/store_rows.h"
+
+namespace driftless {
+
+// For the deletions among the changes of one log entry. batch must have no other deletion in their documents.
+[[nodiscard]] Status record_deleted_metadata(const Tables& tables, ShardId shard,
+                                             std::span<const PassageChange> changes, RowBatch& batch);
+
+// Returns whether the last deletion of the passage has removed other metadata than this.
+[[nodiscard]] Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard,
+                                                           std::string_view passage_id,
+                                                           std::string_view metadata);
+
+}  // namespace driftless

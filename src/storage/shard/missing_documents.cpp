@@ -1,0 +1,39 @@
+#include "storage/shard/missing_documents.h"
+
+#include "common/passages/document_id.h"
+#include "replication/write_condition.h"
+#include "storage/shard/deleted_metadata.h"
+#include "storage/shard/document_rows.h"
+
+namespace driftless {
+
+Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId shard,
+                                                const proto::WriteBatch& write,
+                                                const absl::flat_hash_map<uint32_t, std::string>& refusals) {
+  SkippedDocuments skipped;
+  if (!write.has_missing_restore()) {
+    return skipped;
+  }
+  for (const proto::MissingRestore::Document& document : write.missing_restore().documents()) {
+    const Result<proto::DocumentRow> row = read_document_row(tables, shard, document.id());
+    DRIFTLESS_RETURN_IF_ERROR(row);
+    if (document.metadata_digest() != compute_metadata_digest(*row) ||
+        document.text_hash() != row->text_hash()) {
+      skipped.emplace(document.id(), kConditionFailedVersion);
+    }
+  }
+  for (int index = 0; index < write.mutations_size(); ++index) {
+    const proto::Mutation& put = write.mutations(index);
+    const Result<bool> may_lift_wall =
+        write.missing_restore().may_remove_walls()
+            ? false
+            : was_deleted_with_other_metadata(tables, shard, put.id(), put.metadata());
+    DRIFTLESS_RETURN_IF_ERROR(may_lift_wall);
+    if (*may_lift_wall || refusals.contains(index)) {
+      skipped.emplace(get_routing_key(put.id()), *may_lift_wall ? kWallFieldOmittedVersion : kRefusedVersion);
+    }
+  }
+  return skipped;
+}
+
+}  // namespace driftless
