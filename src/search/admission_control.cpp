@@ -10,8 +10,7 @@ namespace {
 // then hold the allowed one.
 constexpr double kGrowingDelayShare = 0.75;
 constexpr double kStandingDelayShare = 0.5;
-constexpr double kAllowedDelayShare = 0.3;
-constexpr double kMaxRefusedShare = 0.6;        // The allowance shrinks by the refused share, up to this one.
+constexpr double kAllowedDelayShare = 0.2;
 constexpr int kStandingTargetLatencyCount = 5;  // The least duration of a standing queue.
 // Of the target latency. It is the base latency of a gateway whose first searches exceed the target.
 constexpr double kFallbackBaseShare = 0.25;
@@ -58,7 +57,7 @@ void AdmissionControl::finish_interval(TimePoint now) {
   const auto middle = interval.latencies.begin() + std::ssize(interval.latencies) / 2;
   std::ranges::nth_element(interval.latencies, middle);
   const Seconds median = interval.latencies.empty() ? Duration::zero() : *middle;
-  update_base_latency(interval, median);
+  update_base_latency(now, interval, median);
 
   // By Little's law, this many searches run at a given queueing delay.
   const double throughput = static_cast<double>(interval.latencies.size()) / duration.count();
@@ -67,12 +66,8 @@ void AdmissionControl::finish_interval(TimePoint now) {
     return best_throughput * (base_latency_ + delay_share * target_latency_).count();
   };
   const auto running_count = static_cast<double>(running_count_);
-  // A queue shrinks at least in proportion to the load, so this allowance cannot sustain needless refusals.
-  const double refused_share = static_cast<double>(interval.refusal_count) /
-                               static_cast<double>(std::max<size_t>(interval.arrival_count, 1));
-  smoothed_refused_share_ = std::lerp(smoothed_refused_share_, refused_share, kIntervalWeight);
-  const Seconds target = base_latency_ + (1 - std::min(smoothed_refused_share_, kMaxRefusedShare)) *
-                                             kAllowedDelayShare * target_latency_;
+  smoothed_throughput_ = std::lerp(smoothed_throughput_, throughput, kIntervalWeight);
+  const Seconds target = base_latency_ + compute_allowance();
   const bool is_growing = median > target && interval.arrival_count > interval.latencies.size() &&
                           running_count > compute_running_count(kGrowingDelayShare);
   const bool keeps_growing = std::exchange(was_growing_, is_growing) && is_growing;
@@ -92,8 +87,18 @@ void AdmissionControl::finish_interval(TimePoint now) {
   limit_ = std::clamp<double>(limit_, static_cast<double>(min_limit_), kMaxLimit);
 }
 
-// The base latency rises only if so few searches ran that no refusal could have shortened them.
-void AdmissionControl::update_base_latency(const Interval& interval, Seconds median) {
+// The gateways share the nodes' queues. With a fixed allowance, the one with the highest base latency would
+// take all the capacity. So the allowance grows as a gateway's throughput falls: it is the geometric mean of
+// a fixed delay and of the one that the least limit causes.
+AdmissionControl::Seconds AdmissionControl::compute_allowance() const {
+  const double least_limit_delay = static_cast<double>(min_limit_) / std::max(smoothed_throughput_, 1.0);
+  return std::min(Seconds(std::sqrt(least_limit_delay * kAllowedDelayShare * target_latency_.count())),
+                  kStandingDelayShare * target_latency_);
+}
+
+// The base latency rises only if so few searches have run that no refusal could have shortened them, and for
+// so long that the other gateways have cut their queues too.
+void AdmissionControl::update_base_latency(TimePoint now, const Interval& interval, Seconds median) {
   if (interval.latencies.empty()) {
     return;
   }
@@ -103,7 +108,11 @@ void AdmissionControl::update_base_latency(const Interval& interval, Seconds med
     base_latency_ = shortest < target_latency_ ? shortest : kFallbackBaseShare * target_latency_;
   }
   smoothed_median_ += (median - smoothed_median_) * kIntervalWeight;
-  if (smoothed_median_ < base_latency_ || interval.max_running_count <= min_limit_) {
+  if (interval.max_running_count > min_limit_) {
+    last_busy_time_ = now;
+  }
+  if (smoothed_median_ < base_latency_ ||
+      now - last_busy_time_ >= kStandingTargetLatencyCount * target_latency_) {
     base_latency_ = smoothed_median_;
   }
 }

@@ -38,7 +38,8 @@ class AdmissionControl {
   };
 
   void finish_interval(TimePoint now);
-  void update_base_latency(const Interval& interval, Seconds median);
+  void update_base_latency(TimePoint now, const Interval& interval, Seconds median);
+  Seconds compute_allowance() const;
   bool detect_standing_queue(TimePoint now);
 
   const Seconds target_latency_;
@@ -48,10 +49,11 @@ class AdmissionControl {
   Interval interval_;
   bool was_growing_ = false;
   std::optional<TimePoint> long_queue_start_time_;
-  double smoothed_refused_share_ = 0;
+  TimePoint last_busy_time_;  // When more searches ran than the least limit.
   Seconds smoothed_median_{};
   Seconds base_latency_{};
   double previous_throughput_ = 0;  // Per second.
+  double smoothed_throughput_ = 0;
 };
 
 }  // namespace driftless

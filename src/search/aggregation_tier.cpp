@@ -11,6 +11,9 @@ namespace {
 
 // Delays only raise a sample, so the offset follows lower samples at once, and higher ones slowly.
 constexpr int kOffsetRiseDivisor = 64;
+// Behind user-space tunnels, this keeps an aggregator's requests to about a fifth of the messages that it can
+// handle.
+constexpr Duration kSlotTimePerNode = std::chrono::microseconds(200);
 
 // Shards that share their lowest node stay in one slice, so that one request to a node serves them all.
 std::vector<std::vector<ShardId>> divide_shards(const RouteTable& routes, size_t slice_count) {
@@ -44,6 +47,7 @@ std::vector<SliceRoute> build_slices(const RouteTable& routes, std::span<const N
   for (size_t index = 0; index < slices.size(); ++index) {
     std::ranges::sort(shard_lists[index]);
     slices[index].shards = std::make_shared<const std::vector<ShardId>>(std::move(shard_lists[index]));
+    slices[index].sets = routes.find_sets(*slices[index].shards);
     slices[index].aggregators.assign(
         gateways.begin() + static_cast<ptrdiff_t>(index * aggregator_count / slices.size()),
         gateways.begin() + static_cast<ptrdiff_t>((index + 1) * aggregator_count / slices.size()));
@@ -92,11 +96,10 @@ void SlotClock::record_arrival(const NodeRoute& peer, TimePoint send_time, TimeP
 TimeSlot SlotClock::get_time_slot(TimePoint now, const RouteTable& routes) const {
   const auto entry = offsets_.find(routes.slices.front().aggregators.front().address);
   const Duration time = now.time_since_epoch() + (entry == offsets_.end() ? Duration::zero() : entry->second);
-  // Short slots make short waits and small bursts. A batch goes to about a third of the nodes, so this keeps
-  // an aggregator's requests to half of the rate at which it paces them.
+  // Short slots make short waits and small bursts.
   const Duration duration = options_.time_slot.value_or(
       std::max<Duration>(options_.objective.get_min_time_slot(),
-                         2 * kRequestInterval * routes.nodes.size() / 3 / routes.count_aggregators()));
+                         kSlotTimePerNode * routes.nodes.size() / routes.count_aggregators()));
   // The grace period is for the searches that the network delays. They would need a batch of their own.
   const Duration grace_period = options_.objective.get_check_interval();
   return {static_cast<uint64_t>(time / duration), duration - time % duration + grace_period};

@@ -5,10 +5,6 @@
 namespace driftless {
 namespace {
 
-// The interval between batches keeps their fixed cost a small share of the processor time. A request costs
-// packets, and a shard costs its node a read fence and a pass.
-constexpr std::chrono::microseconds kIntervalPerRequest{350};
-constexpr std::chrono::microseconds kIntervalPerShard{15};
 // A slow scan hardly notices a longer wait, and fuller batches leave it more processor time.
 constexpr int kMaxBatchesPerLatency = 5;
 
@@ -48,27 +44,26 @@ void BatchQueue::add_search(TimePoint now, SearchId id, const SearchJobPointer& 
   }
 }
 
-TimePoint BatchQueue::get_due_time(const Batch& batch, bool is_idle, TimePoint earliest_send_time) const {
+TimePoint BatchQueue::get_due_time(const Batch& batch, bool is_idle) const {
   if (batch.is_forwarded) {
     return batch.due_time;
   }
   // The batches that were waiting when one was sent leave with it.
-  const bool keeps_interval = !is_idle && !batch.time_slot && batch.due_time > last_send_time_;
-  return std::max(
-      {batch.due_time, earliest_send_time, keeps_interval ? last_send_time_ + interval_ : TimePoint()});
+  const bool keeps_interval = !is_idle && batch.due_time > last_send_time_;
+  return std::max(batch.due_time, keeps_interval ? last_send_time_ + interval_ : TimePoint());
 }
 
-TimePoint BatchQueue::get_due_time(bool is_idle, TimePoint earliest_send_time) const {
+TimePoint BatchQueue::get_due_time(bool is_idle) const {
   TimePoint time = TimePoint::max();
   for (const Batch& batch : batches_) {
-    time = std::min(time, get_due_time(batch, is_idle, earliest_send_time));
+    time = std::min(time, get_due_time(batch, is_idle));
   }
   return time;
 }
 
-std::optional<Batch> BatchQueue::take_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time) {
-  const auto entry = std::ranges::find_if(
-      batches_, [&](const Batch& batch) { return get_due_time(batch, is_idle, earliest_send_time) <= now; });
+std::optional<Batch> BatchQueue::take_due_batch(TimePoint now, bool is_idle) {
+  const auto entry =
+      std::ranges::find_if(batches_, [&](const Batch& batch) { return get_due_time(batch, is_idle) <= now; });
   if (entry == batches_.end()) {
     return std::nullopt;
   }
@@ -77,12 +72,11 @@ std::optional<Batch> BatchQueue::take_due_batch(TimePoint now, bool is_idle, Tim
   return batch;
 }
 
-void BatchQueue::record_requests(TimePoint now, size_t request_count, size_t shard_count,
-                                 Duration node_latency) {
-  const Duration cost = kIntervalPerRequest * request_count + kIntervalPerShard * shard_count;
+void BatchQueue::record_requests(TimePoint now, size_t unanswered_request_count, Duration node_latency) {
   last_send_time_ = now;
   interval_ = options_.batch_interval.value_or(
-      std::min(std::max(cost, node_latency / kMaxBatchesPerLatency), options_.objective.get_step_timeout()));
+      std::max(options_.compute_backlog_delay(unanswered_request_count),
+               std::min(node_latency / kMaxBatchesPerLatency, options_.objective.get_step_timeout())));
 }
 
 }  // namespace driftless

@@ -17,21 +17,21 @@ struct Batch {
   TimePoint due_time;
 };
 
-// Forwarded searches leave at once. An aggregator's batch is due at the end of its time slot. Other batches
-// keep a least interval, unless the gateway is idle.
+// Forwarded searches leave at once. An aggregator's batch is due at the end of its time slot. Batches to
+// nodes keep a least interval, unless the gateway is idle.
 class BatchQueue {
  public:
   explicit BatchQueue(const SearchOptions& options) : options_(options) {}
 
   void add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded);
-  // is_idle tells that no request is waiting for a reply. No batch to nodes starts before earliest_send_time.
-  std::optional<Batch> take_due_batch(TimePoint now, bool is_idle, TimePoint earliest_send_time);
-  TimePoint get_due_time(bool is_idle, TimePoint earliest_send_time) const;
-  // The next batch to nodes follows after an interval that grows with this one's cost.
-  void record_requests(TimePoint now, size_t request_count, size_t shard_count, Duration node_latency);
+  // is_idle tells that no request is waiting for a reply.
+  std::optional<Batch> take_due_batch(TimePoint now, bool is_idle);
+  TimePoint get_due_time(bool is_idle) const;
+  // The next batch to nodes follows after an interval that grows with the backlog, which includes this batch.
+  void record_requests(TimePoint now, size_t unanswered_request_count, Duration node_latency);
 
  private:
-  TimePoint get_due_time(const Batch& batch, bool is_idle, TimePoint earliest_send_time) const;
+  TimePoint get_due_time(const Batch& batch, bool is_idle) const;
 
   const SearchOptions options_;
   std::vector<Batch> batches_;

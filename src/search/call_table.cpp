@@ -11,6 +11,9 @@ namespace {
 // A reply has a limited size, so this bounds the bytes that a scan's reply may queue behind.
 constexpr size_t kMaxLargeFetchesPerPeer = 8;
 
+// Until a request has taken this many times as long as most others, its reply is probably on its way.
+constexpr double kLateThresholdRatio = 1.2;
+
 void lower_threshold(std::optional<HitPosition>& threshold, uint32_t distance, const std::string& id) {
   if (!threshold || std::tie(distance, id) < std::tie(threshold->distance, threshold->id)) {
     threshold = {distance, id};
@@ -44,7 +47,8 @@ bool is_large_fetch(const Round& round) {
 
 CallTable::CallTable(const SearchOptions& options, ReplicaChooser& chooser,
                      std::vector<SearchAction>& actions)
-    : objective_(options.objective),
+    : options_(options),
+      objective_(options.objective),
       chooser_(chooser),
       actions_(actions),
       policy_(options, chooser),
@@ -93,6 +97,9 @@ UpdateScan& CallTable::find_or_add_update(CallId call_id, const Call& call) {
 void CallTable::visit_open_queries(const Round& round,
                                    absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit) {
   for (const auto& [call_id, query_index] : round.query_locations) {
+    if (round.open_query_count == 0) {
+      break;
+    }
     if (const auto call = calls_.find(call_id);
         call != calls_.end() && call->second.queries[query_index].round != nullptr) {
       visit(call_id, call->second, query_index);
@@ -106,15 +113,16 @@ std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
   Duration timeout = objective_.get_failure_timeout();
   for (uint32_t index = 0; const Query& query : call.queries) {
     query.round->query_locations.emplace_back(call_id, index++);
-    query.round->coverage.record_request(call.peer_index, call.get_shards(query));
+    ++query.round->open_query_count;
+    query.round->coverage.record_request(call.peer_index, call.get_sets(query));
     timeout = std::max(timeout, query.round->plan.job->deadline - now);
   }
-  if (call.peer_index) {
-    earliest_send_time_ = std::clamp(earliest_send_time_ + kRequestInterval, now - objective_.latency,
-                                     now + objective_.get_silence_timeout());
+  if (call.backlog) {
+    ++unanswered_counts_[to_underlying(*call.backlog)];
   }
   call.deadline = now + timeout;
-  call.load = &chooser_.get_load(call.peer);
+  call.load = call.peer_index ? &chooser_.get_load(call.queries.front().round->get_routes(), *call.peer_index)
+                              : &chooser_.get_load(call.peer);
   call.request = call.load->record_request(now, call.get_query_unit_count() * call.queries.size());
   calls_.emplace(call_id, std::move(call));
   return {call_id, timeout};
@@ -125,17 +133,25 @@ void CallTable::start_scan(TimePoint now, ScanCall call, std::span<Round* const>
   message.address = call.peer.address;
   std::vector<Query> queries(rounds.size());
   std::ranges::transform(rounds, queries.begin(), [](Round* round) { return Query{round}; });
-  std::tie(message.call, message.timeout) = open_call(now, {.peer = std::move(call.peer),
-                                                            .peer_index = call.peer_index,
-                                                            .is_scan = message.purpose != CallPurpose::kPing,
-                                                            .shards = message.shards,
-                                                            .plans = message.plans,
-                                                            .queries = std::move(queries)});
+  const Backlog backlog = message.purpose == CallPurpose::kScan ? Backlog::kFirst : Backlog::kLate;
+  std::tie(message.call, message.timeout) =
+      open_call(now, {.peer = std::move(call.peer),
+                      .peer_index = call.peer_index,
+                      .is_scan = message.purpose != CallPurpose::kPing,
+                      .backlog = call.peer_index ? std::optional(backlog) : std::nullopt,
+                      .sets = std::move(call.sets),
+                      .shards = message.shards,
+                      .plans = message.plans,
+                      .queries = std::move(queries)});
   actions_.emplace_back(std::move(message));
 }
 
 Round& CallTable::close_query(Call& call, Query& query) {
   call.load->release_units(call.get_query_unit_count());
+  if (const std::optional<Backlog> backlog = std::exchange(call.backlog, std::nullopt)) {
+    --unanswered_counts_[to_underlying(*backlog)];
+  }
+  --query.round->open_query_count;
   return *std::exchange(query.round, nullptr);
 }
 
@@ -167,15 +183,24 @@ void CallTable::receive_reply(TimePoint now, Call& call, QueryReply reply) {
     call.load->suspend(now);
   }
   if (call.peer_index) {
-    for (const ShardExclusion& refusal : reply.excluded) {
-      chooser_.record_refusal(now, refusal.shard, call.peer);
-    }
+    record_refusals(now, call, round.get_routes(), reply);
   }
   for (SearchHit& hit : reply.hits) {
     hit.node = call.peer_index;
   }
-  round.coverage.record_reply(call.peer_index, *call.shards, std::move(reply.hits), reply.excluded);
+  round.coverage.record_reply(call.peer_index, call.sets, std::move(reply.hits), reply.excluded);
   advance_round(now, round);
+}
+
+void CallTable::record_refusals(TimePoint now, const Call& call, const RouteTable& routes,
+                                const QueryReply& reply) {
+  std::optional<ShardSetId> last_group;
+  for (const ShardExclusion& refusal : reply.excluded) {
+    if (to_underlying(refusal.shard) < routes.shards.size() &&
+        std::exchange(last_group, routes.get_group(refusal.shard)) != routes.get_group(refusal.shard)) {
+      chooser_.record_refusal(now, routes, refusal.shard, *call.peer_index);
+    }
+  }
 }
 
 void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<PassageText>> texts) {
@@ -201,7 +226,7 @@ void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<
         target.content = std::move(content);
       }
     }
-    round.coverage.record_reply(call.peer_index, query.shards, {}, refusals);
+    round.coverage.record_reply(call.peer_index, query.sets, {}, refusals);
     advance_round(now, round);
   }
   end_call(now, call_id, texts.map([](const auto& /*texts*/) {}));
@@ -218,7 +243,7 @@ void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
   for (Query& query : call.queries) {
     if (query.round != nullptr) {
       Round& round = close_query(call, query);
-      round.coverage.record_failure(call.peer_index, call.get_shards(query),
+      round.coverage.record_failure(call.peer_index, call.get_sets(query),
                                     status ? ErrorCode::kUnavailable : status.error().code);
       advance_round(now, round);
     }
@@ -234,7 +259,7 @@ void CallTable::advance_round(TimePoint now, Round& round) {
   if (!round.median_latency && open_share <= 0.5) {
     round.median_latency = now - round.start_time;
   }
-  if (!round.coverage.list_watched_shards().empty()) {
+  if (!round.coverage.list_watched_sets().empty()) {
     changed_rounds_.insert(round.search);
   }
 }
@@ -263,7 +288,7 @@ void CallTable::check_timers(TimePoint now) {
     Round& round = (entry++)->second;
     if (now >= round.plan.deadline) {
       finish_round(now, round);
-    } else if (!round.coverage.list_watched_shards().empty()) {
+    } else if (!round.coverage.list_watched_sets().empty()) {
       changed_rounds_.insert(round.search);
     }
   }
@@ -274,7 +299,7 @@ void CallTable::check_timers(TimePoint now) {
     chooser_.schedule_ping(now, call.peer, *call.load);
     for (Query& query : call.queries) {
       if (query.round != nullptr) {
-        add_late_threshold(call_id, call, query);
+        add_late_threshold(now, call_id, call, query);
         hedge_query(now, call, query);
       }
     }
@@ -283,10 +308,11 @@ void CallTable::check_timers(TimePoint now) {
 
 // A node that is slower than most may not have begun the query, which costs much less with a threshold. So
 // the slowest group of nodes gets cheaper work as its queue grows.
-void CallTable::add_late_threshold(CallId call_id, const Call& call, Query& query) {
+void CallTable::add_late_threshold(TimePoint now, CallId call_id, const Call& call, Query& query) {
   Round& round = *query.round;
   const auto query_index = static_cast<uint32_t>(&query - call.queries.data());
   if (!call.is_scan || !call.peer_index || !round.median_latency || query.has_late_threshold ||
+      now - round.start_time < kLateThresholdRatio * *round.median_latency ||
       (*call.plans)[query_index].limits.threshold) {
     return;
   }
@@ -302,11 +328,11 @@ void CallTable::add_late_threshold(CallId call_id, const Call& call, Query& quer
 
 void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
   Round* round = query.round;
-  const std::vector<ShardId> shards =
-      policy_.select_hedged_shards(now, *round,
-                                   {call.peer_index, *call.load, call.request.send_time,
-                                    call.get_shards(query), call.queries.size(), query.is_hedged});
-  if (shards.empty()) {
+  const ShardSetList sets =
+      policy_.select_hedged_sets(now, *round,
+                                 {call.peer_index, *call.load, call.request.send_time, call.get_sets(query),
+                                  call.queries.size(), query.is_hedged});
+  if (sets.empty()) {
     return;
   }
   const bool is_first_hedge = !std::exchange(query.is_hedged, true);
@@ -323,21 +349,22 @@ void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
           .plans = std::make_shared<std::vector<ScanPlan>>(1, (*call.plans)[&query - call.queries.data()]),
           .witnessed_indexes = {0},
           .time_slot = time_slot};
-      start_scan(now, {*aggregator, std::nullopt, std::move(message)}, {&round, 1});
+      start_scan(now, {*aggregator, std::nullopt, call.sets, std::move(message)}, {&round, 1});
       return;
     }
   }
-  std::ranges::for_each(shards, std::bind_front(&ShardCoverage::watch_shard, &round->coverage));
+  std::ranges::for_each(sets, std::bind_front(&ShardCoverage::watch_set, &round->coverage));
   changed_rounds_.insert(round->search);
 }
 
-void CallTable::send_requests(TimePoint now, TimePoint earliest_send_time) {
-  for (LateCall& call : now < earliest_send_time ? std::vector<LateCall>() : collect_late_calls(now)) {
+void CallTable::send_requests(TimePoint now) {
+  for (LateCall& call : now < late_send_time_ ? std::vector<LateCall>() : collect_late_calls(now)) {
     if (call.queries.front().round->kind == RoundKind::kFetch) {
       start_fetch(now, std::move(call));
     } else {
       start_retry(now, std::move(call));
     }
+    late_send_time_ = now + options_.compute_backlog_delay(unanswered_counts_[to_underlying(Backlog::kLate)]);
   }
   for (NodeRoute& peer : chooser_.take_ping_targets()) {
     start_scan(now,
@@ -355,44 +382,44 @@ void CallTable::send_requests(TimePoint now, TimePoint earliest_send_time) {
 std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
   std::vector<LateCall> calls;
   // The queries of a scan call have the same shards. The key of a fetch has none.
-  std::map<std::tuple<const RouteTable*, SpaceId, uint32_t, std::vector<ShardId>>, size_t> call_indexes;
+  std::map<std::tuple<const RouteTable*, SpaceId, uint32_t, ShardSetList>, size_t> call_indexes;
   for (const SearchId search : std::exchange(changed_rounds_, {})) {
     Round& round = rounds_.at(search);
-    std::vector<ShardCandidates> requests = policy_.select_requests(now, round);
+    const std::vector<ShardCandidates> requests = policy_.select_requests(now, round);
     if (!round.status || round.coverage.get_open_count() == 0) {
       finish_round(now, round);
       continue;
     }
     const RouteTable& routes = round.get_routes();
     const bool is_fetch = round.kind == RoundKind::kFetch;
-    for (auto& [node, shards] : chooser_.assign_shards(now, routes, std::move(requests), 1)) {
+    for (auto& [node, sets] : chooser_.assign_shards(now, routes, requests, 1)) {
       const NodeRoute& peer = routes.nodes[node];
       if (is_large_fetch(round)) {
         if (size_t& open_count = large_fetch_counts_[peer.name]; open_count < kMaxLargeFetchesPerPeer) {
           ++open_count;
-          calls.push_back({peer, node, {Query{.round = &round, .shards = std::move(shards)}}});
+          calls.push_back({peer, node, {Query{.round = &round, .sets = std::move(sets)}}});
         }
         continue;
       }
       size_t& index =
           call_indexes
-              .try_emplace({&routes, round.plan.job->space, node, is_fetch ? std::vector<ShardId>() : shards},
+              .try_emplace({&routes, round.plan.job->space, node, is_fetch ? ShardSetList() : sets},
                            calls.size())
               .first->second;
       if (index == calls.size() || calls[index].queries.size() >= kMaxCallQueryCount) {
         index = calls.size();
         calls.push_back({peer, node});
       }
-      calls[index].queries.push_back({.round = &round, .shards = std::move(shards)});
+      calls[index].queries.push_back({.round = &round, .sets = std::move(sets)});
     }
   }
   return calls;
 }
 
 void CallTable::start_retry(TimePoint now, LateCall call) {
-  SendScan message{
-      .purpose = CallPurpose::kRetry,
-      .shards = std::make_shared<const std::vector<ShardId>>(std::move(call.queries.front().shards))};
+  const ShardSetList& sets = call.queries.front().sets;
+  SendScan message{.purpose = CallPurpose::kRetry,
+                   .shards = call.queries.front().round->get_routes().list_shards(sets)};
   std::vector<ScanPlan> plans;
   std::vector<Round*> rounds;
   for (const Query& query : call.queries) {
@@ -410,16 +437,20 @@ void CallTable::start_retry(TimePoint now, LateCall call) {
   plan_call(plans, rounds.front()->get_routes().compute_share(message.shards->size()),
             /*is_aggregator=*/false);
   message.plans = std::make_shared<const std::vector<ScanPlan>>(std::move(plans));
-  start_scan(now, {std::move(call.peer), call.node, std::move(message)}, rounds);
+  start_scan(now, {std::move(call.peer), call.node, sets, std::move(message)}, rounds);
 }
 
 void CallTable::start_fetch(TimePoint now, LateCall call) {
   SendFetch message{.address = call.peer.address};
   for (Query& query : call.queries) {
-    std::ranges::sort(query.shards);
+    const RouteTable& routes = query.round->get_routes();
+    const auto is_requested = [&](ShardId shard) {
+      return std::ranges::count(query.sets, routes.get_group(shard)) != 0 ||
+             std::ranges::count(query.sets, routes.get_single_set(shard)) != 0;
+    };
     for (size_t index = 0; index < query.round->texts.size(); ++index) {
       const FetchedText& text = query.round->texts[index];
-      if (text.content.text.empty() && std::ranges::binary_search(query.shards, text.reference.shard)) {
+      if (text.content.text.empty() && is_requested(text.reference.shard)) {
         query.text_indexes.push_back(index);
         message.references.push_back(text.reference);
       }
@@ -429,6 +460,7 @@ void CallTable::start_fetch(TimePoint now, LateCall call) {
       open_call(now, {.peer = std::move(call.peer),
                       .peer_index = call.node,
                       .is_large_fetch = is_large_fetch(*call.queries.front().round),
+                      .backlog = Backlog::kLate,
                       .queries = std::move(call.queries)});
   actions_.emplace_back(std::move(message));
 }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <map>
 #include <set>
 
@@ -16,7 +17,8 @@ namespace driftless {
 struct ScanCall {
   NodeRoute peer;
   PeerIndex peer_index;
-  SendScan message;  // CallTable sets its ID, address and timeout.
+  ShardSetList sets;  // Of message.shards.
+  SendScan message;   // CallTable sets its ID, address and timeout.
 };
 
 class CallTable {
@@ -42,20 +44,25 @@ class CallTable {
   // due.
   void check_timers(TimePoint now);
   // Sends the requests for watched shards, unless it is too early, and all pings and updates.
-  void send_requests(TimePoint now, TimePoint earliest_send_time);
+  void send_requests(TimePoint now);
 
-  // Requests to nodes are paced. Those that wait share their messages, so a gateway that falls behind sends
-  // fewer messages for each search instead of more. None waits longer than the silence timeout.
-  TimePoint get_earliest_send_time() const { return earliest_send_time_; }
+  // Hedges, retries and fetches wait by their own backlog, as batches do, and those that wait share messages.
+  TimePoint get_late_send_time() const {
+    return changed_rounds_.empty() ? TimePoint::max() : late_send_time_;
+  }
+  // Counts the first requests to nodes of which no query has ended. So an expensive query is no backlog.
+  size_t get_unanswered_count() const { return unanswered_counts_[to_underlying(Backlog::kFirst)]; }
   const SlotClock& get_slot_clock() const { return slot_clock_; }
 
  private:
+  enum class Backlog : uint8_t { kFirst, kLate };
+
   struct Query {
     Round* round = nullptr;  // In rounds_. Null once the query is closed.
     bool is_hedged = false;
     bool has_late_threshold = false;
     // In a fetch: its own shards, and its indexes into Round::texts.
-    std::vector<ShardId> shards;
+    ShardSetList sets;
     std::vector<size_t> text_indexes;
   };
   struct Call {
@@ -63,14 +70,16 @@ class CallTable {
     PeerIndex peer_index;
     bool is_scan = false;  // Only scans count toward the peer's load and latency.
     bool is_large_fetch = false;
-    ShardList shards;  // Null in a fetch.
+    std::optional<Backlog> backlog;  // That to which the call adds, until one of its queries ends.
+    ShardSetList sets;
+    ShardList shards;  // Of those sets. Null in a fetch.
     std::shared_ptr<const std::vector<ScanPlan>> plans;
     std::vector<Query> queries;
     PeerLoad* load = nullptr;
     PeerLoad::Request request;
     TimePoint deadline;
 
-    std::span<const ShardId> get_shards(const Query& query) const { return shards ? *shards : query.shards; }
+    std::span<const ShardSetId> get_sets(const Query& query) const { return shards ? sets : query.sets; }
     size_t get_query_unit_count() const { return is_scan ? shards->size() : 0; }
   };
   // The requests of several rounds that will share a call.
@@ -87,17 +96,19 @@ class CallTable {
   void start_fetch(TimePoint now, LateCall call);
   // Returns the call's ID and timeout.
   std::pair<CallId, Duration> open_call(TimePoint now, Call call);
-  static Round& close_query(Call& call, Query& query);
+  Round& close_query(Call& call, Query& query);
   void receive_reply(TimePoint now, Call& call, QueryReply reply);
+  void record_refusals(TimePoint now, const Call& call, const RouteTable& routes, const QueryReply& reply);
   void advance_round(TimePoint now, Round& round);
   void finish_round(TimePoint now, Round& round);
-  void add_late_threshold(CallId call_id, const Call& call, Query& query);
+  void add_late_threshold(TimePoint now, CallId call_id, const Call& call, Query& query);
   UpdateScan& find_or_add_update(CallId call_id, const Call& call);
   void hedge_query(TimePoint now, const Call& call, Query& query);
   void cancel_queries(const Round& round);
   void visit_open_queries(const Round& round,
                           absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit);
 
+  const SearchOptions options_;
   const LatencyObjective objective_;
   ReplicaChooser& chooser_;
   std::vector<SearchAction>& actions_;
@@ -106,7 +117,8 @@ class CallTable {
   std::map<SearchId, Round> rounds_;
   std::map<CallId, Call> calls_;
   uint64_t call_count_ = 0;
-  TimePoint earliest_send_time_;
+  std::array<size_t, 2> unanswered_counts_{};  // By Backlog.
+  TimePoint late_send_time_;
   TimePoint last_event_time_;
   std::set<SearchId> changed_rounds_;  // Those whose watched shards need a decision.
   std::map<CallId, UpdateScan> updates_;

@@ -42,21 +42,19 @@ std::vector<SearchAction> SearchCoordinator::poll(TimePoint now) {
   if (now >= next_check_time_) {
     check_timers(now);
   }
-  // Batches and later requests leave together, so that neither kind can starve the other.
-  const TimePoint earliest_send_time = calls_.get_earliest_send_time();
   do {
     finish_rounds(now);
-    while (auto batch = queue_.take_due_batch(now, calls_.is_idle(), earliest_send_time)) {
+    while (auto batch = queue_.take_due_batch(now, calls_.is_idle())) {
       send_batch(now, std::move(*batch));
     }
-    calls_.send_requests(now, earliest_send_time);
+    calls_.send_requests(now);
   } while (calls_.has_finished_rounds());
   return std::exchange(actions_, {});
 }
 
 TimePoint SearchCoordinator::get_wakeup_time() const {
-  return std::min(searches_.empty() ? TimePoint::max() : next_check_time_,
-                  queue_.get_due_time(calls_.is_idle(), calls_.get_earliest_send_time()));
+  return std::min({searches_.empty() ? TimePoint::max() : next_check_time_,
+                   queue_.get_due_time(calls_.is_idle()), calls_.get_late_send_time()});
 }
 
 void SearchCoordinator::check_timers(TimePoint now) {
@@ -89,10 +87,11 @@ void SearchCoordinator::send_batch(TimePoint now, Batch batch) {
       select_nodes(now, chooser_, *batch.job, batch.searches.size(), batch.time_slot);
   Duration node_latency = Duration::max();
   for (const BatchTargets::Target& target : targets.targets) {
-    node_latency = std::min(node_latency, chooser_.get_load(target.peer).get_mean_latency());
+    node_latency =
+        std::min(node_latency, chooser_.get_load(*batch.job->routes, *target.peer_index).get_mean_latency());
   }
-  queue_.record_requests(now, targets.targets.size(), batch.job->get_shards()->size(), node_latency);
   start_scans(now, batch, targets);
+  queue_.record_requests(now, calls_.get_unanswered_count(), node_latency);
 }
 
 void SearchCoordinator::forward_batch(TimePoint now, const Batch& batch) {
@@ -118,7 +117,7 @@ void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const Bat
     const TimePoint deadline = search.job->deadline - (search.job->deadline - now) / kFetchReserveDivisor;
     rounds.push_back(&calls_.add_round({.search = id,
                                         .plan = {search.job, search.limits, deadline},
-                                        .coverage = ShardCoverage(batch.job->routes, batch.job->get_shards()),
+                                        .coverage = ShardCoverage(batch.job->routes, targets.all_sets),
                                         .start_time = now,
                                         .is_confirmed = search.result.is_confirmed}));
   }
@@ -176,12 +175,10 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   const std::vector<SearchHit>& hits = search.result.answer.hits;
   const size_t text_count = job.slice ? count_hits_with_text(hits, search.limits.text_count) : hits.size();
   std::vector<FetchedText> texts;
-  std::vector<ShardId> shards;
   for (size_t index = 0; index < text_count; ++index) {
     if (hits[index].text.empty()) {
-      texts.push_back({{shards.emplace_back(routes->find_shard(hits[index].id)), hits[index].version,
-                        hash_bytes(hits[index].id)},
-                       index});
+      texts.push_back(
+          {{routes->find_shard(hits[index].id), hits[index].version, hash_bytes(hits[index].id)}, index});
     }
   }
   // An aggregator's fetch pays if the searches of a batch share it. A single missing text will probably not
@@ -190,20 +187,23 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
     finish_search(id, {});
     return;
   }
-  std::ranges::sort(shards);
-  shards.erase(std::ranges::unique(shards).begin(), shards.end());
+  auto groups = std::make_shared<ShardSetList>();
+  for (const FetchedText& text : texts) {
+    groups->push_back(routes->get_group(text.reference.shard));
+  }
+  std::ranges::sort(*groups);
+  groups->erase(std::ranges::unique(*groups).begin(), groups->end());
   // An aggregator leaves the requesting gateway the time to fetch them itself.
   const TimePoint deadline =
       job.slice ? std::min(now + (job.deadline - now) / 2, now + options_.objective.latency) : job.deadline;
-  Round& round = calls_.add_round(
-      {id,
-       RoundKind::kFetch,
-       {search.job, search.limits, deadline},
-       ShardCoverage(routes, std::make_shared<const std::vector<ShardId>>(std::move(shards))),
-       now,
-       std::move(texts)});
-  std::ranges::for_each(round.coverage.get_shards(),
-                        std::bind_front(&ShardCoverage::watch_shard, &round.coverage));
+  Round& round = calls_.add_round({id,
+                                   RoundKind::kFetch,
+                                   {search.job, search.limits, deadline},
+                                   ShardCoverage(routes, std::move(groups)),
+                                   now,
+                                   std::move(texts)});
+  std::ranges::for_each(round.coverage.get_sets(),
+                        std::bind_front(&ShardCoverage::watch_set, &round.coverage));
 }
 
 void SearchCoordinator::finish_fetch(TimePoint now, Search& search, Round& round) {

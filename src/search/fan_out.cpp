@@ -7,12 +7,29 @@
 namespace driftless {
 namespace {
 
-ReplicaMask get_avoided_replicas(const SearchJob& job, ShardId shard) {
+// Returns the job's shards, with single sets instead of each group in which it avoids a replica.
+ShardSetList find_job_sets(const SearchJob& job) {
+  const RouteTable& routes = *job.routes;
+  ShardSetList sets = routes.find_sets(*job.get_shards());
+  for (const ReplicaName& replica : job.avoided_replicas) {
+    const ShardSetId group = routes.get_group(replica.shard);
+    if (const auto* const entry = std::ranges::find(sets, group); entry != sets.end()) {
+      sets.erase(entry);
+      for (const ShardId shard : routes.get_shards(group)) {
+        sets.push_back(routes.get_single_set(shard));
+      }
+    }
+  }
+  return sets;
+}
+
+ReplicaMask get_avoided_replicas(const SearchJob& job, ShardSetId set) {
   ReplicaMask replicas = 0;
   for (const ReplicaName& replica : job.avoided_replicas) {
-    const ShardRoute& route = job.routes->get_route(shard);
+    const ShardRoute& route = job.routes->get_route(set);
     for (const uint32_t node : route.replica_nodes) {
-      const bool is_avoided = replica.shard == shard && replica.node_name == job.routes->nodes[node].name;
+      const bool is_avoided = job.routes->get_single_set(replica.shard) == set &&
+                              replica.node_name == job.routes->nodes[node].name;
       replicas |= is_avoided ? route.get_replica_bit(node) : 0;
     }
   }
@@ -21,10 +38,10 @@ ReplicaMask get_avoided_replicas(const SearchJob& job, ShardId shard) {
 
 // A replica that has just confirmed the controller's view, by a refusal or by being down, is not asked again.
 ReplicaMask find_skipped_replicas(TimePoint now, ReplicaChooser& chooser, const RouteTable& routes,
-                                  ShardId shard) {
-  const ShardRoute& route = routes.get_route(shard);
-  return (route.expected_exclusion ? chooser.find_down_replicas(now, routes, shard) : 0) |
-         (route.is_reported_unverified() ? chooser.get_refusing_replicas(now, routes, shard) : 0);
+                                  ShardSetId set) {
+  const ShardRoute& route = routes.get_route(set);
+  return (route.expected_exclusion ? chooser.find_down_replicas(now, routes, set) : 0) |
+         (route.is_reported_unverified() ? chooser.get_refusing_replicas(now, routes, set) : 0);
 }
 
 std::shared_ptr<const std::vector<ScanPlan>> create_plans(const BatchTargets::Target& target,
@@ -39,13 +56,14 @@ std::shared_ptr<const std::vector<ScanPlan>> create_plans(const BatchTargets::Ta
 
 std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& chooser,
                                                const RouteTable& routes, TimeSlot time_slot) {
-  BatchTargets result{.time_slot = time_slot};
+  BatchTargets result{.all_sets = std::make_shared<const ShardSetList>(routes.find_sets(*routes.all_shards)),
+                      .time_slot = time_slot};
   for (const SliceRoute& slice : routes.slices) {
     const NodeRoute* aggregator = chooser.select_aggregator(now, slice, time_slot.number);
     if (aggregator == nullptr) {
       return std::nullopt;
     }
-    result.targets.push_back({*aggregator, std::nullopt, slice.shards});
+    result.targets.push_back({aggregator, std::nullopt, slice.sets, slice.shards});
   }
   return result;
 }
@@ -53,28 +71,25 @@ std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& ch
 BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
                           std::optional<uint64_t> time_slot) {
   const RouteTable& routes = *job.routes;
-  BatchTargets result;
+  BatchTargets result{.all_sets = std::make_shared<const ShardSetList>(find_job_sets(job))};
   std::vector<ShardCandidates> candidates;
-  candidates.reserve(job.get_shards()->size());
-  for (const ShardId shard : *job.get_shards()) {
-    const ShardRoute& route = routes.get_route(shard);
-    const ReplicaMask avoided_replicas = get_avoided_replicas(job, shard);
-    const ReplicaMask skipped_replicas =
-        avoided_replicas | find_skipped_replicas(now, chooser, routes, shard);
+  candidates.reserve(result.all_sets->size());
+  for (const ShardSetId set : *result.all_sets) {
+    const ShardRoute& route = routes.get_route(set);
+    const ReplicaMask avoided_replicas = get_avoided_replicas(job, set);
+    const ReplicaMask skipped_replicas = avoided_replicas | find_skipped_replicas(now, chooser, routes, set);
     if (avoided_replicas == 0 && !route.is_reported_unverified() &&
         route.has_majority_without(skipped_replicas)) {
-      candidates.push_back({shard, route.get_candidates(0)});
+      candidates.push_back({set, route.get_candidates(0)});
     } else {
-      result.deferred_shards.push_back(
-          {shard, skipped_replicas,
-           avoided_replicas != 0 ? proto::EXCLUSION_DRIFTED
-                                 : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE)});
+      result.deferred_sets.push_back({set, skipped_replicas,
+                                      avoided_replicas != 0
+                                          ? proto::EXCLUSION_DRIFTED
+                                          : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE)});
     }
   }
-  for (auto& [node, shards] :
-       chooser.assign_shards(now, routes, std::move(candidates), query_count, time_slot)) {
-    result.targets.push_back(
-        {routes.nodes[node], node, std::make_shared<const std::vector<ShardId>>(std::move(shards))});
+  for (const auto& [node, sets] : chooser.assign_shards(now, routes, candidates, query_count, time_slot)) {
+    result.targets.push_back({&routes.nodes[node], node, sets, routes.list_shards(sets)});
   }
   // Consecutive calls with equal shard counts share their plans, which are then encoded once.
   std::ranges::stable_sort(result.targets, std::greater(),
@@ -88,8 +103,9 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
   std::vector<std::vector<uint32_t>> witnessed_indexes(targets.size());
   for (uint32_t index = 0; index < rounds.size(); ++index) {
     Round& round = *rounds[index];
-    for (const auto& [shard, skipped_replicas, reason] : batch_targets.deferred_shards) {
-      round.coverage.defer_shard(shard, skipped_replicas, reason);
+    round.query_locations.reserve(targets.size());
+    for (const auto& [set, skipped_replicas, reason] : batch_targets.deferred_sets) {
+      round.coverage.defer_set(set, skipped_replicas, reason);
     }
     if (!round.is_confirmed && !targets.empty()) {
       witnessed_indexes[to_underlying(round.search) % targets.size()].push_back(index);
@@ -102,8 +118,9 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
       plans = create_plans(target, rounds);
     }
     calls.start_scan(now,
-                     {target.peer,
+                     {*target.peer,
                       target.peer_index,
+                      target.sets,
                       {.shards = target.shards,
                        .plans = plans,
                        .witnessed_indexes = std::move(witnessed_indexes[index]),

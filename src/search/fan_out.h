@@ -8,20 +8,22 @@ namespace driftless {
 // The peers of a batch's first requests.
 struct BatchTargets {
   struct Target {
-    NodeRoute peer;
+    const NodeRoute* peer = nullptr;  // In the routes.
     PeerIndex peer_index;
-    ShardList shards;
+    ShardSetList sets;
+    ShardList shards;  // Of those sets.
   };
   // A shard that is likely to be excluded gets separate requests, so that its refusals wait for no scan.
-  struct DeferredShard {
-    ShardId shard{};
+  struct DeferredSet {
+    ShardSetId set{};
     ReplicaMask skipped_replicas = 0;
     proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
   };
 
   std::vector<Target> targets;
-  std::vector<DeferredShard> deferred_shards;
-  std::optional<TimeSlot> time_slot;  // Set if the targets are aggregators.
+  std::vector<DeferredSet> deferred_sets;
+  std::shared_ptr<const ShardSetList> all_sets;  // Those of the two lists above.
+  std::optional<TimeSlot> time_slot;             // Set if the targets are aggregators.
 };
 
 // Returns nothing if some slice has no working aggregator.

@@ -13,39 +13,40 @@ namespace {
 constexpr double kMaxNodeSlowdown = 1.5;
 constexpr double kMaxAggregatorSlowdown = 2;
 
+constexpr size_t kMaxCachedTableCount = 8;
+
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 using LoadList = absl::InlinedVector<const PeerLoad*, 8>;
 
 // Shards that go to the same node.
-struct ShardGroup {
+struct CandidateGroup {
   NodeSet nodes;
-  std::vector<ShardId> shards;
+  ShardSetList sets;
 };
 
 NodeSet list_nodes(const RouteTable& routes, ShardCandidates candidates) {
-  const std::vector<uint32_t>& replica_nodes = routes.get_route(candidates.shard).replica_nodes;
+  const std::vector<uint32_t>& replica_nodes = routes.get_route(candidates.set).replica_nodes;
   NodeSet nodes;
   for (size_t index = 0; index < replica_nodes.size(); ++index) {
     if ((candidates.replicas >> index & 1) != 0) {
       nodes.push_back(replica_nodes[index]);
     }
   }
-  std::ranges::sort(nodes);
   return nodes;
 }
 
-// Returns the groups of shards with equal candidates. Those with the least choice come first.
-std::vector<ShardGroup> group_shards(const RouteTable& routes, std::span<const ShardCandidates> shards) {
-  std::vector<ShardGroup> groups;
-  absl::flat_hash_map<NodeSet, size_t> group_indexes;
-  for (const ShardCandidates& candidates : shards) {
+// Returns the groups of sets with equal candidates. Those with the least choice come first.
+std::vector<CandidateGroup> group_sets(const RouteTable& routes, std::span<const ShardCandidates> sets) {
+  std::vector<CandidateGroup> groups;
+  absl::flat_hash_map<NodeSet, size_t> group_indexes(sets.size());
+  for (const ShardCandidates& candidates : sets) {
     const auto [entry, is_new] = group_indexes.try_emplace(list_nodes(routes, candidates), groups.size());
     if (is_new) {
       groups.push_back({entry->first});
     }
-    groups[entry->second].shards.push_back(candidates.shard);
+    groups[entry->second].sets.push_back(candidates.set);
   }
-  std::ranges::stable_sort(groups, {}, [](const ShardGroup& group) { return group.nodes.size(); });
+  std::ranges::stable_sort(groups, {}, [](const CandidateGroup& group) { return group.nodes.size(); });
   return groups;
 }
 
@@ -81,39 +82,41 @@ double find_usual_unit_count(const LoadList& loads) {
 }  // namespace
 
 std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const RouteTable& routes,
-                                                          std::vector<ShardCandidates> shards,
+                                                          std::span<const ShardCandidates> sets,
                                                           size_t query_count,
                                                           std::optional<uint64_t> time_slot) {
-  for (ShardCandidates& candidates : shards) {
-    candidates = prefer_accepting_replicas(now, routes, candidates);
+  std::vector<ShardCandidates> preferred_sets;
+  preferred_sets.reserve(sets.size());
+  for (const ShardCandidates& candidates : sets) {
+    preferred_sets.push_back(prefer_accepting_replicas(now, routes, candidates));
   }
-  std::map<uint32_t, std::vector<ShardId>> assigned_shards;
-  const auto select_by_latency = [&](const ShardGroup& group, const LoadList& loads) {
+  std::map<uint32_t, ShardSetList> assigned_sets;
+  const auto select_by_latency = [&](const CandidateGroup& group, const LoadList& loads) {
     const double usual_unit_count = find_usual_unit_count(loads);
     absl::InlinedVector<Duration, 8> latencies;
     for (const uint32_t node : group.nodes) {
-      const auto entry = assigned_shards.find(node);
-      const size_t shard_count =
-          group.shards.size() + (entry == assigned_shards.end() ? 0 : entry->second.size());
+      const auto entry = assigned_sets.find(node);
+      const size_t shard_count = routes.count_shards(group.sets) +
+                                 (entry == assigned_sets.end() ? 0 : routes.count_shards(entry->second));
       latencies.push_back(
           loads[latencies.size()]->estimate_latency(now, shard_count * query_count, usual_unit_count));
     }
     return static_cast<size_t>(std::ranges::min_element(latencies) - latencies.begin());
   };
-  for (const ShardGroup& group : group_shards(routes, shards)) {
+  for (const CandidateGroup& group : group_sets(routes, preferred_sets)) {
     LoadList loads;
     for (const uint32_t node : group.nodes) {
-      loads.push_back(&check_peer(now, routes.nodes[node]));
+      loads.push_back(&check_node(now, routes, node));
     }
     const size_t index = time_slot ? select_by_rotation(now, loads, *time_slot, kMaxNodeSlowdown)
                                    : select_by_latency(group, loads);
-    std::vector<ShardId>& node_shards = assigned_shards[group.nodes[index]];
-    node_shards.insert(node_shards.end(), group.shards.begin(), group.shards.end());
+    ShardSetList& node_sets = assigned_sets[group.nodes[index]];
+    node_sets.insert(node_sets.end(), group.sets.begin(), group.sets.end());
   }
   std::vector<NodeAssignment> assignments;
-  assignments.reserve(assigned_shards.size());
-  for (auto& [node, node_shards] : assigned_shards) {
-    assignments.push_back({node, std::move(node_shards)});
+  assignments.reserve(assigned_sets.size());
+  for (auto& [node, node_sets] : assigned_sets) {
+    assignments.push_back({node, std::move(node_sets)});
   }
   return assignments;
 }
@@ -123,8 +126,9 @@ const NodeRoute* ReplicaChooser::select_aggregator(TimePoint now, const SliceRou
   absl::InlinedVector<const NodeRoute*, 8> peers;
   LoadList loads;
   for (const NodeRoute& peer : slice.aggregators) {
-    if (const PeerLoad& load = check_peer(now, peer);
-        !load.has_missed_ping(now) && !load.is_stalled(now) && !load.is_suspended(now)) {
+    PeerLoad& load = get_load(peer);
+    schedule_ping(now, peer, load);
+    if (!load.has_missed_ping(now) && !load.is_stalled(now) && !load.is_suspended(now)) {
       peers.push_back(&peer);
       loads.push_back(&load);
     }
@@ -139,7 +143,7 @@ Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& route
                                           size_t unit_count) {
   LoadList loads;
   for (const uint32_t node : list_nodes(routes, prefer_accepting_replicas(now, routes, candidates))) {
-    loads.push_back(&get_load(routes.nodes[node]));
+    loads.push_back(&get_load(routes, node));
   }
   Duration latency = Duration::max();
   for (const PeerLoad* load : loads) {
@@ -151,12 +155,25 @@ Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& route
 ShardCandidates ReplicaChooser::prefer_accepting_replicas(TimePoint now, const RouteTable& routes,
                                                           ShardCandidates candidates) {
   const ReplicaMask accepting_replicas =
-      candidates.replicas & ~get_refusing_replicas(now, routes, candidates.shard);
-  return {candidates.shard, accepting_replicas != 0 ? accepting_replicas : candidates.replicas};
+      candidates.replicas & ~get_refusing_replicas(now, routes, candidates.set);
+  return {candidates.set, accepting_replicas != 0 ? accepting_replicas : candidates.replicas};
 }
 
 PeerLoad& ReplicaChooser::get_load(const NodeRoute& peer) {
   return loads_.try_emplace(peer.name, objective_).first->second;
+}
+
+PeerLoad& ReplicaChooser::get_load(const RouteTable& routes, uint32_t node) {
+  const auto entry = std::ranges::find(table_loads_, routes.serial_number, &TableLoads::serial_number);
+  if (entry != table_loads_.end()) {
+    return *entry->loads[node];
+  }
+  table_loads_.resize(std::min(table_loads_.size(), kMaxCachedTableCount - 1));
+  TableLoads& table = table_loads_.emplace_front(TableLoads{routes.serial_number});
+  for (const NodeRoute& peer : routes.nodes) {
+    table.loads.push_back(&get_load(peer));
+  }
+  return *table.loads[node];
 }
 
 void ReplicaChooser::record_own_stall(TimePoint now, Duration duration) {
@@ -171,46 +188,55 @@ void ReplicaChooser::schedule_ping(TimePoint now, const NodeRoute& peer, PeerLoa
   }
 }
 
-PeerLoad& ReplicaChooser::check_peer(TimePoint now, const NodeRoute& peer) {
-  PeerLoad& load = get_load(peer);
-  schedule_ping(now, peer, load);
+PeerLoad& ReplicaChooser::check_node(TimePoint now, const RouteTable& routes, uint32_t node) {
+  PeerLoad& load = get_load(routes, node);
+  schedule_ping(now, routes.nodes[node], load);
   return load;
 }
 
-ReplicaMask ReplicaChooser::find_replicas(TimePoint now, const RouteTable& routes, ShardId shard,
+ReplicaMask ReplicaChooser::find_replicas(TimePoint now, const RouteTable& routes, ShardSetId set,
                                           bool (PeerLoad::*predicate)(TimePoint) const) {
-  const ShardRoute& route = routes.get_route(shard);
+  const ShardRoute& route = routes.get_route(set);
   ReplicaMask replicas = 0;
   for (const uint32_t node : route.replica_nodes) {
-    replicas |= (check_peer(now, routes.nodes[node]).*predicate)(now) ? route.get_replica_bit(node) : 0;
+    replicas |= (check_node(now, routes, node).*predicate)(now) ? route.get_replica_bit(node) : 0;
   }
   return replicas;
 }
 
-ReplicaMask ReplicaChooser::find_down_replicas(TimePoint now, const RouteTable& routes, ShardId shard) {
-  const bool is_exclusion_expected = routes.get_route(shard).expected_exclusion.has_value();
-  return find_replicas(now, routes, shard,
-                       is_exclusion_expected ? &PeerLoad::may_be_down : &PeerLoad::is_down);
+ReplicaMask ReplicaChooser::find_down_replicas(TimePoint now, const RouteTable& routes, ShardSetId set) {
+  const bool is_exclusion_expected = routes.get_route(set).expected_exclusion.has_value();
+  return find_replicas(now, routes, set, is_exclusion_expected ? &PeerLoad::may_be_down : &PeerLoad::is_down);
 }
 
-void ReplicaChooser::record_refusal(TimePoint now, ShardId shard, const NodeRoute& node) {
-  refusal_times_[shard][node.name] = now;
+void ReplicaChooser::record_refusal(TimePoint now, const RouteTable& routes, ShardId shard, uint32_t node) {
+  const PeerLoad* load = &get_load(routes, node);
+  std::vector<Refusal>& refusals = refusals_[routes.get_shards(routes.get_group(shard)).front()];
+  std::erase_if(refusals, [&](const Refusal& refusal) { return refusal.node == load; });
+  refusals.push_back({load, shard, now});
 }
 
-ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardId shard) {
-  const auto entry = refusal_times_.empty() ? refusal_times_.end() : refusal_times_.find(shard);
-  if (entry == refusal_times_.end()) {
+ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardSetId set) {
+  const ShardSetId group = routes.get_group(set);
+  const std::span<const ShardId> shards = routes.get_shards(group);
+  const auto entry = refusals_.empty() ? refusals_.end() : refusals_.find(shards.front());
+  if (entry == refusals_.end()) {
     return 0;
   }
-  absl::erase_if(entry->second,
-                 [&](const auto& refusal) { return now - refusal.second >= objective_.get_stall_timeout(); });
-  const ShardRoute& route = routes.get_route(shard);
+  std::vector<Refusal>& refusals = entry->second;
+  // The group may have had more shards in an earlier route table.
+  std::erase_if(refusals, [&](const Refusal& refusal) {
+    return now - refusal.time >= objective_.get_stall_timeout() ||
+           !std::ranges::binary_search(shards, refusal.shard);
+  });
+  const ShardRoute& route = routes.get_route(group);
   ReplicaMask replicas = 0;
   for (const uint32_t node : route.replica_nodes) {
-    replicas |= entry->second.contains(routes.nodes[node].name) ? route.get_replica_bit(node) : 0;
+    const bool has_refused = std::ranges::count(refusals, &get_load(routes, node), &Refusal::node) != 0;
+    replicas |= has_refused ? route.get_replica_bit(node) : 0;
   }
-  if (entry->second.empty()) {
-    refusal_times_.erase(entry);
+  if (refusals.empty()) {
+    refusals_.erase(entry);
   }
   return replicas;
 }

@@ -14,7 +14,7 @@ struct OpenRequest {
   PeerIndex peer;
   const PeerLoad& load;
   TimePoint send_time;
-  std::span<const ShardId> shards;
+  std::span<const ShardSetId> sets;
   size_t query_count = 0;  // Of the call.
   bool is_hedged = false;
 };
@@ -23,14 +23,14 @@ class RetryPolicy {
  public:
   RetryPolicy(const SearchOptions& options, ReplicaChooser& chooser);
 
-  void record_search() { budget_.add_tokens(budget_ratio_); }
+  void record_search();
   // Time refills the budget's lower half, so that a few searches can always fail over.
   void record_check();
 
   // No younger request is hedged.
   Duration get_min_hedge_delay() const { return 2 * objective_.get_check_interval(); }
   // Returns the request's shards that another peer should be asked for too.
-  std::vector<ShardId> select_hedged_shards(TimePoint now, Round& round, const OpenRequest& request);
+  ShardSetList select_hedged_sets(TimePoint now, Round& round, const OpenRequest& request);
   // Returns the watched shards to request now. It may close others, or fail the round.
   std::vector<ShardCandidates> select_requests(TimePoint now, Round& round);
   // Lists the shards that no reply has served in round.exclusions, or fails the round if one may be healthy.
@@ -39,9 +39,9 @@ class RetryPolicy {
  private:
   bool is_straggler(TimePoint now, const Round& round, const OpenRequest& request) const;
   // Returns the latency that is expected of the shard's next replica, or zero if that does not matter.
-  Duration estimate_alternative(TimePoint now, Round& round, const OpenRequest& request, ShardId shard);
-  bool should_stop_waiting(TimePoint now, Round& round, ShardId shard);
-  bool lacks_healthy_majority(TimePoint now, Round& round, ShardId shard);
+  Duration estimate_alternative(TimePoint now, Round& round, const OpenRequest& request, ShardSetId set);
+  bool should_stop_waiting(TimePoint now, Round& round, ShardSetId set);
+  bool lacks_healthy_majority(TimePoint now, Round& round, ShardSetId set);
 
   const LatencyObjective objective_;
   const double budget_ratio_;
@@ -49,6 +49,7 @@ class RetryPolicy {
   // Limits hedges and retries to a fraction of the work, so that they cannot cause or prolong an overload. A
   // token is the work of one round.
   TokenBucket budget_;
+  TokenBucket urgent_budget_;  // For the hedges of searches that have used half of their time.
 };
 
 }  // namespace driftless

@@ -33,11 +33,12 @@ struct Round {
   std::optional<HitPosition> late_threshold;  // For the requests that were open after that.
   TimePoint backoff_end_time;
   std::vector<std::pair<CallId, uint32_t>> query_locations;  // A call, and the index of a query in it.
+  size_t open_query_count = 0;
 
   const RouteTable& get_routes() const { return *coverage.get_routes(); }
   // Returns the fraction of the round's work that shard_count shards are.
   double compute_work_share(size_t shard_count) const {
-    return static_cast<double>(shard_count) / static_cast<double>(coverage.get_shards().size());
+    return static_cast<double>(shard_count) / static_cast<double>(coverage.get_shard_count());
   }
 };
 

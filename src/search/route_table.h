@@ -1,6 +1,8 @@
 // Which peers can answer for which shards.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <bit>
 #include <memory>
 #include <optional>
@@ -18,6 +20,11 @@ namespace driftless {
 // Has one bit for each element of ShardRoute::replica_nodes.
 using ReplicaMask = uint32_t;
 using ShardList = std::shared_ptr<const std::vector<ShardId>>;
+
+// Stands for a RouteGroup or for a single shard, in one RouteTable. A search tracks whole groups, and single
+// shards only where a reply has treated the shards of a group differently.
+enum class ShardSetId : uint32_t {};
+using ShardSetList = absl::InlinedVector<ShardSetId, 4>;
 
 struct NodeRoute {
   std::string name;  // Unique, and the same in later tables.
@@ -47,9 +54,17 @@ struct ShardRoute {
   }
 };
 
+// The shards whose routes differ in nothing that a search uses. A shard that is expected to be excluded is
+// alone in its group, because the evidence against one shard says nothing about another.
+struct RouteGroup {
+  ShardRoute route;  // With ascending replica_nodes, and no primary_node.
+  ShardList shards;  // Ascending.
+};
+
 // Some shards, and the gateways that scan them for all others.
 struct SliceRoute {
   ShardList shards;
+  ShardSetList sets;  // The same shards.
   std::vector<NodeRoute> aggregators;
 };
 
@@ -59,16 +74,39 @@ struct RouteTable {
   std::vector<NodeRoute> nodes;
   std::vector<ShardRoute> shards;  // By ShardId.
   std::vector<SliceRoute> slices;  // Empty without an aggregation tier.
-  // These two are set by summarize_shards().
+  // The remaining members are set by summarize_shards().
   ShardList all_shards;
   size_t searchable_shard_count = 0;
+  std::vector<RouteGroup> groups;                            // Their indexes are their ShardSetIds.
+  std::vector<std::pair<ShardId, ShardSetId>> shard_groups;  // By ShardId: the shard itself, and its group.
+  uint64_t serial_number = 0;                                // Tables that share it have the same nodes.
 
   const ShardRoute& get_route(ShardId shard) const { return shards[to_underlying(shard)]; }
   ShardId find_shard(std::string_view passage_id) const { return shard_map.find_passage_shard(passage_id); }
+
+  bool is_group(ShardSetId set) const { return to_underlying(set) < groups.size(); }
+  ShardSetId get_group(ShardId shard) const { return shard_groups[to_underlying(shard)].second; }
+  ShardSetId get_group(ShardSetId set) const {
+    return is_group(set) ? set : get_group(get_shards(set).front());
+  }
+  ShardSetId get_single_set(ShardId shard) const {
+    return static_cast<ShardSetId>(groups.size() + to_underlying(shard));
+  }
+  // All masks of a search refer to this route, and not to that of a ShardId.
+  const ShardRoute& get_route(ShardSetId set) const { return groups[to_underlying(get_group(set))].route; }
+  std::span<const ShardId> get_shards(ShardSetId set) const {
+    return is_group(set) ? std::span(*groups[to_underlying(set)].shards)
+                         : std::span(&shard_groups[to_underlying(set) - groups.size()].first, 1);
+  }
+  size_t count_shards(std::span<const ShardSetId> sets) const;
+  ShardList list_shards(std::span<const ShardSetId> sets) const;
+  // Returns the fewest sets that hold exactly these distinct shards.
+  ShardSetList find_sets(std::span<const ShardId> selected_shards) const;
+
   // Returns the share of a search's passages that shard_count shards are expected to hold.
   double compute_share(size_t shard_count) const;
   size_t count_aggregators() const;
-  // Call it once shard_map and the shards are complete.
+  // Call it once shard_map, the nodes and the shards are complete.
   void summarize_shards();
 };
 

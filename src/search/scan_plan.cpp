@@ -37,6 +37,11 @@ uint32_t compute_rare_count(uint32_t k, double share, double max_probability) {
   return count;
 }
 
+double count_spare_texts(const ScanLimits& limits, double share) {
+  // Few hits reach a threshold.
+  return limits.threshold ? 0 : std::max(0.0, limits.text_count - share * limits.k);
+}
+
 }  // namespace
 
 ScanLimits plan_scan(const SearchJob& job) {
@@ -81,17 +86,23 @@ void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator) {
       limits.text_count =
           std::min(limits.text_count, compute_rare_count(limits.k, share, kMaxFetchProbability * share) - 1);
     }
-    // Few hits reach a threshold.
-    spare_text_count += limits.threshold ? 0 : std::max(0.0, limits.text_count - share * limits.k);
+    spare_text_count += count_spare_texts(limits, share);
     // An aggregator needs the search's own k to plan for its nodes.
     if (limits.may_guess && !is_aggregator) {
       const uint32_t document_count = compute_rare_count(limits.k, share, kMaxRepetitionProbability * share);
       limits.max_document_count = document_count < limits.k ? document_count : 0;
     }
   }
-  for (ScanPlan& plan : plans) {
-    if (spare_text_count > kMaxSpareTextCount && !is_aggregator && !plan.limits.threshold) {
-      plan.limits.text_count = 0;
+  // The searches with the most spare texts fetch theirs instead, so that they cost no other search a round
+  // trip.
+  while (spare_text_count > kMaxSpareTextCount && !is_aggregator) {
+    const auto count_plan_texts = [&](const ScanPlan& plan) { return count_spare_texts(plan.limits, share); };
+    const double max_count = count_plan_texts(*std::ranges::max_element(plans, {}, count_plan_texts));
+    for (ScanPlan& plan : plans) {
+      if (count_plan_texts(plan) == max_count) {
+        spare_text_count -= max_count;
+        plan.limits.text_count = 0;
+      }
     }
   }
 }

@@ -1,15 +1,12 @@
 // How searches are batched, hedged and admitted. docs/scaling.md explains each setting.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "common/types.h"
 
 namespace driftless {
-
-// A gateway paces its requests to nodes at this mean interval. Behind user-space tunnels, it handles about
-// 15,000 messages a second, with its clients' and its peers'.
-inline constexpr Duration kRequestInterval = std::chrono::microseconds(300);
 
 // The 99th percentile that searches should meet. Every timer of the search path is a multiple of it.
 struct LatencyObjective {
@@ -41,7 +38,10 @@ struct AggregationOptions {
 
 struct SearchOptions {
   LatencyObjective objective;
-  // The least time between two batches of this gateway's own searches. Unset, it grows with their cost.
+  // After a batch, the next one waits this long for each request to a node that has no reply yet. So batches
+  // grow with the fan-out and under a backlog. See journal/one-tier.md.
+  Duration delay_per_request = std::chrono::microseconds(100);
+  // A fixed least time between two batches, instead of that.
   std::optional<Duration> batch_interval;
   // Of an aggregator. Unset, it grows with the nodes for each aggregator.
   std::optional<Duration> time_slot;
@@ -50,6 +50,10 @@ struct SearchOptions {
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.
   std::optional<Duration> target_latency;
+
+  Duration compute_backlog_delay(size_t unanswered_request_count) const {
+    return std::min<Duration>(delay_per_request * unanswered_request_count, objective.get_silence_timeout());
+  }
 };
 
 }  // namespace driftless

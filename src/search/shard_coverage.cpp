@@ -1,71 +1,126 @@
 #include "search/shard_coverage.h"
 
+#include <algorithm>
 #include <map>
 
 namespace driftless {
 
-ShardCoverage::ShardCoverage(RouteTablePointer routes, ShardList shards)
+ShardCoverage::ShardCoverage(RouteTablePointer routes, std::shared_ptr<const ShardSetList> sets)
     : routes_(std::move(routes)),
-      shards_(std::move(shards)),
-      open_count_(shards_->size()),
-      states_(routes_->shards.size()) {
-  for (const ShardId shard : *shards_) {
-    get_state(shard).is_open = true;
+      sets_(std::move(sets)),
+      shard_count_(routes_->count_shards(*sets_)),
+      open_count_(shard_count_),
+      group_states_(routes_->groups.size()) {
+  for (const ShardSetId set : *sets_) {
+    if (!routes_->is_group(set)) {
+      split_group(routes_->get_group(set));
+    }
+    get_state(set).is_open = true;
   }
+  hit_lists_.reserve(sets_->size());
+  served_counts_.reserve(sets_->size());
 }
 
-ReplicaMask ShardCoverage::get_replica_bit(PeerIndex peer, ShardId shard) const {
-  return peer ? routes_->get_route(shard).get_replica_bit(*peer) : 0;
+void ShardCoverage::split_group(ShardSetId group) {
+  ShardSearchState& state = get_state(group);
+  if (state.is_split) {
+    return;
+  }
+  shard_states_.resize(routes_->shards.size());
+  for (const ShardId shard : routes_->get_shards(group)) {
+    shard_states_[to_underlying(shard)] = state;
+    if (state.is_watched) {
+      watched_sets_.push_back(routes_->get_single_set(shard));
+    }
+  }
+  state = {.is_split = true};
 }
 
-void ShardCoverage::record_request(PeerIndex peer, std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) {
-    ShardSearchState& state = get_state(shard);
-    state.tried_replicas |= get_replica_bit(peer, shard);
+ShardSetList ShardCoverage::resolve_sets(std::span<const ShardSetId> sets) const {
+  ShardSetList resolved_sets;
+  for (const ShardSetId set : sets) {
+    if (!routes_->is_group(set) || !group_states_[to_underlying(set)].is_split) {
+      resolved_sets.push_back(set);
+      continue;
+    }
+    for (const ShardId shard : routes_->get_shards(set)) {
+      resolved_sets.push_back(routes_->get_single_set(shard));
+    }
+  }
+  return resolved_sets;
+}
+
+ReplicaMask ShardCoverage::get_replica_bit(PeerIndex peer, ShardSetId set) const {
+  return peer ? routes_->get_route(set).get_replica_bit(*peer) : 0;
+}
+
+void ShardCoverage::record_request(PeerIndex peer, std::span<const ShardSetId> sets) {
+  for (const ShardSetId set : resolve_sets(sets)) {
+    ShardSearchState& state = get_state(set);
+    state.tried_replicas |= get_replica_bit(peer, set);
     ++state.request_count;
     state.needs_request = state.needs_budget = false;
   }
 }
 
-void ShardCoverage::record_reply(PeerIndex peer, std::span<const ShardId> shards, HitList hits,
+void ShardCoverage::record_reply(PeerIndex peer, std::span<const ShardSetId> sets, HitList hits,
                                  std::span<const ShardExclusion> refusals) {
-  std::span<const ShardId> served_shards = shards;
-  std::vector<ShardId> accepting_shards;
-  if (!refusals.empty()) {
-    accepting_shards.assign(shards.begin(), shards.end());
-    for (const ShardExclusion& refusal : refusals) {
-      if (std::erase(accepting_shards, refusal.shard) != 0) {
-        record_refusal(peer, refusal);
-      }
-    }
-    served_shards = accepting_shards;
-  }
-  if (!served_shards.empty() && !try_accept_list(served_shards, std::move(hits))) {
-    for (const ShardId shard : served_shards) {
-      get_state(shard).tried_replicas &= ~get_replica_bit(peer, shard);
+  const ShardSetList served_sets =
+      refusals.empty() ? resolve_sets(sets) : record_refusals(peer, sets, refusals);
+  if (!served_sets.empty() && !try_accept_list(served_sets, std::move(hits))) {
+    for (const ShardSetId set : served_sets) {
+      get_state(set).tried_replicas &= ~get_replica_bit(peer, set);
     }
   }
-  end_request(shards);
+  end_request(sets);
 }
 
-void ShardCoverage::record_failure(PeerIndex peer, std::span<const ShardId> shards, ErrorCode code) {
+ShardSetList ShardCoverage::record_refusals(PeerIndex peer, std::span<const ShardSetId> sets,
+                                            std::span<const ShardExclusion> refusals) {
+  std::vector<ShardExclusion> sorted_refusals(refusals.begin(), refusals.end());
+  std::ranges::sort(sorted_refusals, {}, &ShardExclusion::shard);
+  // Returns the reason and has_drifted_majority.
+  const auto find_refusal = [&](ShardId shard) {
+    const auto entry = std::ranges::lower_bound(sorted_refusals, shard, {}, &ShardExclusion::shard);
+    return entry != sorted_refusals.end() && entry->shard == shard
+               ? std::optional(std::pair(entry->reason, entry->has_drifted_majority))
+               : std::nullopt;
+  };
+  for (const ShardSetId set : sets) {
+    const std::span<const ShardId> shards = routes_->get_shards(set);
+    if (std::ranges::count(shards, find_refusal(shards.front()), find_refusal) != std::ssize(shards)) {
+      split_group(set);
+    }
+  }
+  ShardSetList served_sets;
+  for (const ShardSetId set : resolve_sets(sets)) {
+    if (const auto refusal = find_refusal(routes_->get_shards(set).front())) {
+      record_refusal(peer, set, refusal->first, refusal->second);
+    } else {
+      served_sets.push_back(set);
+    }
+  }
+  return served_sets;
+}
+
+void ShardCoverage::record_failure(PeerIndex peer, std::span<const ShardSetId> sets, ErrorCode code) {
   const proto::ExclusionReason reason = peer ? get_exclusion_reason(code) : proto::EXCLUSION_DELAYED;
-  for (const ShardId shard : shards) {
-    record_refusal(peer, {shard, reason});
+  for (const ShardSetId set : resolve_sets(sets)) {
+    record_refusal(peer, set, reason, /*has_drifted_majority=*/false);
     if (!is_caused_by_load(reason)) {
-      ShardSearchState& state = get_state(shard);
-      state.final_refusals |= get_replica_bit(peer, shard);
+      ShardSearchState& state = get_state(set);
+      state.final_refusals |= get_replica_bit(peer, set);
       state.transient_refusals &= ~state.final_refusals;
     }
   }
-  end_request(shards);
+  end_request(sets);
 }
 
-void ShardCoverage::record_refusal(PeerIndex peer, ShardExclusion refusal) {
-  const auto [shard, reason, has_drifted_majority] = refusal;
-  const ShardRoute& route = routes_->get_route(shard);
-  ShardSearchState& state = get_state(shard);
-  state.needs_budget = !peer || reason == proto::EXCLUSION_OVERLOADED;
+void ShardCoverage::record_refusal(PeerIndex peer, ShardSetId set, proto::ExclusionReason reason,
+                                   bool has_drifted_majority) {
+  const ShardRoute& route = routes_->get_route(set);
+  ShardSearchState& state = get_state(set);
+  state.needs_budget = !peer || is_caused_by_load(reason);
   // An aggregator speaks for all replicas. But it may be cut off from them or have outdated routes, so the
   // nodes are asked directly unless they are overloaded or drifted, or the controller agrees.
   if (!peer && reason != proto::EXCLUSION_OVERLOADED && !has_drifted_majority &&
@@ -88,11 +143,11 @@ void ShardCoverage::record_refusal(PeerIndex peer, ShardExclusion refusal) {
 }
 
 // A list cannot be split by shard. It replaces those that it overlaps if it serves all their shards.
-bool ShardCoverage::try_accept_list(std::span<const ShardId> shards, HitList hits) {
+bool ShardCoverage::try_accept_list(std::span<const ShardSetId> sets, HitList hits) {
   std::map<size_t, size_t> overlap_counts;
-  for (const ShardId shard : shards) {
-    if (const std::optional<uint32_t> list_index = get_state(shard).list_index) {
-      ++overlap_counts[*list_index];
+  for (const ShardSetId set : sets) {
+    if (const std::optional<uint32_t> list_index = get_state(set).list_index) {
+      overlap_counts[*list_index] += routes_->get_shards(set).size();
     }
   }
   for (const auto& [list_index, overlap_count] : overlap_counts) {
@@ -102,47 +157,48 @@ bool ShardCoverage::try_accept_list(std::span<const ShardId> shards, HitList hit
   }
   for (const auto& [list_index, overlap_count] : overlap_counts) {
     hit_lists_[list_index] = {};
+    served_count_ -= overlap_count;
   }
-  for (const ShardId shard : shards) {
-    get_state(shard).list_index = hit_lists_.size();
-    close_shard(shard);
+  for (const ShardSetId set : sets) {
+    get_state(set).list_index = hit_lists_.size();
+    close_set(set);
   }
-  served_counts_.push_back(shards.size());
+  served_count_ += served_counts_.emplace_back(routes_->count_shards(sets));
   hit_lists_.push_back(std::move(hits));
   return true;
 }
 
-void ShardCoverage::end_request(std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) {
+void ShardCoverage::end_request(std::span<const ShardSetId> sets) {
+  for (const ShardSetId set : resolve_sets(sets)) {
     // A refused hedge is not retried: whether the next replica would be faster is a new decision.
-    if (--get_state(shard).request_count == 0) {
-      watch_shard(shard);
+    if (--get_state(set).request_count == 0) {
+      watch_set(set);
     }
   }
 }
 
-void ShardCoverage::watch_shard(ShardId shard) {
-  ShardSearchState& state = get_state(shard);
+void ShardCoverage::watch_set(ShardSetId set) {
+  ShardSearchState& state = get_state(set);
   state.needs_request = state.is_open;
   if (state.is_open && !std::exchange(state.is_watched, true)) {
-    watched_shards_.push_back(shard);
+    watched_sets_.push_back(set);
   }
 }
 
-void ShardCoverage::defer_shard(ShardId shard, ReplicaMask skipped_replicas, proto::ExclusionReason reason) {
-  ShardSearchState& state = get_state(shard);
+void ShardCoverage::defer_set(ShardSetId set, ReplicaMask skipped_replicas, proto::ExclusionReason reason) {
+  ShardSearchState& state = get_state(set);
   state.tried_replicas = state.final_refusals = state.unhealthy_replicas = skipped_replicas;
   state.reason = reason;
-  watch_shard(shard);
+  watch_set(set);
 }
 
-std::span<const ShardId> ShardCoverage::list_watched_shards() {
-  std::erase_if(watched_shards_, [this](ShardId shard) { return !get_state(shard).is_open; });
-  return watched_shards_;
+void ShardCoverage::close_set(ShardSetId set) {
+  open_count_ -= std::exchange(get_state(set).is_open, false) ? routes_->get_shards(set).size() : 0;
 }
 
-void ShardCoverage::close_shard(ShardId shard) {
-  open_count_ -= std::exchange(get_state(shard).is_open, false) ? 1 : 0;
+std::span<const ShardSetId> ShardCoverage::list_watched_sets() {
+  std::erase_if(watched_sets_, [this](ShardSetId set) { return !get_state(set).is_open; });
+  return watched_sets_;
 }
 
 }  // namespace driftless

@@ -11,6 +11,7 @@ namespace driftless {
 // The index of a node in the routes. Unset, it stands for an aggregator.
 using PeerIndex = std::optional<uint32_t>;
 
+// Holds for each shard of a set.
 struct ShardSearchState {
   ReplicaMask tried_replicas = 0;
   ReplicaMask final_refusals = 0;      // For the replica's state, or by a failed connection.
@@ -24,48 +25,66 @@ struct ShardSearchState {
   bool is_watched = false;
   bool needs_request = false;
   bool needs_budget = false;  // For that request, because its predecessor may have caused work.
+  bool is_split = false;      // The set is a group whose shards have states of their own.
 };
 
+// Its work grows with the groups and not with the shards, until a reply splits a group.
 // Invariant: the hit lists cover disjoint shards.
 class ShardCoverage {
  public:
-  ShardCoverage(RouteTablePointer routes, ShardList shards);
+  ShardCoverage(RouteTablePointer routes, std::shared_ptr<const ShardSetList> sets);
   // Without a copy constructor, a growing vector of rounds moves the hit lists.
   ShardCoverage(ShardCoverage&&) = default;
   ShardCoverage& operator=(ShardCoverage&&) = default;
 
   const RouteTablePointer& get_routes() const { return routes_; }
-  std::span<const ShardId> get_shards() const { return *shards_; }
+  std::span<const ShardSetId> get_sets() const { return *sets_; }
+  size_t get_shard_count() const { return shard_count_; }
   size_t get_open_count() const { return open_count_; }
+  bool has_served_all_shards() const { return served_count_ == shard_count_; }
   std::span<HitList> get_hit_lists() { return hit_lists_; }
-  ShardSearchState& get_state(ShardId shard) { return states_[to_underlying(shard)]; }
+  // Returns `sets`, with the single shards of each split group instead of it.
+  ShardSetList resolve_sets(std::span<const ShardSetId> sets) const;
+  // The set must be resolved.
+  ShardSearchState& get_state(ShardSetId set) {
+    return routes_->is_group(set) ? group_states_[to_underlying(set)]
+                                  : shard_states_[to_underlying(set) - group_states_.size()];
+  }
 
-  void record_request(PeerIndex peer, std::span<const ShardId> shards);
-  // Each of these two ends a request, and watches its open shards that are in no other.
-  void record_reply(PeerIndex peer, std::span<const ShardId> shards, HitList hits,
+  void record_request(PeerIndex peer, std::span<const ShardSetId> sets);
+  // Each of these two ends a request, and watches its open sets that are in no other.
+  void record_reply(PeerIndex peer, std::span<const ShardSetId> sets, HitList hits,
                     std::span<const ShardExclusion> refusals);
-  void record_failure(PeerIndex peer, std::span<const ShardId> shards, ErrorCode code);
+  void record_failure(PeerIndex peer, std::span<const ShardSetId> sets, ErrorCode code);
 
-  // Marks an open shard as needing a further request.
-  void watch_shard(ShardId shard);
-  // For a shard that is in none of the first requests. It is never requested from skipped_replicas.
-  void defer_shard(ShardId shard, ReplicaMask skipped_replicas, proto::ExclusionReason reason);
-  // Returns the open shards that have been watched.
-  std::span<const ShardId> list_watched_shards();
-  // A reply that still arrives for the shard counts.
-  void close_shard(ShardId shard);
+  // Marks an open set as needing a further request. This and the following methods take resolved sets.
+  void watch_set(ShardSetId set);
+  // For a set that is in none of the first requests. It is never requested from skipped_replicas.
+  void defer_set(ShardSetId set, ReplicaMask skipped_replicas, proto::ExclusionReason reason);
+  // A reply that still arrives for the set counts.
+  void close_set(ShardSetId set);
+  // Returns the open sets that have been watched.
+  std::span<const ShardSetId> list_watched_sets();
 
  private:
-  void record_refusal(PeerIndex peer, ShardExclusion refusal);
-  bool try_accept_list(std::span<const ShardId> shards, HitList hits);
-  void end_request(std::span<const ShardId> shards);
-  ReplicaMask get_replica_bit(PeerIndex peer, ShardId shard) const;
+  void split_group(ShardSetId group);
+  // Returns the sets that no refusal names.
+  ShardSetList record_refusals(PeerIndex peer, std::span<const ShardSetId> sets,
+                               std::span<const ShardExclusion> refusals);
+  void record_refusal(PeerIndex peer, ShardSetId set, proto::ExclusionReason reason,
+                      bool has_drifted_majority);
+  bool try_accept_list(std::span<const ShardSetId> sets, HitList hits);
+  void end_request(std::span<const ShardSetId> sets);
+  ReplicaMask get_replica_bit(PeerIndex peer, ShardSetId set) const;
 
   RouteTablePointer routes_;
-  ShardList shards_;
-  size_t open_count_;
-  std::vector<ShardSearchState> states_;  // By shard number.
-  std::vector<ShardId> watched_shards_;
+  std::shared_ptr<const ShardSetList> sets_;
+  size_t shard_count_;
+  size_t open_count_;        // In shards.
+  size_t served_count_ = 0;  // Likewise.
+  std::vector<ShardSearchState> group_states_;
+  std::vector<ShardSearchState> shard_states_;  // By ShardId. Empty until a group is split.
+  std::vector<ShardSetId> watched_sets_;
   std::vector<HitList> hit_lists_;
   std::vector<size_t> served_counts_;  // The number of shards of each list.
 };

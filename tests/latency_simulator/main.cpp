@@ -25,7 +25,7 @@ void run_seeds(Scenario scenario, const RunOptions& options) {
   }
 }
 
-void add_milliseconds_option(CLI::App& command, const std::string& name, std::optional<Duration>& duration) {
+void add_milliseconds_option(CLI::App& command, const std::string& name, auto& duration) {
   command
       .add_option_function<double>(
           name, [&duration](double value) { duration = std::chrono::round<Duration>(1ms * value); },
@@ -82,6 +82,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
       ->check(CLI::PositiveNumber);
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
   add_milliseconds_option(command, "--batch-interval-ms", scenario->search.batch_interval);
+  add_milliseconds_option(command, "--batch-delay-ms", scenario->search.delay_per_request);
   add_milliseconds_option(command, "--time-slot-ms", scenario->search.time_slot);
   command.add_flag_callback(
       "--data-center", [scenario] { scenario->environment = kDataCenter; },

@@ -45,7 +45,10 @@ CLI::Option* add_milliseconds_option(CLI::App& command, const std::string& name,
 
 void add_search_options(CLI::App& command, SearchOptions& options) {
   add_milliseconds_option(command, "--batch-interval-ms,--tick-ms", options.batch_interval,
-                          "Least time between batches of searches (default: grows with the fan-out)");
+                          "Fixed least time between batches of searches (default: by --batch-delay-ms)");
+  add_milliseconds_option(command, "--batch-delay-ms", options.delay_per_request,
+                          "The next batch of searches waits this long for each unanswered request to a node")
+      ->default_str("0.1");
   add_milliseconds_option(
       command, "--time-slot-ms,--aggregation-tick-ms", options.time_slot,
       "Duration of an aggregator's time slot (default: grows with the nodes for each gateway)")

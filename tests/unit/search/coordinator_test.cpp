@@ -304,17 +304,40 @@ TEST_F(CoordinatorTest, the_searches_of_a_lost_aggregator_go_to_another_and_not_
   EXPECT_THAT(query_counts, testing::ElementsAre(testing::Key("a"), testing::Pair("b", 100)));
 }
 
-TEST_F(CoordinatorTest, requests_are_paced_and_then_carry_more_searches) {
-  routes = std::make_shared<RouteTable>(make_grouped_routes(100));
-  size_t request_count = 0;
-  get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
-    request_count += &plan == scan.plans->data() ? 1 : 0;
-    return QueryBehavior();
+TEST_F(CoordinatorTest, batches_grow_with_the_backlog_but_not_for_an_expensive_query) {
+  widen_cluster();
+  const auto count_batches = [&](Duration latency, Duration first_query_latency) {
+    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{});
+    size_t batch_count = 0;
+    get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
+      const bool is_first = &plan == scan.plans->data();
+      batch_count += is_first && scan.shards->front() == ShardId{0} ? 1 : 0;
+      return QueryBehavior{is_first && scan.plans->size() > 1 ? first_query_latency : latency};
+    };
+    run_searches(200);
+    EXPECT_EQ(count_full_answers(), 200);
+    return batch_count;
   };
-  run_searches(300);
-  EXPECT_EQ(count_full_answers(), 300);
-  // Without pacing, a batch would leave every 8 ms.
-  EXPECT_LT(request_count + fetch_count, 100 * 300 / 8 / 2);
+  EXPECT_GE(count_batches(2ms, 2ms), 60);
+  EXPECT_GE(count_batches(2ms, 15ms), 60);
+  EXPECT_LE(count_batches(60ms, 60ms), 20);
+}
+
+TEST_F(CoordinatorTest, retries_after_delays_stay_within_the_budget_and_their_searches_wait) {
+  const TimePoint recovery_time = now + 400ms;
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    return now < recovery_time ? QueryBehavior{1ms, {{scan.shards->front(), proto::EXCLUSION_DELAYED}}}
+                               : QueryBehavior{1ms};
+  };
+  for (int index = 0; index < 100; ++index) {
+    submit({.query = std::to_string(index), .timeout = 10s});
+    run_for(1ms);
+  }
+  run_for(300ms);
+  // A token pays for a retry in each of the 8 groups.
+  EXPECT_LE(retried_query_count, 8 * 120);
+  run_for(5s);
+  EXPECT_EQ(count_full_answers(), 100);
 }
 
 TEST_F(CoordinatorTest, a_retry_tells_its_node_how_long_the_search_has_waited) {
@@ -373,6 +396,7 @@ TEST_F(CoordinatorTest, an_aggregator_reports_a_drifted_majority_only_if_those_r
 TEST_F(CoordinatorTest, a_search_does_not_wait_for_the_last_refusal_of_a_repairing_shard) {
   routes->shards[0].verified_replicas = 0;
   routes->shards[0].expected_exclusion = proto::EXCLUSION_REPAIRING;
+  routes->summarize_shards();
   get_behavior = [](const SendScan& scan, const ScanPlan&) {
     return scan.shards->front() == ShardId{0}
                ? QueryBehavior{scan.address == "2" ? 90ms : 1ms, {{ShardId{0}, proto::EXCLUSION_REPAIRING}}}
@@ -419,6 +443,7 @@ TEST_F(CoordinatorTest, a_lost_node_costs_no_search_its_objective) {
 TEST_F(CoordinatorTest, searches_do_not_wait_for_a_lost_replica_of_a_repairing_shard) {
   routes->shards[0].verified_replicas = 0;
   routes->shards[0].expected_exclusion = proto::EXCLUSION_REPAIRING;
+  routes->summarize_shards();
   std::string repaired_node;
   get_behavior = [&](const SendScan& scan, const ScanPlan&) {
     return scan.shards->front() == ShardId{0} && scan.address != repaired_node
@@ -488,6 +513,7 @@ TEST_F(CoordinatorTest, a_slow_shard_with_a_healthy_majority_is_never_excluded) 
     routes = std::make_shared<RouteTable>(*routes);
     if (is_expected_unreachable) {
       routes->shards[0].expected_exclusion = proto::EXCLUSION_UNREACHABLE;
+      routes->summarize_shards();
     }
     for (const QueryBehavior& slow_behavior :
          {QueryBehavior{300ms}, QueryBehavior{900ms},
@@ -535,6 +561,7 @@ TEST_F(CoordinatorTest, a_replica_that_is_being_added_does_not_count_against_a_s
   route.replica_nodes.resize(2);
   route.verified_replicas = 1;
   route.read_majority = 2;
+  routes->summarize_shards();
   get_behavior = [&](const SendScan& scan, const ScanPlan&) {
     const bool is_refused = scan.address == routes->nodes[route.replica_nodes[1]].address &&
                             std::ranges::count(*scan.shards, ShardId{0}) != 0;
@@ -552,6 +579,7 @@ TEST_F(CoordinatorTest, short_timeouts_do_not_make_nodes_look_dead) {
   for (ShardRoute& route : routes->shards) {
     route.expected_exclusion = proto::EXCLUSION_UNREACHABLE;
   }
+  routes->summarize_shards();
   run_searches(100, 4ms);
   EXPECT_EQ(count_full_answers(), 0);
   run_searches(20);

@@ -26,14 +26,13 @@ class ReplicaChoiceTest : public testing::Test {
   // Returns the number of shards for each node.
   std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser,
                                           std::optional<uint64_t> time_slot = {}) const {
-    std::vector<ShardCandidates> shards;
-    shards.reserve(routes.shards.size());
-    for (uint32_t index = 0; const ShardRoute& route : routes.shards) {
-      shards.push_back({ShardId{index++}, route.get_candidates(0)});
+    std::vector<ShardCandidates> sets;
+    for (const ShardSetId set : routes.find_sets(*routes.all_shards)) {
+      sets.push_back({set, routes.get_route(set).get_candidates(0)});
     }
     std::vector<size_t> shard_counts(routes.nodes.size());
-    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, shards, 1, time_slot)) {
-      shard_counts[assignment.node] = assignment.shards.size();
+    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, sets, 1, time_slot)) {
+      shard_counts[assignment.node] = routes.count_shards(assignment.sets);
     }
     return shard_counts;
   }
@@ -53,8 +52,22 @@ TEST_F(ReplicaChoiceTest, uses_the_fastest_node_of_each_group_until_it_is_busy) 
 TEST_F(ReplicaChoiceTest, spares_the_only_verified_replica_of_a_shard) {
   ReplicaChooser chooser({});
   routes.shards[2].verified_replicas = 0b010;
+  routes.summarize_shards();
   record_latencies(chooser, {31, 30, 32, 30, 40, 40});
   EXPECT_THAT(choose_shard_counts(chooser), ElementsAre(2, 1, 0, 3, 0, 0));
+}
+
+TEST_F(ReplicaChoiceTest, shards_with_the_same_replicas_in_any_order_form_a_group) {
+  routes.shards[0].verified_replicas = routes.shards[2].verified_replicas = 0b011;
+  routes.shards[1] = {{2, 1, 0}, 0b110};
+  routes.shards[3].expected_exclusion = routes.shards[4].expected_exclusion = proto::EXCLUSION_DRIFTED;
+  routes.summarize_shards();
+  ASSERT_EQ(routes.groups.size(), 4);
+  EXPECT_THAT(*routes.groups[0].shards, ElementsAre(ShardId{0}, ShardId{1}, ShardId{2}));
+  EXPECT_EQ(routes.groups[0].route.verified_replicas, 0b011);
+  const std::vector shards{ShardId{1}, ShardId{5}};
+  EXPECT_THAT(routes.find_sets(shards),
+              ElementsAre(routes.get_group(ShardId{5}), routes.get_single_set(ShardId{1})));
 }
 
 TEST_F(ReplicaChoiceTest, time_slots_rotate_through_the_replicas_except_a_slow_one) {

@@ -24,6 +24,14 @@ TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_c
   EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 2);
 }
 
+TEST(ScanPlan, searches_for_many_hits_cost_the_others_of_their_batch_no_fetch) {
+  std::vector plans(40, ScanPlan{.limits = plan_scan(make_job({.k = 100}))});
+  plans.front().limits = plan_scan(make_job());
+  plan_call(plans, 1.0 / 32, /*is_aggregator=*/false);
+  EXPECT_EQ(plans.front().limits.text_count, 3);
+  EXPECT_EQ(plans.back().limits.text_count, 0);
+}
+
 TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_documents_unless_collapsed_or_repeated) {
   const ScanLimits limits = plan_scan(make_job());
   EXPECT_EQ(plan_node_scan(limits, 1).max_document_count, 0);
