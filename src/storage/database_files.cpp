@@ -14,7 +14,7 @@ bool is_database_entry(const fs::path& relative_path) {
       R"(birth|published|suspect|handed-over|forked|)"
       R"(synced(/(\d+\.log|MANIFEST-\d+)\.prefix)?|)"
       R"(processes(/[0-9a-f]{16}\.(state|running|stopped|superseded))?|)"
-      R"(texts(/\d+(/\d+\.(pack|patch))?)?|)"
+      R"(texts(/\d+(/(\d+\.(pack|patch)|[0-9a-f]{16}-[12]\.dictionary))?)?|)"
       R"(words(/\d+(/\d+\.words)?)?|)"
       R"(vectors(/\d+(/[0-9a-f]{16}\.(slots|vectors)\d+)?)?))"
       R"((\.tmp((-driftless)?-\w{6})?)?)");

@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 import zstandard
+from support import text_packs
 
 TAG_PATTERN = re.compile(rb'"tag":"([\w.]+)"}')
 ZSTD_MAGIC_PATTERN = re.compile(re.escape(zstandard.FRAME_HEADER))
@@ -59,9 +60,9 @@ def damage_file(path, damage, generator):
             os.pwrite(file.fileno(), bytes(flipped), offset)
 
 
-def decompress_frames(content, offsets, dictionary=None):
+def decompress_frames(content, offsets):
     """Yield the content of each valid zstd frame that starts at one of offsets."""
-    decompressor = zstandard.ZstdDecompressor(dictionary and zstandard.ZstdCompressionDict(dictionary))
+    decompressor = zstandard.ZstdDecompressor()
     for offset in offsets:
         with contextlib.suppress(zstandard.ZstdError):
             frame = memoryview(content)[offset:]
@@ -76,12 +77,12 @@ def read_decoded_parts(path):
         content = subprocess.run(["sst_dump", f"--file={path}", "--command=scan"], capture_output=True).stdout
     yield content
     offsets = [match.start() for match in ZSTD_MAGIC_PATTERN.finditer(content)]
-    if path.suffix == ".pack":
-        for dictionary in decompress_frames(content, offsets[-1:]):
-            yield dictionary
-            yield from decompress_frames(content, offsets[:-1], dictionary)
-    else:
-        yield from decompress_frames(content, offsets)
+    yield from decompress_frames(content, offsets)
+    with contextlib.suppress(*text_packs.DAMAGE_ERRORS):
+        if path.suffix == ".pack":
+            yield from text_packs.decode_rows(path)
+        elif path.suffix == ".dictionary":
+            yield from text_packs.read_symbol_table(content).symbols
 
 
 def find_tags(directory):

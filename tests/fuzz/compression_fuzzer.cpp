@@ -4,7 +4,9 @@
 
 #include <optional>
 
+#include "common/compression.h"
 #include "common/files/gzip_decoder.h"
+#include "compression/symbol_training.h"
 #include "replication/batch_compression.h"
 #include "storage/texts/text_dictionary.h"
 
@@ -32,14 +34,20 @@ void replace_one_byte(FuzzedDataProvider& provider, std::string& bytes) {
 }
 
 void check_dictionary(FuzzedDataProvider& provider, const std::string& text) {
-  const auto read_row = [&](Version version) { return text.substr(version % (text.size() + 1)); };
-  const auto dictionary = TextDictionary::build(0, provider.ConsumeIntegral<uint8_t>(), read_row).value();
-  std::string frame(TextCompressor(*dictionary).compress_row(text));
+  std::vector<TrainingText> samples(provider.ConsumeIntegralInRange<size_t>(0, 16));
+  for (size_t index = 0; index < samples.size(); ++index) {
+    samples[index] = {text.substr(index % (text.size() + 1)), index};
+  }
+  std::string table = train_symbol_table(samples);
+  proto::PackDictionary message;
+  message.set_symbol_table(compress_bytes(table));
+  const TextDictionaryPointer dictionary = TextDictionary::load(message);
+  std::string frame(dictionary->acquire_compressor()->compress_row(text));
   std::string row;
   DRIFTLESS_CHECK(dictionary->decompress_row(frame, row) && row == text);
 
-  proto::PackDictionary message = dictionary->get_message();
-  replace_one_byte(provider, *message.mutable_frame());
+  replace_one_byte(provider, table);
+  message.set_symbol_table(compress_bytes(table));
   if (const TextDictionaryPointer damaged = TextDictionary::load(message)) {
     std::ignore = damaged->decompress_row(frame, row);
   }

@@ -6,6 +6,7 @@
 
 #include "common/files/file.h"
 #include "controller/etcd/record_format.h"
+#include "storage/texts/dictionary_training.h"
 #include "storage/texts/text_pack_writer.h"
 #include "storage/vectors/vector_file.h"
 #include "unit/storage/storage_fixture.h"
@@ -58,9 +59,11 @@ void check_text_pack(FuzzedDataProvider& provider) {
   static const TemporaryDirectory directory;
   static const auto tables = Tables::open(directory.get_path() / "database", {}).value();
   static const std::string valid_pack = [] {
-    const auto dictionary = TextDictionary::build(0, 1, [](Version) { return std::string("row 0"); }).value();
+    const auto dictionary = acquire_shared_dictionary({{1, "row 0"}});
+    const auto compressor = dictionary->acquire_compressor();
     const auto writer = TextPackWriter::create(*tables, kShard, 0, dictionary).value();
-    DRIFTLESS_CHECK(writer->append_row(1, "row 1") && writer->append_row(7, "row 7") && writer->finish());
+    DRIFTLESS_CHECK(writer->append_stored_row(1, compressor->compress_row("row 1")) &&
+                    writer->append_stored_row(7, compressor->compress_row("row 7")) && writer->finish());
     return read_file(get_pack_path(*tables, kShard, 0)).value();
   }();
   std::string bytes = valid_pack;

@@ -52,8 +52,14 @@ def damage_most_texts(path):
         file.write(b"\xa5" * (path.stat().st_size * 3 // 4))
 
 
-def damage_dictionary(path):
+def damage_directory(path):
     flip_bit(path, -1000)
+
+
+def damage_dictionary(path):
+    first_copy, second_copy = path.parent.glob("*.dictionary")
+    flip_bit(first_copy, 100)
+    second_copy.unlink()
 
 
 def damage_footer(path):
@@ -117,7 +123,8 @@ def test_reads_succeed_while_every_node_has_damaged_texts(cluster, embedder, pas
 
 
 @pytest.mark.parametrize(
-    "damage", [damage_late_text, damage_dictionary, damage_footer, os.unlink, remove_directory]
+    "damage",
+    [damage_late_text, damage_directory, damage_dictionary, damage_footer, os.unlink, remove_directory],
 )
 def test_packs_damaged_while_stopped_are_repaired_without_a_request(cluster, passages, damage):
     cluster.kill_processes(*NODE_NAMES, signal_number=signal.SIGTERM)

@@ -28,17 +28,25 @@ class PinnedShardReader final : public SnapshotReader {
     sent_ += summarize_row(key, value);
   }
 
+  proto::SnapshotPackHeader make_pack_header(const TextPack& pack) {
+    proto::SnapshotPackHeader header;
+    *header.mutable_runs() = pack.get_runs().encode_runs(pack.list_versions());
+    if (const TextDictionaryPointer& dictionary = pack.get_dictionary()) {
+      header.set_dictionary_id(dictionary->get_id());
+      if (sent_dictionary_ids_.insert(dictionary->get_id()).second) {
+        *header.mutable_dictionary() = dictionary->get_message();
+      }
+    }
+    return header;
+  }
+
   Result<proto::SnapshotChunk> read_pack_chunk(size_t max_bytes) {
     const TextPack& pack = *pinned_->packs->at(pack_index_);
     proto::SnapshotChunk chunk;
     chunk.set_pack_index(pack_index_);
-    if (slot_ == 0 && pack.get_dictionary()) {
-      *chunk.mutable_dictionary() = pack.get_dictionary()->get_message();
-      sent_ += summarize_row("", chunk.dictionary().SerializeAsString());
-      *chunk.mutable_metadata_runs() = pack.get_metadata_runs().encode_runs();
-      for (const proto::MetadataRun& run : chunk.metadata_runs()) {
-        sent_ += summarize_row("", run.SerializeAsString());
-      }
+    if (slot_ == 0) {
+      chunk.set_pack_header(make_pack_header(pack).SerializeAsString());
+      sent_ += summarize_row("", chunk.pack_header());
     }
     for (size_t size_bytes = 0; slot_ < pack.get_text_count() && size_bytes < max_bytes; ++slot_) {
       std::optional<std::string_view> row;
@@ -121,6 +129,7 @@ class PinnedShardReader final : public SnapshotReader {
   uint64_t group_index_ = 0;
   std::optional<RowCursor> rows_;
   RowSummary sent_;
+  std::set<uint64_t> sent_dictionary_ids_;
 };
 
 }  // namespace

@@ -22,11 +22,8 @@ class SnapshotWriter {
         get_text_flag(decode_trailing_number(chunk.keys(index))) = true;
       }
     }
-    if (chunk.has_dictionary()) {
-      received_ += summarize_row("", chunk.dictionary().SerializeAsString());
-    }
-    for (const proto::MetadataRun& run : chunk.metadata_runs()) {
-      received_ += summarize_row("", run.SerializeAsString());
+    if (chunk.has_pack_header()) {
+      received_ += summarize_row("", chunk.pack_header());
     }
     if (pack_writer_ && (!chunk.has_pack_index() || chunk.pack_index() != pack_writer_->get_pack_index())) {
       DRIFTLESS_RETURN_IF_ERROR(std::exchange(pack_writer_, nullptr)->finish());
@@ -42,19 +39,26 @@ class SnapshotWriter {
     return text_flags_[version / kPackVersionCount][version % kPackVersionCount];
   }
 
-  Status write_pack_rows(const proto::SnapshotChunk& chunk) {
-    if (!pack_writer_) {
-      const TextDictionaryPointer dictionary =
-          chunk.has_dictionary() ? TextDictionary::load(chunk.dictionary()) : nullptr;
-      if (chunk.has_dictionary() && !dictionary) {
-        return make_error(ErrorCode::kCorruption, "pack {} of the snapshot has an invalid dictionary",
-                          chunk.pack_index());
-      }
-      auto created = TextPackWriter::create(tables_, shard_, chunk.pack_index(), dictionary);
-      DRIFTLESS_RETURN_IF_ERROR(created);
-      pack_writer_ = std::move(*created);
-      pack_writer_->add_metadata_runs(MetadataRuns(chunk.metadata_runs()));
+  Status start_pack(const proto::SnapshotChunk& chunk) {
+    proto::SnapshotPackHeader header;
+    const bool is_parsed = header.ParseFromString(chunk.pack_header());
+    TextDictionaryPointer& dictionary = dictionaries_[header.dictionary_id()];
+    if (header.has_dictionary()) {
+      dictionary = TextDictionary::load(header.dictionary());
     }
+    if (!is_parsed || header.has_dictionary_id() != (dictionary != nullptr)) {
+      return make_error(ErrorCode::kCorruption, "pack {} of the snapshot has an invalid dictionary",
+                        chunk.pack_index());
+    }
+    return TextPackWriter::create(tables_, shard_, chunk.pack_index(), dictionary)
+        .map([&](std::unique_ptr<TextPackWriter> writer) {
+          pack_writer_ = std::move(writer);
+          pack_writer_->add_runs(PassageRuns(header.runs()));
+        });
+  }
+
+  Status write_pack_rows(const proto::SnapshotChunk& chunk) {
+    DRIFTLESS_RETURN_IF_ERROR(pack_writer_ ? Status() : start_pack(chunk));
     for (int index = 0; index < chunk.keys_size(); ++index) {
       DRIFTLESS_RETURN_IF_ERROR(
           pack_writer_->append_stored_row(decode_trailing_number(chunk.keys(index)), chunk.values(index)));
@@ -107,6 +111,7 @@ class SnapshotWriter {
   const Tables& tables_;
   const ShardId shard_;
   std::unique_ptr<TextPackWriter> pack_writer_;
+  std::map<uint64_t, TextDictionaryPointer> dictionaries_;  // By ID.
   RowSummary received_;
   // The versions whose text has arrived, by pack index.
   absl::flat_hash_map<uint64_t, std::bitset<kPackVersionCount>> text_flags_;

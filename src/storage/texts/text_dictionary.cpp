@@ -1,246 +1,129 @@
 #include "storage/texts/text_dictionary.h"
 
-#define ZSTD_STATIC_LINKING_ONLY
-#include <zdict.h>
 #include <zstd.h>
 
 #include <map>
 
-#include "common/concurrency/mutex.h"
+#include "common/compression.h"
 #include "common/hash.h"
 
 namespace driftless {
 namespace {
 
-// The default hash table is too small to find the matches in the dictionary. See journal/text-compression.md.
-constexpr int kCompressionLevel = 3;
-constexpr int kHashTableBits = 17;
-constexpr int kMinMatchBytes = 6;
-// One version in this many is sampled. One sample in kContentStride becomes content, and the others give the
-// symbol frequencies.
-constexpr Version kSampleStride = 16;
-constexpr size_t kContentStride = 3;
-constexpr size_t kMaxSampleBytes = 1024;
-constexpr int kMinReusableSourceCount = 100;
-// A dictionary compresses its own range about a tenth better than later ones of the same kind.
-constexpr double kMaxReplacementSizeRatio = 0.8;
-constexpr size_t kMaxEntropyTableBytes = 1024;
-// Exceeds every row and dictionary.
-constexpr size_t kMaxDecompressedBytes = size_t{1} << 20;
+constexpr int kZstdLevel = 3;
+// Exceeds every row.
+constexpr size_t kMaxRowBytes = size_t{1} << 20;
+// A row with at least this size may repeat itself, of which symbols cannot make use.
+constexpr size_t kMinRepetitiveRowBytes = 4096;
 
-constexpr size_t kDecoderOutputBytes = 8192;
-constexpr size_t kMaxIdleDecoderCount = 8;
+struct LoadedDictionaries {
+  Mutex mutex;
+  std::map<uint64_t, std::weak_ptr<const TextDictionary>> by_id GUARDED_BY(mutex);
+};
 
-bool decompress_frame_into(std::string_view frame, const ZSTD_DDict* tables, std::span<char> output) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  return ZSTD_decompress_usingDDict(context.get(), output.data(), output.size(), frame.data(), frame.size(),
-                                    tables) == output.size();
+LoadedDictionaries& get_loaded_dictionaries() {
+  static LoadedDictionaries dictionaries;
+  return dictionaries;
 }
 
-bool decompress_frame(std::string_view frame, const ZSTD_DDict* tables, std::string& output) {
-  const size_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size_bytes > kMaxDecompressedBytes) {
-    return false;
-  }
-  output.resize(size_bytes);
-  return decompress_frame_into(frame, tables, output);
-}
-
-std::shared_ptr<const ZSTD_CDict> build_match_tables(const TextDictionary& dictionary) {
-  std::string bytes;
-  DRIFTLESS_CHECK(decompress_frame(dictionary.get_message().frame(), nullptr, bytes));
-  const std::unique_ptr<ZSTD_CCtx_params, decltype(&ZSTD_freeCCtxParams)> parameters(ZSTD_createCCtxParams(),
-                                                                                     ZSTD_freeCCtxParams);
-  ZSTD_CCtxParams_init(parameters.get(), kCompressionLevel);
-  ZSTD_CCtxParams_setParameter(parameters.get(), ZSTD_c_hashLog, kHashTableBits);
-  ZSTD_CCtxParams_setParameter(parameters.get(), ZSTD_c_minMatch, kMinMatchBytes);
-  return {ZSTD_createCDict_advanced2(bytes.data(), bytes.size(), ZSTD_dlm_byCopy, ZSTD_dct_auto,
-                                     parameters.get(), ZSTD_defaultCMem),
-          ZSTD_freeCDict};
-}
-
-Result<TextDictionaryPointer> select_dictionary(const TextDictionaryPointer& incumbent,
-                                                const TextDictionaryPointer& built, Version begin,
-                                                Version end, TextDictionary::RowSource read_row) {
-  TextCompressor incumbent_compressor(*incumbent);
-  TextCompressor built_compressor(*built);
-  double incumbent_bytes = 0;
-  double built_bytes = 0;
-  // None of these versions is a sample.
-  for (Version version = begin + 1; version < end; version += 4 * kSampleStride) {
-    const Result<std::string> row = read_row(version);
-    DRIFTLESS_RETURN_IF_ERROR(row);
-    incumbent_bytes += static_cast<double>(incumbent_compressor.compress_row(*row).size());
-    built_bytes += static_cast<double>(built_compressor.compress_row(*row).size());
-  }
-  return built_bytes <= incumbent_bytes * kMaxReplacementSizeRatio ? built : incumbent;
+std::string_view compress_with_zstd(std::string_view row, std::string_view dictionary) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  thread_local std::string buffer;
+  buffer.resize(std::max(buffer.size(), ZSTD_compressBound(row.size())));
+  const size_t size_bytes =
+      ZSTD_compress_usingDict(context.get(), buffer.data(), buffer.size(), row.data(), row.size(),
+                              dictionary.data(), dictionary.size(), kZstdLevel);
+  DRIFTLESS_CHECK(ZSTD_isError(size_bytes) == 0);
+  return {buffer.data(), size_bytes};
 }
 
 }  // namespace
 
-Result<TextDictionaryPointer> TextDictionary::build(Version begin, Version end, RowSource read_row,
-                                                    const TextDictionaryPointer& incumbent) {
-  proto::PackDictionary message;
-  std::string content;
-  std::string samples;
-  std::vector<size_t> sample_sizes;
-  size_t sample_count = 0;
-  for (Version version = begin; version < end; version += kSampleStride) {
-    const Result<std::string> row = read_row(version);
-    DRIFTLESS_RETURN_IF_ERROR(row);
-    if (row->empty()) {
-      continue;
-    }
-    // The end of a row has its metadata.
-    const auto sample = std::string_view(*row).substr(row->size() - std::min(row->size(), kMaxSampleBytes));
-    if (sample_count++ % kContentStride == 0) {
-      content.append(sample);
-      message.add_source_versions(version);
-    } else {
-      samples.append(sample);
-      sample_sizes.push_back(sample.size());
-    }
-  }
-
-  std::string dictionary(content.size() + kMaxEntropyTableBytes, '\0');
-  const size_t size_bytes = ZDICT_finalizeDictionary(
-      dictionary.data(), dictionary.size(), content.data(), content.size(), samples.data(),
-      sample_sizes.data(), sample_sizes.size(), {.compressionLevel = kCompressionLevel, .dictID = 1});
-  // Too few samples give no entropy tables, and zstd accepts bare content too.
-  dictionary = ZDICT_isError(size_bytes) != 0 ? content : dictionary.substr(0, size_bytes);
-  std::string& frame = *message.mutable_frame();
-  frame.resize(ZSTD_compressBound(dictionary.size()));
-  frame.resize(
-      ZSTD_compress(frame.data(), frame.size(), dictionary.data(), dictionary.size(), kCompressionLevel));
-  TextDictionaryPointer built = load(message);
-  DRIFTLESS_CHECK(built != nullptr);
-  return incumbent ? select_dictionary(incumbent, built, begin, end, read_row) : built;
-}
-
-Result<TextDictionaryPointer> TextDictionary::acquire_shared(Version begin, Version end, RowSource read_row) {
-  static Mutex mutex;
-  static std::weak_ptr<const TextDictionary> shared;
-  static Version sampled_count = 0;
-  const MutexLock lock(mutex);
-  if (TextDictionaryPointer dictionary = shared.lock(); dictionary && end - begin < 2 * sampled_count) {
-    return dictionary;
-  }
-  return build(begin, end, read_row).map([&](TextDictionaryPointer dictionary) {
-    shared = dictionary;
-    sampled_count = end - begin;
-    return dictionary;
-  });
-}
-
 TextDictionaryPointer TextDictionary::load(const proto::PackDictionary& message) {
-  static Mutex mutex;
-  static std::map<uint64_t, std::weak_ptr<const TextDictionary>> dictionaries_by_hash;
-  const uint64_t hash = hash_bytes(message.SerializeAsString());
-  const MutexLock lock(mutex);
-  if (TextDictionaryPointer shared = dictionaries_by_hash[hash].lock()) {
+  const uint64_t id = hash_bytes(message.SerializeAsString());
+  if (TextDictionaryPointer shared = find_loaded(id)) {
     return shared;
   }
-  std::erase_if(dictionaries_by_hash, [](const auto& entry) { return entry.second.expired(); });
   const auto dictionary = std::make_shared<TextDictionary>();
-  const MutexLock dictionary_lock(dictionary->mutex_);
-  dictionary->first_decoder_ = dictionary->idle_decoders_.emplace_back(Decoder::create(message));
-  if (!dictionary->first_decoder_) {
+  dictionary->id_ = id;
+  dictionary->message_ = message;
+  if (message.has_symbol_table()) {
+    dictionary->symbols_ = SymbolTable::parse_bytes(decompress_bytes(message.symbol_table()).value_or(""));
+  } else if (Result<std::string> bytes = decompress_bytes(message.zstd_dictionary())) {
+    dictionary->zstd_tables_.reset(ZSTD_createDDict(bytes->data(), bytes->size()), ZSTD_freeDDict);
+    dictionary->zstd_dictionary_ = std::move(*bytes);
+  }
+  if (!dictionary->symbols_ && !dictionary->zstd_tables_) {
     return nullptr;
   }
-  dictionary->message_ = message;
-  dictionaries_by_hash[hash] = dictionary;
+  LoadedDictionaries& loaded = get_loaded_dictionaries();
+  const MutexLock lock(loaded.mutex);
+  if (TextDictionaryPointer shared = loaded.by_id[id].lock()) {
+    return shared;
+  }
+  std::erase_if(loaded.by_id, [](const auto& entry) { return entry.second.expired(); });
+  loaded.by_id[id] = dictionary;
   return dictionary;
 }
 
-bool TextDictionary::is_reusable() const {
-  return message_.source_versions_size() >= kMinReusableSourceCount;
+TextDictionaryPointer TextDictionary::find_loaded(uint64_t id) {
+  LoadedDictionaries& loaded = get_loaded_dictionaries();
+  const MutexLock lock(loaded.mutex);
+  const auto entry = loaded.by_id.find(id);
+  return entry != loaded.by_id.end() ? entry->second.lock() : nullptr;
 }
 
-void TextDictionary::decompress_rows(std::span<const std::string_view> frames,
-                                     PassageRowVisitor visitor) const {
-  std::shared_ptr<Decoder> decoder;
-  if (const MutexLock lock(mutex_); !idle_decoders_.empty()) {
-    decoder = std::move(idle_decoders_.back());
-    idle_decoders_.pop_back();
+std::shared_ptr<const TextCompressor> TextDictionary::acquire_compressor() const {
+  const MutexLock lock(mutex_);
+  std::shared_ptr<const TextCompressor> compressor = compressor_.lock();
+  if (!compressor) {
+    compressor_ = compressor = std::make_shared<TextCompressor>(shared_from_this());
   }
-  if (!decoder) {
-    decoder = Decoder::create(message_);
-  }
-  decoder->load_into_cache(frames.size());
-  for (size_t index = 0; index < frames.size(); ++index) {
-    if (const std::optional<std::string_view> row = decoder->decode_row(frames[index])) {
-      visitor(index, *row);
-    }
-  }
-  if (const MutexLock lock(mutex_); idle_decoders_.size() < kMaxIdleDecoderCount) {
-    idle_decoders_.push_back(std::move(decoder));
-  }
+  return compressor;
 }
 
 bool TextDictionary::decompress_row(std::string_view frame, std::string& row) const {
-  return decompress_frame(frame, first_decoder_->get_tables(), row);
-}
-
-std::shared_ptr<TextDictionary::Decoder> TextDictionary::Decoder::create(
-    const proto::PackDictionary& message) {
-  std::string bytes;
-  if (!decompress_frame(message.frame(), nullptr, bytes)) {
-    return nullptr;
+  if (SymbolTable::is_symbol_frame(frame)) {
+    row.clear();
+    return symbols_ && symbols_->decode_text(frame, row);
   }
-  auto decoder = std::make_shared<Decoder>();
-  const size_t table_bytes = ZSTD_estimateDDictSize(bytes.size(), ZSTD_dlm_byRef);
-  decoder->workspace_.resize(table_bytes + bytes.size() + kDecoderOutputBytes);
-  char* const content = &decoder->workspace_[table_bytes];
-  decoder->output_ = {std::ranges::copy(bytes, content).out, kDecoderOutputBytes};
-  decoder->tables_ = ZSTD_initStaticDDict(decoder->workspace_.data(), table_bytes, content, bytes.size(),
-                                          ZSTD_dlm_byRef, ZSTD_dct_auto);
-  return decoder->tables_ != nullptr ? decoder : nullptr;
-}
-
-// The decoder's cache misses depend on each other, so each costs a full memory latency, while sequential
-// reads overlap. The processor drops prefetch instructions at this rate. See
-// journal/search-processor-time.md.
-void TextDictionary::Decoder::load_into_cache(size_t row_count) const {
-  constexpr size_t kMinRowCountForContent = 8;
-  constexpr size_t kPageBytes = 4096;
-  constexpr size_t kCacheLineBytes = 64;
-  const size_t byte_count =
-      row_count < kMinRowCountForContent ? ZSTD_estimateDDictSize(0, ZSTD_dlm_byRef) : workspace_.size();
-  // The first pass overlaps the TLB misses.
-  for (const size_t stride : {kPageBytes, kCacheLineBytes}) {
-    for (size_t offset = 0; offset < byte_count; offset += stride) {
-      [[maybe_unused]] const char byte = static_cast<const volatile char*>(workspace_.data())[offset];
-    }
-  }
-}
-
-std::optional<std::string_view> TextDictionary::Decoder::decode_row(std::string_view frame) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
   const size_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size_bytes <= output_.size()) {
-    return decompress_frame_into(frame, tables_, output_.first(size_bytes))
-               ? std::optional(std::string_view(output_.data(), size_bytes))
-               : std::nullopt;
+  if (size_bytes > kMaxRowBytes) {
+    return false;
   }
-  thread_local std::string long_row;
-  return decompress_frame(frame, tables_, long_row) ? std::optional<std::string_view>(long_row)
-                                                    : std::nullopt;
+  row.resize(size_bytes);
+  return ZSTD_decompress_usingDDict(context.get(), row.data(), row.size(), frame.data(), frame.size(),
+                                    zstd_tables_.get()) == size_bytes;
 }
 
-TextCompressor::TextCompressor(const TextDictionary& dictionary)
-    : TextCompressor(build_match_tables(dictionary)) {}
-
-TextCompressor::TextCompressor(std::shared_ptr<const ZSTD_CDict> tables) : tables_(std::move(tables)) {
-  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_dictIDFlag, 0);
-  DRIFTLESS_CHECK(tables_ && ZSTD_CCtx_refCDict(context_.get(), tables_.get()) == 0);
+TextCompressor::TextCompressor(TextDictionaryPointer dictionary) : dictionary_(std::move(dictionary)) {
+  if (dictionary_->symbols_) {
+    encoder_.emplace(*dictionary_->symbols_);
+  }
 }
 
-std::string_view TextCompressor::compress_row(std::string_view row) {
-  buffer_.resize(std::max(buffer_.size(), ZSTD_compressBound(row.size())));
-  const size_t size_bytes =
-      ZSTD_compress2(context_.get(), buffer_.data(), buffer_.size(), row.data(), row.size());
-  DRIFTLESS_CHECK(ZSTD_isError(size_bytes) == 0);
-  return {buffer_.data(), size_bytes};
+std::string_view TextCompressor::compress_row(std::string_view row) const {
+  if (!encoder_) {
+    return compress_with_zstd(row, dictionary_->zstd_dictionary_);
+  }
+  const std::string_view frame = encoder_->encode_text(row);
+  if (frame.size() * 2 < row.size() && row.size() < kMinRepetitiveRowBytes) {
+    return frame;
+  }
+  return std::ranges::min(frame, compress_with_zstd(row, ""), {}, &std::string_view::size);
+}
+
+uint32_t TextCompressor::measure_size_permille(std::span<const std::string> rows) const {
+  size_t row_bytes = 1;
+  size_t frame_bytes = 0;
+  for (const std::string& row : rows) {
+    row_bytes += row.size();
+    frame_bytes += compress_row(row).size();
+  }
+  return frame_bytes * 1000 / row_bytes;
 }
 
 }  // namespace driftless

@@ -8,35 +8,21 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 #include <span>
 #include <utility>
 
-#include "common/hash.h"
+#include "common/compression.h"
 #include "storage/database_files.h"
+#include "storage/texts/dictionary_files.h"
 
 namespace driftless {
 namespace {
 
 // The last block holds the size of the directory's block.
-constexpr size_t kFooterBytes = sizeof(uint64_t) + kBlockChecksumBytes;
+constexpr size_t kFooterBytes = sizeof(uint64_t) + kDirectoryChecksumBytes;
 constexpr const char* kPackRootName = "texts";
 constexpr const char* kPatchExtension = "patch";
-
-// A missing file is damage. EIO, a bad sector or a transient fault, becomes TryAgain: it fails the same reads
-// as damage does, but the bytes may be intact. Other errors, such as the limit of open files, fail the
-// database.
-rocksdb::Status convert_errno(const std::string& path) {
-  switch (errno) {
-    case ENOENT:
-      return rocksdb::Status::Corruption(path, strerror(errno));
-    case EIO:
-      return rocksdb::Status::TryAgain(path, strerror(errno));
-    default:
-      return rocksdb::Status::IOError(path, strerror(errno));
-  }
-}
 
 // Returns the flags of preadv2 for a read that must not wait for a disk. tmpfs has none, and refuses
 // RWF_NOWAIT.
@@ -49,13 +35,16 @@ bool is_path_missing(const std::string& path) {
   return access(path.c_str(), F_OK) != 0 && errno == ENOENT;
 }
 
-std::string_view get_block_content(std::string_view block) {
-  return block.substr(0, block.size() - std::min(block.size(), kBlockChecksumBytes));
-}
-
-bool is_block_intact(std::string_view block, uint64_t seed) {
-  return block.size() > kBlockChecksumBytes &&
-         hash_bytes(get_block_content(block), seed) == decode_trailing_number(block);
+bool decode_pack_rows(const proto::PackDirectory& directory, proto::PackRows& rows) {
+  if (directory.format_version() >= kPackFormatVersion) {
+    const Result<std::string> bytes = decompress_bytes(directory.rows());
+    return bytes && rows.ParseFromString(*bytes);
+  }
+  for (uint32_t end = 0; const uint32_t relative_version : directory.legacy_relative_versions()) {
+    rows.add_version_gaps(relative_version - std::exchange(end, relative_version + 1));
+  }
+  *rows.mutable_block_sizes() = directory.legacy_block_sizes();
+  return true;
 }
 
 }  // namespace
@@ -84,6 +73,24 @@ std::filesystem::path get_patch_path(const Tables& tables, ShardId shard, uint64
   return get_pack_path(tables, shard, pack_index).replace_extension(kPatchExtension);
 }
 
+void link_pack_files(const Tables& tables, ShardId shard, const std::filesystem::path& source_directory) {
+  const auto link_file = [&](const std::filesystem::path& name) {
+    const std::filesystem::path path = get_pack_directory(tables, shard) / name;
+    const std::filesystem::path link_path = path.string() + ".tmp";
+    std::error_code error;
+    if (create_hard_link(source_directory / name, link_path, error); !error) {
+      rename(link_path, path, error);
+    }
+    return !error;
+  };
+  if (std::ranges::all_of(list_dictionary_files(source_directory),
+                          [&](const std::filesystem::path& path) { return link_file(path.filename()); })) {
+    for (uint64_t pack_index = 0; link_file(get_pack_name(pack_index));) {
+      ++pack_index;
+    }
+  }
+}
+
 Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
                           const std::set<std::filesystem::path>& kept_paths) {
   std::vector<std::string> names;
@@ -105,21 +112,12 @@ bool is_text_damage(const Error& error) {
   return error.code == ErrorCode::kUnavailable;
 }
 
-void append_checked_block(std::string& output, std::string_view content, uint64_t seed) {
-  output.append(content).append(Key().append(hash_bytes(content, seed)).view());
-}
-
 TextPack::TextPack(const Tables* tables, ShardId shard, uint64_t pack_index, std::string path)
     : tables_(tables),
       shard_(shard),
       first_version_(pack_index * kPackVersionCount),
-      path_(std::move(path)),
-      cached_read_flags_(tables == nullptr ? 0 : choose_cached_read_flags(tables->get_database().GetName())) {
-}
-
-TextPack::~TextPack() {
-  close(descriptor_);
-}
+      cached_read_flags_(tables == nullptr ? 0 : choose_cached_read_flags(tables->get_database().GetName())),
+      file_(std::move(path)) {}
 
 Result<std::shared_ptr<const TextPack>> TextPack::open(const Tables& tables, ShardId shard,
                                                        uint64_t pack_index) {
@@ -145,7 +143,7 @@ Status TextPack::check_status(const rocksdb::Status& status) const {
 
 Result<std::shared_ptr<const TextPack>> TextPack::open_patch() const {
   const uint64_t pack_index = first_version_ / kPackVersionCount;
-  const std::string path = std::filesystem::path(path_).replace_extension(kPatchExtension);
+  const std::string path = std::filesystem::path(file_.get_path()).replace_extension(kPatchExtension);
   if (is_path_missing(path)) {
     return nullptr;
   }
@@ -159,14 +157,12 @@ Status TextPack::load_patch() const {
     return {};
   }
   has_patch_ = true;
-  std::optional<TextCompressor> compressor;
-  if (dictionary_) {
-    compressor.emplace(*dictionary_);
-  }
+  const std::shared_ptr<const TextCompressor> compressor =
+      dictionary_ ? dictionary_->acquire_compressor() : nullptr;
   std::string row;
   for (size_t slot = 0; slot < (*patch)->get_text_count(); ++slot) {
     if (const Version version = (*patch)->get_version(slot); (*patch)->read_row(version, row)) {
-      const std::string_view stored_row = metadata_runs_.remove_field(version, row);
+      const std::string_view stored_row = runs_.strip_row(version, row);
       const MutexLock lock(mutex_);
       patched_rows_.try_emplace(version, compressor ? compressor->compress_row(stored_row) : stored_row);
       damaged_versions_.erase(version);
@@ -179,7 +175,8 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
                                                             uint64_t pack_index, std::string path) {
   std::shared_ptr<TextPack> pack(new TextPack(tables, shard, pack_index, std::move(path)));
   proto::PackDirectory directory;
-  const rocksdb::Status status = pack->load_directory(directory);
+  proto::PackRows rows;
+  const rocksdb::Status status = pack->load_directory(directory, rows);
   if (status.IsCorruption() || status.IsTryAgain()) {
     spdlog::error("cannot read any text of a pack: {}", status.ToString());
     pack->is_readable_ = false;
@@ -193,20 +190,24 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
   DRIFTLESS_RETURN_IF_ERROR(pack->check_status(status));
   if (directory.format_version() > kPackFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument, "format version mismatch in {}: expected={}, actual={}",
-                      pack->path_, kPackFormatVersion, directory.format_version());
+                      pack->file_.get_path(), kPackFormatVersion, directory.format_version());
   }
-  if (directory.relative_versions_size() != kPackVersionCount) {
-    pack->relative_versions_.assign(directory.relative_versions().begin(),
-                                    directory.relative_versions().end());
+  if (rows.version_gaps_size() != kPackVersionCount) {
+    pack->relative_versions_.reserve(rows.version_gaps_size());
+    for (uint32_t end = 0; const uint32_t gap : rows.version_gaps()) {
+      pack->relative_versions_.push_back(std::exchange(end, end + gap + 1) + gap);
+    }
   }
-  pack->metadata_runs_ = MetadataRuns(directory.metadata_runs());
-  pack->offsets_.reserve(directory.block_sizes_size());
-  for (const uint32_t size_bytes : directory.block_sizes()) {
+  pack->runs_ = PassageRuns(rows.runs());
+  pack->offsets_.reserve(rows.block_sizes_size());
+  for (const uint32_t size_bytes : rows.block_sizes()) {
     pack->offsets_.append_block(size_bytes);
   }
-  pack->has_damaged_texts_ = std::ranges::count(directory.block_sizes(), kBlockChecksumBytes) > 0;
+  pack->checksum_bytes_ =
+      directory.format_version() < kPackFormatVersion ? kDirectoryChecksumBytes : kTextChecksumBytes;
+  pack->has_damaged_texts_ = std::ranges::count(rows.block_sizes(), pack->checksum_bytes_) > 0;
   if (pack->get_text_count() == 0) {
-    close(std::exchange(pack->descriptor_, -1));
+    pack->file_.close_file();
   }
   return pack;
 }
@@ -214,7 +215,7 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
 std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables, ShardId shard,
                                                            uint64_t pack_index,
                                                            TextDictionaryPointer dictionary,
-                                                           const TextFrames& frames) {
+                                                           const TextRows& frames) {
   std::shared_ptr<TextPack> pack(
       new TextPack(&tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
   pack->dictionary_ = std::move(dictionary);
@@ -222,48 +223,69 @@ std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables,
   pack->relative_versions_.reserve(frames.size());
   std::string blocks;
   for (const auto& [version, frame] : frames) {
-    append_checked_block(blocks, frame, version);
-    pack->offsets_.append_block(frame.size() + kBlockChecksumBytes);
+    append_checked_block(blocks, frame, version, kTextChecksumBytes);
+    pack->offsets_.append_block(frame.size() + kTextChecksumBytes);
     pack->relative_versions_.push_back(version % kPackVersionCount);
   }
-  pack->descriptor_ =
-      ::open(tables.get_database().GetName().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  return write(pack->descriptor_, blocks.data(), blocks.size()) == std::ssize(blocks) ? pack : nullptr;
+  return pack->file_.create_unnamed_file(tables.get_database().GetName(), blocks) ? pack : nullptr;
 }
 
-rocksdb::Status TextPack::load_directory(proto::PackDirectory& directory) {
-  descriptor_ = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
-  rocksdb::Status status = descriptor_ < 0 ? convert_errno(path_) : read_directory(directory);
-  if (!status.ok() || !directory.has_dictionary() || directory.format_version() > kPackFormatVersion) {
+rocksdb::Status TextPack::load_directory(proto::PackDirectory& directory, proto::PackRows& rows) {
+  rocksdb::Status status = file_.open_file();
+  status = status.ok() ? read_directory(directory, rows) : status;
+  if (!status.ok() || directory.format_version() > kPackFormatVersion) {
     return status;
   }
-  dictionary_ = TextDictionary::load(directory.dictionary());
-  return dictionary_ ? status : rocksdb::Status::Corruption(path_, "invalid dictionary");
+  if (directory.has_legacy_dictionary()) {
+    dictionary_ = TextDictionary::load(directory.legacy_dictionary());
+    return dictionary_ ? status : rocksdb::Status::Corruption(file_.get_path(), "invalid dictionary");
+  }
+  return directory.has_dictionary_id()
+             ? read_dictionary(std::filesystem::path(file_.get_path()).parent_path(),
+                               directory.dictionary_id(), dictionary_)
+             : status;
 }
 
-rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory) const {
-  const auto file_size = static_cast<uint64_t>(lseek(descriptor_, 0, SEEK_END));
+rocksdb::Status TextPack::read_directory(proto::PackDirectory& directory, proto::PackRows& rows) const {
+  const uint64_t file_size = file_.get_size();
   const uint64_t footer_offset = file_size - std::min(file_size, kFooterBytes);
   std::string_view content;
-  if (rocksdb::Status status = read_block(footer_offset, kFooterBytes, 0, content); !status.ok()) {
+  rocksdb::Status status = file_.read_block(footer_offset, kFooterBytes, 0, kDirectoryChecksumBytes, content);
+  if (!status.ok()) {
     return status;
   }
   const uint64_t offset = footer_offset - std::min(footer_offset, decode_trailing_number(content));
-  if (rocksdb::Status status = read_block(offset, footer_offset - offset, 0, content); !status.ok()) {
+  status = file_.read_block(offset, footer_offset - offset, 0, kDirectoryChecksumBytes, content);
+  const bool is_parsed =
+      status.ok() && directory.ParseFromArray(content.data(), static_cast<int>(content.size()));
+  if (!status.ok() || (is_parsed && directory.format_version() > kPackFormatVersion)) {
     return status;
   }
-  if (!directory.ParseFromArray(content.data(), static_cast<int>(content.size())) ||
-      ShardId{directory.shard()} != shard_ || directory.pack_index() != first_version_ / kPackVersionCount ||
-      directory.block_sizes_size() != directory.relative_versions_size() ||
-      std::accumulate(directory.block_sizes().begin(), directory.block_sizes().end(), uint64_t{0}) !=
-          offset) {
-    return rocksdb::Status::Corruption(fmt::format("{} has the directory of another pack", path_));
+  if (!is_parsed || ShardId{directory.shard()} != shard_ ||
+      directory.pack_index() != first_version_ / kPackVersionCount || !decode_pack_rows(directory, rows) ||
+      rows.block_sizes_size() != rows.version_gaps_size() ||
+      std::accumulate(rows.block_sizes().begin(), rows.block_sizes().end(), uint64_t{0}) != offset) {
+    return rocksdb::Status::Corruption(fmt::format("{} has the directory of another pack", file_.get_path()));
   }
-  return rocksdb::Status::OK();
+  return status;
+}
+
+bool TextPack::is_directory_intact() const {
+  proto::PackDirectory directory;
+  proto::PackRows rows;
+  return read_directory(directory, rows).ok();
 }
 
 bool TextPack::is_file_missing() const {
-  return is_path_missing(path_);
+  return is_path_missing(file_.get_path());
+}
+
+std::vector<Version> TextPack::list_versions() const {
+  std::vector<Version> versions(get_text_count());
+  for (size_t slot = 0; slot < versions.size(); ++slot) {
+    versions[slot] = get_version(slot);
+  }
+  return versions;
 }
 
 std::optional<size_t> TextPack::find_slot(Version version) const {
@@ -298,7 +320,7 @@ tl::unexpected<Error> TextPack::report_damage(Version version, std::string_view 
   auto error = make_error(ErrorCode::kUnavailable, "the text of version {} in shard {} is damaged: {}",
                           version, to_underlying(shard_), cause);
   if (!has_damaged_texts_.exchange(true)) {
-    spdlog::error("{}: {}", path_, error.value().message);
+    spdlog::error("{}: {}", file_.get_path(), error.value().message);
   }
   const MutexLock lock(mutex_);
   damaged_versions_.insert(version);
@@ -321,18 +343,17 @@ std::vector<Version> TextPack::list_damaged_versions() const {
 
 void TextPack::prefetch_row(Version version) const {
   if (const std::optional<size_t> slot = find_slot(version); slot && is_readable_) {
-    posix_fadvise(descriptor_, static_cast<off_t>(offsets_.get_offset(*slot)),
+    posix_fadvise(file_.get_descriptor(), static_cast<off_t>(offsets_.get_offset(*slot)),
                   static_cast<off_t>(offsets_.get_size_bytes(*slot)), POSIX_FADV_WILLNEED);
   }
 }
 
 bool TextPack::decode_row(Version version, std::string_view content, std::string& row) const {
-  if (!dictionary_) {
-    row = content;
-  } else if (!dictionary_->decompress_row(content, row)) {
+  thread_local std::string stored_form;
+  if (dictionary_ && !dictionary_->decompress_row(content, stored_form)) {
     return false;
   }
-  row.append(metadata_runs_.find_field(version));
+  runs_.restore_row(version, dictionary_ ? stored_form : content, row);
   return true;
 }
 
@@ -342,8 +363,8 @@ Status TextPack::read_stored_row(size_t slot, std::optional<std::string_view>& c
     content = has_open_read_error_ ? std::nullopt : std::optional(std::string_view());
     return read_patched_row(version, "its pack cannot be read", content);
   }
-  const rocksdb::Status status =
-      read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot), version, content.emplace());
+  const rocksdb::Status status = file_.read_block(offsets_.get_offset(slot), offsets_.get_size_bytes(slot),
+                                                  version, checksum_bytes_, content.emplace());
   if (status.IsTryAgain()) {
     content.reset();
   }
@@ -380,48 +401,23 @@ Status TextPack::read_patched_row(Version version, std::string_view damage_cause
   return report_damage(version, damage_cause);
 }
 
-rocksdb::Status TextPack::read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
-                                     std::string_view& content) const {
-  thread_local std::string buffer;
-  buffer.resize(std::max(buffer.size(), size_bytes));
-  // A read that reaches a bad sector is short, and only the next one fails.
-  size_t read_bytes = 0;
-  for (ssize_t step_bytes = 1; step_bytes > 0 && read_bytes < size_bytes; read_bytes += step_bytes) {
-    step_bytes = pread(descriptor_, &buffer[read_bytes], size_bytes - read_bytes,
-                       static_cast<off_t>(offset + read_bytes));
-    if (step_bytes < 0) {
-      return convert_errno(path_);
-    }
-  }
-  const std::string_view block(buffer.data(), read_bytes);
-  content = get_block_content(block);
-  if (block.size() != size_bytes || !is_block_intact(block, seed)) {
-    return rocksdb::Status::Corruption(
-        fmt::format("checksum mismatch in {}: offset={}, size={}", path_, offset, size_bytes));
-  }
-  return rocksdb::Status::OK();
-}
-
 // Takes a batch of rows through each stage in turn, so that their cache misses overlap and the code of the
 // stage stays in the cache.
 class TextPack::CachedRowReader {
  public:
   void add_row(const TextPack& pack, size_t slot, size_t index, PassageRowVisitor visitor) {
     constexpr size_t kMaxBatchBytes = size_t{64} << 10;
-    if (!rows_.empty() && (batch_bytes_ > kMaxBatchBytes || rows_[0].pack->dictionary_ != pack.dictionary_)) {
+    if (batch_bytes_ > kMaxBatchBytes) {
       visit_batch(visitor);
     }
     const size_t size_bytes = pack.offsets_.get_size_bytes(slot);
-    const std::string_view metadata_field = pack.metadata_runs_.find_field(pack.get_version(slot));
-    __builtin_prefetch(metadata_field.data());
-    rows_.push_back({&pack, slot, index, batch_bytes_, size_bytes, metadata_field});
+    rows_.push_back({&pack, slot, index, batch_bytes_, size_bytes});
     batch_bytes_ += size_bytes;
   }
 
   void visit_batch(PassageRowVisitor visitor) {
     buffer_.resize(std::max(buffer_.size(), std::exchange(batch_bytes_, 0)));
-    frames_.clear();
-    frame_rows_.clear();
+    intact_rows_.clear();
     for (size_t begin = 0, end = 1; begin < rows_.size(); ++end) {
       if (end == rows_.size() || rows_[end].pack != rows_[begin].pack ||
           rows_[end].slot != rows_[end - 1].slot + 1) {
@@ -429,16 +425,9 @@ class TextPack::CachedRowReader {
         begin = end;
       }
     }
-    const auto visit_row = [&](size_t index, std::string_view content) {
-      const Row& row = *frame_rows_[index];
-      visitor(row.index,
-              row.metadata_field.empty() ? content : whole_row_.assign(content).append(row.metadata_field));
-    };
-    if (!frames_.empty() && rows_[0].pack->dictionary_) {
-      rows_[0].pack->dictionary_->decompress_rows(frames_, visit_row);
-    } else {
-      for (size_t index = 0; index < frames_.size(); ++index) {
-        visit_row(index, frames_[index]);
+    for (const auto& [row, content] : intact_rows_) {
+      if (row->pack->decode_row(row->pack->get_version(row->slot), content, whole_row_)) {
+        visitor(row->index, whole_row_);
       }
     }
     rows_.clear();
@@ -451,7 +440,6 @@ class TextPack::CachedRowReader {
     size_t index;   // For the visitor.
     size_t offset;  // In buffer_.
     size_t size_bytes;
-    std::string_view metadata_field;
   };
 
   void read_adjacent_rows(std::span<const Row> rows) {
@@ -459,29 +447,27 @@ class TextPack::CachedRowReader {
     const iovec destination{&buffer_[rows[0].offset],
                             rows.back().offset + rows.back().size_bytes - rows[0].offset};
     const ssize_t read_bytes =
-        preadv2(pack.descriptor_, &destination, 1, static_cast<off_t>(pack.offsets_.get_offset(rows[0].slot)),
-                pack.cached_read_flags_);
+        preadv2(pack.file_.get_descriptor(), &destination, 1,
+                static_cast<off_t>(pack.offsets_.get_offset(rows[0].slot)), pack.cached_read_flags_);
     if (static std::atomic_flag has_warned;
         read_bytes < 0 && errno == EOPNOTSUPP && !has_warned.test_and_set()) {
       spdlog::warn(
           "the file system of {} does not support RWF_NOWAIT, so searches read their texts more slowly",
-          pack.path_);
+          pack.file_.get_path());
     }
     for (const Row& row : rows) {
       const auto block = std::string_view(buffer_).substr(row.offset, row.size_bytes);
       if (std::cmp_less_equal(row.offset + row.size_bytes - rows[0].offset, read_bytes) &&
-          is_block_intact(block, pack.get_version(row.slot))) {
-        frames_.push_back(get_block_content(block));
-        frame_rows_.push_back(&row);
+          is_block_intact(block, pack.get_version(row.slot), pack.checksum_bytes_)) {
+        intact_rows_.emplace_back(&row, get_block_content(block, pack.checksum_bytes_));
       }
     }
   }
 
-  std::vector<Row> rows_;  // All have one dictionary.
+  std::vector<Row> rows_;
   size_t batch_bytes_ = 0;
   std::string buffer_;
-  std::vector<std::string_view> frames_;
-  std::vector<const Row*> frame_rows_;
+  std::vector<std::pair<const Row*, std::string_view>> intact_rows_;
   std::string whole_row_;
 };
 
@@ -494,7 +480,7 @@ void TextPack::visit_cached_rows(std::span<const std::shared_ptr<const TextPack>
   };
   for (const Version version : versions) {
     if (const TextPack* pack = find_pack(version)) {
-      __builtin_prefetch(&pack->descriptor_);
+      __builtin_prefetch(&pack->file_);
       __builtin_prefetch(&pack->first_version_);
       __builtin_prefetch(&pack->offsets_);
       __builtin_prefetch(&pack->is_readable_);

@@ -9,9 +9,11 @@
 #include <set>
 #include <vector>
 
+#include "storage/passage_record.h"
 #include "storage/tables/tables.h"
 #include "storage/texts/block_offsets.h"
-#include "storage/texts/metadata_runs.h"
+#include "storage/texts/pack_blocks.h"
+#include "storage/texts/passage_runs.h"
 #include "storage/texts/text_dictionary.h"
 
 namespace driftless {
@@ -19,13 +21,9 @@ namespace driftless {
 inline constexpr uint32_t kPackFormatVersion = 3;
 // Pack n holds the versions from n * kPackVersionCount up to the next pack's.
 inline constexpr Version kPackVersionCount = 8192;
-// Each block ends with the hash of its content. A text's hash is seeded with its version.
-inline constexpr size_t kBlockChecksumBytes = sizeof(uint64_t);
 
 // Whether a read of a pack has failed because of one damaged text, and not because the database has.
 bool is_text_damage(const Error& error);
-
-void append_checked_block(std::string& output, std::string_view content, uint64_t seed);
 
 std::filesystem::path get_pack_root(const Tables& tables);
 std::filesystem::path get_pack_directory(const std::filesystem::path& database_directory, ShardId shard);
@@ -36,11 +34,13 @@ std::filesystem::path get_pack_path(const Tables& tables, ShardId shard, uint64_
 // rewrite of their pack.
 std::filesystem::path get_patch_path(const Tables& tables, ShardId shard, uint64_t pack_index);
 
+// Replaces the shard's packs by hard links to those in source_directory, which hold the same texts, and links
+// their dictionaries. It stops at a failure, and each pack stays readable.
+void link_pack_files(const Tables& tables, ShardId shard, const std::filesystem::path& source_directory);
+
 // Deletes the database's files in directory except kept_paths.
 [[nodiscard]] Status remove_other_files(const Tables& tables, const std::filesystem::path& directory,
                                         const std::set<std::filesystem::path>& kept_paths);
-
-using TextFrames = std::vector<std::pair<Version, std::string>>;
 
 class TextPack;
 using PackList = std::vector<std::shared_ptr<const TextPack>>;  // By pack index.
@@ -68,10 +68,9 @@ class TextPack {
   static std::shared_ptr<const TextPack> create_temporary(const Tables& tables, ShardId shard,
                                                           uint64_t pack_index,
                                                           TextDictionaryPointer dictionary,
-                                                          const TextFrames& frames);
+                                                          const TextRows& frames);
   TextPack(const TextPack&) = delete;
   TextPack& operator=(const TextPack&) = delete;
-  ~TextPack();
 
   size_t get_text_count() const { return offsets_.get_block_count(); }
   Version get_version(size_t slot) const {
@@ -80,7 +79,9 @@ class TextPack {
   std::optional<size_t> find_slot(Version version) const;
   // Null if the pack is empty, or uncompressed as in format version 1.
   const TextDictionaryPointer& get_dictionary() const { return dictionary_; }
-  const MetadataRuns& get_metadata_runs() const { return metadata_runs_; }
+  const PassageRuns& get_runs() const { return runs_; }
+  // Ascending.
+  std::vector<Version> list_versions() const;
   // False if open could not read the file. The file may hold the only copy of its texts, so only a repair
   // replaces it.
   bool is_readable() const { return is_readable_; }
@@ -110,7 +111,7 @@ class TextPack {
   [[nodiscard]] Status read_stored_row(size_t slot, std::optional<std::string_view>& content) const;
   // Converts the stored form of an intact row into the serialized StoredPassage.
   bool decode_row(Version version, std::string_view content, std::string& row) const;
-  rocksdb::Status read_directory(proto::PackDirectory& directory) const;
+  bool is_directory_intact() const;
 
  private:
   class CachedRowReader;
@@ -123,20 +124,20 @@ class TextPack {
   [[nodiscard]] Status read_patched_row(Version version, std::string_view damage_cause,
                                         std::optional<std::string_view>& content) const;
   [[nodiscard]] Status check_status(const rocksdb::Status& status) const;
-  rocksdb::Status load_directory(proto::PackDirectory& directory);
-  rocksdb::Status read_block(uint64_t offset, size_t size_bytes, uint64_t seed,
-                             std::string_view& content) const;
+  // Converts the rows of earlier formats.
+  rocksdb::Status read_directory(proto::PackDirectory& directory, proto::PackRows& rows) const;
+  rocksdb::Status load_directory(proto::PackDirectory& directory, proto::PackRows& rows);
 
   const Tables* const tables_;  // Null if the pack is detached.
   const ShardId shard_;
   const Version first_version_;
-  const std::string path_;
   const int cached_read_flags_;
-  int descriptor_ = -1;  // Closed if the pack is empty.
+  uint32_t checksum_bytes_ = kTextChecksumBytes;
+  PackFile file_;  // Closed if the pack is empty.
   TextDictionaryPointer dictionary_;
   std::vector<uint16_t> relative_versions_;  // Ascending. Empty if the pack has every version.
   BlockOffsets offsets_;
-  MetadataRuns metadata_runs_;
+  PassageRuns runs_;
   bool is_readable_ = true;
   bool has_open_read_error_ = false;
   mutable std::atomic<bool> has_damaged_texts_ = false;

@@ -1,6 +1,7 @@
 #include "storage/texts/text_pack_writer.h"
 
-#include <algorithm>
+#include "common/compression.h"
+#include "storage/texts/dictionary_files.h"
 
 namespace driftless {
 namespace {
@@ -49,44 +50,29 @@ TextPackWriter::~TextPackWriter() {
   rocksdb::Env::Default()->DeleteFile(get_temporary_path()).PermitUncheckedError();
 }
 
-Status TextPackWriter::append_row(Version version, std::string_view row) {
-  if (!compressor_) {
-    compressor_.emplace(*dictionary_);
-  }
-  return append_stored_row(version, compressor_->compress_row(metadata_runs_.remove_field(version, row)));
-}
-
 Status TextPackWriter::append_stored_row(Version version, std::string_view content, bool is_damaged) {
-  const auto relative_version = static_cast<uint32_t>(version % kPackVersionCount);
-  const auto& earlier_versions = directory_.relative_versions();
-  if (version / kPackVersionCount != get_pack_index() ||
-      (!earlier_versions.empty() && *earlier_versions.rbegin() >= relative_version)) {
+  const Version min_version = versions_.empty() ? get_pack_index() * kPackVersionCount : versions_.back() + 1;
+  if (version / kPackVersionCount != get_pack_index() || version < min_version) {
     return make_error(ErrorCode::kInvalidArgument, "version {} is out of order in pack {}", version,
                       get_pack_index());
   }
-  directory_.add_relative_versions(relative_version);
-  directory_.add_block_sizes(content.size() + kBlockChecksumBytes);
-  return append_block(content, is_damaged ? ~version : version);
+  versions_.push_back(version);
+  rows_.add_version_gaps(version - min_version);
+  rows_.add_block_sizes(content.size() + kTextChecksumBytes);
+  return append_block(content, is_damaged ? ~version : version, kTextChecksumBytes);
 }
 
 Status TextPackWriter::copy_row(const TextPack& pack, size_t slot) {
-  const Version version = pack.get_version(slot);
   std::optional<std::string_view> content;
   Status status = pack.read_stored_row(slot, content);
   if (!status && (!content || !is_text_damage(status.error()))) {
     return status;
   }
-  if (status && pack.get_dictionary() == dictionary_) {
-    return append_stored_row(version, *content);
-  }
-  if (std::string row; status && pack.decode_row(version, *content, row)) {
-    return append_row(version, row);
-  }
-  return append_stored_row(version, *content, /*is_damaged=*/true);
+  return append_stored_row(pack.get_version(slot), *content, /*is_damaged=*/!status);
 }
 
-Status TextPackWriter::append_block(std::string_view content, uint64_t seed) {
-  append_checked_block(buffer_, content, seed);
+Status TextPackWriter::append_block(std::string_view content, uint64_t seed, size_t checksum_bytes) {
+  append_checked_block(buffer_, content, seed, checksum_bytes);
   return buffer_.size() < kWriteBytes ? Status() : flush_buffer();
 }
 
@@ -97,20 +83,17 @@ Status TextPackWriter::flush_buffer() {
 }
 
 Status TextPackWriter::finish() {
-  if (dictionary_ && !directory_.block_sizes().empty()) {
-    *directory_.mutable_dictionary() = dictionary_->get_message();
+  if (dictionary_ && !versions_.empty()) {
+    DRIFTLESS_RETURN_IF_ERROR(write_dictionary_files(tables_, path_.parent_path(), *dictionary_));
+    directory_.set_dictionary_id(dictionary_->get_id());
   }
-  // An erasure removes a document's metadata with its last row.
-  const auto& versions = directory_.relative_versions();
-  for (proto::MetadataRun& run : metadata_runs_.encode_runs()) {
-    const auto first = std::ranges::lower_bound(versions, run.begin_version() % kPackVersionCount);
-    if (first != versions.end() && get_pack_index() * kPackVersionCount + *first < run.end_version()) {
-      *directory_.add_metadata_runs() = std::move(run);
-    }
-  }
+  // An erasure removes a document's ID and metadata with its last row.
+  *rows_.mutable_runs() = runs_.encode_runs(versions_);
+  directory_.set_rows(compress_bytes(rows_.SerializeAsString()));
   const std::string directory = directory_.SerializeAsString();
-  DRIFTLESS_RETURN_IF_ERROR(append_block(directory, 0));
-  DRIFTLESS_RETURN_IF_ERROR(append_block(Key().append(directory.size() + kBlockChecksumBytes).view(), 0));
+  DRIFTLESS_RETURN_IF_ERROR(append_block(directory, 0, kDirectoryChecksumBytes));
+  DRIFTLESS_RETURN_IF_ERROR(append_block(Key().append(directory.size() + kDirectoryChecksumBytes).view(), 0,
+                                         kDirectoryChecksumBytes));
   while (!buffer_.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(flush_buffer());
   }

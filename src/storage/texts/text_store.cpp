@@ -6,17 +6,14 @@
 #include "common/concurrency/parallel.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
+#include "storage/texts/dictionary_files.h"
+#include "storage/texts/dictionary_training.h"
 
 namespace driftless {
 namespace {
 
 // A pack is rewritten at once when one in this many of its texts is purged.
 constexpr size_t kRewriteDivisor = 4;
-// Consecutive packs have copies of one dictionary, which is in memory and in the processor's caches only
-// once. The maximum bounds what the erasure of one of its sources has to compress again.
-constexpr uint64_t kMaxPacksPerDictionary = 1024;
-// The texts may change in kind, so a new dictionary is tried this often.
-constexpr uint64_t kPacksPerDictionaryTrial = 16;
 
 // A new pack is compressed on up to this many threads if the packs lag behind a load, which waits for them.
 constexpr size_t kMaxPackThreadCount = 4;
@@ -26,52 +23,22 @@ constexpr Duration kRewriteRetryDelay = std::chrono::seconds(2);
 // A tail pack is written when it would gain this many versions, and grow by an eighth.
 constexpr Version kMinTailGrowthCount = 256;
 
-// A pack holds the metadata of a run in memory.
-constexpr size_t kMinRunRowCount = 4;
-
-// rows are whole. Runs may span missing versions.
-MetadataRuns find_metadata_runs(const TextFrames& rows) {
-  MetadataRuns runs;
-  for (size_t begin = 0, end = 0; begin < rows.size(); begin = end) {
-    const std::string_view field = find_metadata_field(rows[begin].second);
-    for (end = begin + 1; end < rows.size() && !field.empty() && rows[end].second.ends_with(field) &&
-                          find_metadata_field(rows[end].second) == field;) {
-      ++end;
-    }
-    if (end - begin >= kMinRunRowCount) {
-      runs.add_run(rows[begin].first, rows[end - 1].first + 1, field);
-    }
-  }
-  return runs;
-}
-
 struct CompressedGroup {
-  TextFrames frames;
-  MetadataRuns metadata_runs;
+  TextRows frames;
+  PassageRuns runs;
 };
 
-Result<CompressedGroup> compress_group(const Tables& tables, ShardId shard, Version first_version,
-                                       const BlockList& blocks, TextCompressor& compressor,
-                                       bool shares_metadata) {
-  CompressedGroup group;
-  RowCursor rows(tables, Table::kTexts, make_version_group_prefix(shard, first_version));
-  for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
-    if (const std::string* row = find_text_row(blocks, version)) {
-      group.frames.emplace_back(version, *row);
-    } else if (rows.advance_to_version(version)) {
-      group.frames.emplace_back(version, rows.get_value());
-    }
-  }
-  DRIFTLESS_RETURN_IF_ERROR(rows.finish());
-  if (shares_metadata) {
-    group.metadata_runs = find_metadata_runs(group.frames);
-  }
-  for (auto& [version, row] : group.frames) {
-    const size_t stored_bytes = row.size() - group.metadata_runs.find_field(version).size();
-    row = std::string(compressor.compress_row(std::string_view(row).substr(0, stored_bytes)));
+void compress_rows(const TextCompressor& compressor, TextRows& rows) {
+  for (auto& [version, row] : rows) {
+    row = std::string(compressor.compress_row(row));
     row.shrink_to_fit();
   }
-  return group;
+}
+
+CompressedGroup compress_group(const TextCompressor& compressor, TextRows rows) {
+  PassageRuns runs = PassageRuns::extract_runs(rows);
+  compress_rows(compressor, rows);
+  return {std::move(rows), std::move(runs)};
 }
 
 }  // namespace
@@ -85,7 +52,6 @@ Status TextStore::open_texts() {
         });
       }));
   auto packs = std::make_shared<PackList>();
-  std::set<std::filesystem::path> paths;
   RowCursor rows(tables_, Table::kState, Key(shard_, StateRow::kPack));
   for (; rows.has_row(); rows.advance()) {
     const uint64_t pack_index = packs->size();
@@ -95,20 +61,37 @@ Status TextStore::open_texts() {
     DRIFTLESS_RETURN_IF_ERROR(pack);
     record_purged_count(pack_index, purged->versions_size(), **pack);
     packs->push_back(std::move(*pack));
-    paths.insert({get_pack_path(tables_, shard_, pack_index), get_patch_path(tables_, shard_, pack_index)});
   }
   DRIFTLESS_RETURN_IF_ERROR(rows.finish());
-  DRIFTLESS_RETURN_IF_ERROR(remove_other_files(tables_, get_pack_directory(tables_, shard_), paths));
-  const MutexLock lock(mutex_);
+  MutexLock lock(mutex_);
   packs_ = std::move(packs);
   for (uint64_t pack_index = 0; pack_index < packs_->size(); ++pack_index) {
     if (const TextPack& pack = *(*packs_)[pack_index];
         pack.has_open_read_error() || pack.has_patch() ||
-        (pack.is_readable() && pack.get_text_count() > 0 && !pack.get_dictionary())) {
-      packs_to_rewrite_.insert(pack_index);  // Reopens it, merges its patch, or compresses format version 1.
+        (pack.is_readable() && pack.get_text_count() > 0 && !is_usable(pack.get_dictionary()))) {
+      packs_to_rewrite_.insert(pack_index);  // Reopens it, merges its patch, or converts an earlier format.
     }
   }
-  return {};
+  lock.unlock();
+  return remove_unused_files();
+}
+
+Status TextStore::remove_unused_files() const {
+  const std::shared_ptr<const PackList> packs = get_packs();
+  const std::filesystem::path directory = get_pack_directory(tables_, shard_);
+  std::set<std::filesystem::path> paths;
+  for (uint64_t pack_index = 0; pack_index < packs->size(); ++pack_index) {
+    paths.insert({get_pack_path(tables_, shard_, pack_index), get_patch_path(tables_, shard_, pack_index)});
+    if (const TextDictionaryPointer& dictionary = (*packs)[pack_index]->get_dictionary()) {
+      std::ranges::copy(list_dictionary_paths(directory, dictionary->get_id()),
+                        std::inserter(paths, paths.end()));
+    }
+  }
+  // An unreadable pack may need any dictionary.
+  if (!std::ranges::all_of(*packs, &TextPack::is_readable)) {
+    paths.merge(list_dictionary_files(directory));
+  }
+  return remove_other_files(tables_, directory, paths);
 }
 
 std::shared_ptr<const PackList> TextStore::get_packs() const {
@@ -239,11 +222,18 @@ Result<Version> TextStore::check_texts(Version begin, size_t text_count) const {
   const VersionRange pack_range{pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount};
   const Version end =
       pack.get_text_count() == 0 ? pack_range.end : std::min(begin + text_count, pack_range.end);
-  // The directory is in memory too, and a deleted file is still open, so a rewrite repairs both.
-  if (proto::PackDirectory directory;
-      pack.is_readable() &&
-      (pack.is_file_missing() ||
-       (begin == pack_range.begin && pack.get_text_count() > 0 && !pack.read_directory(directory).ok()))) {
+  const TextDictionaryPointer& dictionary = pack.get_dictionary();
+  const bool is_first_user =
+      dictionary && (pack_index == 0 || (*packs)[pack_index - 1]->get_dictionary() != dictionary);
+  const auto is_header_intact = [&] {
+    return pack.is_directory_intact() &&
+           (!is_first_user ||
+            are_dictionary_files_intact(get_pack_directory(tables_, shard_), dictionary->get_id()));
+  };
+  // The directory and the dictionary are in memory too, and a deleted file is still open, so a rewrite
+  // repairs all three.
+  if (pack.is_readable() && (pack.is_file_missing() || (begin == pack_range.begin &&
+                                                        pack.get_text_count() > 0 && !is_header_intact()))) {
     const MutexLock lock(mutex_);
     packs_to_rewrite_.insert(pack_index);
   }
@@ -275,7 +265,6 @@ Result<proto::SupersededVersions> TextStore::read_purged_versions(uint64_t pack_
 Status TextStore::purge_texts(std::span<const Version> versions, RowBatch& batch) {
   const std::shared_ptr<const PackList> packs = get_packs();
   has_unsynced_purge_ = true;
-  checked_dictionary_.reset();
   std::map<uint64_t, std::vector<Version>> versions_by_pack;
   for (const Version version : versions) {
     if (version / kPackVersionCount < packs->size()) {
@@ -342,15 +331,13 @@ Status TextStore::schedule_erasure() {
   set_tail_pack(nullptr, 0);
   std::set<uint64_t> pack_indexes = packs_with_purged_texts_;
   const std::shared_ptr<const PackList> packs = get_packs();
-  checked_dictionary_.reset();
+  std::set<uint64_t> checked_ids;
   for (uint64_t pack_index = 0; pack_index < packs->size(); ++pack_index) {
     const TextDictionaryPointer& dictionary = (*packs)[pack_index]->get_dictionary();
-    if (!dictionary) {
-      continue;
+    if (dictionary && checked_ids.insert(dictionary->get_id()).second) {
+      DRIFTLESS_RETURN_IF_ERROR(check_dictionary(dictionary));
     }
-    const Result<bool> is_clean = has_only_live_sources(dictionary);
-    DRIFTLESS_RETURN_IF_ERROR(is_clean);
-    if (!*is_clean) {
+    if (dictionary && !is_usable(dictionary)) {
       pack_indexes.insert(pack_index);
     }
   }
@@ -360,6 +347,9 @@ Status TextStore::schedule_erasure() {
 }
 
 Result<bool> TextStore::update_tail_pack(Version last_version) {
+  if (std::exchange(is_compressor_idle_, true)) {
+    compressor_.reset();
+  }
   const uint64_t pack_index = get_packs()->size();
   const Version begin = pack_index * kPackVersionCount;
   const Version end = last_version + 1;
@@ -368,21 +358,18 @@ Result<bool> TextStore::update_tail_pack(Version last_version) {
       end >= begin + kPackVersionCount || !get_blocks()->empty() || tables_.find_scarce_free_bytes()) {
     return false;
   }
-  const Result<TextDictionaryPointer> dictionary =
-      TextDictionary::acquire_shared(begin, end, std::bind_front(&TextStore::read_sample, this));
-  DRIFTLESS_RETURN_IF_ERROR(dictionary);
-  TextCompressor compressor(**dictionary);
-  TextFrames frames;
+  TextRows rows;
   for (Version version = begin; version < end; version += kGroupVersionCount) {
-    Result<CompressedGroup> group =
-        compress_group(tables_, shard_, version, {}, compressor, /*shares_metadata=*/false);
+    Result<TextRows> group = read_unpacked_group(version);
     DRIFTLESS_RETURN_IF_ERROR(group);
-    std::ranges::move(group->frames, std::back_inserter(frames));
+    std::ranges::move(*group, std::back_inserter(rows));
   }
-  // Later versions have been applied meanwhile, and the texts between them may be in blocks.
-  std::erase_if(frames, [&](const auto& frame) { return frame.first >= end; });
+  // Later versions have been applied meanwhile.
+  std::erase_if(rows, [&](const auto& row) { return row.first >= end; });
+  const TextDictionaryPointer dictionary = acquire_shared_dictionary(rows);
+  compress_rows(*dictionary->acquire_compressor(), rows);
   set_tail_pack(
-      frames.empty() ? nullptr : TextPack::create_temporary(tables_, shard_, pack_index, *dictionary, frames),
+      rows.empty() ? nullptr : TextPack::create_temporary(tables_, shard_, pack_index, dictionary, rows),
       end);
   return true;
 }
@@ -393,9 +380,35 @@ void TextStore::set_tail_pack(std::shared_ptr<const TextPack> pack, Version end)
   tail_pack_.swap(pack);  // Closes the old file outside the lock.
 }
 
-Result<std::string> TextStore::read_sample(Version version) const {
-  std::string row;
-  return read_row(version, row).map([&] { return std::move(row); });
+Result<TextRows> TextStore::read_unpacked_group(Version first_version) const {
+  const std::shared_ptr<const BlockList> blocks = get_blocks();
+  TextRows rows;
+  RowCursor cursor(tables_, Table::kTexts, make_version_group_prefix(shard_, first_version));
+  for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
+    if (const std::string* row = find_text_row(*blocks, version)) {
+      rows.emplace_back(version, *row);
+    } else if (cursor.advance_to_version(version)) {
+      rows.emplace_back(version, cursor.get_value());
+    }
+  }
+  return cursor.finish().map([&] { return std::move(rows); });
+}
+
+Result<TextRows> TextStore::read_live_group(Version first_version,
+                                            const TextReplacements& replacements) const {
+  TextRows rows;
+  const auto add_row = [&](std::string_view key, std::string_view /*record*/) {
+    const Version version = decode_trailing_number(key);
+    const auto replacement = replacements.find(version);
+    std::string row = replacement != replacements.end() ? replacement->second : "";
+    Status status = replacement != replacements.end() ? Status() : read_intact_row(version, row);
+    if (status && !row.empty()) {
+      rows.emplace_back(version, std::move(row));
+    }
+    return status || is_text_damage(status.error()) ? Status() : status;
+  };
+  return visit_rows({tables_, Table::kRecords, make_version_group_prefix(shard_, first_version)}, add_row)
+      .map([&] { return std::move(rows); });
 }
 
 bool TextStore::has_pack_to_rewrite() const {
@@ -441,75 +454,66 @@ Result<bool> TextStore::is_live(Version version) const {
   return tables_.read_row(Table::kRecords, make_version_key(shard_, version), record);
 }
 
-Result<bool> TextStore::has_only_live_sources(const TextDictionaryPointer& dictionary) {
-  if (!dictionary || dictionary == checked_dictionary_.lock()) {
-    return dictionary != nullptr;
-  }
-  for (const Version version : dictionary->get_message().source_versions()) {
-    if (Result<bool> is_source_live = is_live(version); !is_source_live.value_or(false)) {
-      return is_source_live;
-    }
-  }
-  checked_dictionary_ = dictionary;
-  return true;
+bool TextStore::is_usable(const TextDictionaryPointer& dictionary) const {
+  return dictionary && dictionary->get_symbols() != nullptr &&
+         !erased_dictionary_ids_.contains(dictionary->get_id());
 }
 
-// Prefers the pack's own dictionary, which saves compressing its texts again, and then its predecessor's.
+Status TextStore::check_dictionary(const TextDictionaryPointer& dictionary) {
+  if (!is_usable(dictionary)) {
+    return {};
+  }
+  return has_only_live_symbols(*dictionary, [&](Version version) { return read_live_group(version, {}); })
+      .map([&](bool is_clean) {
+        if (!is_clean) {
+          erased_dictionary_ids_.insert(dictionary->get_id());
+        }
+      });
+}
+
+// Prefers the pack's own dictionary, and then that of the nearest earlier pack.
 Result<TextDictionaryPointer> TextStore::choose_dictionary(uint64_t pack_index,
-                                                           TextDictionary::RowSource read_sample) {
+                                                           const TextReplacements& replacements) {
   const std::shared_ptr<const PackList> packs = get_packs();
-  TextDictionaryPointer own = pack_index < packs->size() ? (*packs)[pack_index]->get_dictionary() : nullptr;
-  TextDictionaryPointer previous =
-      pack_index % kMaxPacksPerDictionary != 0 ? (*packs)[pack_index - 1]->get_dictionary() : nullptr;
-  for (TextDictionaryPointer* candidate : {&own, &previous}) {
-    const Result<bool> is_clean = has_only_live_sources(*candidate);
-    DRIFTLESS_RETURN_IF_ERROR(is_clean);
-    if (!*is_clean) {
-      candidate->reset();
-    }
+  uint64_t end_index = std::min<uint64_t>(pack_index + 1, packs->size());
+  while (end_index > 0 && !is_usable((*packs)[end_index - 1]->get_dictionary())) {
+    --end_index;
   }
-  if (own || (previous && previous->is_reusable() && pack_index % kPacksPerDictionaryTrial != 0)) {
-    return own ? own : previous;
+  Result<TextDictionaryPointer> dictionary =
+      end_index > 0 ? (*packs)[end_index - 1]->get_dictionary() : nullptr;
+  if (end_index <= pack_index) {
+    dictionary =
+        choose_pack_dictionary(pack_index, std::max<uint64_t>(pack_index + 1, packs->size()), *dictionary,
+                               [&](Version version) { return read_live_group(version, replacements); });
+    DRIFTLESS_RETURN_IF_ERROR(dictionary);
   }
-  // Metadata that the next row repeats is probably that of a run, which no compressed row has.
-  const auto read_stored_sample = [&](Version version) {
-    return read_sample(version).map([&](std::string row) {
-      const std::string_view field = find_metadata_field(row);
-      row.resize(row.size() - (read_sample(version + 1).value_or("").ends_with(field) ? field.size() : 0));
-      return row;
-    });
-  };
-  return TextDictionary::build(
-      pack_index * kPackVersionCount, (pack_index + 1) * kPackVersionCount,
-      [&](Version version) {
-        return is_live(version).and_then(
-            [&](bool is_sample_live) { return is_sample_live ? read_stored_sample(version) : ""; });
-      },
-      previous);
+  // A new dictionary has only live symbols, also if it equals one that has been erased.
+  erased_dictionary_ids_.erase((*dictionary)->get_id());
+  compressor_ = (*dictionary)->acquire_compressor();
+  is_compressor_idle_ = false;
+  return dictionary;
 }
 
 Status TextStore::create_pack(uint64_t pack_index, bool has_backlog) {
-  const Result<TextDictionaryPointer> dictionary =
-      choose_dictionary(pack_index, std::bind_front(&TextStore::read_sample, this));
+  const Result<TextDictionaryPointer> dictionary = choose_dictionary(pack_index, {});
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
   const Version begin = pack_index * kPackVersionCount;
   const Version end = begin + kPackVersionCount;
   const std::shared_ptr<const BlockList> blocks = get_blocks();
-  const TextCompressor prototype(**dictionary);
   std::vector<Result<CompressedGroup>> groups(kPackVersionCount / kGroupVersionCount);
   const size_t groups_per_thread = groups.size() / (has_backlog ? kMaxPackThreadCount : 1);
   run_in_parallel(groups.size(), groups_per_thread, [&](size_t first, size_t count) {
-    TextCompressor compressor = prototype.clone();
     for (size_t index = first; index < first + count; ++index) {
-      groups[index] = compress_group(tables_, shard_, begin + index * kGroupVersionCount, *blocks, compressor,
-                                     /*shares_metadata=*/true);
+      groups[index] = read_unpacked_group(begin + index * kGroupVersionCount).map([&](TextRows rows) {
+        return compress_group(*compressor_, std::move(rows));
+      });
     }
   });
   for (const Result<CompressedGroup>& group : groups) {
     DRIFTLESS_RETURN_IF_ERROR(group);
-    (*writer)->add_metadata_runs(group->metadata_runs);
+    (*writer)->add_runs(group->runs);
     for (const auto& [version, frame] : group->frames) {
       DRIFTLESS_RETURN_IF_ERROR((*writer)->append_stored_row(version, frame));
       tables_.count_written_bytes(frame.size());
@@ -558,44 +562,31 @@ Status TextStore::extend_patch(uint64_t pack_index, const TextReplacements& repl
 }
 
 Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& replacements) {
-  Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
+  const Result<proto::SupersededVersions> purged = read_purged_versions(pack_index);
   DRIFTLESS_RETURN_IF_ERROR(purged);
-  std::ranges::sort(*purged->mutable_versions());
+  std::vector<Version> purged_versions(purged->versions().begin(), purged->versions().end());
+  std::ranges::sort(purged_versions);
   if ((*get_packs())[pack_index]->has_open_read_error()) {
     auto reopened = TextPack::open(tables_, shard_, pack_index);
     DRIFTLESS_RETURN_IF_ERROR(reopened);
-    set_pack(pack_index, std::move(*reopened));
+    set_pack(pack_index, *reopened);
+    DRIFTLESS_RETURN_IF_ERROR(
+        check_dictionary((*reopened)->get_dictionary()));  // An erasure may wait for it.
   }
   const std::shared_ptr<const TextPack> pack = (*get_packs())[pack_index];
   if (!pack->is_readable() && replacements.empty()) {
     return make_error(ErrorCode::kUnavailable, "cannot read pack {} of shard {}", pack_index,
                       to_underlying(shard_));
   }
+  // A repair does not trust the runs of the pack, which may be another history's.
+  const bool keeps_rows = is_usable(pack->get_dictionary()) && replacements.empty();
   const Result<TextDictionaryPointer> dictionary =
-      choose_dictionary(pack_index, [&](Version version) -> Result<std::string> {
-        if (const auto replacement = replacements.find(version); replacement != replacements.end()) {
-          return replacement->second;
-        }
-        Result<std::string> row = read_sample(version);
-        return !row && is_text_damage(row.error()) ? "" : row;
-      });
+      keeps_rows ? pack->get_dictionary() : choose_dictionary(pack_index, replacements);
   DRIFTLESS_RETURN_IF_ERROR(dictionary);
   const auto writer = TextPackWriter::create(tables_, shard_, pack_index, *dictionary);
   DRIFTLESS_RETURN_IF_ERROR(writer);
-  (*writer)->add_metadata_runs(pack->get_metadata_runs());
-  for (Version version = pack_index * kPackVersionCount; version < (pack_index + 1) * kPackVersionCount;
-       ++version) {
-    if (std::ranges::binary_search(purged->versions(), version)) {
-      continue;
-    }
-    if (const auto replacement = replacements.find(version); replacement != replacements.end()) {
-      if (!replacement->second.empty()) {
-        DRIFTLESS_RETURN_IF_ERROR((*writer)->append_row(version, replacement->second));
-      }
-    } else if (const std::optional<size_t> slot = pack->find_slot(version)) {
-      DRIFTLESS_RETURN_IF_ERROR(copy_row(*pack, *slot, **writer));
-    }
-  }
+  DRIFTLESS_RETURN_IF_ERROR(keeps_rows ? copy_rows(*pack, purged_versions, **writer)
+                                       : recompress_rows(*pack, purged_versions, replacements, **writer));
   // Otherwise a power loss could roll the database back to a state in which the dropped texts are live.
   if (std::exchange(has_unsynced_purge_, false) || !replacements.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(tables_.sync());
@@ -611,16 +602,61 @@ Status TextStore::rewrite_pack(uint64_t pack_index, const TextReplacements& repl
   return batch.write();
 }
 
-// Omits a superseded text that the disk cannot read.
-Status TextStore::copy_row(const TextPack& pack, size_t slot, TextPackWriter& writer) {
-  Status status = writer.copy_row(pack, slot);
+Status TextStore::copy_rows(const TextPack& pack, std::span<const Version> purged_versions,
+                            TextPackWriter& writer) {
+  writer.add_runs(pack.get_runs());
+  for (size_t slot = 0; slot < pack.get_text_count(); ++slot) {
+    if (const Version version = pack.get_version(slot);
+        !std::ranges::binary_search(purged_versions, version)) {
+      DRIFTLESS_RETURN_IF_ERROR(check_read_status(version, writer.copy_row(pack, slot)));
+    }
+  }
+  return {};
+}
+
+Status TextStore::recompress_rows(const TextPack& pack, std::span<const Version> purged_versions,
+                                  const TextReplacements& replacements, TextPackWriter& writer) {
+  TextRows rows;
+  const auto write_rows = [&]() -> Status {
+    const CompressedGroup group = compress_group(*compressor_, std::exchange(rows, {}));
+    writer.add_runs(group.runs);
+    for (const auto& [version, frame] : group.frames) {
+      DRIFTLESS_RETURN_IF_ERROR(writer.append_stored_row(version, frame));
+    }
+    return {};
+  };
+  const Version begin = writer.get_pack_index() * kPackVersionCount;
+  for (Version version = begin; version < begin + kPackVersionCount; ++version) {
+    DRIFTLESS_RETURN_IF_ERROR(version % kGroupVersionCount == 0 ? write_rows() : Status());
+    if (std::ranges::binary_search(purged_versions, version)) {
+      continue;
+    }
+    if (const auto replacement = replacements.find(version); replacement != replacements.end()) {
+      if (!replacement->second.empty()) {
+        rows.emplace_back(*replacement);
+      }
+    } else if (const std::optional<size_t> slot = pack.find_slot(version)) {
+      std::optional<std::string_view> content;
+      const Status status = pack.read_stored_row(*slot, content);
+      if (std::string row; status && pack.decode_row(version, *content, row)) {
+        rows.emplace_back(version, std::move(row));
+      } else if (content && (status || is_text_damage(status.error()))) {
+        DRIFTLESS_RETURN_IF_ERROR(write_rows());
+        DRIFTLESS_RETURN_IF_ERROR(writer.append_stored_row(version, *content, /*is_damaged=*/true));
+      } else {
+        DRIFTLESS_RETURN_IF_ERROR(check_read_status(version, status));
+      }
+    }
+  }
+  return write_rows();
+}
+
+Status TextStore::check_read_status(Version version, Status status) {
   if (status || !is_text_damage(status.error())) {
     return status;
   }
   has_unsynced_purge_ = true;
-  return is_live(pack.get_version(slot)).and_then([&](bool is_version_live) {
-    return is_version_live ? status : Status();
-  });
+  return is_live(version).and_then([&](bool is_version_live) { return is_version_live ? status : Status(); });
 }
 
 Status TextStore::publish_pack(TextPackWriter& writer) {
@@ -637,7 +673,11 @@ Status TextStore::publish_pack(TextPackWriter& writer) {
     return tables_.report_corruption(
         fmt::format("cannot read back pack {} of shard {}", pack_index, to_underlying(shard_)));
   }
-  set_pack(pack_index, std::move(*pack));
+  const std::shared_ptr<const PackList> old_packs = get_packs();
+  set_pack(pack_index, *pack);
+  if (pack_index < old_packs->size()) {
+    DRIFTLESS_RETURN_IF_ERROR(remove_unused_files());
+  }
   const MutexLock lock(mutex_);
   packs_to_rewrite_.erase(pack_index);
   rewrite_retry_times_.erase(pack_index);

@@ -54,8 +54,8 @@ class TextStore {
   // Adds the deletion of the texts to batch, which the caller writes before its next call. None may be in a
   // block.
   [[nodiscard]] Status purge_texts(std::span<const Version> versions, RowBatch& batch);
-  // Selects for a rewrite every pack that has a purged or unreferenced text, or a superseded one in its
-  // dictionary.
+  // Selects for a rewrite every pack that has a purged or unreferenced text, or whose dictionary has a symbol
+  // that only such texts have.
   [[nodiscard]] Status schedule_erasure();
 
   // Writes the tail pack again if it lacks many rows.
@@ -75,7 +75,16 @@ class TextStore {
   [[nodiscard]] Status rewrite_pack(uint64_t pack_index, const TextReplacements& replacements = {});
   [[nodiscard]] Status extend_patch(uint64_t pack_index, const TextReplacements& replacements);
   [[nodiscard]] Status create_pack(uint64_t pack_index, bool has_backlog);
-  [[nodiscard]] Result<std::string> read_sample(Version version) const;
+  // Returns the rows of one group of versions that have no pack yet.
+  [[nodiscard]] Result<TextRows> read_unpacked_group(Version first_version) const;
+  // Returns the intact rows of the live versions in one group.
+  [[nodiscard]] Result<TextRows> read_live_group(Version first_version,
+                                                 const TextReplacements& replacements) const;
+  // Both write the rows of pack that are not in the ascending purged_versions.
+  [[nodiscard]] Status copy_rows(const TextPack& pack, std::span<const Version> purged_versions,
+                                 TextPackWriter& writer);
+  [[nodiscard]] Status recompress_rows(const TextPack& pack, std::span<const Version> purged_versions,
+                                       const TextReplacements& replacements, TextPackWriter& writer);
   bool read_block_row(Version version, std::string& row) const;
   // Returns false unless the row is in a block or in the database's memory.
   bool try_read_unpacked_row(Version version, std::string& row) const;
@@ -85,12 +94,18 @@ class TextStore {
   // Returns the packed versions that are neither live nor awaiting their purge. An older copy of a pack that
   // an operator has put back has some that no row lists.
   [[nodiscard]] Result<std::vector<Version>> list_unreferenced_versions() const;
-  // False for null. May overlook a source that is superseded but not yet purged.
-  [[nodiscard]] Result<bool> has_only_live_sources(const TextDictionaryPointer& dictionary);
+  // False for null, and for a dictionary that no pack may be written with any more.
+  bool is_usable(const TextDictionaryPointer& dictionary) const;
+  // Makes the dictionary unusable if it holds deleted text.
+  [[nodiscard]] Status check_dictionary(const TextDictionaryPointer& dictionary);
+  // Also sets compressor_.
   [[nodiscard]] Result<TextDictionaryPointer> choose_dictionary(uint64_t pack_index,
-                                                                TextDictionary::RowSource read_sample);
+                                                                const TextReplacements& replacements);
+  // Deletes the dictionaries that no pack uses, and what a crash has left behind.
+  [[nodiscard]] Status remove_unused_files() const;
   void set_tail_pack(std::shared_ptr<const TextPack> pack, Version end);
-  [[nodiscard]] Status copy_row(const TextPack& pack, size_t slot, TextPackWriter& writer);
+  // Ignores the failed read of a superseded text, which a rewrite then omits.
+  [[nodiscard]] Status check_read_status(Version version, Status status);
   [[nodiscard]] Status publish_pack(TextPackWriter& writer);
   void set_pack(uint64_t pack_index, std::shared_ptr<const TextPack> pack);
   std::optional<uint64_t> find_due_rewrite() const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -109,8 +124,11 @@ class TextStore {
   // By pack index, for those whose last rewrite met a read error.
   std::map<uint64_t, TimePoint> rewrite_retry_times_ GUARDED_BY(mutex_);
   std::set<uint64_t> packs_with_purged_texts_;
-  // Its sources have been live at some time since the last purge.
-  std::weak_ptr<const TextDictionary> checked_dictionary_;
+  // The IDs of the dictionaries in which an erasure has found deleted text.
+  std::set<uint64_t> erased_dictionary_ids_;
+  // That of the last pack. It is kept while packs are being written.
+  std::shared_ptr<const TextCompressor> compressor_;
+  bool is_compressor_idle_ = false;
   bool has_unsynced_purge_ = true;
 };
 

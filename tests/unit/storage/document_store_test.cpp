@@ -1,5 +1,6 @@
 #include <random>
 
+#include "common/compression.h"
 #include "common/passages/document_id.h"
 #include "replication/write_condition.h"
 #include "storage/texts/text_block.h"
@@ -197,8 +198,14 @@ class DocumentPackTest : public DocumentStoreTest {
 
   std::filesystem::path get_pack_path() const { return get_path() / "texts" / "255" / "000000.pack"; }
 
-  size_t count_in_pack(std::string_view bytes) const {
-    const std::string content = read_file(get_pack_path()).value();
+  size_t count_in_directory(std::string_view bytes) const {
+    const std::string file = read_file(get_pack_path()).value();
+    const size_t end = file.size() - 2 * kDirectoryChecksumBytes;
+    const size_t directory_bytes = decode_trailing_number(file.substr(0, end + sizeof(uint64_t)));
+    proto::PackDirectory directory;
+    EXPECT_TRUE(directory.ParseFromString(
+        file.substr(end - directory_bytes, directory_bytes - kDirectoryChecksumBytes)));
+    const std::string content = decompress_bytes(directory.rows()).value();
     size_t count = 0;
     for (size_t offset = content.find(bytes); offset != std::string::npos;
          offset = content.find(bytes, offset + 1)) {
@@ -228,9 +235,8 @@ class DocumentPackTest : public DocumentStoreTest {
 };
 
 TEST_F(DocumentPackTest, stores_the_metadata_of_a_document_once) {
-  EXPECT_EQ(count_in_pack(make_metadata("7")), 1);
-  EXPECT_LT(file_size(get_pack_path()),
-            kPackVersionCount * (make_metadata("7").size() / 2 + kBlockChecksumBytes));
+  EXPECT_EQ(count_in_directory(make_metadata("7")), 1);
+  EXPECT_LT(file_size(get_pack_path()), kPackVersionCount * (4 + kTextChecksumBytes));
   check_rows(*store);
   reopen();
   check_rows(*store);
@@ -246,8 +252,8 @@ TEST_F(DocumentPackTest, rewrite_drops_the_metadata_with_the_last_passage_of_its
   commit(make_write("", deletes));
   ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
   write_packs();
-  EXPECT_EQ(count_in_pack(make_metadata("6")), 0);
-  EXPECT_EQ(count_in_pack(make_metadata("7")), 1);
+  EXPECT_EQ(count_in_directory(make_metadata("6")), 0);
+  EXPECT_EQ(count_in_directory(make_metadata("7")), 1);
   check_rows(*store);
 }
 

@@ -17,6 +17,10 @@ std::string make_secret(std::string_view field, int number) {
   return compute_sha256(fmt::format("{}{}", field, number));
 }
 
+// The first dictionary has it, since these passages share it.
+constexpr std::string_view kSharedWord = " Zanzibar";
+constexpr std::array kSharedWordNumbers = {17, 18, 19, 20, 5001};
+
 // Passage n has version n.
 class ErasureTest : public testing::Test, protected TestStorage {
  protected:
@@ -25,6 +29,9 @@ class ErasureTest : public testing::Test, protected TestStorage {
     Edits edits;
     for (int number = 1; number <= kPassageCount; ++number) {
       edits.emplace_back(make_secret("id", number), make_secret("text", number));
+    }
+    for (const int number : kSharedWordNumbers) {
+      edits[number - 1].second.append(".").append(kSharedWord).append(" ");
     }
     proto::LogRecord record = make_write("", edits);
     for (int number = 1; number <= kPassageCount; ++number) {
@@ -52,12 +59,24 @@ class ErasureTest : public testing::Test, protected TestStorage {
     ASSERT_TRUE(database->erase_deleted_rows(is_cancelled));
   }
 
-  // Returns a pack's dictionary and rows, decompressed.
-  std::string decode_pack(const Tables& tables, uint64_t pack_index) {
+  size_t count_dictionaries_with_symbol(std::string_view symbol) const {
+    size_t count = 0;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(get_path() / "texts")) {
+      if (proto::PackDictionary message; entry.path().extension() == ".dictionary") {
+        EXPECT_TRUE(message.ParseFromString(read_file(entry.path()).value()));
+        const TextDictionaryPointer dictionary = TextDictionary::load(message);
+        for (uint32_t rank = 0; rank < dictionary->get_symbols()->get_symbol_count(); ++rank) {
+          count += dictionary->get_symbols()->get_symbol(rank) == symbol ? 1 : 0;
+        }
+      }
+    }
+    return count;
+  }
+
+  // Returns a pack's rows, decompressed.
+  static std::string decode_pack(const Tables& tables, uint64_t pack_index) {
     const auto pack = TextPack::open(tables, kShard, pack_index).value();
-    const std::string& frame = pack->get_dictionary()->get_message().frame();
-    std::string content(ZSTD_getFrameContentSize(frame.data(), frame.size()), '\0');
-    EXPECT_EQ(ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()), content.size());
+    std::string content;
     std::string row;
     for (size_t slot = 0; slot < pack->get_text_count(); ++slot) {
       EXPECT_TRUE(pack->read_row(pack->get_version(slot), row));
@@ -98,7 +117,7 @@ TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
         make_secret("id", number) < make_secret("id", first_key_number) ? number : first_key_number;
   }
   EXPECT_THAT(find_files(first_key_number), testing::Contains(testing::StartsWith("MANIFEST")));
-  EXPECT_THAT(find_files(16), testing::Contains("000001.pack"));  // In the dictionary.
+  EXPECT_THAT(find_files(16), testing::Contains("000000.pack"));
 
   const std::vector numbers = {first_key_number, 16, 9001, kPassageCount};
   for (const int number : numbers) {
@@ -109,6 +128,17 @@ TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
     EXPECT_THAT(find_files(number), IsEmpty()) << number;
   }
   EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - numbers.size());
+}
+
+TEST_F(ErasureTest, removes_a_word_from_the_dictionary_with_its_last_passage) {
+  for (const int number : kSharedWordNumbers) {
+    commit(make_write("", {{make_secret("id", number), ""}}));
+  }
+  EXPECT_EQ(count_dictionaries_with_symbol(kSharedWord), 2);
+  erase_files();
+  EXPECT_EQ(count_dictionaries_with_symbol(kSharedWord), 0);
+  reopen();
+  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - kSharedWordNumbers.size());
 }
 
 TEST_F(ErasureTest, keeps_the_text_of_a_record_that_a_read_misses) {

@@ -1,6 +1,8 @@
 #include <fstream>
 
 #include "common/files/file.h"
+#include "storage/texts/dictionary_files.h"
+#include "storage/texts/dictionary_training.h"
 #include "storage/texts/text_pack_writer.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -46,6 +48,10 @@ class TextPackTest : public testing::Test, protected TestStorage {
   }
 
   std::filesystem::path get_first_pack_path() const { return get_path() / "texts" / "255" / "000000.pack"; }
+
+  std::set<std::filesystem::path> list_dictionaries() const {
+    return list_dictionary_files(get_first_pack_path().parent_path());
+  }
 
   std::map<std::string, std::string> expected;
 };
@@ -189,7 +195,7 @@ TEST_F(TextPackTest, compresses_an_uncompressed_pack_and_keeps_its_damaged_text_
 TEST_F(TextPackTest, rewrites_a_damaged_directory_from_memory) {
   write_packs();
   const std::string content = read_file(get_first_pack_path()).value();
-  flip_bit(get_first_pack_path(), content.size() - 100);
+  flip_bit(get_first_pack_path(), content.size() - 30);
   ASSERT_TRUE(store->check_texts(0, 64));
   EXPECT_EQ(write_packs(), 1);
   EXPECT_TRUE(read_file(get_first_pack_path()).value() == content);
@@ -214,15 +220,77 @@ TEST_F(TextPackTest, opening_deletes_texts_that_were_written_after_the_removal_o
   EXPECT_EQ(failure_count, 0);
 }
 
-TEST(TextDictionaryTest, replaces_the_incumbent_only_for_another_kind_of_text) {
-  const auto read_english = [](Version version) { return make_text(static_cast<int>(version)); };
-  const auto read_german = [](Version version) {
-    return fmt::format("Jede Partei kann diesen Vertrag mit einer Frist von {} Tagen schriftlich beenden.",
-                       version);
+TEST_F(TextPackTest, either_file_of_a_dictionary_suffices_and_the_scrub_restores_the_other) {
+  write_packs();
+  const std::set<std::filesystem::path> paths = list_dictionaries();
+  ASSERT_EQ(paths.size(), 2);
+  for (const std::filesystem::path& path : paths) {
+    const std::string content = read_file(path).value();
+    flip_bit(path, content.size() / 2);
+    reopen();
+    EXPECT_EQ(read_all_texts(*store), expected);
+    ASSERT_TRUE(store->check_texts(0, 64));
+    EXPECT_EQ(write_packs(), 1);
+    EXPECT_TRUE(read_file(path).value() == content);
+  }
+}
+
+TEST_F(TextPackTest, repairs_the_packs_of_a_lost_dictionary_as_damaged_texts) {
+  write_packs();
+  std::array<TextReplacements, 2> copies;
+  for (Version version = 0; version < 2 * kPackVersionCount; ++version) {
+    ASSERT_TRUE(store->fetch_serialized_passage(version, copies[version / kPackVersionCount][version]));
+  }
+  std::ranges::for_each(list_dictionaries(), [](const auto& path) { resize_file(path, 10); });
+  reopen();
+  for (const TextReplacements& pack_copies : copies) {
+    EXPECT_THAT(store->list_damaged_texts(0), testing::SizeIs(kPackVersionCount));
+    ASSERT_TRUE(store->replace_texts(pack_copies));
+  }
+  reopen();
+  EXPECT_EQ(read_all_texts(*store), expected);
+  EXPECT_THAT(list_dictionaries(), testing::SizeIs(2));
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(TextPackTest, erasure_keeps_a_dictionary_whose_symbols_all_occur_in_live_texts) {
+  write_packs();
+  const std::set<std::filesystem::path> paths = list_dictionaries();
+  delete_and_purge(5, 5, 1);
+  ASSERT_TRUE(store->schedule_pack_erasure(LogPosition{}).value());
+  EXPECT_EQ(write_packs(), 1);
+  EXPECT_EQ(list_dictionaries(), paths);
+}
+
+TEST_F(TextPackTest, keeps_the_dictionary_of_an_unreadable_pack) {
+  ASSERT_TRUE(store->write_next_pack());
+  const std::string content = read_file(get_first_pack_path()).value();
+  resize_file(get_first_pack_path(), 100);
+  reopen();
+  std::ofstream(get_first_pack_path()) << content;
+  reopen();
+  EXPECT_EQ(read_all_texts(*store), expected);
+}
+
+TEST(DictionaryTrainingTest, replaces_the_incumbent_only_for_another_kind_of_text) {
+  const auto make_source = [](std::string_view pattern) {
+    return [=](Version first_version) {
+      TextRows rows;
+      for (Version version = first_version; version < first_version + kGroupVersionCount; ++version) {
+        rows.emplace_back(version, fmt::format(fmt::runtime(pattern), version % 100));
+      }
+      return rows;
+    };
   };
-  const TextDictionaryPointer english = TextDictionary::build(0, 8192, read_english).value();
-  EXPECT_EQ(TextDictionary::build(8192, 16384, read_english, english).value(), english);
-  EXPECT_NE(TextDictionary::build(8192, 16384, read_german, english).value(), english);
+  const auto english = make_source("Either party may terminate this agreement by giving {} days of notice.");
+  const auto german = make_source("Jede Partei kann diesen Vertrag mit einer Frist von {} Tagen beenden.");
+  const TextDictionaryPointer first = choose_pack_dictionary(0, 1, nullptr, english).value();
+  EXPECT_EQ(choose_pack_dictionary(7, 8, first, german).value(), first);
+  const TextDictionaryPointer mature = choose_pack_dictionary(8, 9, first, german).value();
+  EXPECT_NE(mature, first);
+  EXPECT_EQ(choose_pack_dictionary(16, 17, mature, english).value(), mature);
+  EXPECT_EQ(choose_pack_dictionary(64, 65, mature, german).value(), mature);
+  EXPECT_NE(choose_pack_dictionary(64, 65, mature, english).value(), mature);
 }
 
 TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {
@@ -236,7 +304,7 @@ TEST_F(TextPackTest, discards_a_pack_whose_row_was_lost_in_a_crash) {
 TEST_F(TextPackTest, fails_only_the_reads_of_a_damaged_text_until_it_is_replaced) {
   write_packs();
   const std::string row = store->fetch_passage(1).value().value().SerializeAsString();
-  flip_bit(get_first_pack_path(), 8);
+  flip_bit(get_first_pack_path(), 2);
   EXPECT_THAT(store->list_damaged_texts(0), testing::IsEmpty());
   EXPECT_EQ(store->fetch_passage(1).error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(store->find_passage("1").error().code, ErrorCode::kUnavailable);
@@ -264,7 +332,7 @@ TEST_F(TextPackTest, repair_does_not_write_back_a_text_that_was_erased_meanwhile
 
 TEST_F(TextPackTest, snapshot_transfers_a_damaged_text_as_damaged) {
   write_packs();
-  flip_bit(get_first_pack_path(), 8);
+  flip_bit(get_first_pack_path(), 2);
   TestStorage receiver;
   const auto reader = store->create_snapshot_reader();
   ASSERT_TRUE(receiver.database->install_snapshot(kShard, [&] { return reader->read_chunk(65536); }));

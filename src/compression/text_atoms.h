@@ -1,0 +1,36 @@
+// Splits a text into atoms, of which symbols are made. Private to this module. No format depends on it.
+//
+// An atom is a word or one other character, with the space before it. A word is a run of ASCII letters and
+// digits and of two-byte characters, so each Chinese character is an atom.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace driftless {
+
+// Reuses its buffers between texts.
+class TextAtoms {
+ public:
+  void split_text(std::string_view text);
+
+  size_t get_count() const { return count_; }
+  // The bytes of the atoms from begin to before end. 16 readable bytes follow them.
+  std::string_view get_bytes(size_t begin, size_t end) const {
+    return {text_.data() + offsets_[begin], offsets_[end] - offsets_[begin]};
+  }
+  // Returns the hash of a sequence of atoms that ends with the one at index, given that of the others. The
+  // empty sequence has the hash 0.
+  uint64_t extend_hash(uint64_t hash, size_t index) const {
+    return (hash + (hash >> 29) + hashes_[index]) * 0x9E3779B97F4A7C15;
+  }
+
+ private:
+  std::vector<char> text_;
+  std::vector<uint32_t> offsets_;
+  std::vector<uint64_t> hashes_;
+  size_t count_ = 0;
+};
+
+}  // namespace driftless
