@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -59,7 +60,7 @@ def source(start_module_cluster, sample_passages, tmp_path_factory):
 def test_restore_never_opens_the_passages(source, start_cluster, flags):
     target = start_cluster(shards=2)
     with ThreadPoolExecutor() as executor:
-        restore = executor.submit(target.run_command, "restore", source.directory, *flags)
+        restore = executor.submit(target.run_command, "restore", source.directory, "--revive-keys", *flags)
         while not restore.done():
             target.get_client(1).send_request("GET", "/v1/passages/hidden").expect_error(401, 404, 503)
     assert "203 API keys restored" in restore.result().stdout
@@ -70,6 +71,57 @@ def test_restore_never_opens_the_passages(source, start_cluster, flags):
     assert [key["revoked"] for key in target_keys if key not in source_keys] == ([] if flags else [True])
 
 
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_restore_revives_no_key_unless_it_is_told_to(source, start_cluster, has_tls):
+    target = start_cluster(shards=1, tls=has_tls)
+    result = target.run_command("restore", source.directory, "--tls-directory", target.directory / "tls")
+    assert "202 API keys are not restored" in result.stderr
+    admin_secret = re.search(r"has the secret (\S+)", result.stdout)[1]
+
+    def list_accepted_secrets():
+        flags = ["--ca-file", target.directory / "tls/ca.crt"]
+        secrets = [admin_secret, "root", "ann", "lawyer-1", "former", ""]
+        return [
+            each
+            for each in secrets
+            if target.run_command("count", *flags, "--api-key", each, check=False).returncode == 0
+        ]
+
+    assert list_accepted_secrets() == [admin_secret]
+    flags = [
+        "--merge",
+        "--revive-keys",
+        "--ca-file",
+        target.directory / "tls/ca.crt",
+        "--api-key",
+        admin_secret,
+    ]
+    assert (
+        "no such key"
+        in target.run_command("restore", source.directory, *flags, "--revoke-key", "an", check=False).stderr
+    )
+    target.run_command("restore", source.directory, *flags, "--revoke-key", "ann")
+    assert list_accepted_secrets() == [admin_secret, "root", "lawyer-1"]
+
+
+def test_restore_keeps_the_admin_key_that_it_is_given(source, start_cluster):
+    target = start_cluster(shards=1)
+    assert "has the secret" not in target.run_command("restore", source.directory, "--api-key", "root").stdout
+    assert {key["name"]: key["revoked"] for key in list_keys(target)} == {"root": False, "former": True}
+
+
+def test_revocation_in_a_later_backup_of_the_repository_holds(start_cluster, directory_repository):
+    cluster, target = start_cluster(shards=1), start_cluster(shards=1)
+    import_keys(cluster.client, [make_key("root", "admin"), make_key("ann"), make_key("bob")]).expect_json()
+    backup_id = directory_repository.create_backup(cluster, "--api-key", "root")["backup"]
+    cluster.run_command("key", "revoke", "ann", "--api-key", "root")
+    directory_repository.create_backup(cluster, "--api-key", "root")
+    directory_repository.run_command(
+        target, "restore", "--backup", backup_id, "--revive-keys", "--api-key", "root"
+    )
+    assert {key["name"] for key in list_keys(target) if not key["revoked"]} == {"root", "bob"}
+
+
 def test_restore_undoes_no_key_or_revocation_of_the_target(source, start_cluster):
     target = start_cluster()
     keys = [
@@ -78,7 +130,7 @@ def test_restore_undoes_no_key_or_revocation_of_the_target(source, start_cluster
         make_key("former"),
     ]
     import_keys(target.client, keys).expect_json()
-    result = target.run_command("restore", source.directory, "--api-key", "new secret")
+    result = target.run_command("restore", source.directory, "--revive-keys", "--api-key", "new secret")
     assert "root is not restored" in result.stderr
     for secret, status in {"root": 401, "ann": 401, "former": 401, "lawyer-7": 200}.items():
         assert connect(target, secret).send_request("GET", "/v1/passages/visible").status == status
@@ -115,7 +167,7 @@ def test_key_at_the_size_limit_is_restored(start_cluster, tmp_path):
     import_keys(cluster.client, [make_key("root", "admin")]).expect_json()
     key = connect(cluster, "root").send_request("POST", "/v1/keys", make_largest_definition()).expect_json()
     cluster.run_command("backup", tmp_path, "--api-key", "root")
-    target.run_command("restore", tmp_path)
+    target.run_command("restore", tmp_path, "--revive-keys")
     assert connect(target, key["secret"]).count_passages() == 0
 
 
@@ -138,10 +190,10 @@ def test_restore_skips_only_an_invalid_key_and_only_on_request(source, start_clu
     directory = copy_backup_with_keys(source.directory, tmp_path / "backup", keys)
     target = start_cluster(shards=1)
     for flags in (["--verify-only"], []):
-        result = target.run_command("restore", directory, *flags, check=False)
+        result = target.run_command("restore", directory, "--revive-keys", *flags, check=False)
         assert result.returncode == 1 and "1 API keys cannot be restored" in result.stderr
     assert target.client.count_passages() == 0
-    target.run_command("restore", directory, "--skip-invalid")
+    target.run_command("restore", directory, "--revive-keys", "--skip-invalid")
     assert connect(target, "wide").get_passage("visible") and not connect(target, "wide").get_passage(
         "hidden"
     )
@@ -150,7 +202,9 @@ def test_restore_skips_only_an_invalid_key_and_only_on_request(source, start_clu
 def test_revoked_key_with_a_wall_that_only_its_release_accepts_is_restored(source, start_cluster, tmp_path):
     keys = [make_key("root", "admin"), make_key("former", revoked=True, deny={"client": []})]
     target = start_cluster(shards=1)
-    target.run_command("restore", copy_backup_with_keys(source.directory, tmp_path / "backup", keys))
+    target.run_command(
+        "restore", copy_backup_with_keys(source.directory, tmp_path / "backup", keys), "--revive-keys"
+    )
     assert [key["revoked"] for key in list_keys(target) if key["name"] == "former"] == [True]
 
 
@@ -164,7 +218,7 @@ def test_legacy_backup_with_an_old_model_keeps_a_wall_only_if_its_release_is_kno
     cluster.run_command("backup", tmp_path / "new")
     keys = [make_key("root", "admin"), make_key("ann", allow={"signed": {"gte": "2020-01-01"}})]
     directory = copy_backup_with_keys(tmp_path / "new", tmp_path / "old", keys, format_version=2)
-    messages = target.run_command("restore", directory, *flags).stderr
+    messages = target.run_command("restore", directory, "--revive-keys", *flags).stderr
     if flags:
         assert messages == "" and connect(target, "ann").get_passage("lease")
     else:
@@ -173,7 +227,9 @@ def test_legacy_backup_with_an_old_model_keeps_a_wall_only_if_its_release_is_kno
             401
         )
     # A resumed restore keeps the outcome.
-    target.run_command("restore", directory, "--merge", "--api-key", "root", "--written-by", "183e2a3")
+    target.run_command(
+        "restore", directory, "--revive-keys", "--merge", "--api-key", "root", "--written-by", "183e2a3"
+    )
     assert connect(target, "ann").send_request("GET", "/v1/passages/lease").status == (200 if flags else 401)
 
 
@@ -198,7 +254,7 @@ def test_restore_ignores_the_value_rules_of_a_known_revoked_key(source, start_cl
     target = start_cluster(shards=1)
     import_keys(target.client, [keys[0], former]).expect_json()
     import_keys(connect(target, "root"), keys).expect_json()
-    target.run_command("restore", directory, "--api-key", "root")
+    target.run_command("restore", directory, "--revive-keys", "--api-key", "root")
     assert connect(target, "root").get_passage("visible")
     connect(target, "former").send_request("GET", "/v1/passages/hidden").expect_error(401)
 
@@ -212,7 +268,7 @@ def test_restore_survives_a_lost_reply_to_its_first_import(source, start_cluster
         return path == "/v1/import/keys" and paths.count(path) == 1
 
     with run_http_proxy(lambda _: target.urls[0], should_lose_reply) as url:
-        result = run_driftless("restore", source.directory, "--url", url)
+        result = run_driftless("restore", source.directory, "--revive-keys", "--url", url)
     assert "203 API keys restored" in result.stdout and connect(target, "ann").get_passage("visible")
     source_keys = list_keys(source.cluster)
     assert [key["revoked"] for key in list_keys(target) if key not in source_keys] == [True]
@@ -225,7 +281,7 @@ def test_restore_survives_lost_replies_around_its_temporary_key(source, start_cl
     with run_http_proxy(
         lambda _: target.urls[0], lambda path: path.startswith(path_prefix) and next(losses)
     ) as url:
-        run_driftless("restore", source.directory, "--url", url)
+        run_driftless("restore", source.directory, "--revive-keys", "--url", url)
     assert connect(target, "ann").get_passage("visible")
     source_keys = list_keys(source.cluster)
     assert [key["revoked"] for key in list_keys(target) if key not in source_keys] == [True]
@@ -234,7 +290,9 @@ def test_restore_survives_lost_replies_around_its_temporary_key(source, start_cl
 def test_restore_of_conflicting_keys_leaves_the_cluster_open(source, start_cluster):
     target = start_cluster(shards=1)
     import_keys(target.client, [make_key("root", "admin") | {"name": "renamed"}]).expect_json()
-    result = target.run_command("restore", source.directory, "--api-key", "root", check=False)
+    result = target.run_command(
+        "restore", source.directory, "--revive-keys", "--api-key", "root", check=False
+    )
     assert result.returncode == 1 and "have the same secret" in result.stderr
     assert connect(target, "root").count_passages() == 0
 
@@ -244,7 +302,9 @@ def test_restore_of_conflicting_keys_leaves_the_cluster_open(source, start_clust
 )
 def test_restore_accepts_a_tls_directory_with_any_url_and_key(source, start_cluster, has_tls, key_flags):
     target = start_cluster(tls=has_tls)
-    target.run_command("restore", source.directory, "--tls-directory", target.directory / "tls", *key_flags)
+    target.run_command(
+        "restore", source.directory, "--revive-keys", "--tls-directory", target.directory / "tls", *key_flags
+    )
     flags = ["--api-key", "ann", "--ca-file", target.directory / "tls/ca.crt", "--contains", "merger terms"]
     assert [json.loads(line)["id"] for line in target.run_command("list", *flags).stdout.splitlines()] == [
         "visible"
@@ -254,6 +314,8 @@ def test_restore_accepts_a_tls_directory_with_any_url_and_key(source, start_clus
 def test_restore_that_would_revoke_its_own_key_leaves_the_cluster_open(source, start_cluster):
     target = start_cluster(shards=1)
     import_keys(target.client, [make_key("former", "admin")]).expect_json()
-    result = target.run_command("restore", source.directory, "--api-key", "former", check=False)
+    result = target.run_command(
+        "restore", source.directory, "--revive-keys", "--api-key", "former", check=False
+    )
     assert result.returncode == 1 and "revokes the API key former" in result.stderr
     assert connect(target, "former").count_passages() == 0

@@ -226,7 +226,7 @@ def test_no_restored_key_sees_a_passage_that_it_never_could(start_cluster, tmp_p
         admin.send_request("DELETE", "/v1/keys/bob").expect_json()
 
     result = run_backup_around(source, tmp_path, change_keys, "--api-key", root_secret)
-    target.run_command("restore", tmp_path, "--api-key", root_secret)
+    target.run_command("restore", tmp_path, "--api-key", root_secret, "--revive-keys")
     assert [connect(target, secret).send_request("POST", "/v1/count", {}).status for secret in secrets] == [
         401,
         401,

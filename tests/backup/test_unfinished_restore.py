@@ -44,7 +44,7 @@ def kill_restore_before(cluster, directory, path_prefix):
 
     with (
         run_http_proxy(select_url) as url,
-        subprocess.Popen([BINARY, "restore", directory, "--url", url]) as process,
+        subprocess.Popen([BINARY, "restore", directory, "--revive-keys", "--url", url]) as process,
     ):
         try:
             wait_until(

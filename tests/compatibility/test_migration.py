@@ -167,6 +167,6 @@ def test_backup_restores_whole_and_a_new_backup_keeps_the_unfinished_document(
 ):
     for directory, next_directory in (("backup", "second"), ("second", "third")):
         cluster = start_cluster(shards=3, gateways=1, model=release.model_path)
-        cluster.run_command("restore", tmp_path / directory)
+        cluster.run_command("restore", tmp_path / directory, "--revive-keys")
         release.check_cluster(cluster)
         cluster.run_command("backup", tmp_path / next_directory, "--api-key", release.secrets["admin"])

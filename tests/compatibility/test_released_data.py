@@ -122,7 +122,7 @@ def test_a_released_passage_collapses_with_a_new_copy(released_directory, expect
 def test_a_released_backup_restores_whole(released_directory, expected, start_cluster):
     cluster = start_cluster(shards=3, gateways=1)
     secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
-    cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
+    cluster.run_command("restore", released_directory / "backup", "--revive-keys", "--api-key", secret)
     check_contents(create_client(cluster, secret), expected)
 
 
@@ -136,7 +136,9 @@ def test_released_documents_can_be_amended_and_deleted(released_directory, expec
         else:
             cluster = start_cluster(shards=3, gateways=1)
             secret = cluster.run_command("key", "create", "root", "--role", "admin").stdout.strip()
-            cluster.run_command("restore", released_directory / "backup", "--api-key", secret)
+            cluster.run_command(
+                "restore", released_directory / "backup", "--revive-keys", "--api-key", secret
+            )
             secrets = secrets | {"admin": secret}
         client = create_client(cluster, secrets["admin"])
 
@@ -187,6 +189,6 @@ def test_released_dates_match_conditions(released_directory, expected):
 @pytest.mark.parametrize("release", RELEASES[2:])
 def test_a_restored_key_keeps_the_dates_that_its_release_showed(released_directory, expected, start_cluster):
     cluster = start_cluster(shards=1, gateways=1)
-    cluster.run_command("restore", released_directory / "backup")
+    cluster.run_command("restore", released_directory / "backup", "--revive-keys")
     passages = create_client(cluster, expected["secrets"]["dated"]).list_passages()
     assert [passage["id"] for passage in passages] == [f"dated-{index}" for index in (1, 2, 3, 4, 5, 7)]

@@ -166,5 +166,5 @@ def test_no_key_sees_more_after_the_upgrade_or_a_later_restore(cluster, expected
     visible_indexes_by_key = check_walls(cluster, expected)
     cluster.run_command("backup", tmp_path / "backup", "--api-key", expected["admin_secret"])
     restored = start_cluster(shards=1, gateways=1, model=tmp_path / "model")
-    restored.run_command("restore", tmp_path / "backup")
+    restored.run_command("restore", tmp_path / "backup", "--revive-keys")
     assert check_walls(restored, expected) == visible_indexes_by_key

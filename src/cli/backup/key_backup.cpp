@@ -92,6 +92,11 @@ Status KeyInstaller::use_secret(const std::string& secret) {
   return GatewayClient::create(options).map([this](auto client) { client_ = std::move(client); });
 }
 
+Result<bool> KeyInstaller::has_keys() {
+  return fetch_installed_keys(*client_).map(
+      [](const ParsedKeys& installed) { return !installed.list.keys().empty(); });
+}
+
 Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
   if (list.keys().empty()) {
     return {};

@@ -15,6 +15,7 @@ class KeyInstaller {
   GatewayClient& get_client() { return *client_; }
   bool is_cluster_open() const { return is_cluster_open_; }
 
+  [[nodiscard]] Result<bool> has_keys();
   // Fails if the cluster would refuse list in every attempt, such as for a secret under two names.
   // It also fails if a key has been installed with other value rules.
   [[nodiscard]] Status check_keys_installable(const proto::KeyList& list);

@@ -2,13 +2,14 @@
 
 #include "cli/admin/space_commands.h"
 #include "cli/backup/key_backup.h"
+#include "cli/backup/key_revival.h"
 #include "cli/backup/restore_source.h"
 #include "cli/backup/schema_backup.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/standard_streams.h"
 #include "common/json.h"
 #include "common/random_id.h"
-#include "security/api_key.h"
 
 namespace driftless {
 namespace {
@@ -23,6 +24,7 @@ struct RestoreOptions {
   bool is_verification_only = false;
   bool is_only_missing = false;
   bool is_merge = false;
+  KeyRevival key_revival;
 };
 
 Status restore_model(GatewayClient& client, const RestoreSource& source) {
@@ -46,17 +48,25 @@ Result<bool> begin_attempt(KeyInstaller& installer, const RestoreOptions& option
                                  options.is_merge)});
       })
       .and_then([](const HttpResponse& response) { return parse_json(response.body); })
-      .map([](const boost::json::value& reply) { return reply.at("finished").as_bool(); })
-      .map_error([&](Error error) {
-        if (error.code == ErrorCode::kUnauthenticated && options.is_merge) {
-          error.message +=
-              ". If the API keys are already restored, pass an admin key of the backup as --api-key";
-        }
-        return error;
-      });
+      .map([](const boost::json::value& reply) { return reply.at("finished").as_bool(); });
 }
 
-Status run_attempt(KeyInstaller& installer, const RestoreSource& source, const proto::KeyList& keys,
+Status install_keys(KeyInstaller& installer, const RestoredKeys& keys) {
+  // An interruption must not leave a key whose secret nobody has.
+  if (!keys.new_admin_secret.empty()) {
+    fmt::print("the new admin key {} has the secret {}\n", keys.new_admin_name, keys.new_admin_secret);
+    DRIFTLESS_RETURN_IF_ERROR(flush_standard_output());
+  }
+  if (keys.withheld_count != 0) {
+    print_diagnostic(
+        "{} API keys are not restored, because they may have been revoked since the backup. To restore them, "
+        "run this command again with --merge --revive-keys\n",
+        keys.withheld_count);
+  }
+  return installer.install_keys(keys.list);
+}
+
+Status run_attempt(KeyInstaller& installer, const RestoreSource& source, const RestoredKeys& keys,
                    uint64_t attempt_id) {
   DRIFTLESS_RETURN_IF_ERROR(restore_model(installer.get_client(), source));
   if (!source.keys) {
@@ -65,7 +75,7 @@ Status run_attempt(KeyInstaller& installer, const RestoreSource& source, const p
   }
   DRIFTLESS_RETURN_IF_ERROR(
       source.schema_text.empty() ? Status() : restore_schema(installer.get_client(), source.schema_text));
-  DRIFTLESS_RETURN_IF_ERROR(installer.install_keys(keys));
+  DRIFTLESS_RETURN_IF_ERROR(install_keys(installer, keys));
   DRIFTLESS_RETURN_IF_ERROR(source.restore_passages(installer.get_client(), attempt_id));
   DRIFTLESS_RETURN_IF_ERROR(installer.get_client().send_with_retries(
       {"POST", fmt::format("/v1/restore/finish?attempt={}", attempt_id)}));
@@ -85,26 +95,37 @@ Status report_finished_restore(GatewayClient& client, const RestoreSource& sourc
         "a restore of this backup has finished, but the cluster has been emptied since: to restore "
         "it again, run the command without --merge");
   }
-  fmt::print("the restore of this backup has already finished, so nothing is written\n");
+  fmt::print("the restore of this backup has already finished, so no passage is written\n");
   return {};
 }
 
 Status restore_empty_cluster(const RestoreOptions& options, const RestoreSource& source) {
-  proto::KeyList keys = source.keys.value_or(proto::KeyList());
-  for (proto::ApiKey& key : *keys.mutable_keys()) {
-    key.set_is_revoked(key.is_revoked() || is_temporary_key(key));
-  }
   const uint64_t attempt_id = generate_random_id();
   Result<KeyInstaller> installer = KeyInstaller::connect(options.client);
   DRIFTLESS_RETURN_IF_ERROR(installer);
-  const Result<bool> is_finished = begin_attempt(*installer, options, source, keys, attempt_id);
+  const Result<RestoredKeys> keys = installer->has_keys().and_then([&](bool has_target_keys) {
+    return select_restored_keys(source.keys.value_or(proto::KeyList()), options.key_revival,
+                                options.client.api_key, has_target_keys);
+  });
+  if (!keys) {
+    const bool may_be_installed = keys.error().code == ErrorCode::kUnauthenticated && options.is_merge;
+    return make_error(
+        keys.error().code, "{}{}", keys.error().message,
+        may_be_installed ? ". If the API keys are already restored, pass one of their admin keys as --api-key"
+                         : "");
+  }
+  const Result<bool> is_finished = begin_attempt(*installer, options, source, keys->list, attempt_id);
   DRIFTLESS_RETURN_IF_ERROR(is_finished);
   if (*is_finished) {
     Status status = report_finished_restore(installer->get_client(), source);
+    if (status && options.key_revival.revives_all_keys) {
+      status =
+          install_keys(*installer, *keys).and_then([&] { return installer->wait_for_wall_conversion(); });
+    }
     DRIFTLESS_RETURN_IF_ERROR(installer->revoke_temporary_keys());
     return status;
   }
-  const Status restored = run_attempt(*installer, source, keys, attempt_id);
+  const Status restored = run_attempt(*installer, source, *keys, attempt_id);
   const Status converted = restored ? installer->wait_for_wall_conversion() : Status();
   const Status revoked = installer->revoke_temporary_keys();
   if (!restored) {
@@ -175,6 +196,15 @@ void add_restore_command(CLI::App& app) {
           "The release that wrote the backup, which decides how its keys' allow filters compare values")
       ->check(CLI::IsMember({"0.1.1", "0.1.2", "5c69bda", "183e2a3"}))
       ->excludes(repository);
+  command
+      ->add_flag("--revive-keys", options->key_revival.revives_all_keys,
+                 "Restore the API keys that were valid in the backup, even if they have been revoked since")
+      ->excludes(only_missing);
+  command
+      ->add_option("--revoke-key", options->key_revival.revoked_names,
+                   "Restore this key as revoked; repeatable")
+      ->allow_extra_args(false)
+      ->excludes(only_missing);
   add_client_options(*command, options->client);
   command->callback([options, repository] {
     options->uses_repository = !repository->empty();
