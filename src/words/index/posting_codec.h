@@ -1,7 +1,8 @@
 // The encoding of a posting list: the offsets of the passages that have a term, within their segment.
 //
 // It is binary interpolative coding (Moffat and Stuiver, 2000), which gains from the clustering of a word in
-// the successive passages of a document. A list that this would hardly compress is a plain bitmap.
+// the successive passages of a document, or else a Golomb code of the gaps, which is better without clusters.
+// A list that these would hardly compress is a plain bitmap.
 #pragma once
 
 #include <cstdint>

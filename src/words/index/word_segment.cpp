@@ -16,9 +16,11 @@
 namespace driftless {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 // A lookup reads and scans one block. A longer list has a block of its own.
 constexpr size_t kBlockBytes = 2048;
+constexpr int kSuffixSizeBits = 4;
+constexpr int kListSizeBits = 5;
 constexpr size_t kNumberBytes = sizeof(uint64_t);
 
 void append_number(std::string& output, uint64_t number) {
@@ -37,6 +39,36 @@ void append_varint(std::string& output, uint32_t value) {
   std::array<uint8_t, 5> bytes;
   output.append(bytes.data(),
                 google::protobuf::io::CodedOutputStream::WriteVarint32ToArray(value, bytes.data()));
+}
+
+// Two numbers share one byte, of which the second takes low_bit_count bits. A field with all bits set stands
+// for a number that follows as a varint.
+void append_number_pair(std::string& output, std::array<size_t, 2> numbers, int low_bit_count) {
+  const std::array<size_t, 2> limits{size_t{0xFF} >> low_bit_count, (size_t{1} << low_bit_count) - 1};
+  output.push_back(
+      static_cast<char>(std::min(numbers[0], limits[0]) << low_bit_count | std::min(numbers[1], limits[1])));
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    if (numbers[index] >= limits[index]) {
+      append_varint(output, numbers[index] - limits[index]);
+    }
+  }
+}
+
+bool read_number_pair(google::protobuf::io::CodedInputStream& input, int low_bit_count, uint32_t& first,
+                      uint32_t& second) {
+  const void* byte = nullptr;
+  int size_bytes = 0;
+  input.GetDirectBufferPointerInline(&byte, &size_bytes);
+  const auto read_field = [&](uint32_t field, uint32_t limit, uint32_t& number) {
+    number = 0;
+    const bool is_valid = field < limit || input.ReadVarint32(&number);
+    number += field;
+    return is_valid;
+  };
+  const uint32_t fields = size_bytes > 0 ? *static_cast<const uint8_t*>(byte) : 0;
+  const uint32_t low_limit = (1U << low_bit_count) - 1;
+  return input.Skip(1) && read_field(fields >> low_bit_count, 0xFF >> low_bit_count, first) &&
+         read_field(fields & low_limit, low_limit, second);
 }
 
 // Removes the checksum from block, and returns whether it is right.
@@ -68,8 +100,8 @@ bool visit_block(std::string_view block, std::string_view term, bool is_prefix, 
     uint32_t suffix_size = 0;
     uint32_t posting_count = 0;
     uint32_t list_size = 0;
-    if (!input.ReadVarint32(&shared_size) || !input.ReadVarint32(&suffix_size) ||
-        !input.ReadVarint32(&posting_count) || !input.ReadVarint32(&list_size) ||
+    if (!read_number_pair(input, kSuffixSizeBits, shared_size, suffix_size) ||
+        !read_number_pair(input, kListSizeBits, posting_count, list_size) ||
         posting_count > max_posting_count) {
       return false;
     }
@@ -111,9 +143,8 @@ void WordSegmentWriter::append_term(std::string_view term, const Postings& posti
     directory_.mutable_fences()->append(fence_);
     directory_.add_fence_ends(directory_.fences().size());
   }
-  for (const size_t value : {shared_size, term.size() - shared_size, postings.count, postings.bytes.size()}) {
-    append_varint(bytes_, value);
-  }
+  append_number_pair(bytes_, {shared_size, term.size() - shared_size}, kSuffixSizeBits);
+  append_number_pair(bytes_, {postings.count, postings.bytes.size()}, kListSizeBits);
   bytes_.append(term.substr(shared_size)).append(postings.bytes);
   previous_term_ = term;
 }

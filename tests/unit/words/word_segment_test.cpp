@@ -36,6 +36,39 @@ TEST(PostingCodecTest, decodes_lists_of_every_density) {
   }
 }
 
+TEST(PostingCodecTest, decodes_a_gap_of_any_size_among_random_offsets) {
+  constexpr size_t kOffsetLimit = 65536;
+  std::mt19937 random(1);
+  for (size_t gap = 0; gap < kOffsetLimit; gap += 1 + gap / 16) {
+    std::vector<uint16_t> offsets;
+    for (size_t offset = 0; offset < kOffsetLimit; ++offset) {
+      if (offset >= gap && random() % 10 == 0) {
+        offsets.push_back(offset);
+      }
+    }
+    RowBitmap bitmap(kOffsetLimit);
+    decode_postings(encode_postings(offsets, kOffsetLimit), offsets.size(), kOffsetLimit, bitmap);
+    std::vector<uint16_t> decoded;
+    bitmap.visit_rows([&](uint32_t offset) { decoded.push_back(offset); });
+    ASSERT_EQ(decoded, offsets) << gap;
+  }
+}
+
+TEST(WordSegmentTest, tells_apart_words_that_share_their_first_bytes) {
+  const std::string longest = "indemnificationclauses";
+  WordSegmentBuilder builder(0);
+  for (size_t size_bytes = 1; size_bytes <= longest.size(); ++size_bytes) {
+    builder.add_passage(2 * size_bytes, longest.substr(0, size_bytes));
+    builder.add_passage(2 * size_bytes + 1, longest.substr(0, size_bytes));
+  }
+  const WordSegment::Pointer segment =
+      WordSegment::open_bytes(builder.serialize_segment(100).value()).value();
+  std::vector<size_t> posting_counts;
+  ASSERT_TRUE(segment->visit_postings(
+      "w", /*is_prefix=*/true, [&](const Postings& postings) { posting_counts.push_back(postings.count); }));
+  EXPECT_EQ(posting_counts, std::vector<size_t>(longest.size(), 2));
+}
+
 TEST(WordSegmentTest, finds_each_term_and_each_prefix_across_blocks) {
   std::mt19937 random(1);
   const auto draw_term = [&] {

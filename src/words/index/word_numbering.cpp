@@ -1,0 +1,93 @@
+#include "words/index/word_numbering.h"
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+namespace driftless {
+namespace {
+
+constexpr size_t kMaxShortWordBytes = sizeof(uint64_t) + sizeof(uint32_t);
+
+}  // namespace
+
+WordNumbering::ShortWord WordNumbering::load_short_word(std::string_view word) {
+  // The 12 bytes from index 12 - n on keep n bytes.
+  static constexpr std::array<uint8_t, 2 * kMaxShortWordBytes> kMasks{255, 255, 255, 255, 255, 255,
+                                                                      255, 255, 255, 255, 255, 255};
+  const auto load_bytes = [](const void* bytes) {
+    ShortWord loaded;
+    std::memcpy(&loaded.head, bytes, sizeof(loaded.head));
+    std::memcpy(&loaded.tail, static_cast<const char*>(bytes) + sizeof(loaded.head), sizeof(loaded.tail));
+    return loaded;
+  };
+  const ShortWord bytes = load_bytes(word.data());
+  const ShortWord mask = load_bytes(&kMasks[kMaxShortWordBytes - std::min(word.size(), kMaxShortWordBytes)]);
+  return {bytes.head & mask.head, bytes.tail & mask.tail};
+}
+
+size_t WordNumbering::get_first_slot(const ShortWord& word) const {
+  const auto product =
+      static_cast<unsigned __int128>(word.head ^ 0xA0761D6478BD642F) * (word.tail ^ 0xE7037ED1A0B428DB);
+  return (static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product) >> 32) & (slots_.size() - 1);
+}
+
+WordNumbering::ShortWord& WordNumbering::find_slot(const ShortWord& word) {
+  size_t index = get_first_slot(word);
+  while (((slots_[index].head ^ word.head) | (slots_[index].tail ^ word.tail)) != 0 &&
+         slots_[index].head != 0) {
+    index = (index + 1) & (slots_.size() - 1);
+  }
+  return slots_[index];
+}
+
+WordId WordNumbering::add_word(const ShortWord& key, std::string_view word) {
+  const ShortWord& slot = find_slot(key);
+  return slot.head != 0 && word.size() <= kMaxShortWordBytes ? slot.id : insert_word(key, word);
+}
+
+WordId WordNumbering::insert_word(const ShortWord& key, std::string_view word) {
+  const WordId id = words_.size();
+  if (word.size() > kMaxShortWordBytes) {
+    const auto entry = long_word_ids_.find(absl::string_view(word.data(), word.size()));
+    return entry != long_word_ids_.end()
+               ? entry->second
+               : long_word_ids_.emplace(words_.emplace_back(word), id).first->second;
+  }
+  words_.emplace_back(word);
+  find_slot(key) = {key.head, key.tail, id};
+  if (2 * words_.size() > slots_.size()) {
+    for (const ShortWord& old : std::exchange(slots_, std::vector<ShortWord>(2 * slots_.size()))) {
+      if (old.head != 0) {
+        find_slot(old) = old;
+      }
+    }
+  }
+  return id;
+}
+
+WordId WordNumbering::add_word(std::string_view word) {
+  token_bytes_.assign(word).append(kMaxShortWordBytes, '\0');
+  return add_word(load_short_word({token_bytes_.data(), word.size()}), word);
+}
+
+void WordNumbering::add_tokens(const TokenGraph& graph, std::vector<WordId>& ids) {
+  const TokenNode token_count = graph.get_last_node();
+  if (token_count == 0) {
+    return;
+  }
+  const char* const begin = graph.get_token(0).data();
+  token_bytes_.assign(begin, graph.get_token(token_count - 1).end()).append(kMaxShortWordBytes, '\0');
+  token_keys_.resize(token_count);
+  for (TokenNode node = 0; node < token_count; ++node) {
+    const std::string_view token = graph.get_token(node);
+    token_keys_[node] = load_short_word({&token_bytes_[token.data() - begin], token.size()});
+    __builtin_prefetch(&slots_[get_first_slot(token_keys_[node])]);
+  }
+  for (TokenNode node = 0; node < token_count; ++node) {
+    ids.push_back(add_word(token_keys_[node], graph.get_token(node)));
+  }
+}
+
+}  // namespace driftless
