@@ -10,8 +10,8 @@
 #include "common/hash.h"
 #include "index/multiversioned.h"
 #include "words/index/posting_codec.h"
+#include "words/index/segment_vocabulary.h"
 #include "words/index/terms.h"
-#include "words/index/word_numbering.h"
 #include "words/index/word_segment.h"
 #include "words/text/characters.h"
 #include "words/text/token_graph.h"
@@ -294,7 +294,7 @@ class WordSegmentBuilder::State {
   TokenGraph graph_;
   std::vector<WordId> sequence_;  // Of the current passage.
   std::vector<Passage> passages_;
-  WordNumbering words_;
+  SegmentVocabulary words_;
   absl::flat_hash_map<std::string, std::vector<uint16_t>> other_lists_;  // By term.
 };
 

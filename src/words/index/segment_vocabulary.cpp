@@ -1,4 +1,4 @@
-#include "words/index/word_numbering.h"
+#include "words/index/segment_vocabulary.h"
 
 #include <array>
 #include <bit>
@@ -12,7 +12,7 @@ constexpr size_t kMaxShortWordBytes = sizeof(uint64_t) + sizeof(uint32_t);
 
 }  // namespace
 
-WordNumbering::ShortWord WordNumbering::load_short_word(std::string_view word) {
+SegmentVocabulary::ShortWord SegmentVocabulary::load_short_word(std::string_view word) {
   // The 12 bytes from index 12 - n on keep n bytes.
   static constexpr std::array<uint8_t, 2 * kMaxShortWordBytes> kMasks{255, 255, 255, 255, 255, 255,
                                                                       255, 255, 255, 255, 255, 255};
@@ -27,13 +27,13 @@ WordNumbering::ShortWord WordNumbering::load_short_word(std::string_view word) {
   return {bytes.head & mask.head, bytes.tail & mask.tail};
 }
 
-size_t WordNumbering::get_first_slot(const ShortWord& word) const {
+size_t SegmentVocabulary::get_first_slot(const ShortWord& word) const {
   const auto product =
       static_cast<unsigned __int128>(word.head ^ 0xA0761D6478BD642F) * (word.tail ^ 0xE7037ED1A0B428DB);
   return (static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product) >> 32) & (slots_.size() - 1);
 }
 
-WordNumbering::ShortWord& WordNumbering::find_slot(const ShortWord& word) {
+SegmentVocabulary::ShortWord& SegmentVocabulary::find_slot(const ShortWord& word) {
   size_t index = get_first_slot(word);
   while (((slots_[index].head ^ word.head) | (slots_[index].tail ^ word.tail)) != 0 &&
          slots_[index].head != 0) {
@@ -42,12 +42,12 @@ WordNumbering::ShortWord& WordNumbering::find_slot(const ShortWord& word) {
   return slots_[index];
 }
 
-WordId WordNumbering::add_word(const ShortWord& key, std::string_view word) {
+WordId SegmentVocabulary::add_word(const ShortWord& key, std::string_view word) {
   const ShortWord& slot = find_slot(key);
   return slot.head != 0 && word.size() <= kMaxShortWordBytes ? slot.id : insert_word(key, word);
 }
 
-WordId WordNumbering::insert_word(const ShortWord& key, std::string_view word) {
+WordId SegmentVocabulary::insert_word(const ShortWord& key, std::string_view word) {
   const WordId id = words_.size();
   if (word.size() > kMaxShortWordBytes) {
     const auto entry = long_word_ids_.find(absl::string_view(word.data(), word.size()));
@@ -67,12 +67,12 @@ WordId WordNumbering::insert_word(const ShortWord& key, std::string_view word) {
   return id;
 }
 
-WordId WordNumbering::add_word(std::string_view word) {
+WordId SegmentVocabulary::add_word(std::string_view word) {
   token_bytes_.assign(word).append(kMaxShortWordBytes, '\0');
   return add_word(load_short_word({token_bytes_.data(), word.size()}), word);
 }
 
-void WordNumbering::add_tokens(const TokenGraph& graph, std::vector<WordId>& ids) {
+void SegmentVocabulary::add_tokens(const TokenGraph& graph, std::vector<WordId>& ids) {
   const TokenNode token_count = graph.get_last_node();
   if (token_count == 0) {
     return;

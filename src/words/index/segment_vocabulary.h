@@ -16,7 +16,7 @@ namespace driftless {
 using WordId = uint32_t;
 
 // IDs count from zero, in the order of the words' first occurrences.
-class WordNumbering {
+class SegmentVocabulary {
  public:
   WordId add_word(std::string_view word);
   // Appends the ID of the token from each node of graph to the next. It is faster than a call for each.
