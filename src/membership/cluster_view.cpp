@@ -64,8 +64,12 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
     members[member.name()] = member;
   }
   for (const proto::ShardAssignment& assignment : update.assignments()) {
-    assignments[ShardId{assignment.configuration().shard()}].set_has_repair_grant(
-        assignment.has_repair_grant());
+    proto::ShardAssignment& known = assignments[ShardId{assignment.configuration().shard()}];
+    known.set_has_repair_grant(assignment.has_repair_grant());
+    known.clear_requested_floors();
+    if (assignment.has_requested_floors()) {
+      *known.mutable_requested_floors() = assignment.requested_floors();
+    }
     apply_configuration(assignment.configuration());
   }
   for (const proto::ShardRoute& route : update.routes()) {

@@ -103,6 +103,7 @@ Result<std::string> NodeInstance::start() {
   erasure_service_.register_methods(server_);
   schema_service_.register_methods(server_);
   export_service_.register_methods(server_);
+  floor_service_.register_methods(server_);
   migration_service_.register_methods(server_);
   damaged_passage_service_.register_methods(server_);
   field_value_service_.register_methods(server_);
@@ -157,6 +158,7 @@ proto::MemberReport NodeInstance::collect_report() {
       status.set_passage_count(count_visible_passages(data->store->get_state()));
     }
   }
+  floor_service_.add_to_report(report);
   drift_.add_to_report(report);
   return report;
 }
@@ -166,6 +168,7 @@ void NodeInstance::apply_view(const ClusterViewPointer& view, std::span<const Sh
   vector_manager_.set_spaces(view->settings.spaces());
   loop_.post([this, view, shards = std::vector(changed_shards.begin(), changed_shards.end())] {
     host_.set_view(view, shards);
+    floor_service_.refresh_floors();
   });
 }
 

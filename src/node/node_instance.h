@@ -9,6 +9,7 @@
 #include "node/changes/change_service.h"
 #include "node/erasure_service.h"
 #include "node/export_service.h"
+#include "node/floor_service.h"
 #include "node/loop_monitor.h"
 #include "node/node_options.h"
 #include "node/schema_service.h"
@@ -51,6 +52,7 @@ class NodeInstance {
   SelectionService selection_service_;
   SchemaService schema_service_;
   ExportService export_service_;
+  FloorService floor_service_{host_, loop_, [this] { control_.request_heartbeat(); }};
   FieldValueService field_value_service_{host_};
   DamagedPassageService damaged_passage_service_{host_, loop_};
   MigrationService migration_service_{host_, loop_, options_.credentials};

@@ -101,16 +101,22 @@ bool LogSurvey::are_only_copies_complete() const {
   return has_complete_copy && has_absent_member;
 }
 
+bool LogSurvey::has_stopped(const proto::ShardMember& member) const {
+  const std::string& node = member.node();
+  const auto* report = find_report(node);
+  if (report != nullptr && report->incarnation() == member.incarnation()) {
+    return false;
+  }
+  return is_declared_lost(node) ||
+         (report != nullptr && report->last_epoch() >= activated_.epoch() && !is_replaced(node));
+}
+
 bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const {
-  const auto may_serve = [&](const std::string& node) {
-    const auto* report = find_report(node);
-    if (is_serving(node)) {
-      return std::ranges::count(in_sync_nodes, node) == 0;
-    }
-    return !is_declared_lost(node) &&
-           (report == nullptr || report->last_epoch() < activated_.epoch() || is_replaced(node));
+  const auto may_serve = [&](const proto::ShardMember& member) {
+    return member.is_in_sync() && !has_stopped(member) &&
+           !(is_serving(member.node()) && std::ranges::count(in_sync_nodes, member.node()) != 0);
   };
-  return static_cast<size_t>(std::ranges::count_if(list_serving_nodes(current_), may_serve)) >=
+  return static_cast<size_t>(std::ranges::count_if(activated_.members(), may_serve)) >=
          compute_majority(activated_.members());
 }
 

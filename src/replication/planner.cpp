@@ -7,6 +7,7 @@
 
 #include "replication/configuration.h"
 #include "replication/log_survey.h"
+#include "replication/readers.h"
 #include "replication/recovery_history.h"
 
 namespace driftless {
@@ -34,15 +35,16 @@ NodeList list_voters(const MemberList& members) {
 
 enum class StallPolicy : uint8_t { kAvoid, kIgnore };
 
-// Safety rests on four rules:
+// Safety rests on five rules:
 // 1. The primary holds every committed entry (list_safe_primaries).
 // 2. The in-sync set is a majority of the voters (build_configuration).
 // 3. The voters differ by at most one from those of the last activated epoch, and only once that
 //    activation is published (list_voter_sets), so that a read quorum of any earlier epoch includes a member
 //    that knows of it.
 // 4. That member is the incarnation in the read quorum, or has restarted from its disk
-// (can_old_quorum_survive). Everything else is preference. Only the operator overrides rules 1, 3 and 4, by
-// declaring disks lost.
+//    (can_old_quorum_survive).
+// 5. No incarnation outside the in-sync set can answer a scan without a fence (plan_activation).
+// Everything else is preference. Only the operator overrides rules 1, 3, 4 and 5, by declaring disks lost.
 class Planner {
  public:
   Planner(const proto::ShardConfiguration& current, const ReplicaReports& reports,
@@ -79,7 +81,7 @@ class Planner {
       return halt_shard();
     }
     if (needs_activation() && is_in_sync_set_healthy()) {
-      return primary_report_.prepared_position() != 0 ? activate_epoch() : ShardPlan{};
+      return plan_activation();
     }
     NodeList primaries = list_safe_primaries();
     std::erase_if(primaries, [&](const auto& node) { return lacks_committed_entries(node); });
@@ -107,8 +109,10 @@ class Planner {
     ShardPlan plan{.reason = fmt::format(
                        "{} holds acknowledged writes that [{}] lack, because they restarted from old disks",
                        *forked_node_, fmt::join(list_serving_nodes(current_), ", "))};
+    plan.needs_floor = !current_.forked_node().empty();
     if (current_.forked_node().empty() || !current_.primary().empty()) {
       plan.configuration = current_;
+      record_readers(*plan.configuration);
       plan.configuration->set_epoch(current_.epoch() + 1);
       plan.configuration->clear_primary();
       plan.configuration->set_forked_node(*forked_node_);
@@ -179,8 +183,49 @@ class Planner {
                        [&](const auto& member) { return !member.is_in_sync() || is_healthy(member.node()); });
   }
 
+  void record_readers(proto::ShardConfiguration& next) const {
+    if (evidence_.floor) {
+      inherit_readers(current_, next);
+    }
+  }
+
+  ShardPlan plan_activation() const {
+    const bool is_prepared = primary_report_.prepared_position() != 0;
+    const std::vector<proto::ShardMember> readers = list_uninformed_readers(current_, reports_);
+    // An epoch that etcd has lost may have had further readers.
+    if (!evidence_.floor || evidence_.floor->stored_floor >= Epoch{current_.epoch()} ||
+        (readers.empty() && evidence_.history == ActivationHistory::kComplete)) {
+      return is_prepared ? activate_epoch() : ShardPlan{};
+    }
+    ShardPlan plan;
+    if (is_prepared && evidence_.floor->is_floor_shard_down) {
+      NodeList running_nodes;
+      for (const proto::ShardMember& reader : readers) {
+        if (!survey_.has_stopped(reader)) {
+          running_nodes.push_back(reader.node());
+        }
+      }
+      plan = running_nodes.empty() ? activate_epoch() : ShardPlan{.reason = describe_readers(running_nodes)};
+    }
+    // A reader that is alive is about to report the epoch, which saves the floor.
+    plan.needs_floor =
+        is_prepared || std::ranges::any_of(readers, [&](const proto::ShardMember& reader) {
+          const auto report = reports_.find(reader.node());
+          return report == reports_.end() || report->second.incarnation() != reader.incarnation();
+        });
+    return plan;
+  }
+
+  static std::string describe_readers(const NodeList& nodes) {
+    return fmt::format(
+        "writes wait for shard 0, which has to record that earlier processes of [{}] no longer answer "
+        "searches",
+        fmt::join(nodes, ", "));
+  }
+
   ShardPlan activate_epoch() const {
     proto::ShardConfiguration next = current_;
+    next.clear_readers();
     next.mutable_activated()->set_epoch(current_.epoch());
     *next.mutable_activated()->mutable_members() = current_.members();
     next.mutable_activated()->set_position(primary_report_.prepared_position());
@@ -376,6 +421,7 @@ class Planner {
     if (next.SerializeAsString() == current_.SerializeAsString() && !needs_later_epoch()) {
       return {};
     }
+    record_readers(next);
     // A log is ahead of the configuration only if etcd has lost its data.
     Epoch last_epoch{current_.epoch()};
     for (const auto& [node, report] : reports_) {
@@ -483,9 +529,12 @@ ShardPlan plan_configuration(const proto::ShardConfiguration& current, const Rep
     // If no majority is free of stalled members, a slow epoch is better than none.
     if (auto fallback = Planner(current, reports, desired_nodes, evidence, StallPolicy::kIgnore).plan();
         fallback.configuration) {
-      return fallback;
+      plan = std::move(fallback);
+    } else {
+      plan.needs_floor |= fallback.needs_floor;
     }
   }
+  plan.issued_epoch = std::max(Epoch{current.epoch()}, evidence.max_known_epoch);
   // Without a primary no epoch lists new members, so nodes that replace the initial ones would never report.
   const bool has_unlisted_node =
       std::any_of(desired_nodes.begin(), desired_nodes.end(),
@@ -493,6 +542,10 @@ ShardPlan plan_configuration(const proto::ShardConfiguration& current, const Rep
   if (!plan.configuration && current.activated().epoch() == 0 && has_unlisted_node) {
     plan.configuration = create_initial_configuration(ShardId{current.shard()}, desired_nodes);
     plan.configuration->set_epoch(current.epoch() + 1);
+    *plan.configuration->mutable_readers() = current.readers();
+    if (evidence.floor) {
+      inherit_readers(current, *plan.configuration);
+    }
     plan.reason =
         fmt::format("epoch {}: initial replicas=[{}]", current.epoch() + 1, fmt::join(desired_nodes, ", "));
   }

@@ -37,6 +37,17 @@ struct ShardPlan {
   std::string reason;
   // Whether the configuration promotes a restarted replica, and so trusts the disks that have reported.
   bool is_recovery = false;
+  // Whether the floor shard should store issued_epoch as this shard's floor.
+  bool needs_floor = false;
+  // The greatest epoch that the shard is known to have had. Zero if the planner has not run.
+  Epoch issued_epoch{};
+};
+
+// See docs/internals/unfenced-scans.md.
+struct FloorEvidence {
+  // Every later read of the floors returns at least this one, or none.
+  Epoch stored_floor{};
+  bool is_floor_shard_down = false;
 };
 
 // Whether an epoch after the last recorded activation may have been activated too, in a part of etcd's
@@ -58,6 +69,8 @@ struct ShardEvidence {
   LogPoint dropped_commit;
   // By node: the logs of the replicas that cannot run, because their stores are damaged.
   std::map<std::string, ClosedLog> closed_logs;
+  // Unset if every scan of the shard has a fence.
+  std::optional<FloorEvidence> floor;
 };
 
 // Returns epoch 1, which has no primary and makes the nodes create their replicas and report.

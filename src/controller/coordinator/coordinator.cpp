@@ -27,6 +27,7 @@ Coordinator::Coordinator(CoordinatorOptions options, uint64_t tenure,
                          std::span<const proto::StoredRecord> records)
     : options_(options), round_(tenure) {
   model_.tenure = tenure;
+  model_.floor_shard = options.floor_shard;
   DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
   for (const proto::StoredRecord& record : records) {
     apply_record(record, true);

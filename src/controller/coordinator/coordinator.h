@@ -26,6 +26,8 @@ struct CoordinatorOptions {
   Duration recovery_delay = std::chrono::seconds(5);
   // Whether an earlier tenure created the cluster, and so may have placed the shards that have no record.
   bool is_cluster_inherited = false;
+  // See ClusterModel::floor_shard.
+  ShardId floor_shard = kFloorShard;
 };
 
 // Lives for one tenure. Not thread-safe.
@@ -65,6 +67,7 @@ class Coordinator {
   proto::ClusterSettings get_settings(proto::MemberRole role) const;
   const CoordinatorOptions& get_options() const { return options_; }
   const ClusterModel& get_model() const { return model_; }
+  FloorLedger& get_floors() { return model_.floors; }
   const IncidentHistory& get_incidents() const { return incidents_; }
 
  private:
@@ -91,6 +94,9 @@ class Coordinator {
   void apply_record(const proto::StoredRecord& record, bool is_inherited);
   MemberState& add_unreported_member(const proto::Member& member);
   MemberState& add_node(const std::string& name, const std::string& address);
+
+  // In coordinator_floors.cpp.
+  void update_floors();
 
   // In coordinator.cpp.
   void handle_shard_change(ShardId shard);

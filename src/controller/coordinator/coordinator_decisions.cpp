@@ -88,7 +88,9 @@ Decision Coordinator::plan_urgent_decision() {
     cluster.mutable_initial_nodes()->Assign(nodes.begin(), nodes.end());
   } else {
     plan_commit_record(decision);
+    update_floors();
     plan_shards(decision);
+    update_floors();
   }
   cluster.set_drift_alarm_count(cluster.drift_alarm_count() + incidents_.plan_writes(decision));
   if (cluster.SerializeAsString() != model_.cluster.SerializeAsString()) {
@@ -181,6 +183,9 @@ bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
   const auto& desired_nodes = state.record->desired_nodes();
   state.is_activation_uncertain |= has_later_epoch(state);
   ShardPlan plan = plan_shard_configuration(model_, state, reports);
+  if (model_.has_floor(shard)) {
+    model_.floors.record_plan(shard, plan);
+  }
   if (plan.is_recovery) {
     state.recovery_start_time = state.recovery_start_time.value_or(model_.observed_time);
     if (std::string reason = check_recovery_witnesses(model_, state, reports, options_.recovery_delay);

@@ -295,6 +295,9 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       proto::ShardAssignment& assignment = *update.add_assignments();
       *assignment.mutable_configuration() = state.record->configuration();
       assignment.set_has_repair_grant(state.repair_grants.contains(receiver.member.name()));
+      if (shard == model_.floor_shard && !model_.floors.get_request().epochs().empty()) {
+        *assignment.mutable_requested_floors() = model_.floors.get_request();
+      }
     }
   }
   for (const ShardState& state : model_.shards) {

@@ -9,6 +9,8 @@
 
 #include "common/progress_estimator.h"
 #include "common/types.h"
+#include "controller/planning/floor_ledger.h"
+#include "placement/floor_shard.h"
 #include "proto/control.pb.h"
 #include "proto/controller.pb.h"
 #include "replication/closed_log.h"
@@ -138,7 +140,13 @@ struct ClusterModel {
   Duration settings_change_time{};
   // Of the current upgrade in this tenure. It keeps the progress from falling when a node restarts.
   ProgressEstimator build_progress;
+  // The simulator sets one outside `shards`, and then passes its state to `floors` itself.
+  ShardId floor_shard = kFloorShard;
+  FloorLedger floors;
 
+  bool has_floor(ShardId shard) const {
+    return shard != floor_shard && cluster.replica_count() >= kMinReplicaCountForFloors;
+  }
   ShardState& get_shard(ShardId shard) { return shards[to_underlying(shard)]; }
   const ShardState& get_shard(ShardId shard) const { return shards[to_underlying(shard)]; }
   std::vector<ShardId> list_shard_ids() const;

@@ -18,6 +18,9 @@ ShardEvidence collect_evidence(const ClusterModel& model, const ShardState& shar
       .committed = shard.committed,
       .max_known_epoch = shard.max_reported_epoch,
       .dropped_commit = shard.dropped_commit};
+  if (model.has_floor(shard.get_id())) {
+    evidence.floor = model.floors.get_evidence(shard.get_id());
+  }
   for (const std::string& node : shard.subscribers) {
     const MemberState& state = model.members.at(node);
     const auto report = reports.find(node);

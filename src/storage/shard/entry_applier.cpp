@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/epoch_floors.h"
 #include "storage/shard/filter_change_rows.h"
 #include "storage/shard/passage_writer.h"
 #include "storage/shard/schema_rows.h"
@@ -60,6 +61,9 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
       break;
     case proto::LogRecord::kFilterChange:
       DRIFTLESS_RETURN_IF_ERROR(apply_change_record(*record.mutable_filter_change()));
+      break;
+    case proto::LogRecord::kEpochFloors:
+      apply_floor_update(record.epoch_floors(), entry.position, *state_.mutable_epoch_floors());
       break;
     case proto::LogRecord::KIND_NOT_SET:
       if (!entry.payload.empty()) {

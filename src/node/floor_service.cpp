@@ -1,0 +1,84 @@
+#include "node/floor_service.h"
+
+#include "placement/floor_shard.h"
+#include "replication/epoch_floors.h"
+
+namespace driftless {
+
+void FloorService::register_methods(RpcServer& server) {
+  server.register_method<proto::ReadFloorsRequest, proto::ReadFloorsResponse>(
+      std::bind_front(&FloorService::read_floors, this));
+  loop_.post_periodically(kReplicaTimerInterval, [this] { refresh_floors(); });
+}
+
+void FloorService::read_floors(const proto::ReadFloorsRequest& request,
+                               Responder<proto::ReadFloorsResponse> respond) {
+  ReplicaDriver* driver = host_.find_replica(kFloorShard);
+  if (driver == nullptr) {
+    respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}",
+                       to_underlying(kFloorShard)));
+    return;
+  }
+  // An unstable floor needs no write-back, because it can only cause fences.
+  driver->fence_scan(
+      [driver, request, respond = std::move(respond)](const Result<ValidState>& state) mutable {
+        respond(state.map([&](ValidState /*state*/) {
+          return answer_floor_read(request, driver->get_data()->store->share_state()->epoch_floors(),
+                                   get_history(driver->get_replica()->get_configuration()));
+        }));
+      });
+}
+
+void FloorService::refresh_floors() {
+  ReplicaDriver* driver = host_.find_replica(kFloorShard);
+  if (driver == nullptr || !driver->is_primary() || !driver->is_serving() || !driver->get_data()) {
+    publish_floors(std::nullopt);
+    return;
+  }
+  const auto state = driver->get_data()->store->share_state();
+  const Epoch history = get_history(driver->get_replica()->get_configuration());
+  std::optional<proto::EpochFloors> floors;
+  // A read of the floors may still miss an update that is not stable.
+  if (LogPosition{state->epoch_floors().position()} <= driver->get_replica()->get_status().stable_position) {
+    floors = select_known_floors(state->epoch_floors(), history);
+    publish_floors(floors);
+  }
+  const auto assignment = host_.get_view().assignments.find(kFloorShard);
+  if (is_proposing_ || assignment == host_.get_view().assignments.end()) {
+    return;
+  }
+  const proto::EpochFloors& request = assignment->second.requested_floors();
+  if (Epoch{request.history()} != history || covers_floors(floors.value_or(proto::EpochFloors()), request)) {
+    return;
+  }
+  proto::LogRecord record;
+  *record.mutable_epoch_floors() = request;
+  is_proposing_ = true;
+  driver->propose(record.SerializeAsString(), TimePoint::max(), [this](const WriteOutcome& outcome) {
+    is_proposing_ = false;
+    if (outcome) {
+      loop_.post([this] { refresh_floors(); });
+    }
+  });
+}
+
+void FloorService::publish_floors(const std::optional<proto::EpochFloors>& floors) {
+  MutexLock lock(mutex_);
+  const auto previous = std::exchange(published_floors_, floors);
+  lock.unlock();
+  if (floors &&
+      (!previous || previous->history() != floors->history() || !covers_floors(*previous, *floors))) {
+    request_heartbeat_();
+  }
+}
+
+void FloorService::add_to_report(proto::MemberReport& report) const {
+  const MutexLock lock(mutex_);
+  for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
+    if (published_floors_ && ShardId{status.log().shard()} == kFloorShard) {
+      *status.mutable_floors() = *published_floors_;
+    }
+  }
+}
+
+}  // namespace driftless

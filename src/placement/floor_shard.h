@@ -1,0 +1,14 @@
+// The shard whose log holds the epoch floors of all others. See docs/internals/unfenced-scans.md.
+#pragma once
+
+#include "common/types.h"
+
+namespace driftless {
+
+// A split or a move of the key range must leave the floors under this ID.
+inline constexpr ShardId kFloorShard{0};
+
+// With fewer replicas no failure leads to an eviction, so such clusters store no floors, and always fence.
+inline constexpr uint32_t kMinReplicaCountForFloors = 3;
+
+}  // namespace driftless

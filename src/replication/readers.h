@@ -1,0 +1,17 @@
+// The incarnations that may answer scans without a fence, and what an activation has to do about them.
+#pragma once
+
+#include "replication/planner.h"
+
+namespace driftless {
+
+// Adds the in-sync incarnations of current's epoch to the readers of next, an epoch that supersedes it. A
+// restore of etcd may have lost the activation of current.
+void inherit_readers(const proto::ShardConfiguration& current, proto::ShardConfiguration& next);
+
+// Returns the readers that the activation of current would leave out of the in-sync set, except those that
+// have reported its epoch, and so fence their scans.
+std::vector<proto::ShardMember> list_uninformed_readers(const proto::ShardConfiguration& current,
+                                                        const ReplicaReports& reports);
+
+}  // namespace driftless
