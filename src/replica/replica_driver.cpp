@@ -112,7 +112,7 @@ void ReplicaDriver::perform_actions() {
   }
   reads_.finish_reads(actions, Clock::now());
   writes_.finish_writes(actions);
-  if (const LogPosition position = get_visible_position();
+  if (const LogPosition position = replica_->get_status().retained_position;
       data_ && std::exchange(released_position_, position) != position) {
     data_->vectors->release_snapshots(position);
   }
@@ -255,6 +255,14 @@ void ReplicaDriver::fence(FenceCallback on_fenced) {
            [this, on_fenced = std::move(on_fenced)](Result<ValidState> state) mutable {
              on_fenced(state.map([this](ValidState) { return data_; }));
            });
+}
+
+tl::expected<UnstableSuffix, FenceReason> ReplicaDriver::get_unstable_suffix(Epoch floor, PauseId pause) {
+  if (!is_running() || is_disputed_) {
+    return tl::unexpected(FenceReason::kOldEpoch);
+  }
+  replica_->set_unconfirmed_pause(pause);
+  return replica_->get_unstable_suffix(floor);
 }
 
 void ReplicaDriver::post_stability_wait(Callback<void(Status)> on_stable) {

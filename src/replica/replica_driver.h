@@ -76,6 +76,9 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void fence(FenceCallback on_fenced);
   // For a scan of get_data() as of get_visible_position(). After a success, get_data() is not null.
   void fence_scan(PendingReads::ReadCallback on_fenced) { add_read(ReadKind::kScan, std::move(on_fenced)); }
+  // See Replica::get_unstable_suffix. pause is the node's unconfirmed one. After a success, get_data() is not
+  // null.
+  [[nodiscard]] tl::expected<UnstableSuffix, FenceReason> get_unstable_suffix(Epoch floor, PauseId pause);
   // See PendingReads. A lagging replica delays on_stable by about write_back_delay at most.
   void wait_until_stable(LogPosition position, Duration write_back_delay, Callback<void(Status)> on_stable);
   // For a read after fence(). The returned responder may be called on any thread.

@@ -54,6 +54,8 @@ class ReplicaHost {
   Database* find_database() const {
     return environment_.storage ? environment_.storage->database.get() : nullptr;
   }
+  // See PauseMonitor.
+  PauseId find_unconfirmed_pause() const { return environment_.options.find_unconfirmed_pause(); }
   // Requires an open database.
   const ClusterView& get_view() const { return *environment_.view; }
 

@@ -52,6 +52,9 @@ class Replica::State {
     is_unassigned_ = configuration_.epoch() != 0 && find_member(configuration_.members(), node_) == nullptr &&
                      find_member(configuration_.activated().members(), node_) == nullptr;
     informed_peers_.clear();
+    if (!is_in_sync(configuration_.members(), node_, incarnation_)) {
+      excluding_epoch_ = Epoch{configuration_.epoch()};
+    }
     if (is_new_activation) {
       quorum_.set_activated_epoch(configuration_.activated(), node_, incarnation_);
     }
@@ -89,7 +92,8 @@ class Replica::State {
   void on_timer() {
     quorum_.on_timer();
     if (++timer_interval_count_ % options_.visibility_timeout_intervals == 0) {
-      quorum_.raise_visibility_target(std::exchange(sampled_indexed_position_, indexed_position_));
+      expired_position_ = std::exchange(sampled_indexed_position_, indexed_position_);
+      quorum_.raise_visibility_target(expired_position_);
     }
     if (primary_) {
       primary_->on_timer();
@@ -132,6 +136,23 @@ class Replica::State {
   void broadcast_fences() { quorum_.broadcast_fences(); }
 
   void write_back(LogPosition position) { quorum_.write_back(position); }
+
+  tl::expected<UnstableSuffix, FenceReason> get_unstable_suffix(Epoch floor) const {
+    const Epoch activated_epoch{configuration_.activated().epoch()};
+    if (!is_serving() || activated_epoch < floor || activated_epoch <= excluding_epoch_) {
+      return tl::unexpected(FenceReason::kOldEpoch);
+    }
+    if (quorum_.is_after_pause()) {
+      return tl::unexpected(FenceReason::kPause);
+    }
+    const LogPosition stable_position = quorum_.get_stable_position();
+    const LogPosition base_position = get_retained_position();
+    auto entries = base_position <= stable_position ? log_.list_cached_records(base_position) : std::nullopt;
+    if (!entries) {
+      return tl::unexpected(FenceReason::kUnstable);
+    }
+    return UnstableSuffix{base_position, stable_position, std::move(*entries)};
+  }
 
   void set_unconfirmed_pause(PauseId pause) { quorum_.set_unconfirmed_pause(pause); }
 
@@ -201,6 +222,7 @@ class Replica::State {
       collect_apply(actions);
       collect_published_position(actions);
       log_.collect_actions(applied_position_, std::min(applied_position_, get_trimmable_position()), actions);
+      log_.evict_payloads(get_retained_position());
     }
     for (auto& outgoing : actions.messages) {
       fill_header(outgoing);
@@ -244,7 +266,8 @@ class Replica::State {
             .indexed_position = indexed_position_,
             .visible_position = get_visible_position(),
             .applying_position = applying_position_.value_or(applied_position_),
-            .stable_position = quorum_.get_stable_position()};
+            .stable_position = quorum_.get_stable_position(),
+            .retained_position = get_retained_position()};
   }
 
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
@@ -259,6 +282,12 @@ class Replica::State {
 
   LogPosition get_visible_position() const {
     return std::min(indexed_position_, quorum_.get_visibility_target());
+  }
+
+  LogPosition get_retained_position() const {
+    return quorum_.is_member()
+               ? std::min(get_visible_position(), std::max(quorum_.get_stable_position(), expired_position_))
+               : get_visible_position();
   }
 
   LogPoint get_applied_point() const {
@@ -452,7 +481,12 @@ class Replica::State {
   LogPosition initial_position_;
   // indexed_position_ when timer_interval_count_ was last a multiple of visibility_timeout_intervals.
   LogPosition sampled_indexed_position_{};
+  // The sample before that. The texts of earlier states may be purged soon.
+  LogPosition expired_position_{};
   uint64_t timer_interval_count_ = 0;
+  // The last known epoch in which this incarnation is not in sync. Once it has reported that epoch, the
+  // controller may activate it without raising the floor.
+  Epoch excluding_epoch_{};
   // The no-op of an epoch since which this replica has been in sync, and none was admitted. No later write is
   // acknowledged before it is visible here.
   LogPosition admission_position_{};
@@ -501,6 +535,10 @@ void Replica::broadcast_fences() {
 
 void Replica::write_back(LogPosition position) {
   state_->write_back(position);
+}
+
+tl::expected<UnstableSuffix, FenceReason> Replica::get_unstable_suffix(Epoch floor) const {
+  return state_->get_unstable_suffix(floor);
 }
 
 void Replica::set_unconfirmed_pause(PauseId pause) {

@@ -11,6 +11,7 @@
 #include "replication/replica_actions.h"
 #include "replication/replica_options.h"
 #include "replication/types.h"
+#include "replication/unstable_suffix.h"
 
 namespace driftless {
 
@@ -34,6 +35,8 @@ struct ReplicaStatus {
   // Includes the apply in progress, whose effects the store may already show.
   LogPosition applying_position{};
   LogPosition stable_position{};
+  // No scan needs the index as of an earlier position. At most visible_position.
+  LogPosition retained_position{};
 };
 
 // Not thread-safe. No method blocks or calls back. After any call or batch of calls, the driver calls
@@ -70,6 +73,10 @@ class Replica {
   // Makes an applied position stable without waiting for a lagging member, which then has to repeat its
   // scans. If no majority responds, all fences fail.
   void write_back(LogPosition position);
+
+  // For a scan without a fence, after it has arrived. Its reply is valid if no entry of the result can change
+  // it, and the floor shard confirms that the shard's floor was still `floor` after the search had begun.
+  [[nodiscard]] tl::expected<UnstableSuffix, FenceReason> get_unstable_suffix(Epoch floor) const;
 
   // See ReadQuorum::set_unconfirmed_pause.
   void set_unconfirmed_pause(PauseId pause);

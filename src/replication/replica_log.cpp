@@ -126,6 +126,20 @@ LogSlice ReplicaLog::get_batch(LogRange range) {
   return batch;
 }
 
+std::optional<std::vector<LogEntryPointer>> ReplicaLog::list_cached_records(
+    LogPosition start_position) const {
+  if (start_position + 1 < first_cached_position_) {
+    return std::nullopt;
+  }
+  std::vector<LogEntryPointer> entries;
+  for (size_t index = get_index(start_position + 1); index < slots_.size(); ++index) {
+    if (!slots_[index].entry->payload().empty()) {
+      entries.push_back(slots_[index].entry);
+    }
+  }
+  return entries;
+}
+
 void ReplicaLog::collect_actions(LogPosition applied_position, LogPosition trimmable_position,
                                  ReplicaActions& actions) {
   collect_write(actions);
@@ -139,7 +153,6 @@ void ReplicaLog::collect_actions(LogPosition applied_position, LogPosition trimm
   }
   requested_read_.reset();
   loaded_ = {};
-  evict_payloads(applied_position);
 }
 
 void ReplicaLog::collect_write(ReplicaActions& actions) {
@@ -175,9 +188,9 @@ void ReplicaLog::collect_trim(LogPosition max_position, LogPosition trimmable_po
   actions.log_trim = point;
 }
 
-void ReplicaLog::evict_payloads(LogPosition applied_position) {
+void ReplicaLog::evict_payloads(LogPosition last_position) {
   while (first_cached_position_ <= durable_position_ &&
-         (first_cached_position_ <= applied_position ||
+         (first_cached_position_ <= last_position ||
           count_bytes(first_cached_position_, get_last_position()) > options_.max_pending_bytes)) {
     slots_[get_index(first_cached_position_)].entry.reset();
     ++first_cached_position_;

@@ -42,9 +42,14 @@ class ReplicaLog {
   // entries and schedules a read; ask again after on_read().
   LogSlice get_batch(LogRange range);
 
+  // Returns the entries after start_position that are not no-ops, or nothing unless all are in memory.
+  std::optional<std::vector<LogEntryPointer>> list_cached_records(LogPosition start_position) const;
+
   // Adds the log's write, read and trim. The log may be trimmed up to trimmable_position, which must not
   // exceed applied_position.
   void collect_actions(LogPosition applied_position, LogPosition trimmable_position, ReplicaActions& actions);
+  // Frees the durable payloads up to last_position, which must be applied, and those beyond the size limit.
+  void evict_payloads(LogPosition last_position);
   // Trims up to position once it is applied, whatever the log would retain otherwise.
   void require_trim(LogPosition position) { required_trim_position_ = position; }
   void on_written();
@@ -65,7 +70,6 @@ class ReplicaLog {
   void push_slot(Epoch epoch, size_t payload_size_bytes, LogEntryPointer entry);
   void collect_write(ReplicaActions& actions);
   void collect_trim(LogPosition max_position, LogPosition trimmable_position, ReplicaActions& actions);
-  void evict_payloads(LogPosition applied_position);
 
   ReplicaOptions options_;
   LogPoint trimmed_;

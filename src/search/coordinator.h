@@ -19,6 +19,12 @@ class SearchCoordinator {
 
   // Leads to one FinishSearch, by the job's deadline or soon after its request's cancellation.
   SearchId submit(TimePoint now, SearchJob job);
+  // Makes the next poll finish the search with kTimeout, unless it has finished.
+  void cancel(SearchId id) {
+    if (searches_.contains(id)) {
+      finish_search(id, make_error(ErrorCode::kTimeout, "the search was cancelled"));
+    }
+  }
 
   void receive_scan_replies(TimePoint now, CallId call, ScanReplies replies) {
     calls_.receive_replies(now, call, std::move(replies));

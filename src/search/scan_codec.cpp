@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/compression.h"
+#include "proto/epoch_floor.pb.h"
 
 namespace driftless {
 namespace {
@@ -68,6 +69,20 @@ std::optional<HitPosition> decode_threshold(const Message& message) {
              : std::nullopt;
 }
 
+// Each search confirms only its own floors, so a call has none unless its searches agree.
+void encode_floors(const SendScan& call, proto::ScanRequest& message) {
+  const auto get_floors = [](const ScanPlan& plan) { return plan.job->epoch_floors.get(); };
+  const proto::ReadFloorsResponse* floors = call.plans->empty() ? nullptr : get_floors(call.plans->front());
+  if (floors == nullptr ||
+      std::cmp_not_equal(std::ranges::count(*call.plans, floors, get_floors), call.plans->size())) {
+    return;
+  }
+  for (const ShardId shard : *call.shards) {
+    const auto index = static_cast<int>(to_underlying(shard));
+    message.add_epoch_floors(index < floors->epochs_size() ? floors->epochs(index) : 0);
+  }
+}
+
 }  // namespace
 
 size_t get_max_inline_text_bytes(uint32_t text_count) {
@@ -118,6 +133,7 @@ std::string encode_scan_call(const SendScan& call, uint64_t scan_id, LatencyObje
   for (const ShardId shard : *call.shards) {
     message.add_shards(to_underlying(shard));
   }
+  encode_floors(call, message);
   message.set_scan_id(scan_id);
   message.set_objective_us(objective.latency / 1us);
   message.set_search_age_us(call.search_age / 1us);

@@ -11,6 +11,10 @@
 
 namespace driftless {
 
+namespace proto {
+class ReadFloorsResponse;
+}
+
 enum class SearchId : uint64_t {};
 enum class CallId : uint64_t {};
 
@@ -57,6 +61,8 @@ struct ReplicaName {
   std::string node_name;
 };
 
+using EpochFloorsPointer = std::shared_ptr<const proto::ReadFloorsResponse>;
+
 struct SearchJob {
   // Without the query's text, no node confirms the vector.
   std::shared_ptr<const SearchRequest> request;
@@ -67,6 +73,7 @@ struct SearchJob {
   std::optional<SearchSlice> slice;
   bool is_direct = false;  // Bypasses the aggregation tier, so that SearchHit::node is set.
   std::vector<ReplicaName> avoided_replicas;  // Needs is_direct.
+  EpochFloorsPointer epoch_floors;            // See FloorCheck. If it is null, every shard gets a read fence.
 
   const ShardList& get_shards() const { return slice ? slice->shards : routes->all_shards; }
 };

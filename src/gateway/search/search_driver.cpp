@@ -1,6 +1,9 @@
 #include "gateway/search/search_driver.h"
 
+#include <array>
+
 #include "common/hash.h"
+#include "common/metrics.h"
 #include "common/random_id.h"
 #include "gateway/search/search_metrics.h"
 #include "search/scan_codec.h"
@@ -34,6 +37,17 @@ size_t count_texts(const ScanReplies& message) {
   return count;
 }
 
+// Unset, the search had no floors.
+void count_floor_check(std::optional<FloorVerdict> verdict) {
+  const auto find_counter = [](const char* outcome) {
+    return &get_counter("gateway_floor_checks_total", "Searches, by what a read of the epoch floors showed",
+                        {{"outcome", outcome}});
+  };
+  static const std::array kCounters{find_counter("valid"), find_counter("changed"),
+                                    find_counter("unconfirmed"), find_counter("skipped")};
+  (verdict ? kCounters.at(to_underlying(*verdict)) : kCounters.back())->Increment();
+}
+
 }  // namespace
 
 SearchDriver::SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, const SearchOptions& options)
@@ -41,10 +55,23 @@ SearchDriver::SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, con
       clients_(std::move(clients)),
       objective_(options.objective),
       first_scan_id_(generate_random_id()),
-      coordinator_(options) {}
+      coordinator_(options),
+      floor_check_(options.objective) {}
 
 void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
-  callbacks_.emplace(coordinator_.submit(Clock::now(), std::move(job)), std::move(on_finished));
+  const TimePoint now = Clock::now();
+  // An aggregator checks the floors of the searches that are forwarded to it.
+  if (job.routes->slices.empty() || job.slice || job.is_direct) {
+    job.epoch_floors = floor_check_.select_floors(now, job);
+  }
+  Search search{std::move(on_finished), job.epoch_floors ? std::optional(job) : std::nullopt};
+  const SearchId id = coordinator_.submit(now, std::move(job));
+  if (search.job) {
+    floor_check_.add_search(now, id, *search.job);
+  } else {
+    count_floor_check(std::nullopt);
+  }
+  searches_.emplace(id, std::move(search));
   schedule_poll();
 }
 
@@ -60,10 +87,23 @@ void SearchDriver::schedule_poll() {
 
 void SearchDriver::poll_coordinator() {
   is_poll_scheduled_ = false;
-  for (SearchAction& action : coordinator_.poll(Clock::now())) {
+  const TimePoint now = Clock::now();
+  std::vector<SearchAction> actions = coordinator_.poll(now);
+  const FloorActions floor_actions = floor_check_.poll(
+      now, std::ranges::any_of(actions,
+                               [](const auto& action) { return std::holds_alternative<SendScan>(action); }));
+  // It takes two round trips, so it leaves first.
+  if (floor_actions.read) {
+    execute_action(*floor_actions.read);
+  }
+  for (SearchAction& action : actions) {
     std::visit([this](auto& alternative) { execute_action(std::move(alternative)); }, action);
   }
-  if (const TimePoint time = coordinator_.get_wakeup_time(); time < timer_time_) {
+  for (const auto& [id, verdict] : floor_actions.verdicts) {
+    apply_verdict(id, verdict);
+  }
+  if (const TimePoint time = std::min(coordinator_.get_wakeup_time(), floor_check_.get_wakeup_time());
+      time < timer_time_) {
     timer_time_ = time;
     loop_.post_after(time - Clock::now(), [this, time] {
       if (timer_time_ == time) {
@@ -156,7 +196,52 @@ void SearchDriver::execute_action(SendFetch action) {
 }
 
 void SearchDriver::execute_action(FinishSearch action) {
-  callbacks_.extract(action.search).mapped()(std::move(action.result));
+  const auto entry = searches_.find(action.search);
+  if (entry == searches_.end()) {
+    return;  // apply_verdict has replaced it.
+  }
+  // A refusal or a cancellation does not depend on what the scans have seen.
+  const bool is_refused = !action.result && (action.result.error().code == ErrorCode::kOverloaded ||
+                                             action.result.error().code == ErrorCode::kTimeout);
+  if (entry->second.job && !is_refused) {
+    entry->second.result = std::move(action.result);
+  } else {
+    searches_.extract(entry).mapped().on_finished(std::move(action.result));
+  }
+}
+
+void SearchDriver::execute_action(const SendFloorRead& action) {
+  select_client(action.address)
+      .call<proto::ReadFloorsResponse>(
+          action.address, action.request, action.timeout,
+          [this, read = action.read](Result<proto::ReadFloorsResponse> response) {
+            loop_.dispatch([this, read, response = std::move(response)]() mutable {
+              floor_check_.receive_floors(Clock::now(), read, std::move(response));
+              schedule_poll();
+            });
+          });
+}
+
+void SearchDriver::apply_verdict(SearchId id, FloorVerdict verdict) {
+  count_floor_check(verdict);
+  const auto entry = searches_.find(id);
+  if (entry == searches_.end()) {
+    return;
+  }
+  if (verdict == FloorVerdict::kValid && !entry->second.result) {
+    entry->second.job.reset();
+    return;
+  }
+  Search search = std::move(searches_.extract(entry).mapped());
+  if (verdict == FloorVerdict::kValid) {
+    search.on_finished(std::move(*search.result));
+    return;
+  }
+  coordinator_.cancel(id);
+  search.job->epoch_floors.reset();
+  searches_.emplace(coordinator_.submit(Clock::now(), std::move(*search.job)),
+                    Search{std::move(search.on_finished)});
+  schedule_poll();
 }
 
 }  // namespace driftless

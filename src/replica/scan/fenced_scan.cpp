@@ -1,42 +1,148 @@
 #include "replica/scan/fenced_scan.h"
 
+#include <array>
+
+#include "common/metrics.h"
+#include "index/scan/filter_parser.h"
+#include "placement/floor_shard.h"
 #include "search/search_options.h"
 
 namespace driftless {
 namespace {
 
+void count_queries(FenceReason reason, size_t query_count) {
+  static const auto kCounters = [] {
+    constexpr std::array kNames{"none",     "floor_shard",  "no_floor",      "old_epoch", "pause",
+                                "unstable", "global_entry", "large_entries", "conflict"};
+    static_assert(kNames.size() == to_underlying(FenceReason::kConflict) + 1);
+    std::array<prometheus::Counter*, kNames.size()> counters{};
+    std::ranges::transform(kNames, counters.begin(), [](const char* name) {
+      return &get_counter("node_query_fences_total",
+                          "Scanned queries, by why one of their shards had a fence", {{"reason", name}});
+    });
+    return counters;
+  }();
+  kCounters[to_underlying(reason)]->Increment(static_cast<double>(query_count));
+}
+
+// Which queries of a ScanContext run, and where.
+struct ScanScope {
+  SpaceId space{};
+  std::vector<ShardId> shards;
+  size_t first_query_index = 0;
+  size_t query_count = 0;
+  LatencyObjective objective;
+  Duration search_age{};
+};
+
 class FencedScan : public std::enable_shared_from_this<FencedScan> {
  public:
-  FencedScan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequest& request,
-             std::shared_ptr<const ScanContext> context)
-      : loop_(loop), host_(host), space_{request.space()}, context_(std::move(context)) {
-    if (request.objective_us() != 0) {
-      objective_.latency = std::chrono::microseconds(request.objective_us());
-    }
-    // It grows with each retry, or a saturated cluster would pass a shard around until the deadline.
-    fence_timeout_ = std::clamp<Duration>(2 * std::chrono::microseconds(request.search_age_us()),
-                                          objective_.get_silence_timeout(), objective_.get_failure_timeout());
-    shards_.reserve(request.shards_size());
-    for (const uint32_t shard_number : request.shards()) {
-      shards_.push_back({{.shard = ShardId{shard_number}}});
+  FencedScan(FenceEnvironment& environment, ScanScope scope, std::shared_ptr<const ScanContext> context)
+      : environment_(environment),
+        scope_(std::move(scope)),
+        context_(std::move(context)),
+        // It grows with each retry, or a saturated cluster would pass a shard around until the deadline.
+        fence_timeout_(std::clamp(2 * scope_.search_age, scope_.objective.get_silence_timeout(),
+                                  scope_.objective.get_failure_timeout())) {
+    shards_.reserve(scope_.shards.size());
+    for (const ShardId shard : scope_.shards) {
+      shards_.push_back({{.shard = shard}});
     }
   }
 
+  // floors is parallel to the shards. Returns why the others need a fence.
+  FenceReason skip_fences(std::span<const uint64_t> floors) {
+    // Testing a candidate parses the filter once more.
+    const bool has_long_filter =
+        std::ranges::any_of(context_->queries, FilterParser::has_long_unparsed_filter);
+    FootprintCollector collector(environment_.footprints,
+                                 has_long_filter ? 0 : FootprintCollector::kMaxCandidateCount);
+    const PauseId pause = environment_.host.find_unconfirmed_pause();
+    FenceReason reason = FenceReason::kNone;
+    for (size_t index = 0; index < shards_.size(); ++index) {
+      reason = std::max(reason, skip_fence(shards_[index], Epoch{floors[index]}, pause, collector));
+    }
+    std::vector<FootprintPointer> footprints = collector.take_footprints();
+    const auto scanned =
+        std::ranges::find_if(shards_, [](const auto& shard) { return shard.snapshot.has_value(); });
+    if (!footprints.empty() && scanned != shards_.end()) {
+      conflicts_ = std::make_shared<const ConflictCheck>(ConflictCheck{
+          {scope_.space, scanned->snapshot->index->get_scorer(), environment_.embed, std::move(footprints)},
+          std::bind_front(&FencedScan::repeat_query, std::ref(environment_), scope_, context_)});
+    }
+    return reason;
+  }
+
   void start() {
-    std::ranges::for_each(shards_, std::bind_front(&FencedScan::start_fence, this));
+    for (FencedShard& shard : shards_) {
+      if (shard.needs_fence) {
+        start_fence(shard);
+      }
+    }
     attempt_ = start_attempt();
     has_changed_snapshot_ = false;
     confirm_if_ready();
-    schedule_timer(objective_.get_step_timeout(), &FencedScan::broadcast_fences);
+    schedule_timer(scope_.objective.get_step_timeout(), &FencedScan::broadcast_fences);
   }
 
  private:
   struct FencedShard : ScannedShard {
+    bool needs_fence = true;
     size_t pending_count = 0;  // Its fence, and the stability of what it scans.
   };
 
+  static void repeat_query(FenceEnvironment& environment, ScanScope scope,
+                           std::shared_ptr<const ScanContext> context, size_t query_index) {
+    count_queries(FenceReason::kConflict, 1);
+    scope.first_query_index = query_index;
+    scope.query_count = 1;
+    environment.loop.post([&environment, scope = std::move(scope), context = std::move(context)] {
+      std::make_shared<FencedScan>(environment, scope, context)->start();
+    });
+  }
+
+  FenceReason skip_fence(FencedShard& shard, Epoch floor, PauseId pause, FootprintCollector& collector) {
+    if (floor == Epoch{}) {
+      return shard.shard == kFloorShard ? FenceReason::kFloorShard : FenceReason::kNoFloor;
+    }
+    ReplicaDriver* driver = environment_.host.find_replica(shard.shard);
+    const auto suffix = driver == nullptr ? tl::unexpected(FenceReason::kOldEpoch)
+                                          : driver->get_unstable_suffix(floor, pause);
+    if (!suffix) {
+      return suffix.error();
+    }
+    if (!suffix->entries.empty()) {
+      if (const FenceReason reason = collector.add_entries(suffix->entries); reason != FenceReason::kNone) {
+        return reason;
+      }
+    }
+    read_snapshot(shard, *driver, suffix->base_position);
+    if (shard.snapshot &&
+        !suffix->permits_snapshot(shard.snapshot->complete_position, shard.snapshot->position)) {
+      shard.snapshot = tl::unexpected(proto::EXCLUSION_UNREACHABLE);
+      return FenceReason::kUnstable;
+    }
+    shard.needs_fence = false;
+    return FenceReason::kNone;
+  }
+
+  void read_snapshot(FencedShard& shard, const ReplicaDriver& driver, LogPosition position) const {
+    const ReplicaData& data = *driver.get_data();
+    const std::shared_ptr<const proto::ShardState> state = data.store->share_state();
+    shard.snapshot = has_unfinished_restore(*state)
+                         ? tl::unexpected(proto::EXCLUSION_UNVERIFIED)
+                         : data.vectors->acquire_snapshot(scope_.space, scope_.query_count, position);
+    if (shard.snapshot) {
+      // The snapshot can be newer than the visible position, and than `state`.
+      shard.schema_version =
+          (LogPosition{state->applied_position()} >= shard.snapshot->position ? state
+                                                                              : data.store->share_state())
+              ->schema_version();
+    }
+  }
+
   void start_fence(FencedShard& shard) {
-    ReplicaDriver* driver = host_.find_replica(shard.shard);
+    ReplicaDriver* driver = environment_.host.find_replica(shard.shard);
     if (driver == nullptr) {
       return;
     }
@@ -45,8 +151,9 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       return;
     }
     if (const Duration stall = driver->get_fence_stall_duration(start_time_); stall > fence_timeout_) {
-      shard.snapshot = tl::unexpected(stall > objective_.get_failure_timeout() ? proto::EXCLUSION_UNREACHABLE
-                                                                               : proto::EXCLUSION_DELAYED);
+      shard.snapshot =
+          tl::unexpected(stall > scope_.objective.get_failure_timeout() ? proto::EXCLUSION_UNREACHABLE
+                                                                        : proto::EXCLUSION_DELAYED);
       // The refusal sends the caller to another replica at once, and this fence detects the end of the stall.
       driver->fence_scan([](const Result<ValidState>& /*state*/) {});
       return;
@@ -61,16 +168,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   }
 
   void acquire_snapshot(FencedShard& shard, ReplicaDriver& driver) {
-    if (!driver.get_data()->check_restore_finished()) {
-      shard.snapshot = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
-      return;
-    }
-    shard.snapshot = driver.get_data()->vectors->acquire_snapshot(space_, context_->queries.size(),
-                                                                  driver.get_visible_position());
+    read_snapshot(shard, driver, driver.get_visible_position());
     if (shard.snapshot) {
-      shard.schema_version = driver.get_data()->store->share_state()->schema_version();
       begin_wait(shard);
-      driver.wait_until_stable(shard.snapshot->position, objective_.get_step_timeout(),
+      driver.wait_until_stable(shard.snapshot->position, scope_.objective.get_step_timeout(),
                                std::bind_front(&FencedScan::end_wait, shared_from_this(), std::ref(shard)));
     }
   }
@@ -103,7 +204,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   void schedule_timer(Duration age, void (FencedScan::*handler)()) {
     if (!is_confirmed_) {
-      loop_.post_after(start_time_ + age - Clock::now(), [weak_self = weak_from_this(), handler] {
+      environment_.loop.post_after(start_time_ + age - Clock::now(), [weak_self = weak_from_this(), handler] {
         if (const auto self = weak_self.lock(); self && !self->is_confirmed_) {
           std::invoke(handler, *self);
         }
@@ -113,7 +214,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
   void broadcast_fences() {
     for (const FencedShard& shard : shards_) {
-      if (ReplicaDriver* driver = host_.find_replica(shard.shard);
+      if (ReplicaDriver* driver = environment_.host.find_replica(shard.shard);
           driver != nullptr && shard.pending_count != 0) {
         driver->broadcast_fences();
       }
@@ -126,9 +227,12 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     confirm_if_ready();
   }
 
-  // A straggler is left out only for the sake of other shards, so a slow network alone excludes nothing.
+  // A straggler is left out only for the sake of other fenced shards, so a slow network alone excludes
+  // nothing.
   void confirm_if_ready() {
-    const auto is_ready = [](const FencedShard& shard) { return shard.snapshot && shard.pending_count == 0; };
+    const auto is_ready = [](const FencedShard& shard) {
+      return shard.needs_fence && shard.snapshot && shard.pending_count == 0;
+    };
     if (!attempt_ ||
         (pending_count_ != 0 && !(may_abandon_stragglers_ && std::ranges::any_of(shards_, is_ready)))) {
       return;
@@ -144,17 +248,17 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
   }
 
   std::shared_ptr<ScanAttempt> start_attempt() const {
-    return ScanAttempt::start(context_, {shards_.begin(), shards_.end()}, 0, context_->queries.size());
+    return ScanAttempt::start(context_, {shards_.begin(), shards_.end()}, scope_.first_query_index,
+                              scope_.query_count, conflicts_);
   }
 
-  EventLoop& loop_;
-  ReplicaHost& host_;
-  const SpaceId space_;
+  FenceEnvironment& environment_;
+  const ScanScope scope_;
   const TimePoint start_time_ = Clock::now();
   const std::shared_ptr<const ScanContext> context_;
-  LatencyObjective objective_;
-  Duration fence_timeout_{};
+  const Duration fence_timeout_;
   std::vector<FencedShard> shards_;
+  std::shared_ptr<const ConflictCheck> conflicts_;
   std::shared_ptr<ScanAttempt> attempt_;  // Null until all fences have started.
   size_t pending_count_ = 0;
   bool has_changed_snapshot_ = false;  // Since the start of attempt_.
@@ -164,9 +268,24 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
 
 }  // namespace
 
-void start_fenced_scan(EventLoop& loop, ReplicaHost& host, const proto::ScanRequest& request,
+void start_fenced_scan(FenceEnvironment& environment, const proto::ScanRequest& request,
                        std::shared_ptr<const ScanContext> context) {
-  std::make_shared<FencedScan>(loop, host, request, std::move(context))->start();
+  const size_t query_count = context->queries.size();
+  ScanScope scope{.space = SpaceId{request.space()},
+                  .shards = std::vector<ShardId>(request.shards_size()),
+                  .query_count = query_count,
+                  .search_age = std::chrono::microseconds(request.search_age_us())};
+  std::ranges::transform(request.shards(), scope.shards.begin(),
+                         [](uint32_t number) { return ShardId{number}; });
+  if (request.objective_us() != 0) {
+    scope.objective.latency = std::chrono::microseconds(request.objective_us());
+  }
+  const auto scan = std::make_shared<FencedScan>(environment, std::move(scope), std::move(context));
+  const std::span floors(request.epoch_floors().data(), request.epoch_floors_size());
+  count_queries(request.epoch_floors_size() == request.shards_size() ? scan->skip_fences(floors)
+                                                                     : FenceReason::kNoFloor,
+                query_count);
+  scan->start();
 }
 
 }  // namespace driftless

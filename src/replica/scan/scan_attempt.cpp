@@ -28,14 +28,16 @@ bool has_hit_without_digest(const ScannedShard& shard, const IndexHits& hits) {
 
 std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContext> context,
                                                 std::vector<ScannedShard> shards, size_t first_query_index,
-                                                size_t query_count) {
+                                                size_t query_count,
+                                                std::shared_ptr<const ConflictCheck> conflicts) {
   std::vector<SelectedShard> snapshots;
+  snapshots.reserve(shards.size());
   for (const ScannedShard& shard : shards) {
     if (shard.snapshot) {
       snapshots.push_back({shard.shard, shard.snapshot->index});
     }
   }
-  auto attempt = std::make_shared<ScanAttempt>(context, std::move(shards));
+  auto attempt = std::make_shared<ScanAttempt>(context, std::move(shards), std::move(conflicts));
   const auto on_result = [attempt, first_query_index](size_t index, Result<IndexHits> hits) {
     attempt->receive_result(first_query_index + index, std::move(hits));
   };
@@ -50,8 +52,16 @@ std::shared_ptr<ScanAttempt> ScanAttempt::start(std::shared_ptr<const ScanContex
   return attempt;
 }
 
-ScanAttempt::ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards)
-    : context_(std::move(context)), shards_(std::move(shards)) {}
+ScanAttempt::ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards,
+                         std::shared_ptr<const ConflictCheck> conflicts)
+    : context_(std::move(context)), shards_(std::move(shards)), conflicts_(std::move(conflicts)) {
+  for (const ScannedShard& shard : shards_) {
+    schema_version_ = std::max(schema_version_, shard.schema_version);
+    if (!shard.snapshot) {
+      exclusions_.push_back({shard.shard, shard.snapshot.error()});
+    }
+  }
+}
 
 void ScanAttempt::confirm() {
   MutexLock lock(mutex_);
@@ -85,12 +95,15 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
             tl::unexpected(has_drifted(shard) ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNVERIFIED);
       }
     }
-    start(context_, std::move(shards), query_index, 1)->confirm();
+    start(context_, std::move(shards), query_index, 1, conflicts_)->confirm();
+    return;
+  }
+  if (conflicts_ && has_conflict(conflicts_->writes, context_->queries[query_index], hits)) {
+    conflicts_->on_conflict(query_index);
     return;
   }
   if (const std::optional<uint64_t>& version = context_->queries[query_index].schema_version;
-      version && std::ranges::any_of(
-                     shards_, [&](const ScannedShard& shard) { return shard.schema_version > version; })) {
+      version && schema_version_ > version) {
     hits = make_error(ErrorCode::kInvalidArgument, "{}", kOldSchemaRejection);
   }
   QueryReply reply{.query_index = static_cast<uint32_t>(query_index)};
@@ -99,14 +112,14 @@ void ScanAttempt::send_reply(size_t query_index, Result<IndexHits> hits) const {
   } else if (!hits && hits.error().code == ErrorCode::kInvalidArgument) {
     reply.rejection = hits.error().message;
   }
-  for (const ScannedShard& shard : shards_) {
-    if (!shard.snapshot || !hits) {
+  if (hits) {
+    reply.excluded = exclusions_;
+    reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
+  } else {
+    for (const ScannedShard& shard : shards_) {
       reply.excluded.push_back(
           {shard.shard, shard.snapshot ? get_exclusion_reason(hits.error().code) : shard.snapshot.error()});
     }
-  }
-  if (hits) {
-    reply.hits = convert_index_hits(context_->queries[query_index], std::move(*hits));
   }
   context_->replies->add_reply(std::move(reply));
 }

@@ -3,6 +3,7 @@
 
 #include "index/scan_engine.h"
 #include "replica/scan/scan_reply_stream.h"
+#include "replica/scan/write_conflicts.h"
 #include "replica/selection/text_workers.h"
 
 namespace driftless {
@@ -23,15 +24,25 @@ struct ScannedShard {
   uint64_t schema_version = 0;  // Not older than the snapshot.
 };
 
+// For the shards of a scan that have no fence.
+struct ConflictCheck {
+  UnstableWrites writes;
+  // Takes over a query instead of its reply. Runs on any thread.
+  Callback<void(size_t query_index) const> on_conflict;
+};
+
 // Thread-safe. It withholds its replies until it is confirmed, and sends none if it never is.
 class ScanAttempt {
  public:
-  // Runs query_count of the context's queries, from first_query_index on.
+  // Runs query_count of the context's queries, from first_query_index on. conflicts is null if every shard
+  // has a fence or no unstable write.
   static std::shared_ptr<ScanAttempt> start(std::shared_ptr<const ScanContext> context,
                                             std::vector<ScannedShard> shards, size_t first_query_index,
-                                            size_t query_count);
+                                            size_t query_count,
+                                            std::shared_ptr<const ConflictCheck> conflicts);
 
-  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards);
+  ScanAttempt(std::shared_ptr<const ScanContext> context, std::vector<ScannedShard> shards,
+              std::shared_ptr<const ConflictCheck> conflicts);
 
   // Call it once the read fences have shown that the snapshots are current.
   void confirm();
@@ -42,6 +53,10 @@ class ScanAttempt {
 
   const std::shared_ptr<const ScanContext> context_;
   const std::vector<ScannedShard> shards_;
+  const std::shared_ptr<const ConflictCheck> conflicts_;
+  // These two summarize shards_.
+  uint64_t schema_version_ = 0;
+  std::vector<ShardExclusion> exclusions_;
   Mutex mutex_;
   bool is_confirmed_ GUARDED_BY(mutex_) = false;
   std::vector<std::pair<size_t, Result<IndexHits>>> withheld_results_ GUARDED_BY(mutex_);

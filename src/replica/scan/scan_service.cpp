@@ -15,6 +15,10 @@ struct ScanService {
   PassageService& passages;
   DriftService& drift;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
+  FenceEnvironment fences{loop, host,
+                          [&drift = drift](SpaceId space, std::span<const std::string_view> texts) {
+                            return drift.embed_fast(space, texts);
+                          }};
 };
 
 // Returns, for each query, whether it came with a text that has the query's vector. The gateway has any other
@@ -57,8 +61,7 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
     index_query.late_max_distance = replies->get_late_max_distance(context.queries.size() - 1);
   }
   service.reply_streams[request.scan_id()] = replies;
-  start_fenced_scan(service.loop, service.host, request,
-                    std::make_shared<const ScanContext>(std::move(context)));
+  start_fenced_scan(service.fences, request, std::make_shared<const ScanContext>(std::move(context)));
   return {};
 }
 
@@ -83,6 +86,7 @@ void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host
   });
   loop.post_periodically(LatencyObjective().get_failure_timeout(), [service] {
     absl::erase_if(service->reply_streams, [](const auto& entry) { return entry.second.expired(); });
+    service->fences.footprints.clear();
   });
 }
 

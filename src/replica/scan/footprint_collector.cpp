@@ -1,0 +1,40 @@
+#include "replica/scan/footprint_collector.h"
+
+#include "replication/batch_compression.h"
+
+namespace driftless {
+
+FenceReason FootprintCollector::add_entries(std::span<const LogEntryPointer> entries) {
+  size_t payload_bytes = 0;
+  for (const LogEntryPointer& entry : entries) {
+    payload_bytes += get_expanded_payload_size(entry->payload());
+  }
+  if (payload_bytes > free_payload_bytes_) {
+    return FenceReason::kLargeEntries;
+  }
+  // Also for a shard that is fenced after all, because this bounds the parsing on the caller's thread.
+  free_payload_bytes_ -= payload_bytes;
+  std::vector<FootprintPointer> footprints;
+  size_t candidate_count = 0;
+  for (const LogEntryPointer& entry : entries) {
+    const auto [cached, is_new] = cache_.try_emplace(entry);
+    if (is_new) {
+      cached->second = EntryFootprint::compute(entry->payload());
+    }
+    if (!cached->second) {
+      return FenceReason::kGlobalEntry;
+    }
+    candidate_count += cached->second->get_candidates().size();
+    if (candidate_count > free_candidate_count_) {
+      return FenceReason::kLargeEntries;
+    }
+    if (cached->second->has_keys()) {
+      footprints.push_back(cached->second);
+    }
+  }
+  free_candidate_count_ -= candidate_count;
+  footprints_.insert(footprints_.end(), footprints.begin(), footprints.end());
+  return FenceReason::kNone;
+}
+
+}  // namespace driftless

@@ -1,0 +1,34 @@
+// Gathers the footprints of the shards that a scan does not fence, within a budget.
+#pragma once
+
+#include "replica/scan/entry_footprint.h"
+#include "replication/unstable_suffix.h"
+
+namespace driftless {
+
+// A footprint is computed when the first scan meets its entry, so writes without searches pay nothing. The
+// key is the entry and not its position, at which a new primary may log another one. Clear it periodically.
+using FootprintCache = absl::flat_hash_map<LogEntryPointer, FootprintPointer>;
+
+class FootprintCollector {
+ public:
+  // Their embedding and their distances take about as long as a fence.
+  static constexpr size_t kMaxCandidateCount = 256;
+
+  FootprintCollector(FootprintCache& cache, size_t max_candidate_count)
+      : cache_(cache), free_candidate_count_(max_candidate_count) {}
+
+  // Adds all of one shard's entries and returns kNone, or adds none.
+  [[nodiscard]] FenceReason add_entries(std::span<const LogEntryPointer> entries);
+  std::vector<FootprintPointer> take_footprints() { return std::move(footprints_); }
+
+ private:
+  static constexpr size_t kMaxPayloadBytes = size_t{512} << 10;
+
+  FootprintCache& cache_;
+  size_t free_candidate_count_;
+  size_t free_payload_bytes_ = kMaxPayloadBytes;
+  std::vector<FootprintPointer> footprints_;
+};
+
+}  // namespace driftless
