@@ -4,7 +4,7 @@ list(FILTER library_sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
 
 add_library(simulator STATIC ${library_sources})
 target_include_directories(simulator PUBLIC ..)
-target_link_libraries(simulator PUBLIC driftless_controller driftless_repair driftless_replication)
+target_link_libraries(simulator PUBLIC driftless_controller driftless_repair driftless_replication driftless_search)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE simulator CLI11::CLI11 Threads::Threads)

@@ -44,12 +44,16 @@ class Checker {
   // A read sees a prefix of the history that reaches required_position.
   void check_read(const std::string& node, const AppliedState& state, LogPosition served_position,
                   LogPosition required_position) const;
+  // The passage is the same at served_position as at required_position, unless that is earlier.
+  void check_unfenced_read(const std::string& node, size_t key, LogPosition served_position,
+                           LogPosition required_position) const;
 
  private:
   struct HistoryEntry {
     LogPoint point;
     uint64_t history_hash = 0;
     Version version = 0;
+    LiveVersions live_versions{};
   };
 
   void check_prefix(const std::string& node, const AppliedState& state) const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "placement/floor_shard.h"
 #include "replication/configuration.h"
 
 namespace driftless::simulator {
@@ -31,6 +32,8 @@ Statistics& Statistics::operator+=(const Statistics& other) {
   write_count += other.write_count;
   read_count += other.read_count;
   repeated_scan_count += other.repeated_scan_count;
+  unfenced_read_count += other.unfenced_read_count;
+  unstable_read_count += other.unstable_read_count;
   message_count += other.message_count;
   epoch_count += other.epoch_count;
   truncation_count += other.truncation_count;
@@ -116,6 +119,7 @@ bool Cluster::is_outdated_copy(const DiskImage& image) const {
 void Cluster::replace_disk(const std::string& node, const DiskImage& image) {
   if (const Replica* replica = get_node(node).get_replica()) {
     replaced_incarnations_[node].insert(replica->get_report().incarnation());
+    informed_incarnations_.emplace(replica->get_report().incarnation(), replica->get_report().epoch());
   }
   get_node(node).kill_process();
   if (image.get_last_position() == LogPosition{}) {
@@ -223,6 +227,7 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
             change_count);
     statistics_.membership_change_count += change_count;
     check_old_read_quorum(next);
+    check_replaced_readers(next);
   }
 }
 
@@ -240,6 +245,22 @@ void Cluster::check_old_read_quorum(const proto::ShardConfiguration& next) {
   require(uninformed_count < compute_majority(previous),
           "stale read: {} members of epoch {} may serve without knowing of epoch {}", uninformed_count,
           configuration_.activated().epoch(), next.epoch());
+}
+
+// No search reaches such an incarnation here, so the checker would not notice its stale answers.
+void Cluster::check_replaced_readers(const proto::ShardConfiguration& next) {
+  if (!options_.optional_faults.has_unfenced_scans || options_.replica_count < kMinReplicaCountForFloors ||
+      floor_shard_.get_max_stored_floor() >= Epoch{next.epoch()}) {
+    return;
+  }
+  for (const proto::ShardMember& member : configuration_.activated().members()) {
+    require(!member.is_in_sync() || !replaced_incarnations_[member.node()].contains(member.incarnation()) ||
+                is_in_sync(next.members(), member.node(), member.incarnation()) ||
+                std::ranges::count(declared_nodes_, member.node()) != 0 ||
+                informed_incarnations_.contains({member.incarnation(), next.epoch()}),
+            "stale unfenced read: the replaced process of {} may serve epoch {} after epoch {}",
+            member.node(), configuration_.activated().epoch(), next.epoch());
+  }
 }
 
 void Cluster::check_durability(LogPoint point) {

@@ -11,6 +11,7 @@
 #include "replication/planner.h"
 #include "simulator/checker.h"
 #include "simulator/control_plane.h"
+#include "simulator/floor_shard.h"
 #include "simulator/network.h"
 #include "simulator/node.h"
 #include "simulator/scheduler.h"
@@ -26,6 +27,8 @@ struct OptionalFaults {
   bool has_suspended_repairs = false;
   // The operator declares a lost node again while it catches up. Requires has_declared_losses.
   bool has_repeated_declarations = false;
+  // Adds a floor shard with faults of its own, and searches without a fence.
+  bool has_unfenced_scans = false;
 
   bool operator==(const OptionalFaults&) const = default;
 };
@@ -60,6 +63,9 @@ struct Statistics {
   uint64_t read_count = 0;
   // Scans whose fence found their initial state too old.
   uint64_t repeated_scan_count = 0;
+  uint64_t unfenced_read_count = 0;
+  // Those of them on a replica with unstable writes.
+  uint64_t unstable_read_count = 0;
   uint64_t message_count = 0;
   uint64_t epoch_count = 0;
   uint64_t truncation_count = 0;
@@ -86,6 +92,9 @@ class Cluster {
   const std::vector<std::string>& get_node_names() const { return node_names_; }
   const std::vector<std::string>& get_controller_names() const { return controller_names_; }
   ControlPlane& get_control_plane() { return *control_plane_; }
+  // These two require OptionalFaults::has_unfenced_scans.
+  FloorShard& get_floor_shard() { return floor_shard_; }
+  SearchGateway& get_search_gateway() { return search_gateway_; }
 
   // The configuration in etcd.
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
@@ -128,6 +137,7 @@ class Cluster {
   bool is_outdated_copy(const DiskImage& image) const;
   void check_transition(const proto::ShardConfiguration& next);
   void check_old_read_quorum(const proto::ShardConfiguration& next);
+  void check_replaced_readers(const proto::ShardConfiguration& next);
 
   ClusterOptions options_;
   Scheduler scheduler_;
@@ -138,6 +148,8 @@ class Cluster {
   std::vector<std::string> node_names_;
   std::map<std::string, Node> nodes_;
   std::vector<std::string> controller_names_;
+  FloorShard floor_shard_;
+  SearchGateway search_gateway_{*this};
   std::unique_ptr<ControlPlane> control_plane_;
 
   proto::ShardConfiguration configuration_;
@@ -150,6 +162,8 @@ class Cluster {
   // By node, while it has only received empty, outdated or copied disks. They stand for processes paused
   // elsewhere.
   std::map<std::string, std::set<Incarnation>> replaced_incarnations_;
+  // Each of those incarnations, with the last epoch that it knew.
+  std::set<std::pair<Incarnation, uint64_t>> informed_incarnations_;
   std::vector<std::string> declared_nodes_;
   bool has_declared_loss_ = false;
 };

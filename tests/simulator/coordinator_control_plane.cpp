@@ -27,6 +27,7 @@ struct Tenure {
   uint64_t number = 0;
   Coordinator coordinator;
   bool is_committing = false;
+  Epoch floor_history{};
 };
 
 // The heartbeat client of one node process. It has one heartbeat in flight at a time.
@@ -325,6 +326,26 @@ class CoordinatorControlPlane : public ControlPlane {
     });
   }
 
+  // Stands for the heartbeats of the floor shard's primary, and for the planning of that shard.
+  void exchange_floors(size_t index) {
+    if (!cluster_.get_options().optional_faults.has_unfenced_scans) {
+      return;
+    }
+    const std::shared_ptr<Tenure> tenure = tenures_[index];
+    FloorLedger& floors = tenure->coordinator.get_floors();
+    FloorShard& shard = cluster_.get_floor_shard();
+    floors.set_floor_shard_state(tenure->coordinator.get_model().observed_time, tenure->floor_history,
+                                 shard.is_down());
+    network_.send_packet(names_[index], kFloorShardName, [=, this, &shard, request = floors.get_request()] {
+      if (!shard.is_down()) {
+        network_.send_packet(kFloorShardName, names_[index], [tenure, report = shard.store_floors(request)] {
+          tenure->floor_history = std::max(tenure->floor_history, Epoch{report.history()});
+          tenure->coordinator.get_floors().record_report(report);
+        });
+      }
+    });
+  }
+
   void schedule_timer() {
     cluster_.get_scheduler().schedule_task(kControllerTimerInterval, [this] {
       for (size_t index = 0; index < tenures_.size(); ++index) {
@@ -334,6 +355,7 @@ class CoordinatorControlPlane : public ControlPlane {
           tenures_[index]->coordinator.advance_time(
               kControllerTimerInterval,
               (cluster_.get_scheduler().get_time() + clock_offset_) / std::chrono::milliseconds(1));
+          exchange_floors(index);
           run_coordinator(index);
         }
       }
@@ -368,12 +390,14 @@ class CoordinatorControlPlane : public ControlPlane {
         records.back().mutable_node()->set_lost_tenure(leader_tenure_ + 1);
       }
     }
-    const CoordinatorOptions options{.initial_node_count = cluster_.get_options().initial_node_count.value_or(
-                                         cluster_.get_node_names().size()),
-                                     .failure_timeout = cluster_.get_options().failure_timeout,
-                                     .rebuild_timeout = kRebuildTimeout,
-                                     .recovery_delay = kRecoveryDelay,
-                                     .is_cluster_inherited = leader_tenure_ > 0};
+    const CoordinatorOptions options{
+        .initial_node_count =
+            cluster_.get_options().initial_node_count.value_or(cluster_.get_node_names().size()),
+        .failure_timeout = cluster_.get_options().failure_timeout,
+        .rebuild_timeout = kRebuildTimeout,
+        .recovery_delay = kRecoveryDelay,
+        .is_cluster_inherited = leader_tenure_ > 0,
+        .floor_shard = cluster_.get_options().optional_faults.has_unfenced_scans ? ShardId{1} : ShardId{0}};
     ++leader_tenure_;
     tenures_[index] =
         std::make_shared<Tenure>(Tenure{leader_tenure_, Coordinator(options, leader_tenure_, records)});

@@ -5,6 +5,10 @@
 
 namespace driftless::simulator {
 
+size_t compute_passage_key(std::string_view request_id) {
+  return hash_bytes(request_id) % LiveVersions().size();
+}
+
 Result<std::optional<proto::RequestRecord>> AppliedState::find_request(std::string_view request_id) {
   const auto request = requests.find(request_id);
   return request == requests.end() ? std::nullopt : std::optional(request->second);
@@ -26,7 +30,7 @@ Version AppliedState::apply_entry(const proto::LogEntry& entry) {
   const uint64_t hash = hash_bytes(entry.payload());
   const bool is_delete = (hash >> 32) % 4 == 0;
   ++version;
-  live_versions[hash % live_versions.size()] = is_delete ? 0 : version;
+  live_versions[compute_passage_key(entry.payload())] = is_delete ? 0 : version;
   proto::RequestRecord record;
   record.set_position(to_underlying(point.position));
   record.set_result(std::to_string(version));

@@ -17,6 +17,9 @@ namespace driftless::simulator {
 // The version of each passage, by key. Zero means deleted.
 using LiveVersions = std::array<Version, 8>;
 
+// Returns the passage that a write puts or deletes.
+size_t compute_passage_key(std::string_view request_id);
+
 // The simulated application. The payload of a write is its request ID, whose hash selects a passage to put or
 // delete. Its result is its version.
 struct AppliedState : RequestStore {

@@ -51,6 +51,8 @@ int main(int argc, char** argv) {
   app.add_flag("--repeat-declarations", optional_faults.has_repeated_declarations,
                "Also declare lost nodes again while they catch up")
       ->needs("--declare-lost");
+  app.add_flag("--unfenced-scans", optional_faults.has_unfenced_scans,
+               "Also search without fences, and let the floor shard fail");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, print_abort_message);
 
@@ -81,10 +83,10 @@ int main(int argc, char** argv) {
   fmt::print(
       "seeds={} failures={} events={} writes={} reads={} repeated_scans={} epochs={} truncations={} "
       "snapshots={} lost_disks={} "
-      "membership_changes={} restored_indexes={}\n",
+      "membership_changes={} restored_indexes={} unfenced_reads={} unstable_reads={}\n",
       seed_count, failure_count, total.event_count, statistics.write_count, statistics.read_count,
       statistics.repeated_scan_count, statistics.epoch_count, statistics.truncation_count,
       statistics.snapshot_count, statistics.lost_disk_count, statistics.membership_change_count,
-      statistics.restore_count);
+      statistics.restore_count, statistics.unfenced_read_count, statistics.unstable_read_count);
   return failure_count == 0 ? 0 : 1;
 }

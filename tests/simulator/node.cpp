@@ -313,6 +313,29 @@ void Node::submit_read(CompletionCallback callback, ReadKind kind) {
   });
 }
 
+void Node::submit_unfenced_scan(Epoch floor, size_t key,
+                                std::function<void(const std::optional<UnfencedReply>&)> callback) {
+  run_task([=, this] {
+    if (!process_->vectors) {
+      callback(std::nullopt);
+      return;
+    }
+    process_->replica->set_unconfirmed_pause(process_->pauses.find_unconfirmed_pause(get_time_point()));
+    const auto suffix = process_->replica->get_unstable_suffix(floor);
+    const auto has_conflict = [key](const LogEntryPointer& entry) {
+      return compute_passage_key(entry->payload()) == key;
+    };
+    const LogPosition position =
+        suffix ? process_->vectors->get_snapshot_position(suffix->base_position) : LogPosition{};
+    if (!suffix || !suffix->permits_snapshot(position, position) ||
+        std::ranges::any_of(suffix->entries, has_conflict)) {
+      callback(std::nullopt);
+      return;
+    }
+    callback(UnfencedReply{position, suffix->entries.size()});
+  });
+}
+
 LogPosition Node::get_scanned_position() const {
   return process_->vectors->get_snapshot_position(process_->replica->get_status().visible_position);
 }

@@ -20,6 +20,11 @@ class Cluster;
 // Called with true on success. It is never called if the process crashes first.
 using CompletionCallback = std::function<void(bool)>;
 
+struct UnfencedReply {
+  LogPosition position{};  // Of the snapshot.
+  size_t unstable_entry_count = 0;
+};
+
 class Node {
  public:
   Node(Cluster& cluster, std::string name);
@@ -55,6 +60,9 @@ class Node {
 
   void submit_write(const std::string& request_id, CompletionCallback callback);
   void submit_read(CompletionCallback callback, ReadKind kind = ReadKind::kLinearizable);
+  // Reads one passage. The callback gets nothing if the scan would need a fence.
+  void submit_unfenced_scan(Epoch floor, size_t key,
+                            std::function<void(const std::optional<UnfencedReply>&)> callback);
   void receive_configuration(const proto::ShardConfiguration& configuration);
   void send_report();
   void record_current_view(SimulatedTime heartbeat_time);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "placement/floor_shard.h"
 #include "replication/configuration.h"
 
 namespace driftless::simulator {
@@ -58,6 +59,10 @@ class RandomRun {
       check_writes_without_repairs();
     }
     check_liveness();
+    if (cluster_.get_options().optional_faults.has_unfenced_scans &&
+        cluster_.get_options().replica_count >= kMinReplicaCountForFloors) {
+      check_unfenced_searches();
+    }
     check_idleness();
   }
 
@@ -119,6 +124,13 @@ class RandomRun {
     node.submit_read([](bool) {}, ReadKind::kScan);
     // The second fence would ask all peers for the first one too, so it sometimes goes to another node.
     (random_.draw_percent(50) ? node : draw_node()).submit_read([](bool) {});
+    if (cluster_.get_options().optional_faults.has_unfenced_scans) {
+      // A replica that has moved or was evicted is the likeliest to be stale.
+      for (const std::string& name : cluster_.get_node_names()) {
+        cluster_.get_search_gateway().submit_search(name, random_.draw_below(LiveVersions().size()),
+                                                    [](SearchOutcome) {});
+      }
+    }
   }
 
   void inject_faults() {
@@ -152,6 +164,9 @@ class RandomRun {
     }
     if (optional_faults.has_repeated_declarations) {
       faults.insert(faults.end(), 3, &RandomRun::repeat_declaration);
+    }
+    if (optional_faults.has_unfenced_scans) {
+      faults.insert(faults.end(), random_.draw_element<size_t>({0, 2, 6}), &RandomRun::disturb_floor_shard);
     }
     const milliseconds max_interval(random_.draw_element<int>({200, 800, 2500}));
     while (cluster_.get_scheduler().get_time() < kFaultDuration) {
@@ -405,6 +420,23 @@ class RandomRun {
     }
   }
 
+  void disturb_floor_shard() {
+    FloorShard& shard = cluster_.get_floor_shard();
+    switch (random_.draw_below(4)) {
+      case 0:
+        cluster_.get_scheduler().write_trace("the floor shard is {}", shard.is_down() ? "up" : "down");
+        shard.set_down(!shard.is_down());
+        break;
+      case 1:
+        cluster_.get_scheduler().write_trace("the floor shard loses its controllers");
+        cluster_.cut_controller_links(kFloorShardName);
+        break;
+      default:
+        cluster_.get_scheduler().write_trace("the floor shard recovers");
+        shard.recover(random_.draw_below(4));
+    }
+  }
+
   void save_etcd_snapshot() {
     etcd_restores_.emplace_back([this, restore = cluster_.get_control_plane().save_etcd_snapshot(),
                                  time = cluster_.get_scheduler().get_time()] {
@@ -449,6 +481,7 @@ class RandomRun {
   void heal_faults() {
     heal_links();
     cluster_.get_network().set_conditions({});
+    cluster_.get_floor_shard().set_down(false);
     for (const auto& name : cluster_.get_node_names()) {
       Node& node = cluster_.get_node(name);
       node.set_max_disk_delay(milliseconds(2));
@@ -512,6 +545,17 @@ class RandomRun {
       for (const uint64_t request : acknowledged_requests_) {
         require(node.get_disk().get_current_image().applied.requests.contains(std::to_string(request)),
                 "lost write: {} lacks the acknowledged request {}", name, request);
+      }
+    }
+  }
+
+  void check_unfenced_searches() {
+    for (const auto& name : cluster_.get_desired_nodes()) {
+      const uint64_t read_count = cluster_.get_statistics().unfenced_read_count;
+      for (int attempt = 0; cluster_.get_statistics().unfenced_read_count == read_count; ++attempt) {
+        require(attempt < 4, "no progress: the searches on {} keep their fences after healing", name);
+        cluster_.get_search_gateway().submit_search(name, 0, [](SearchOutcome) {});
+        cluster_.run_for(milliseconds(110));
       }
     }
   }

@@ -58,6 +58,20 @@ TEST(RandomRun, keeps_all_properties_when_declarations_are_repeated) {
   }
 }
 
+TEST(RandomRun, keeps_all_properties_when_scans_skip_their_fences) {
+  for (const auto& [fault_set, flag] : {std::pair(FaultSet::kLoseDisks, ""),
+                                        {FaultSet::kRestoreEtcd, " --restore-etcd"},
+                                        {FaultSet::kDeclareLostDisks, " --declare-lost"}}) {
+    Statistics total;
+    for (uint64_t seed = 1; seed <= 40; ++seed) {
+      const RunResult result = run_seed(seed, 0, fault_set, {.has_unfenced_scans = true});
+      ASSERT_EQ(result.violation, "") << "replay with: simulate -v --unfenced-scans --seed " << seed << flag;
+      total += result.statistics;
+    }
+    EXPECT_GT(total.unstable_read_count, 0);
+  }
+}
+
 TEST(RandomRun, replays_identically_from_its_seed) {
   const RunResult first = run_seed(7);
   const RunResult second = run_seed(7);

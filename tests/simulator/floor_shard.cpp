@@ -1,0 +1,129 @@
+#include "simulator/floor_shard.h"
+
+#include "simulator/cluster.h"
+
+namespace driftless::simulator {
+
+void FloorShard::recover(size_t lost_update_count) {
+  tables_.resize(tables_.size() - std::min(lost_update_count, tables_.size() - 1));
+  history_ = get_next_epoch(history_);
+}
+
+proto::EpochFloors FloorShard::store_floors(const proto::EpochFloors& request) {
+  if (!covers_floors(select_known_floors(get_table(), history_), request)) {
+    proto::EpochFloorTable table = get_table();
+    apply_floor_update(request, LogPosition{tables_.size()}, table);
+    tables_.push_back(std::move(table));
+    max_stored_floor_ = std::max(max_stored_floor_, get_floor(request, ShardId{0}));
+  }
+  return select_known_floors(get_table(), history_);
+}
+
+SearchGateway::SearchGateway(Cluster& cluster) : cluster_(cluster) {
+  routes_ = std::make_shared<const RouteTable>(
+      RouteTable{.nodes = {{"x", "x"}, {"y", "y"}, {"z", "z"}}, .shards = {{.replica_nodes = {0, 1, 2}}}});
+}
+
+TimePoint SearchGateway::get_time_point() const {
+  return TimePoint(cluster_.get_scheduler().get_time());
+}
+
+void SearchGateway::submit_search(const std::string& node, size_t key,
+                                  std::function<void(SearchOutcome)> on_finished) {
+  SearchJob job{.deadline = get_time_point() + std::chrono::seconds(1), .routes = routes_};
+  job.epoch_floors = floor_check_.select_floors(get_time_point(), job);
+  if (!job.epoch_floors || job.epoch_floors->epochs(0) == 0) {
+    // In a cluster, the other shards' floors would keep the gateway reading.
+    if (job.epoch_floors) {
+      floor_check_.add_search(get_time_point(), SearchId{++search_count_}, job);
+    }
+    poll_floor_check(true);
+    on_finished(SearchOutcome::kFencedByGateway);
+    return;
+  }
+  const SearchId id{++search_count_};
+  searches_[id] = {node, key, cluster_.get_checker().get_revealed_position(), std::move(on_finished)};
+  floor_check_.add_search(get_time_point(), id, job);
+  cluster_.get_network().send_packet(
+      kSearchGatewayName, node, [=, this, floor = Epoch{job.epoch_floors->epochs(0)}] {
+        cluster_.get_node(node).submit_unfenced_scan(
+            floor, key, [=, this](const std::optional<UnfencedReply>& reply) {
+              cluster_.get_network().send_packet(node, kSearchGatewayName,
+                                                 [=, this] { receive_reply(id, reply); });
+            });
+      });
+  poll_floor_check(true);
+}
+
+void SearchGateway::poll_floor_check(bool has_sent_scans) {
+  const FloorActions actions = floor_check_.poll(get_time_point(), has_sent_scans);
+  if (actions.read) {
+    send_read(*actions.read);
+  }
+  for (const auto& [id, verdict] : actions.verdicts) {
+    if (const auto search = searches_.find(id);
+        search != searches_.end() && verdict == FloorVerdict::kValid) {
+      search->second.is_confirmed = true;
+      finish_if_ready(id);
+    } else if (search != searches_.end()) {
+      searches_.extract(search).mapped().on_finished(SearchOutcome::kDiscarded);
+    }
+  }
+  if (const TimePoint time = floor_check_.get_wakeup_time(); time < timer_time_) {
+    timer_time_ = time;
+    cluster_.get_scheduler().schedule_task(std::chrono::ceil<SimulatedTime>(time - get_time_point()), [this] {
+      timer_time_ = TimePoint::max();
+      poll_floor_check(false);
+    });
+  }
+}
+
+void SearchGateway::send_read(const SendFloorRead& read) {
+  const auto finish = [this, id = read.read,
+                       is_finished = std::make_shared<bool>()](Result<proto::ReadFloorsResponse> response) {
+    if (!std::exchange(*is_finished, true)) {
+      floor_check_.receive_floors(get_time_point(), id, std::move(response));
+      poll_floor_check(false);
+    }
+  };
+  cluster_.get_scheduler().schedule_task(std::chrono::ceil<SimulatedTime>(read.timeout),
+                                         [finish] { finish(make_error(ErrorCode::kTimeout, "no reply")); });
+  cluster_.get_network().send_packet(
+      kSearchGatewayName, kFloorShardName, [this, finish, request = read.request] {
+        if (const FloorShard& shard = cluster_.get_floor_shard(); !shard.is_down()) {
+          cluster_.get_network().send_packet(
+              kFloorShardName, kSearchGatewayName,
+              [finish, response = answer_floor_read(request, shard.get_table(), shard.get_history())] {
+                finish(response);
+              });
+        }
+      });
+}
+
+void SearchGateway::receive_reply(SearchId id, const std::optional<UnfencedReply>& reply) {
+  const auto search = searches_.find(id);
+  if (search == searches_.end()) {
+    return;
+  }
+  if (!reply) {
+    searches_.extract(search).mapped().on_finished(SearchOutcome::kFencedByReplica);
+    return;
+  }
+  search->second.reply = reply;
+  finish_if_ready(id);
+}
+
+void SearchGateway::finish_if_ready(SearchId id) {
+  if (const Search& search = searches_.at(id); !search.reply || !search.is_confirmed) {
+    return;
+  }
+  const Search search = std::move(searches_.extract(id).mapped());
+  cluster_.get_checker().check_unfenced_read(search.node, search.key, search.reply->position,
+                                             search.required_position);
+  cluster_.get_checker().record_read(search.reply->position);
+  ++cluster_.get_statistics().unfenced_read_count;
+  cluster_.get_statistics().unstable_read_count += search.reply->unstable_entry_count > 0 ? 1 : 0;
+  search.on_finished(SearchOutcome::kUnfenced);
+}
+
+}  // namespace driftless::simulator

@@ -1,0 +1,298 @@
+// Scans without a fence: the counterexamples to simpler rules, and what keeps working after each failure.
+#include "controller/planning/cluster_model.h"
+#include "simulator/scenario.h"
+
+namespace driftless::simulator {
+namespace {
+
+class UnfencedScan : public Scenario {
+ protected:
+  void start_with_floors(size_t node_count = 3) {
+    start_cluster({.node_count = node_count,
+                   .has_coordinator = true,
+                   .initial_node_count = 3,
+                   .optional_faults = {.has_unfenced_scans = true}});
+    wait_for_unfenced_search("c");
+  }
+
+  // Searches for the passage that the request changes.
+  std::optional<SearchOutcome> search_on(const std::string& node, const std::string& request_id = "x") {
+    const auto outcome = std::make_shared<std::optional<SearchOutcome>>();
+    cluster->get_search_gateway().submit_search(node, compute_passage_key(request_id),
+                                                [outcome](SearchOutcome result) { *outcome = result; });
+    cluster->run_until([&] { return outcome->has_value(); }, seconds(1));
+    return *outcome;
+  }
+
+  // The gateway needs several searches to learn of new floors.
+  bool can_search_unfenced(const std::string& node, const std::string& request_id = "x") {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      if (search_on(node, request_id) == SearchOutcome::kUnfenced) {
+        return true;
+      }
+      cluster->run_for(milliseconds(110));
+    }
+    return false;
+  }
+
+  void wait_for_unfenced_search(const std::string& node) { ASSERT_TRUE(can_search_unfenced(node)) << node; }
+
+  void cut_floor_shard_from_controller() { cut_links_between(kFloorShardName, {"controller-0"}); }
+
+  // Returns a request that changes another passage than "x" does.
+  static std::string find_other_request() {
+    std::string request_id = "y";
+    while (compute_passage_key(request_id) == compute_passage_key("x")) {
+      request_id += "y";
+    }
+    return request_id;
+  }
+};
+
+TEST_F(UnfencedScan, needs_no_message_between_replicas) {
+  start_with_floors();
+  cluster->run_for(seconds(1));
+  const uint64_t message_count = cluster->get_statistics().message_count;
+  for (const char* node : {"a", "b", "c"}) {
+    EXPECT_EQ(search_on(node), SearchOutcome::kUnfenced);
+  }
+  EXPECT_EQ(cluster->get_statistics().message_count, message_count);
+}
+
+TEST_F(UnfencedScan, evicted_replica_that_is_cut_off_does_not_answer) {
+  start_with_floors();
+  cluster->isolate_nodes({"c"});
+  cluster->run_for(seconds(2));
+  EXPECT_EQ(search_on("c"), SearchOutcome::kUnfenced) << "a pending eviction raises no floor";
+  evict_all_but({"a", "b"});
+  ASSERT_TRUE(write_to_primary("x"));
+  EXPECT_EQ(search_on("c"), SearchOutcome::kDiscarded);
+  EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
+  EXPECT_EQ(search_on("b"), SearchOutcome::kUnfenced);
+}
+
+TEST_F(UnfencedScan, earlier_read_of_the_floors_does_not_confirm_a_search) {
+  start_with_floors();
+  cluster->isolate_nodes({"c"});
+  wait_until([&] { return is_eviction_pending(get_configuration()); });
+  FloorCheck check{LatencyObjective()};
+  SearchJob job{
+      .deadline = TimePoint(seconds(1)),
+      .routes = std::make_shared<const RouteTable>(RouteTable{.nodes = {{"x", "x"}, {"y", "y"}, {"z", "z"}},
+                                                              .shards = {{.replica_nodes = {0, 1, 2}}}})};
+  const auto read_floors = [&](const SendFloorRead& read) {
+    const FloorShard& shard = cluster->get_floor_shard();
+    return answer_floor_read(read.request, shard.get_table(), shard.get_history());
+  };
+  const TimePoint now(milliseconds(200));
+  ASSERT_EQ(check.select_floors(now, job), nullptr);
+  const SendFloorRead probe = check.poll(now, true).read.value();
+  check.receive_floors(now, probe.read, read_floors(probe));
+  job.epoch_floors = check.select_floors(now, job);
+  check.add_search(now, SearchId{1}, job);
+  const SendFloorRead first_read = check.poll(now, true).read.value();
+  const proto::ReadFloorsResponse delayed_response = read_floors(first_read);
+  evict_all_but({"a", "b"});
+  check.add_search(now, SearchId{2}, job);
+  check.receive_floors(now, first_read.read, delayed_response);
+  const FloorActions actions = check.poll(now, true);
+  EXPECT_EQ(actions.verdicts, std::vector({std::pair(SearchId{1}, FloorVerdict::kValid)}));
+  check.receive_floors(now, actions.read.value().read, read_floors(*actions.read));
+  EXPECT_EQ(check.poll(now, false).verdicts, std::vector({std::pair(SearchId{2}, FloorVerdict::kChanged)}));
+}
+
+TEST_F(UnfencedScan, voter_that_has_not_heard_of_its_removal_does_not_answer) {
+  start_with_floors(4);
+  cluster->set_desired_nodes({"a", "b", "d"});
+  wait_for_serving_nodes({"a", "b", "c", "d"});
+  cluster->isolate_nodes({"c"});
+  wait_for_serving_nodes({"a", "b", "d"});
+  ASSERT_TRUE(write_to_primary("x"));
+  EXPECT_FALSE(can_search_unfenced("c"));
+}
+
+TEST_F(UnfencedScan, replica_that_a_recovery_has_left_out_does_not_answer) {
+  start_with_floors();
+  cluster->isolate_nodes({"c"});
+  restart_node("a");
+  restart_node("b");
+  wait_for_serving_nodes({"a", "b"});
+  ASSERT_TRUE(write_to_primary("x"));
+  EXPECT_FALSE(can_search_unfenced("c"));
+}
+
+TEST_F(UnfencedScan, floors_are_unknown_after_a_recovery_of_the_floor_shard) {
+  start_with_floors();
+  proto::EpochFloors delayed_request;
+  delayed_request.set_history(to_underlying(cluster->get_floor_shard().get_history()));
+  delayed_request.add_epochs(get_configuration().epoch());
+  cluster->isolate_nodes({"c"});
+  evict_all_but({"a", "b"});
+  ASSERT_TRUE(write_to_primary("x"));
+  cut_floor_shard_from_controller();
+  cluster->get_floor_shard().recover(1);
+  EXPECT_FALSE(can_search_unfenced("c"));
+  cluster->get_floor_shard().store_floors(delayed_request);
+  EXPECT_FALSE(can_search_unfenced("c"));
+  EXPECT_FALSE(can_search_unfenced("a"));
+  cluster->get_network().restore_links();
+  cluster->isolate_nodes({"c"});
+  wait_for_unfenced_search("a");
+  EXPECT_FALSE(can_search_unfenced("c"));
+}
+
+TEST_F(UnfencedScan, restored_etcd_does_not_supply_an_unknown_floor) {
+  start_with_floors();
+  const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+  cluster->isolate_nodes({"c"});
+  evict_all_but({"a", "b"});
+  ASSERT_TRUE(write_to_primary("x"));
+  cluster->get_network().restore_links();
+  cluster->isolate_nodes({"a", "b"});
+  cluster->get_floor_shard().recover(1);
+  restore_etcd();
+  cluster->run_for(seconds(5));
+  EXPECT_FALSE(can_search_unfenced("c"));
+  cluster->get_network().restore_links();
+  wait_until([&] { return get_image("c").applied.requests.contains("x"); });
+  expect_recovery_with({"x"});
+  wait_for_unfenced_search("c");
+}
+
+// Only c learns of the activation that admits it. The next epoch then seems to evict nobody.
+TEST_F(UnfencedScan, replica_whose_admission_a_restore_has_lost_does_not_answer) {
+  for (const bool is_floor_shard_cut_off : {false, true}) {
+    start_with_floors();
+    get_node("c").kill_process();
+    evict_all_but({"a", "b"});
+    wait_for_unfenced_search("a");
+    get_node("c").start_process();
+    wait_until([&] { return find_member(get_configuration().members(), "c")->is_in_sync(); });
+    const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+    wait_until([&] { return is_activated(get_configuration()); });
+    cluster->get_network().cut_link("controller-0", "a");
+    cluster->get_network().cut_link("controller-0", "b");
+    cut_links_between("c", {"a", "b"});
+    wait_until([&] { return is_serving("c"); });
+    cluster->get_network().restore_links();
+    cluster->isolate_nodes({"c"});
+    if (is_floor_shard_cut_off) {
+      cut_floor_shard_from_controller();
+    }
+    restore_etcd();
+    cluster->run_for(seconds(12));
+    const bool is_written = write_to_primary("x");
+    EXPECT_NE(is_written, is_floor_shard_cut_off);
+    // Without a write, c is current, and may answer if its log has none pending.
+    EXPECT_FALSE(can_search_unfenced("c") && is_written);
+  }
+}
+
+TEST_F(UnfencedScan, write_that_is_not_stable_makes_only_its_passage_fence) {
+  start_with_floors();
+  get_node("b").set_min_apply_delay(milliseconds(900));
+  start_write("a", "x");
+  EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
+  EXPECT_EQ(search_on("c", find_other_request()), SearchOutcome::kUnfenced);
+  cluster->run_for(seconds(1));
+  EXPECT_EQ(search_on("c"), SearchOutcome::kUnfenced);
+}
+
+TEST_F(UnfencedScan, write_that_a_read_has_revealed_is_not_missed) {
+  start_with_floors();
+  get_node("c").set_min_apply_delay(seconds(1));
+  start_write("a", "x");
+  ASSERT_TRUE(read_from("a"));
+  EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
+}
+
+TEST_F(UnfencedScan, write_that_the_visibility_timeout_has_shown_is_not_revealed) {
+  start_with_floors();
+  get_node("c").set_min_apply_delay(seconds(4));
+  start_write("a", "x");
+  wait_until([&] {
+    const ReplicaStatus status = get_node("a").get_replica()->get_status();
+    return status.retained_position == status.last_position;
+  });
+  EXPECT_EQ(search_on("a"), SearchOutcome::kFencedByReplica);
+  EXPECT_TRUE(read_from("c", seconds(1), ReadKind::kScan));
+}
+
+TEST_F(UnfencedScan, searches_stay_unfenced_without_controller_and_primary) {
+  start_with_floors();
+  cut_links_between("controller-0", {"a", "b", "c", kEtcdName, kFloorShardName});
+  start_write("a", find_other_request());
+  get_node("a").kill_process();
+  cluster->run_for(seconds(10));
+  EXPECT_EQ(search_on("b"), SearchOutcome::kUnfenced);
+  EXPECT_EQ(search_on("c"), SearchOutcome::kUnfenced);
+}
+
+TEST_F(UnfencedScan, shard_restarts_while_the_floor_shard_is_down) {
+  start_with_floors();
+  cluster->get_floor_shard().set_down(true);
+  for (const char* node : {"a", "b", "c"}) {
+    restart_node(node);
+  }
+  expect_recovery_with({"initial"});
+  EXPECT_FALSE(can_search_unfenced("a"));
+  cluster->get_floor_shard().set_down(false);
+  wait_for_unfenced_search("a");
+  EXPECT_EQ(cluster->get_floor_shard().get_max_stored_floor(), Epoch{get_configuration().epoch()});
+}
+
+TEST_F(UnfencedScan, replica_that_reports_its_removal_needs_no_floor) {
+  start_with_floors(4);
+  const Epoch floor = cluster->get_floor_shard().get_max_stored_floor();
+  cut_floor_shard_from_controller();
+  cluster->set_desired_nodes({"a", "b", "d"});
+  wait_until([&] { return find_member(get_configuration().members(), "c") == nullptr; });
+  wait_until(
+      [&] { return get_node("c").get_replica()->get_report().epoch() == get_configuration().epoch(); });
+  cluster->run_for(std::chrono::microseconds(1));
+  cluster->get_network().cut_link("controller-0", "c");
+  cut_links_between("c", {"a", "b", "d"});
+  wait_for_serving_nodes({"a", "b", "d"});
+  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(is_serving("c"));
+  EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
+  EXPECT_EQ(cluster->get_floor_shard().get_max_stored_floor(), floor);
+}
+
+TEST_F(UnfencedScan, writes_wait_for_a_silent_replica_while_the_floor_shard_is_down) {
+  start_with_floors();
+  cluster->get_floor_shard().set_down(true);
+  get_node("c").kill_process();
+  cluster->run_for(seconds(2));
+  EXPECT_FALSE(write_to("a", "x", seconds(10)));
+  EXPECT_TRUE(read_from("b", seconds(1), ReadKind::kScan));
+  const ShardState& shard = cluster->get_control_plane().find_active_model()->get_shard(ShardId{0});
+  EXPECT_NE(shard.blocked_reason.find("earlier processes of [c]"), std::string::npos) << shard.blocked_reason;
+  EXPECT_EQ(shard.awaited_nodes, NodeList{"c"});
+  cluster->declare_lost("c");
+  wait_for_serving_nodes({"a", "b"});
+  EXPECT_TRUE(write_to_primary("y"));
+}
+
+TEST_F(UnfencedScan, empty_replacement_does_not_show_that_a_replica_has_stopped) {
+  start_with_floors();
+  cluster->get_floor_shard().set_down(true);
+  cluster->replace_disk("c", {});
+  get_node("c").start_process();
+  cluster->run_for(seconds(2));
+  EXPECT_FALSE(write_to("a", "x", seconds(10)));
+  cluster->get_floor_shard().set_down(false);
+  expect_recovery_with({"x"});
+}
+
+TEST_F(UnfencedScan, paused_replica_fences_until_its_pause_is_confirmed) {
+  start_with_floors();
+  cluster->isolate_nodes({"c"});
+  get_node("c").pause_process();
+  cluster->run_for(seconds(2));
+  get_node("c").resume_process();
+  EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
+}
+
+}  // namespace
+}  // namespace driftless::simulator
