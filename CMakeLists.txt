@@ -21,7 +21,7 @@ add_module(embedding DEPENDS driftless_schema driftless_scoring Eigen3::Eigen zs
 add_module(ingest DEPENDS driftless_common)
 add_module(index DEPENDS driftless_query driftless_scoring Eigen3::Eigen)
 add_module(words DEPENDS driftless_embedding driftless_index driftless_proto)
-add_module(access DEPENDS driftless_query absl::flat_hash_set)
+add_module(access DEPENDS driftless_query driftless_proto absl::flat_hash_set)
 add_module(replication DEPENDS driftless_access driftless_proto)
 add_module(search DEPENDS driftless_placement)
 add_module(storage DEPENDS driftless_compression driftless_words driftless_replication PkgConfig::rocksdb zstd::libzstd_static)

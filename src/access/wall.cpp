@@ -1,5 +1,8 @@
 #include "access/wall.h"
 
+#include <algorithm>
+
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/unicode.h"
 #include "schema/passage.h"
@@ -26,6 +29,12 @@ std::set<std::string> list_changed_names(const WallFieldChange& change) {
 
 }  // namespace
 
+WallField WallField::describe_condition(std::string_view name, const json::value& operand) {
+  const json::object* operators = operand.if_object();
+  return {normalize_text(name), operators != nullptr && (operators->contains(kDenyOperator) ||
+                                                         operators->contains(kAnySpellingOperator))};
+}
+
 bool WallField::has_name(std::string_view other_name) const {
   return is_folded ? fold_field_name(other_name) == fold_field_name(name)
                    : normalize_text(other_name) == name;
@@ -36,10 +45,18 @@ WallCondition::WallCondition(WallField field, std::string filter_text)
       folded_name_(fold_field_name(field_.name)),
       filter_text_(std::move(filter_text)) {}
 
+const Result<Filter>& WallCondition::get_filter() const {
+  std::call_once(compile_flag_, [this] {
+    filter_ = parse_filter_text(filter_text_);
+    is_compiled_ = true;
+  });
+  return filter_;
+}
+
 bool WallCondition::is_lifted(std::span<const FieldAttributes> before,
                               std::span<const FieldAttributes> after) const {
-  std::call_once(compile_flag_, [this] { filter_ = parse_filter_text(filter_text_); });
-  return !filter_ || (!filter_->matches(before) && filter_->matches(after));
+  const Result<Filter>& filter = get_filter();
+  return !filter || (!filter->matches(before) && filter->matches(after));
 }
 
 Wall parse_wall(std::string_view filter_text) {
@@ -47,15 +64,22 @@ Wall parse_wall(std::string_view filter_text) {
   const json::value filter = filter_text.empty() ? json::array() : parse_json(filter_text).value();
   for (const json::value& element : view_elements(filter)) {
     for (const auto& [name, operators] : element.as_object()) {
-      const bool is_folded = operators.is_object() && (operators.get_object().contains(kDenyOperator) ||
-                                                       operators.get_object().contains(kAnySpellingOperator));
       json::object condition;
       condition[name] = operators;
-      wall.push_back(std::make_shared<WallCondition>(WallField{normalize_text(name), is_folded},
+      wall.push_back(std::make_shared<WallCondition>(WallField::describe_condition(name, operators),
                                                      format_json(condition)));
     }
   }
   return wall;
+}
+
+KeyWall::KeyWall(std::string filter_text)
+    : filter_text_(std::move(filter_text)),
+      id_(encode_hex(compute_sha256(filter_text_).substr(0, 16))),
+      conditions_(parse_wall(filter_text_)) {}
+
+bool KeyWall::is_compiled() const {
+  return std::ranges::all_of(conditions_, &WallCondition::is_compiled);
 }
 
 WallSet::WallSet(std::span<const Wall* const> walls) {

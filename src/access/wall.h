@@ -1,8 +1,9 @@
-// Ethical walls: the conditions on metadata that a passage must meet to be visible to a caller.
+// The walls of keys: the conditions on metadata that a passage must meet to be visible to one key.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -20,6 +21,7 @@ struct WallField {
   std::string name;        // In NFC.
   bool is_folded = false;  // The wall also tests each other name with the same fold_field_name().
 
+  static WallField describe_condition(std::string_view name, const boost::json::value& operand);
   bool has_name(std::string_view other_name) const;
   auto operator<=>(const WallField&) const = default;
 };
@@ -31,6 +33,8 @@ class WallCondition {
 
   const WallField& get_field() const { return field_; }
   const std::string& get_folded_name() const { return folded_name_; }
+  const Result<Filter>& get_filter() const;
+  bool is_compiled() const { return is_compiled_; }
   // Whether the condition hides a passage with the attributes before, and none with the attributes after.
   bool is_lifted(std::span<const FieldAttributes> before, std::span<const FieldAttributes> after) const;
 
@@ -40,6 +44,7 @@ class WallCondition {
   const std::string filter_text_;
   mutable std::once_flag compile_flag_;
   mutable Result<Filter> filter_;
+  mutable std::atomic<bool> is_compiled_ = false;
 };
 
 using Wall = std::vector<std::shared_ptr<const WallCondition>>;
@@ -47,7 +52,25 @@ using Wall = std::vector<std::shared_ptr<const WallCondition>>;
 // filter_text is the JSON of the filter that accepts the visible passages, or empty.
 Wall parse_wall(std::string_view filter_text);
 
-// The walls of all callers. Immutable, and cheap to build from walls that another set has compiled.
+// A key's `allow` and `deny`. Thread-safe.
+class KeyWall {
+ public:
+  // As for parse_wall().
+  explicit KeyWall(std::string filter_text);
+
+  // Derived from the text, so it means the same in every process.
+  const std::string& get_id() const { return id_; }
+  const std::string& get_filter_text() const { return filter_text_; }
+  const Wall& get_conditions() const { return conditions_; }
+  bool is_compiled() const;
+
+ private:
+  const std::string filter_text_;
+  const std::string id_;
+  const Wall conditions_;
+};
+
+// The walls of all keys. Immutable, and cheap to build from walls that another set has compiled.
 class WallSet {
  public:
   WallSet() = default;

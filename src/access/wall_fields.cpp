@@ -10,7 +10,7 @@ namespace {
 namespace json = boost::json;
 
 // No filter distinguishes null from an absent field.
-json::object select_wall_values(const json::object& metadata, const WallFields& fields) {
+json::object select_wall_members(const json::object& metadata, const WallFields& fields) {
   json::object values;
   for (const auto& [name, value] : metadata) {
     if (!value.is_null() && (!fields || fields->contains(fold_field_name(name)))) {
@@ -37,6 +37,10 @@ std::string fold_field_name(std::string_view name) {
   return remove_punctuation(fold_text(name));
 }
 
+std::string select_wall_values(std::string_view metadata, const WallFields& fields) {
+  return format_json(select_wall_members(parse_metadata(metadata), fields));
+}
+
 std::optional<WallFieldChange> find_wall_field_change(const WallFields& fields, WallRemoval removal,
                                                       std::string_view stored_metadata,
                                                       std::string_view new_metadata) {
@@ -57,8 +61,8 @@ std::optional<WallFieldChange> find_wall_field_change(const WallFields& fields, 
       }
     }
   }
-  before = select_wall_values(before, fields);
-  const json::object after = select_wall_values(written, fields);
+  before = select_wall_members(before, fields);
+  const json::object after = select_wall_members(written, fields);
   if (before == after) {
     return std::nullopt;
   }

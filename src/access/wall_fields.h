@@ -29,6 +29,9 @@ std::string fold_field_name(std::string_view name);
 // Results of fold_field_name. Without a value, walls may use any field.
 using WallFields = std::optional<std::set<std::string, std::less<>>>;
 
+// Returns the members of metadata that walls may test, in the same form.
+std::string select_wall_values(std::string_view metadata, const WallFields& fields);
+
 // The wall fields of a passage without and with those effects of a write that may lift no wall. Both have the
 // form of Passage::metadata.
 struct WallFieldChange {

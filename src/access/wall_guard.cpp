@@ -1,16 +1,101 @@
 #include "access/wall_guard.h"
 
 #include "access/file_line.h"
-#include "access/wall.h"
+#include "access/stored_wall_values.h"
+#include "access/wall_reference.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/passage.h"
 
 namespace driftless {
+namespace {
 
-const WallFields& WallGuard::get_wall_fields() const {
-  static const WallFields kAnyField;
-  return walls_ ? walls_->get_folded_names() : kAnyField;
+WallFields collect_wall_fields(const AllWalls& walls) {
+  if (!walls.key_walls) {
+    return std::nullopt;
+  }
+  WallFields fields = walls.key_walls->get_folded_names();
+  for (const auto& [field, count] : walls.named_walls->get_fields()) {
+    fields->insert(fold_field_name(field.name));
+  }
+  return fields;
+}
+
+// Returns a field by which change takes a passage out of a wall, or null.
+const WallField* find_lifted_field(const WallIndex& walls, const WallFieldChange& change) {
+  const std::vector<FieldAttributes> before = extract_attributes(change.before);
+  const std::vector<FieldAttributes> after = extract_attributes(change.after);
+  const WallField* lifted_field = nullptr;
+  const auto is_lifted = [&](const NamedWall& wall) {
+    const std::vector<Condition>& conditions = wall.get_filter().conditions;
+    const auto failed = std::ranges::find_if(
+        conditions, [&](const Condition& condition) { return !condition.matches(after); });
+    if (failed == conditions.end() || !wall.get_filter().matches(before)) {
+      return false;
+    }
+    lifted_field = &*std::ranges::max_element(wall.get_fields(), {}, [&](const WallField& field) {
+      return failed->fields.contains(encode_field(field.name));
+    });
+    return true;
+  };
+  return walls.has_anchored_wall(before, is_lifted) || walls.has_unanchored_wall(is_lifted) ? lifted_field
+                                                                                            : nullptr;
+}
+
+Status check_visibility(bool is_visible) {
+  return is_visible
+             ? Status()
+             : make_error(ErrorCode::kForbidden,
+                          "metadata does not match the API key's filter, or a wall hides it from the caller");
+}
+
+}  // namespace
+
+WallGuard::WallGuard(AllWalls walls, WallRemoval removal, std::shared_ptr<const Viewer> viewer)
+    : walls_(std::move(walls)),
+      removal_(removal),
+      viewer_(std::move(viewer)),
+      is_caller_restricted_(viewer_ && is_viewer_restricted(*viewer_, *walls_.named_walls)),
+      wall_fields_(collect_wall_fields(walls_)) {}
+
+const Visibility& WallGuard::get_visibility() {
+  std::call_once(visibility_flag_,
+                 [this] { visibility_ = std::make_shared<const Visibility>(viewer_, walls_.named_walls); });
+  return *visibility_;
+}
+
+bool WallGuard::may_change_passage(std::string_view stored_metadata) {
+  if (!is_caller_restricted_) {
+    return true;
+  }
+  std::string values = select_wall_values(stored_metadata, wall_fields_);
+  if (const MutexLock lock(mutex_); visible_values_.contains(values)) {
+    return true;
+  }
+  if (!get_visibility().admits_metadata(values)) {
+    return false;
+  }
+  const MutexLock lock(mutex_);
+  visible_values_.insert(std::move(values));
+  harmless_walls_.reset();
+  return true;
+}
+
+Status WallGuard::check_new_metadata(std::string_view metadata) {
+  return check_visibility(may_change_passage(metadata));
+}
+
+Status WallGuard::check_update(std::string_view assignments, const std::set<std::string>& changed_fields) {
+  return check_visibility(!is_caller_restricted_ ||
+                          get_visibility().admits_update(assignments, changed_fields));
+}
+
+std::string WallGuard::expand_caller_walls() {
+  std::string filter = is_caller_restricted_ ? expand_walls(get_visibility()) : "";
+  const MutexLock lock(mutex_);
+  has_expanded_walls_ = true;
+  harmless_walls_.reset();
+  return filter;
 }
 
 Status WallGuard::check_file_fields(std::string_view line_metadata) const {
@@ -19,13 +104,17 @@ Status WallGuard::check_file_fields(std::string_view line_metadata) const {
                       "the gateway cannot verify that it knows every wall: load the file again once the "
                       "gateway is ready, or pass --allow-wall-removal");
   }
-  if (!walls_) {
+  if (!walls_.key_walls) {
     return {};
   }
   boost::json::object metadata = parse_metadata(line_metadata);
   metadata[kDocumentField] = nullptr;
   std::set<std::string> missing_names;
-  for (const WallField& field : walls_->get_fields()) {
+  std::set<WallField> fields = walls_.key_walls->get_fields();
+  for (const auto& [field, count] : walls_.named_walls->get_fields()) {
+    fields.insert(field);
+  }
+  for (const WallField& field : fields) {
     if (std::ranges::none_of(metadata, [&](const auto& member) { return field.has_name(member.key()); })) {
       missing_names.insert(abbreviate_text(field.name, 80));
     }
@@ -42,13 +131,15 @@ Status WallGuard::check_replacement(std::string_view stored_metadata, std::strin
   if (!change) {
     return {};
   }
-  if (!walls_) {
+  if (!walls_.key_walls) {
     return tl::unexpected(make_wall_removal_error());
   }
   if (const MutexLock lock(mutex_); accepted_changes_.contains(*change)) {
     return {};
   }
-  if (const WallField* field = walls_->find_lifted_field(*change)) {
+  const WallField* field = find_lifted_field(*walls_.named_walls, *change);
+  field = field != nullptr ? field : walls_.key_walls->find_lifted_field(*change);
+  if (field != nullptr) {
     return tl::unexpected(make_wall_removal_error(field->name));
   }
   const MutexLock lock(mutex_);
@@ -56,17 +147,70 @@ Status WallGuard::check_replacement(std::string_view stored_metadata, std::strin
   return {};
 }
 
-Status WallGuard::check_current_walls(const WallSet& current_walls) const {
-  if (!walls_ || walls_.get() == &current_walls || removal_ == WallRemoval::kAllow) {
+proto::WallVerdict WallGuard::decide_mutation(const proto::StoredWallValues& stored,
+                                              std::optional<std::string_view> new_metadata) {
+  proto::WallVerdict verdict;
+  verdict.set_values_digest(compute_values_digest(stored));
+  if (!std::ranges::all_of(stored.document(), std::bind_front(&WallGuard::may_change_passage, this))) {
+    verdict.set_outcome(proto::WallVerdict::DOCUMENT_HIDDEN);
+  } else if (stored.has_replaced() && !may_change_passage(stored.replaced())) {
+    verdict.set_outcome(proto::WallVerdict::PASSAGE_HIDDEN);
+  } else if (stored.has_replaced() && new_metadata && !check_replacement(stored.replaced(), *new_metadata)) {
+    verdict.set_outcome(proto::WallVerdict::LIFTS_WALL);
+  } else {
+    verdict.set_outcome(proto::WallVerdict::ADMITTED);
+  }
+  return verdict;
+}
+
+bool WallGuard::is_caller_affected(const WallIndex& current) const {
+  std::vector<const NamedWall*> new_walls;
+  current.visit_records(
+      [&](const NamedWall& wall) {
+        const NamedWall* known = walls_.named_walls->find_record(wall.get_record().name());
+        const bool was_applied =
+            known != nullptr && known->excludes_viewer(*viewer_) && known->get_filter() == wall.get_filter();
+        if (wall.excludes_viewer(*viewer_) && !was_applied) {
+          new_walls.push_back(&wall);
+        }
+      },
+      walls_.named_walls.get());
+  if (new_walls.empty()) {
+    return false;
+  }
+  const auto has_new_field = [&](const NamedWall* wall) {
+    return std::ranges::any_of(wall->get_fields(), [&](const WallField& field) {
+      return !wall_fields_->contains(fold_field_name(field.name));
+    });
+  };
+  return !is_caller_restricted_ || has_expanded_walls_ || std::ranges::any_of(new_walls, has_new_field) ||
+         std::ranges::any_of(visible_values_, [&](const std::string& values) {
+           const std::vector<FieldAttributes> fields = extract_attributes(values);
+           return std::ranges::any_of(
+               new_walls, [&](const NamedWall* wall) { return wall->get_filter().matches(fields); });
+         });
+}
+
+bool WallGuard::is_replacement_affected(const AllWalls& current) const {
+  return !std::ranges::includes(*wall_fields_, *collect_wall_fields(current)) ||
+         std::ranges::any_of(accepted_changes_, [&](const WallFieldChange& change) {
+           return find_lifted_field(*current.named_walls, change) != nullptr ||
+                  (current.key_walls != walls_.key_walls &&
+                   current.key_walls->find_lifted_field(change, walls_.key_walls.get()) != nullptr);
+         });
+}
+
+Status WallGuard::check_current_walls(const AllWalls& current, bool replaces_metadata) {
+  if (!walls_.key_walls ||
+      (current.key_walls == walls_.key_walls && current.named_walls == walls_.named_walls)) {
     return {};
   }
   const MutexLock lock(mutex_);
-  if (!std::ranges::includes(*walls_->get_folded_names(), *current_walls.get_folded_names()) ||
-      std::ranges::any_of(accepted_changes_, [&](const WallFieldChange& change) {
-        return current_walls.find_lifted_field(change, walls_.get()) != nullptr;
-      })) {
-    return make_error(ErrorCode::kConflict, "the API keys changed while the request ran: repeat it");
+  if ((viewer_ && harmless_walls_ != current.named_walls && is_caller_affected(*current.named_walls)) ||
+      (replaces_metadata && removal_ != WallRemoval::kAllow && is_replacement_affected(current))) {
+    return make_error(ErrorCode::kConflict, "the API keys or walls changed while the request ran: repeat it");
   }
+  harmless_walls_ = current.named_walls;
   return {};
 }
 

@@ -1,7 +1,11 @@
-// Keeps the writes of one request from taking passages out of walls. Has no I/O.
+// Applies the walls to the writes of one request: they change nothing that is hidden from the caller, and
+// take no passage out of a wall. Has no I/O.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
+#include <mutex>
 #include <set>
 
 #include "access/wall_fields.h"
@@ -9,18 +13,43 @@
 
 namespace driftless {
 
+namespace proto {
+class StoredWallValues;
+class WallVerdict;
+}  // namespace proto
+
+class Visibility;
+class WallIndex;
 class WallSet;
+struct Viewer;
+
+// One state of all walls. Both are null if the gateway may have missed a wall.
+struct AllWalls {
+  std::shared_ptr<const WallSet> key_walls;
+  std::shared_ptr<const WallIndex> named_walls;
+};
 
 // Metadata has the form of Passage::metadata. Thread-safe. A check may compile walls, so call it on a worker.
 class WallGuard {
  public:
-  // walls is null if the gateway may have missed a wall. The guard then accepts only what is safe under any.
-  WallGuard(std::shared_ptr<const WallSet> walls, WallRemoval removal)
-      : walls_(std::move(walls)), removal_(removal) {}
+  // Without walls, the guard accepts only what is safe under any, and viewer must be null. No wall hides
+  // anything from a null viewer.
+  WallGuard(AllWalls walls, WallRemoval removal, std::shared_ptr<const Viewer> viewer = nullptr);
 
-  bool are_walls_unknown() const { return !walls_ && removal_ != WallRemoval::kAllow; }
+  bool are_walls_unknown() const { return !walls_.key_walls && removal_ != WallRemoval::kAllow; }
+  bool is_caller_restricted() const { return is_caller_restricted_; }
   WallRemoval get_removal() const { return removal_; }
-  const WallFields& get_wall_fields() const;
+  const WallFields& get_wall_fields() const { return wall_fields_; }
+
+  // Whether the caller may change a passage with stored_metadata. The write has to be conditional on it.
+  bool may_change_passage(std::string_view stored_metadata);
+  // These two fail with kForbidden if the result would be hidden from the caller. See
+  // Visibility::admits_update.
+  [[nodiscard]] Status check_new_metadata(std::string_view metadata);
+  [[nodiscard]] Status check_update(std::string_view assignments,
+                                    const std::set<std::string>& changed_fields);
+  // Returns expand_walls() for a change by filter.
+  std::string expand_caller_walls();
 
   // Fails with kConflict unless the metadata of a file's line names every field that some wall uses.
   [[nodiscard]] Status check_file_fields(std::string_view line_metadata) const;
@@ -29,15 +58,34 @@ class WallGuard {
   // has to be conditional on stored_metadata.
   [[nodiscard]] Status check_replacement(std::string_view stored_metadata, std::string_view new_metadata);
 
-  // Fails with kConflict if a wall of current_walls that the guard lacks uses a new field, or is lifted by a
-  // replacement that the guard has accepted. Other changes of walls do not disturb a request.
-  [[nodiscard]] Status check_current_walls(const WallSet& current_walls) const;
+  // Decides a put or a delete that its shard has left undecided. new_metadata is absent for a delete.
+  proto::WallVerdict decide_mutation(const proto::StoredWallValues& stored,
+                                     std::optional<std::string_view> new_metadata);
+
+  // Fails with kConflict if a wall that the guard lacks would have changed one of its answers, or concerns
+  // passages that it was not asked about. Other changes of walls do not disturb a request. Set
+  // replaces_metadata unless the next batch only deletes, or changes by filter.
+  [[nodiscard]] Status check_current_walls(const AllWalls& current, bool replaces_metadata);
 
  private:
-  const std::shared_ptr<const WallSet> walls_;
+  const Visibility& get_visibility();
+  bool is_caller_affected(const WallIndex& current) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool is_replacement_affected(const AllWalls& current) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const AllWalls walls_;
   const WallRemoval removal_;
+  const std::shared_ptr<const Viewer> viewer_;
+  const bool is_caller_restricted_;
+  const WallFields wall_fields_;
+  std::once_flag visibility_flag_;
+  std::shared_ptr<const Visibility> visibility_;
+
   mutable Mutex mutex_;
   std::set<WallFieldChange> accepted_changes_ GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string> visible_values_ GUARDED_BY(mutex_);  // From select_wall_values().
+  bool has_expanded_walls_ GUARDED_BY(mutex_) = false;
+  // These have been found not to affect the caller, since the last change of the two members above.
+  std::shared_ptr<const WallIndex> harmless_walls_ GUARDED_BY(mutex_);
 };
 
 // The refusal of a replacement. field is empty if it is unknown.

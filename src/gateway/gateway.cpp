@@ -73,6 +73,7 @@ Gateway::Gateway(GatewayOptions options)
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
   router_.set_refusal_auditor(std::bind_front(&AccessControl::create_refusal_record, &access_control_));
   add_key_routes(router_, context_, key_cache_);
+  add_wall_routes(router_, context_, key_cache_);
   add_search_routes(router_, context_, search_service_);
   add_passage_routes(router_, context_);
   add_export_routes(router_, context_);

@@ -34,6 +34,7 @@ struct IndexQuery {
   // If set, the search parses it into `filter`, so that a long one delays neither the caller nor other
   // searches.
   std::shared_ptr<const std::string> filter_text;
+  const RestrictionSource* restrictions = nullptr;  // For filter_text. It outlives the search.
   // If set, only these rows of the submitted snapshots are searched. It excludes a filter.
   std::shared_ptr<const SegmentRows> accepted_rows;
   // Rows with a greater distance are not returned.

@@ -3,16 +3,19 @@
 namespace driftless {
 
 KeyReplica::KeyReplica(const std::filesystem::path& data_directory, KeyPeerCall call_controller)
-    : call_controller_(std::move(call_controller)), file_(data_directory / "keys", [this] {
-        return read_table([](const KeyTable& table) { return table.to_update(); }).SerializeAsString();
+    : call_controller_(std::move(call_controller)), file_(data_directory, [this](bool is_whole) {
+        return read_table(
+            [&](const KeyTable& table) { return is_whole ? table.to_update() : table.describe_state(); });
       }) {}
 
 Status KeyReplica::load(std::string_view cluster_id) {
-  return file_.load(cluster_id).map([this](const std::optional<std::string>& content) {
+  return file_.load(cluster_id).map([this](const std::optional<std::vector<proto::KeyTableUpdate>>& updates) {
     // A damaged file may have held keys, so the table counts toward no quorum until a controller has sent it.
-    if (proto::KeyTableUpdate update; content && update.ParseFromString(*content)) {
+    if (updates) {
       const WriterLock lock(mutex_);
-      table_.merge_update(update);
+      for (const proto::KeyTableUpdate& update : *updates) {
+        table_.merge_update(update);
+      }
       is_loaded_ = true;
     }
   });
@@ -46,7 +49,7 @@ void KeyReplica::synchronize_if_stale() {
                           return;
                         }
                         if (!is_loaded_.exchange(true)) {
-                          file_.schedule_write();
+                          file_.get_state_file().schedule_write();
                         }
                         const WriterLock lock(mutex_);
                         period_.mark_verified();
@@ -72,17 +75,21 @@ void KeyReplica::handle_poll(const proto::KeyPollRequest& poll, KeyReplyCallback
     respond(std::move(reply));
     return;
   }
-  file_.schedule_sync([reply = std::move(reply), respond = std::move(respond)](const Status& status) mutable {
-    respond(status.map([&] { return std::move(reply); }));
-  });
+  file_.get_state_file().schedule_sync(
+      [reply = std::move(reply), respond = std::move(respond)](const Status& status) mutable {
+        respond(status.map([&] { return std::move(reply); }));
+      });
 }
 
 bool KeyReplica::merge_update(const proto::KeyTableUpdate& update) {
+  const proto::KeyTableUpdate records =
+      read_table([&](const KeyTable& table) { return table.select_lacking_records(update); });
+  const std::vector<NamedWallPointer> walls = KeyTable::compile_walls(records);
   const WriterLock lock(mutex_);
   const uint64_t previous_digest = table_.get_digest();
-  table_.merge_update(update);
+  table_.merge_update(update, walls);
   if (table_.get_digest() != previous_digest) {
-    file_.schedule_write();
+    file_.add_records(records);
   }
   return table_.get_digest() == update.digest();
 }

@@ -1,12 +1,12 @@
-// A member's copy of the API keys, in memory and in the file "keys" of its data directory.
+// A member's copy of the API keys and walls, in memory and in its data directory.
 #pragma once
 
 #include <atomic>
 
 #include "common/concurrency/mutex.h"
 #include "membership/key_exchange.h"
+#include "membership/key_file.h"
 #include "membership/lease_period.h"
-#include "membership/state_file.h"
 #include "security/key_table.h"
 
 namespace driftless {
@@ -22,7 +22,7 @@ class KeyReplica {
 
   // Call it before the first synchronization.
   [[nodiscard]] Status load(std::string_view cluster_id);
-  void retry_write() { file_.retry_write(); }
+  void retry_write() { file_.get_state_file().retry_write(); }
 
   // Exchanges the table with the controller after mark_stale(), and after a failure.
   void synchronize_if_stale();
@@ -60,7 +60,7 @@ class KeyReplica {
   // The disk may be outdated, so the period is verified only once the table has equalled a controller's, or
   // that of a quorum of other nodes.
   LeasePeriod period_ GUARDED_BY(mutex_);
-  StateFile file_;
+  KeyFile file_;
 };
 
 }  // namespace driftless

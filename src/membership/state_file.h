@@ -36,6 +36,8 @@ class StateFile {
 
   // Call it after the value has changed. Changes that arrive during one write share the next.
   void schedule_write();
+  // The same for a file that only sync() writes.
+  void mark_changed() { is_dirty_ = true; }
   // Schedules a write if the last one has failed.
   void retry_write();
   // Blocks until the current value is durable.

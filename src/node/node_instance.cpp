@@ -45,6 +45,7 @@ NodeInstance::NodeInstance(NodeOptions options, bool is_database_corrupt, Failur
            .thread_count = options_.scan.thread_count,
            .replication = options_.replication,
            .migration = &get_storage_migration(),
+           .restrictions = &wall_source_,
            .open_vectors =
                [this](std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks) {
                  hooks.hide_rows = hide_moving_rows;

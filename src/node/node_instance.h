@@ -3,6 +3,7 @@
 
 #include "drift/drift_service.h"
 #include "membership/control_client.h"
+#include "membership/wall_source.h"
 #include "migration/moves/damaged_passage_service.h"
 #include "migration/moves/node_service.h"
 #include "migration/walls/field_value_service.h"
@@ -40,6 +41,7 @@ class NodeInstance {
   LoopMonitor loop_monitor_{loop_};  // Used on the thread of control_.
   RpcServer server_;
   ControlClient control_;
+  WallSource wall_source_{control_.get_keys(), [this] { control_.request_heartbeat(); }};
   ScanEngine scan_engine_;
   DriftService drift_;
   VectorManager vector_manager_;

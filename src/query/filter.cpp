@@ -7,6 +7,7 @@
 #include "common/limits.h"
 #include "query/comparison.h"
 #include "query/filter_binding.h"
+#include "query/restriction.h"
 #include "schema/document_attributes.h"
 
 namespace driftless {
@@ -18,6 +19,8 @@ using Intervals = std::vector<AttributeInterval>;
 
 // The option of a condition that mark_wall_conditions sets.
 constexpr std::string_view kWallOption = "is_wall";
+// Its value after mark_hiding_conditions.
+constexpr std::string_view kHidingWall = "hiding";
 
 // Returns the union as sorted, disjoint and non-empty intervals.
 Intervals merge_intervals(Intervals intervals) {
@@ -87,6 +90,7 @@ struct ConditionContext {
   FieldType type;
   bool is_wall = false;
   bool skips_undecided = false;
+  bool accepts_undecided = false;
   std::map<TextMatch, AttributeInterval> equal_fields;
 
   // Folds the name once for all operators.
@@ -148,6 +152,7 @@ class FilterBuilder {
     context.is_wall = !is_from_client_ && operators.contains(kWallOption);
     context.skips_undecided =
         context.is_wall || (operators.contains(kSkipOperator) && operators.at(kSkipOperator) == true);
+    context.accepts_undecided = context.is_wall && operators.at(kWallOption) == json::string(kHidingWall);
     std::vector<Bound> bounds;
     size_t option_count = 0;
     for (const auto& [name, value] : operators) {
@@ -207,7 +212,8 @@ class FilterBuilder {
                      TextMatch match = TextMatch::kCanonical) {
     if (context.skips_undecided) {
       Intervals undecided = std::exchange(comparison.undecided, {});
-      append_intervals(comparison.accepted, is_negated ? std::move(undecided) : Intervals());
+      append_intervals(comparison.accepted,
+                       is_negated != context.accepts_undecided ? std::move(undecided) : Intervals());
     }
     const AttributeInterval& fields = context.get_equal_fields(match);
     Condition added{fields, add_document_intervals(fields, std::move(comparison.accepted), context.is_wall),
@@ -284,7 +290,17 @@ json::value mark_wall_conditions(json::value filter) {
   return filter;
 }
 
+json::value mark_hiding_conditions(json::value filter) {
+  visit_conditions(filter, [](std::string_view /*field*/, json::value& operand) {
+    expand_operators(operand)[kWallOption] = kHidingWall;
+  });
+  return filter;
+}
+
 bool Condition::matches(std::span<const FieldAttributes> passage_fields) const {
+  if (restriction) {
+    return restriction->admits_passage(passage_fields);
+  }
   return negated != std::ranges::any_of(passage_fields, [&](const FieldAttributes& field) {
            return fields.contains(field.field) &&
                   std::ranges::any_of(field.attributes, std::bind_front(&Condition::matches_attribute, this));
@@ -300,7 +316,16 @@ Result<Filter> parse_filter(const json::value& value) {
   return FilterBuilder(/*is_from_client=*/true).build_filter(value);
 }
 
-Result<Filter> parse_filter_text(std::string_view text) {
+Result<Filter> parse_filter_text(std::string_view text, const RestrictionSource* source) {
+  if (const std::string_view line = detach_restriction_line(text); !line.empty()) {
+    if (source == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the filter refers to walls that are not available here");
+    }
+    return parse_filter_text(text).and_then([&](Filter filter) {
+      return source->add_restriction(line, filter).map([&] { return std::move(filter); });
+    });
+  }
   if (text.empty()) {
     return {};
   }
@@ -309,13 +334,15 @@ Result<Filter> parse_filter_text(std::string_view text) {
 }
 
 std::string combine_filters(std::string_view first, std::string_view second) {
+  std::string line(detach_restriction_line(first));
+  line += detach_restriction_line(second);
   if (first.empty() || second.empty()) {
-    return std::string(first.empty() ? second : first);
+    return line.append(first.empty() ? second : first);
   }
   const auto remove_brackets = [](std::string_view text) {
     return text.starts_with('[') ? text.substr(1, text.size() - 2) : text;
   };
-  return fmt::format("[{},{}]", remove_brackets(first), remove_brackets(second));
+  return fmt::format("{}[{},{}]", line, remove_brackets(first), remove_brackets(second));
 }
 
 }  // namespace driftless

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/json/fwd.hpp>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,9 @@
 #include "schema/attribute.h"
 
 namespace driftless {
+
+class Restriction;
+class RestrictionSource;
 
 // Parsing a longer filter can take over 3 ms, so threads that serve other requests leave it to a worker.
 inline constexpr size_t kMaxInlineFilterBytes = size_t{32} << 10;
@@ -41,6 +45,8 @@ struct Condition {
   // of them and none in `intervals`, unless another condition rules it out. Sorted and disjoint.
   std::vector<AttributeInterval> undecided_intervals;
   bool is_declared = false;  // Then only partial dates are undecided.
+  // If set, it alone decides. The other members then describe a condition that every passage satisfies.
+  std::shared_ptr<const Restriction> restriction;
 
   bool matches(std::span<const FieldAttributes> passage_fields) const;
   bool matches_attribute(std::string_view attribute) const;
@@ -62,6 +68,8 @@ Filter select_undecided_passages(Filter filter, const Condition& condition);
 // Marks each condition of a valid filter as part of a wall. Only parse_filter_text accepts the result. A wall
 // hides what it cannot decide, because an error would name a hidden passage.
 boost::json::value mark_wall_conditions(boost::json::value filter);
+// The same for a filter that selects the hidden passages, and therefore accepts what it cannot decide.
+boost::json::value mark_hiding_conditions(boost::json::value filter);
 
 // Parses a filter: an object, or an array of objects that all have to hold. Merges the exclusions of each
 // field, drops conditions that others imply, and enforces the limits on values and conditions.
@@ -69,9 +77,12 @@ boost::json::value mark_wall_conditions(boost::json::value filter);
 
 // Parses JSON text, which is how filters travel between processes. Empty text accepts all. It enforces no
 // limits, because the text is a conjunction of filters that were accepted earlier.
-[[nodiscard]] Result<Filter> parse_filter_text(std::string_view text);
+// A text with a restriction line (see restriction.h) needs source.
+[[nodiscard]] Result<Filter> parse_filter_text(std::string_view text,
+                                               const RestrictionSource* source = nullptr);
 
-// Returns the conjunction of two texts, each of which is empty or compact JSON.
+// Returns the conjunction of two texts, each of which is empty or compact JSON. One of them may begin with a
+// restriction line.
 std::string combine_filters(std::string_view first, std::string_view second);
 
 }  // namespace driftless

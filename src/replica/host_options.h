@@ -13,13 +13,16 @@
 
 namespace driftless {
 
+class RestrictionSource;
+
 struct ReplicaHostOptions {
   std::string name;
   std::filesystem::path data_directory;
   RpcCredentials credentials;
   size_t thread_count = 1;
   ReplicaOptions replication;
-  const StorageMigration* migration = nullptr;  // See DatabaseHooks.
+  const StorageMigration* migration = nullptr;      // See DatabaseHooks.
+  const RestrictionSource* restrictions = nullptr;  // The walls to which requests refer.
   // Creates a replica's vector side, and starts its background work. Thread-safe.
   std::function<std::shared_ptr<VectorReplica>(std::shared_ptr<ShardStore>, VectorReplicaHooks)> open_vectors;
   // See PauseMonitor. Runs on the loop's thread.

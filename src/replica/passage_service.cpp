@@ -4,6 +4,7 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
+#include "query/filter.h"
 #include "replica/passage_reader.h"
 #include "replica/scan/reply_text_reader.h"
 
@@ -81,9 +82,13 @@ void PassageService::register_methods(RpcServer& server) {
       [this](proto::GetRequest request, Responder<proto::GetResponse> respond) {
         handle_get(std::move(request), std::move(respond));
       });
-  register_store_read(server, &ShardStore::find_document_states);
-  register_store_read(server, &ShardStore::find_document_page);
-  register_store_read(server, &ShardStore::find_passage_metadata);
+  register_store_read<proto::DocumentStateRequest>(server, std::mem_fn(&ShardStore::find_document_states));
+  register_store_read<proto::PassageMetadataRequest>(server, std::mem_fn(&ShardStore::find_passage_metadata));
+  register_store_read<proto::DocumentPageRequest>(
+      server, [this](const ShardStore& store, const proto::DocumentPageRequest& request) {
+        return parse_filter_text(request.access_filter(), host_.get_restrictions())
+            .and_then([&](const Filter& filter) { return store.find_document_page(request, filter); });
+      });
   server.register_serialized(get_method_id<proto::FencedFetchRequest>(),
                              std::bind_front(&PassageService::handle_fenced_fetch, this));
   server.register_serialized(
@@ -147,14 +152,14 @@ void PassageService::submit_fenced_read(ShardId shard, Responder<Response> respo
   });
 }
 
-template <typename Request, typename Response>
-void PassageService::register_store_read(RpcServer& server,
-                                         Result<Response> (ShardStore::*read)(const Request&) const) {
+template <typename Request, typename Reader>
+void PassageService::register_store_read(RpcServer& server, Reader read) {
+  using Response = typename std::invoke_result_t<Reader, const ShardStore&, const Request&>::value_type;
   server.register_method<Request, Response>([this, read](Request request, Responder<Response> respond) {
     const ShardId shard{request.shard()};
     submit_fenced_read<Response>(
         shard, std::move(respond),
-        [read, request = std::move(request)](const ShardStore& store) { return (store.*read)(request); });
+        [read, request = std::move(request)](const ShardStore& store) { return read(store, request); });
   });
 }
 

@@ -23,8 +23,8 @@ class PassageService {
  private:
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
   void handle_fenced_fetch(std::string_view payload, Responder<std::string> respond);
-  template <typename Request, typename Response>
-  void register_store_read(RpcServer& server, Result<Response> (ShardStore::*read)(const Request&) const);
+  template <typename Request, typename Reader>
+  void register_store_read(RpcServer& server, Reader read);
   // Runs a linearizable read on a read thread.
   template <typename Response>
   void submit_fenced_read(ShardId shard, Responder<Response> respond,

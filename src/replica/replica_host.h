@@ -64,6 +64,8 @@ class ReplicaHost {
   std::set<ShardId> list_quarantined_shards() const;
   ReplicaDataPointer find_data(ShardId shard) const;
   void collect_statuses(proto::MemberReport& report) const;
+  // Thread-safe. For parse_filter_text().
+  const RestrictionSource* get_restrictions() const { return environment_.options.restrictions; }
   // Thread-safe. See ApplyQueue.
   void wait_for_apply_capacity() { environment_.apply_queue.wait_for_capacity(); }
 

@@ -66,9 +66,6 @@ bool redact_decided_lines(proto::WriteBatch& batch, const proto::LineOutcomes& o
       ++redacted_count;
     }
   }
-  if (redacted_count != 0 && redacted_count == batch.mutations_size() + batch.documents_size()) {
-    batch.clear_access_filter();
-  }
   return redacted_count != 0;
 }
 

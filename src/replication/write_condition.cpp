@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "schema/document_attributes.h"
-
 namespace driftless {
 namespace {
 
@@ -21,37 +19,16 @@ bool matches_passage(const proto::PassageMatcher& matcher, const CurrentPassage&
                             compute_content_hash(passage.text_hash, passage.metadata)) != 0;
 }
 
-bool omits_wall_field(const proto::Mutation& mutation, const BatchFilters& filters,
-                      const CurrentPassage& current) {
-  return !mutation.is_delete() && find_wall_field_change(filters.wall_fields, filters.wall_removal,
-                                                         current.metadata, mutation.metadata());
-}
-
-bool is_accessible(const BatchFilters& filters, std::string_view id, const CurrentPassage& current) {
-  return filters.access_filter.conditions.empty() ||
-         filters.access_filter.matches(extract_passage_attributes(id, current.metadata));
-}
-
 }  // namespace
 
-Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch) {
-  Result<Filter> access_filter = parse_filter_text(batch.access_filter());
-  DRIFTLESS_RETURN_IF_ERROR(access_filter);
-  BatchFilters filters{.access_filter = std::move(*access_filter)};
-  if (const proto::WallProtection& protection = batch.wall_protection(); batch.has_wall_protection()) {
-    filters.wall_removal = protection.is_strict() ? WallRemoval::kStrict : WallRemoval::kRefuse;
-    if (!protection.covers_all_fields()) {
-      filters.wall_fields.emplace(protection.folded_field_names().begin(),
-                                  protection.folded_field_names().end());
-    }
-  }
-  return filters;
-}
-
-std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,
+std::optional<Version> find_skip_reason(const proto::Mutation& mutation,
+                                        proto::WallVerdict::Outcome wall_outcome,
                                         const std::optional<CurrentPassage>& current) {
+  if (wall_outcome == proto::WallVerdict::DOCUMENT_HIDDEN) {
+    return kHiddenPassageVersion;
+  }
   const proto::WriteCondition& condition = mutation.condition();
-  const bool is_visible = current && is_accessible(filters, mutation.id(), *current);
+  const bool is_visible = current && wall_outcome != proto::WallVerdict::PASSAGE_HIDDEN;
   const auto matches = [&](const proto::PassageMatcher& matcher) {
     return is_visible && matches_passage(matcher, *current);
   };
@@ -59,11 +36,10 @@ std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const B
       (condition.has_if_none_match() && matches(condition.if_none_match()))) {
     return kConditionFailedVersion;
   }
-  if (current && !is_visible) {
+  if (wall_outcome == proto::WallVerdict::PASSAGE_HIDDEN) {
     return kHiddenPassageVersion;
   }
-  if (current && omits_wall_field(mutation, filters, *current) &&
-      mutation.checked_metadata_digest() != compute_sha256(current->metadata)) {
+  if (wall_outcome == proto::WallVerdict::LIFTS_WALL) {
     return kWallFieldOmittedVersion;
   }
   return std::nullopt;

@@ -5,11 +5,9 @@
 #include <optional>
 #include <string_view>
 
-#include "access/wall_fields.h"
 #include "common/hash.h"
 #include "common/value_digest.h"
 #include "proto/write.pb.h"
-#include "query/filter.h"
 
 namespace driftless {
 
@@ -20,6 +18,9 @@ inline constexpr Version kConditionFailedVersion = std::numeric_limits<Version>:
 inline constexpr Version kWallFieldOmittedVersion = kConditionFailedVersion - 1;
 // The metadata does not fit the schema. No record stores it, since a retry may succeed.
 inline constexpr Version kRefusedVersion = kConditionFailedVersion - 2;
+
+// The mutation needs a WallVerdict, or follows one with its ID that does. No record stores it.
+inline constexpr Version kUndecidedVersion = kConditionFailedVersion - 3;
 
 // These two identify a passage's content to a caller that may not see versions. See PassageRecord for
 // text_hash and text_digest.
@@ -38,18 +39,10 @@ struct CurrentPassage {
   ValueDigest text_digest = 0;
 };
 
-// The parsed filters of a WriteBatch.
-struct BatchFilters {
-  Filter access_filter;
-  WallFields wall_fields;
-  WallRemoval wall_removal = WallRemoval::kAllow;
-};
-
-[[nodiscard]] Result<BatchFilters> parse_batch_filters(const proto::WriteBatch& batch);
-
-// Returns one of the three values above if the mutation has to be skipped. To its condition, a passage that
-// fails access_filter is absent, so the result does not depend on its version or content.
-std::optional<Version> find_skip_reason(const proto::Mutation& mutation, const BatchFilters& filters,
+// Returns one of the first three values above if the mutation has to be skipped. To its condition, a hidden
+// passage is absent, so the result does not depend on its version or content.
+std::optional<Version> find_skip_reason(const proto::Mutation& mutation,
+                                        proto::WallVerdict::Outcome wall_outcome,
                                         const std::optional<CurrentPassage>& current);
 
 }  // namespace driftless

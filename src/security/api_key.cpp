@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "access/viewer.h"
+#include "access/wall_definition.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/types.h"
@@ -15,7 +17,9 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kMaxKeyNameBytes = 128;
+constexpr size_t kMaxGroupCount = 256;
+constexpr double kMinRate = 0.001;
+constexpr double kMaxRate = 1e9;
 constexpr size_t kMaxKeyDefinitionBytes = size_t{256} << 10;
 constexpr std::string_view kTemporaryKeyPrefix = "restore-";
 // Too many for a name that an operator chose, such as one with a date.
@@ -23,16 +27,37 @@ constexpr size_t kTemporaryKeyDigitCount = 24;
 constexpr std::array<std::string_view, 4> kRoleNames{"none", "read", "write", "admin"};
 
 Status parse_name(const json::value& value, proto::ApiKey& key) {
-  const std::string_view name = value.is_string() ? value.get_string().subview() : "";
-  const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view("-_.@").find(character) != std::string_view::npos;
-  };
-  if (name.empty() || name.size() > kMaxKeyNameBytes || !std::ranges::all_of(name, is_allowed)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "name must be 1 to {} ASCII letters, digits and -_.@, got {}", kMaxKeyNameBytes,
+  return validate_record_name(value).map([&] { key.set_name(std::string(value.get_string())); });
+}
+
+Status parse_groups(const json::value& value, proto::ApiKey& key) {
+  if (!value.is_array() || value.get_array().size() > kMaxGroupCount ||
+      !std::ranges::all_of(value.get_array(), &json::value::is_string)) {
+    return make_error(ErrorCode::kInvalidArgument, "groups must be a list of at most {} names, got {}",
+                      kMaxGroupCount, abbreviate_json(value));
+  }
+  for (const json::value& group : value.get_array()) {
+    key.add_groups(std::string(group.get_string()));
+    DRIFTLESS_RETURN_IF_ERROR(validate_principal(std::string(kGroupPrincipal).append(group.get_string())));
+  }
+  return {};
+}
+
+Status parse_priority(const json::value& value, proto::ApiKey& key) {
+  key.set_has_batch_priority(value == "batch");
+  if (!key.has_batch_priority() && value != "interactive") {
+    return make_error(ErrorCode::kInvalidArgument, "priority must be interactive or batch, got {}",
                       abbreviate_json(value));
   }
-  key.set_name(std::string(name));
+  return {};
+}
+
+Status parse_max_rate(const json::value& value, proto::ApiKey& key) {
+  key.set_max_rate(value.is_number() ? value.to_number<double>() : 0);
+  if (key.max_rate() < kMinRate || key.max_rate() > kMaxRate) {
+    return make_error(ErrorCode::kInvalidArgument, "max_rate must be {} to {} requests per second, got {}",
+                      kMinRate, kMaxRate, abbreviate_json(value));
+  }
   return {};
 }
 
@@ -97,8 +122,15 @@ Status parse_field(std::string_view field, const json::value& value, WallCheck c
   if (field == "allow" || field == "deny") {
     return value.is_null() ? Status() : (field == "allow" ? parse_allow : parse_deny)(value, check_wall, key);
   }
+  if (field == "groups" || field == "priority" || field == "max_rate") {
+    const auto parse_value = field == "groups"     ? parse_groups
+                             : field == "priority" ? parse_priority
+                                                   : parse_max_rate;
+    return value.is_null() ? Status() : parse_value(value, key);
+  }
   // Ignoring a misspelled "deny" would create a key without its wall.
-  return make_error(ErrorCode::kInvalidArgument, "unknown field \"{}\": expected name, role, allow or deny",
+  return make_error(ErrorCode::kInvalidArgument,
+                    "unknown field \"{}\": expected name, role, allow, deny, groups, priority or max_rate",
                     abbreviate_text(field, 80));
 }
 
@@ -126,18 +158,10 @@ Result<proto::ApiKey> parse_key(const json::value& document, WallCheck check_wal
 }
 
 Result<proto::ApiKey> set_field_types(proto::ApiKey key, const json::value& field_types) {
-  const auto is_type = [](const json::key_value_pair& member) {
-    const json::object* options = member.value().if_object();
-    return options != nullptr && options->size() == 1 + options->count(kFormatOption) &&
-           parse_condition_type(*options).value_or(FieldType()) != FieldType();
-  };
-  if (!field_types.is_object() || !std::ranges::all_of(field_types.get_object(), is_type)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "field_types must give each of its fields a type and an optional format, got {}",
-                      abbreviate_json(field_types));
-  }
-  key.set_field_types(field_types.get_object().empty() ? "" : format_json(field_types));
-  return key;
+  return serialize_field_types(field_types).map([&](std::string text) {
+    key.set_field_types(std::move(text));
+    return std::move(key);
+  });
 }
 
 }  // namespace
@@ -192,6 +216,17 @@ json::object format_key(const proto::ApiKey& key) {
                       {"allow", parse_optional_filter(key.allow_filter())},
                       {"deny", parse_optional_filter(key.deny_filter())},
                       {"revoked", key.is_revoked()}};
+  if (!key.groups().empty()) {
+    fields["groups"] = json::array(key.groups().begin(), key.groups().end());
+  }
+  if (key.has_batch_priority()) {
+    fields["priority"] = "batch";
+  }
+  if (key.max_rate() != 0) {
+    const auto whole_rate = static_cast<int64_t>(key.max_rate());
+    fields["max_rate"] = static_cast<double>(whole_rate) == key.max_rate() ? json::value(whole_rate)
+                                                                           : json::value(key.max_rate());
+  }
   if (!key.field_types().empty()) {
     fields["field_types"] = parse_field_types(key);
   }

@@ -19,7 +19,8 @@ inline constexpr uint32_t kCurrentValueRules = 5;
 // Returns a new secret with 256 random bits. A hash without salt or stretching protects such a secret.
 std::string generate_key_secret();
 
-// Parses {"name", "role", "allow", "deny"}. The result has no secret and no revision.
+// Parses {"name", "role", "allow", "deny", "groups", "priority", "max_rate"}. The result has no secret and no
+// revision.
 [[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body, FilterBinder& binder);
 // The same without declared fields.
 [[nodiscard]] Result<proto::ApiKey> parse_key_definition(std::string_view body);

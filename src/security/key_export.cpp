@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "access/wall_definition.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/types.h"
@@ -17,8 +18,7 @@ namespace {
 
 namespace json = boost::json;
 
-Result<proto::ApiKey> parse_key_line(std::string_view line, uint32_t default_rules) {
-  Result<json::value> document = parse_json(line);
+Result<proto::ApiKey> parse_key_line(Result<json::value> document, uint32_t default_rules) {
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!is_json_object(*document)) {
     return make_error(ErrorCode::kInvalidArgument, "a key must be an object, got {}",
@@ -72,7 +72,27 @@ Result<proto::ApiKey> parse_key_line(std::string_view line, uint32_t default_rul
   });
 }
 
+void parse_wall_line(const json::value& definition, std::set<std::string>& names, ParsedKeys& parsed) {
+  Result<proto::WallRecord> wall = parse_exported_wall(definition);
+  if (wall && !names.insert(wall->name()).second) {
+    wall = make_error(ErrorCode::kInvalidArgument, "the name \"{}\" is repeated", wall->name());
+  }
+  if (wall) {
+    *parsed.list.add_walls() = std::move(*wall);
+  } else {
+    parsed.errors.push_back(
+        {wall.error().code, fmt::format("wall {}: {}", abbreviate_json(definition), wall.error().message)});
+    parsed.has_invalid_wall = true;
+  }
+}
+
 }  // namespace
+
+std::string format_wall_line(const proto::WallRecord& wall) {
+  json::object line;
+  line["wall"] = format_wall(wall);
+  return format_json(line) + '\n';
+}
 
 std::string format_key_line(const proto::ApiKey& key) {
   json::object fields = format_key(key);
@@ -91,9 +111,15 @@ ParsedKeys parse_key_lines(std::string_view lines) {
 ParsedKeys parse_key_lines_with_rules(std::string_view lines, uint32_t default_rules) {
   ParsedKeys parsed;
   std::set<std::string> names;
+  std::set<std::string> wall_names;
   for (const auto line :
        absl::StrSplit(absl::string_view(lines.data(), lines.size()), '\n', absl::SkipWhitespace())) {
-    Result<proto::ApiKey> key = parse_key_line({line.data(), line.size()}, default_rules);
+    Result<json::value> document = parse_json({line.data(), line.size()});
+    if (document && document->is_object() && document->get_object().contains("wall")) {
+      parse_wall_line(document->at("wall"), wall_names, parsed);
+      continue;
+    }
+    Result<proto::ApiKey> key = parse_key_line(std::move(document), default_rules);
     if (key && !names.insert(key->name()).second) {
       key = make_error(ErrorCode::kInvalidArgument, "the name \"{}\" is repeated", key->name());
     }

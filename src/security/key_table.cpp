@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "access/wall.h"
 #include "common/hash.h"
+#include "security/rate_limiter.h"
+#include "security/wall_changes.h"
 
 namespace driftless {
 namespace {
@@ -83,13 +84,19 @@ bool KeyTable::accepts_caller(const std::string& key_name) const {
 }
 
 bool KeyTable::has_change(const proto::KeyTableRequest& request) const {
+  const auto lacking_walls = plan_wall_change(*wall_table_.get_index(), request);
+  if (const bool has_walls = lacking_walls && lacking_walls->empty();
+      !has_walls || request.has_changed_walls()) {
+    return has_walls;
+  }
   if (request.has_converted_keys()) {
     return std::ranges::none_of(request.converted_keys().keys(),
                                 std::bind_front(lacks_conversion, std::cref(keys_)));
   }
   if (request.has_imported_keys()) {
-    return !keys_.empty() && std::ranges::none_of(request.imported_keys().keys(),
-                                                  std::bind_front(lacks_imported_change, std::cref(keys_)));
+    return (!keys_.empty() || !request.imported_keys().walls().empty()) &&
+           std::ranges::none_of(request.imported_keys().keys(),
+                                std::bind_front(lacks_imported_change, std::cref(keys_)));
   }
   const auto key =
       keys_.find(request.has_created_key() ? request.created_key().name() : request.revoked_name());
@@ -129,6 +136,15 @@ Result<std::vector<proto::ApiKey>> KeyTable::list_changed_keys(const proto::KeyT
 }
 
 Result<std::vector<proto::ApiKey>> KeyTable::plan_change(const proto::KeyTableRequest& request) const {
+  if (request.has_changed_walls() ||
+      (request.imported_keys().keys().empty() && !request.imported_keys().walls().empty())) {
+    if (request.condition().issuer_name().empty() && keys_.empty()) {
+      return make_error(
+          ErrorCode::kConflict,
+          "a wall would hide nothing, because the cluster needs no credentials: create an admin key first");
+    }
+    return {};
+  }
   auto changed_keys = list_changed_keys(request);
   DRIFTLESS_RETURN_IF_ERROR(changed_keys);
   absl::flat_hash_map<std::string_view, const proto::ApiKey*> keys_by_secret_hash;
@@ -196,18 +212,34 @@ proto::KeyTableUpdate KeyTable::to_update() const {
   return update;
 }
 
+proto::KeyTableUpdate KeyTable::describe_state() const {
+  proto::KeyTableUpdate update;
+  update.set_revision(revision_);
+  update.set_digest(get_digest());
+  *update.mutable_voters() = voters_;
+  const std::vector<uint64_t> wall_digests = wall_table_.list_recent_digests();
+  update.mutable_wall_digests()->Assign(wall_digests.begin(), wall_digests.end());
+  return update;
+}
+
+size_t KeyTable::get_record_size(const RecordKey& key) const {
+  return key.is_wall ? wall_table_.get_index()->find_record(key.name)->get_record().ByteSizeLong()
+                     : keys_.at(key.name).ByteSizeLong();
+}
+
 proto::KeyTableUpdate KeyTable::collect_page(uint64_t base_revision, bool is_large_transfer) const {
-  // The records of one revision stay together, so that a revision tells where a transfer continues.
-  std::map<uint64_t, size_t> bytes_by_revision;
   const bool is_peer_current = base_revision >= revision_ && base_revision > 0 && !is_large_transfer;
-  for (auto entry = is_peer_current ? keys_.end() : keys_.begin(); entry != keys_.end(); ++entry) {
-    if (entry->second.revision() > base_revision) {
-      bytes_by_revision[entry->second.revision()] += entry->second.ByteSizeLong();
-    }
-  }
   uint64_t end_revision = base_revision;
   size_t page_bytes = 0;
-  for (const auto& [revision, size_bytes] : bytes_by_revision) {
+  for (auto record = is_peer_current ? records_by_revision_.end()
+                                     : records_by_revision_.lower_bound({base_revision + 1});
+       record != records_by_revision_.end();) {
+    // The records of one revision stay together, so that a revision tells where a transfer continues.
+    const uint64_t revision = record->revision;
+    size_t size_bytes = 0;
+    for (; record != records_by_revision_.end() && record->revision == revision; ++record) {
+      size_bytes += get_record_size(*record);
+    }
     if (is_large_transfer ? page_bytes > 0 && page_bytes + size_bytes > kPageBytes
                           : page_bytes + size_bytes > kMaxSmallPageBytes) {
       proto::KeyTableUpdate page = collect_records(base_revision, end_revision);
@@ -227,25 +259,63 @@ proto::KeyTableUpdate KeyTable::collect_records(uint64_t base_revision, uint64_t
   proto::KeyTableUpdate update;
   update.set_base_revision(base_revision);
   update.set_revision(end_revision);
-  update.set_digest(digest_);
-  if (base_revision == end_revision) {
-    return update;
-  }
-  const auto is_selected = [&](uint64_t revision) {
-    return revision > base_revision && revision <= end_revision;
-  };
-  for (const auto& [name, key] : keys_) {
-    if (is_selected(key.revision())) {
-      *update.add_keys() = key;
+  update.set_digest(get_digest());
+  for (auto record = records_by_revision_.lower_bound({base_revision + 1});
+       record != records_by_revision_.end() && record->revision <= end_revision; ++record) {
+    if (record->is_wall) {
+      *update.add_walls() = wall_table_.get_index()->find_record(record->name)->get_record();
+    } else {
+      *update.add_keys() = keys_.at(record->name);
     }
   }
-  if (is_selected(voters_.revision())) {
+  if (voters_.revision() > base_revision && voters_.revision() <= end_revision) {
     *update.mutable_voters() = voters_;
+  }
+  if (!update.walls().empty()) {
+    *update.mutable_wall_digests() = describe_state().wall_digests();
   }
   return update;
 }
 
+proto::KeyTableUpdate KeyTable::select_lacking_records(const proto::KeyTableUpdate& update) const {
+  proto::KeyTableUpdate records;
+  for (const proto::ApiKey& key : update.keys()) {
+    if (lacks_change(key)) {
+      *records.add_keys() = key;
+    }
+  }
+  for (const proto::WallRecord& wall : update.walls()) {
+    if (wall_table_.lacks_record(wall)) {
+      *records.add_walls() = wall;
+    }
+  }
+  return records;
+}
+
+std::vector<NamedWallPointer> KeyTable::compile_walls(const proto::KeyTableUpdate& lacking_records) {
+  std::vector<NamedWallPointer> walls;
+  for (const proto::WallRecord& wall : lacking_records.walls()) {
+    walls.push_back(std::make_shared<const NamedWall>(wall));
+  }
+  return walls;
+}
+
 void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
+  merge_update(update, compile_walls(select_lacking_records(update)));
+}
+
+void KeyTable::merge_update(const proto::KeyTableUpdate& update,
+                            std::span<const NamedWallPointer> lacking_walls) {
+  const WallIndexPointer previous_walls = wall_table_.get_index();
+  wall_table_.merge_walls(lacking_walls, std::span(update.wall_digests().data(), update.wall_digests_size()));
+  for (const NamedWallPointer& wall : lacking_walls) {
+    const std::string& name = wall->get_record().name();
+    if (const NamedWall* previous = previous_walls->find_record(name)) {
+      records_by_revision_.erase({previous->get_record().revision(), true, name});
+    }
+    records_by_revision_.insert(
+        {wall_table_.get_index()->find_record(name)->get_record().revision(), true, name});
+  }
   bool have_walls_changed = false;
   for (const proto::ApiKey& key : update.keys()) {
     if (lacks_change(key)) {
@@ -259,7 +329,7 @@ void KeyTable::merge_update(const proto::KeyTableUpdate& update) {
     digest_ ^= compute_voters_digest(voters_) ^ compute_voters_digest(update.voters());
     voters_ = update.voters();
   }
-  if (digest_ == update.digest()) {
+  if (get_digest() == update.digest()) {
     revision_ = update.revision();
   } else if (update.base_revision() <= revision_) {
     revision_ = std::max(revision_, update.revision());
@@ -273,17 +343,26 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
     digest_ ^= compute_key_digest(entry->second);
     legacy_wall_count_ -= needs_wall_conversion(entry->second) ? 1 : 0;
     const auto previous = grants_by_secret_hash_.extract(entry->second.secret_sha256());
-    have_walls_changed = previous && !previous.mapped()->wall.empty();
+    have_walls_changed = previous && previous.mapped()->viewer->key_wall;
+    records_by_revision_.erase({entry->second.revision(), false, key.name()});
   }
   entry->second = key;
+  records_by_revision_.insert({key.revision(), false, key.name()});
   digest_ ^= compute_key_digest(key);
   legacy_wall_count_ += needs_wall_conversion(key) ? 1 : 0;
   if (!key.is_revoked()) {
-    const std::string filter = build_mandatory_filter(key);
-    const auto grant = std::make_shared<KeyGrant>(
-        KeyGrant{key.name(), key.role(), filter, check_usability(key), parse_wall(filter)});
-    grants_by_secret_hash_[key.secret_sha256()] = grant;
-    have_walls_changed |= !grant->wall.empty();
+    auto viewer = std::make_shared<Viewer>(
+        Viewer{{std::string(kKeyPrincipal) + key.name()}, key.role() == proto::KEY_ROLE_ADMIN});
+    for (const std::string& group : key.groups()) {
+      viewer->principals.push_back(std::string(kGroupPrincipal) + group);
+    }
+    if (has_wall(key)) {
+      viewer->key_wall = wall_table_.store_key_wall(build_mandatory_filter(key));
+      have_walls_changed = true;
+    }
+    grants_by_secret_hash_[key.secret_sha256()] = std::make_shared<KeyGrant>(
+        KeyGrant{key.name(), key.role(), check_usability(key), std::move(viewer), key.has_batch_priority(),
+                 key.max_rate() > 0 ? std::make_shared<RateLimiter>(key.max_rate()) : nullptr});
   }
   return have_walls_changed;
 }
@@ -293,7 +372,9 @@ KeyTable::LazyWallSet KeyTable::collect_walls() const {
     std::vector<const Wall*> walls;
     walls.reserve(grants.size());
     for (const auto& [secret_hash, grant] : grants) {
-      walls.push_back(&grant->wall);
+      if (grant->viewer->key_wall) {
+        walls.push_back(&grant->viewer->key_wall->get_conditions());
+      }
     }
     return std::make_shared<const WallSet>(walls);
   });

@@ -20,6 +20,8 @@
 
 namespace driftless {
 
+struct Filter;
+
 class ChangeCache;
 
 class WordSegment;
@@ -113,7 +115,7 @@ class ShardStore {
   [[nodiscard]] virtual Result<proto::DocumentStateResponse> find_document_states(
       const proto::DocumentStateRequest& request) const = 0;
   [[nodiscard]] virtual Result<proto::DocumentPageResponse> find_document_page(
-      const proto::DocumentPageRequest& request) const = 0;
+      const proto::DocumentPageRequest& request, const Filter& access_filter) const = 0;
   [[nodiscard]] virtual Result<proto::PassageMetadataResponse> find_passage_metadata(
       const proto::PassageMetadataRequest& request) const = 0;
   // The lines of the request that the next entry would find decided.

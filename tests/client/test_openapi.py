@@ -190,6 +190,8 @@ def call_key_operations(api):
     api.headers = {"Authorization": f"Bearer {admin_secret}"}
     restricted_secret = api.call_operation("createKey")["secret"]
     api.call_operation("listKeys")
+    for operation_id in ("putWall", "putWalls", "getWall", "listWalls", "deleteWall"):
+        api.call_operation(operation_id)
     api.call_operation("importKeys", api.call_operation("exportKeys"))
     api.headers = {"Authorization": f"Bearer {restricted_secret}"}
     for operation_id in ("putPassage", "getPassage", "search", "getClusterState", "listIncidents"):

@@ -27,6 +27,7 @@ from support.recovery import (
     set_argument,
 )
 from support.waiting import wait_until
+from support.walls import put_wall
 
 LEASE_S = 3
 
@@ -132,7 +133,7 @@ def revoke_during_freeze(tmp_path, monkeypatch):
     The function kills stopped_roles before it resumes the gateway, and returns the clients of create_clients().
     """
 
-    def revoke(cluster, stopped_roles, does_wall_clock_stop):
+    def revoke(cluster, stopped_roles, does_wall_clock_stop, end_access=revoke_former_key):
         cluster.kill_processes("gateway-1")
         # The calls to gateway-1 reach another process, so none waits in its sockets during the pause.
         set_argument(cluster, "gateway-1", "--advertise", cluster.get_process("node-0")["address"])
@@ -143,11 +144,11 @@ def revoke_during_freeze(tmp_path, monkeypatch):
             patch.setenv("CLOCK_LAG_FILE", str(lag_path))
             cluster.start_processes("gateway-1")
         admin, former = create_clients(cluster)
-        former.put_passage("p", "Merger terms.")
+        former.put_passage("p", "Merger terms.", {"matter": "closed"})
 
         pause_time = time.monotonic()
         cluster.pause_processes("gateway-1")
-        revoke_former_key(admin)
+        end_access(admin)
         cluster.kill_processes(*cluster.list_names(*stopped_roles))
         lag_s = math.ceil(time.monotonic() - pause_time)
         with lag_path.open("r+b") as file:
@@ -280,3 +281,25 @@ def test_returning_controller_renews_no_lease_until_half_of_the_nodes_answer(sta
     assert_lease_stays_expired(admin)
     cluster.start_processes("node-1")
     wait_for_access_status(admin, 200)
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("GET", "/v1/passages/p", None),
+        ("POST", "/v1/search", {"query": "merger"}),
+        ("PUT", "/v1/passages/p", {"text": "Overwritten.", "metadata": {"matter": "closed"}}),
+        ("POST", "/v1/delete", {"filter": {"matter": "closed"}, "confirm": True}),
+    ],
+)
+def test_new_wall_holds_after_all_clocks_were_stopped(
+    start_cluster, revoke_during_freeze, method, path, body
+):
+    def close_matter(admin):
+        put_wall(admin, "w", {"matter": "closed"}, deny=["key:former"])
+
+    cluster = start_cluster(shards=1, controllers=1, etcd_members=1)
+    admin, former = revoke_during_freeze(cluster, ("controller",), True, close_matter)
+    assert b"Merger" not in former.send_request(method, path, body).body
+    wait_until(lambda: admin.send_request("GET", "/v1/passages/p").status != 503, "the gateway has a lease")
+    assert admin.get_passage("p")["text"] == "Merger terms."

@@ -1,3 +1,5 @@
+#include "cli/admin/security_commands.h"
+
 #include <CLI/CLI.hpp>
 
 #include "cli/client/client_options.h"
@@ -19,13 +21,10 @@ struct KeyOptions {
   std::string role;
   std::vector<std::string> allow_expressions;
   std::vector<std::string> deny_expressions;
+  std::vector<std::string> groups;
+  std::string priority = "interactive";
+  std::optional<double> max_rate;
 };
-
-void warn_of_unconfirmed_gateways(const json::object& response) {
-  for (const json::value& name : response.at("unconfirmed_gateways").as_array()) {
-    print_diagnostic("warning: {} has not confirmed the change\n", name.as_string().c_str());
-  }
-}
 
 // Catches a misspelled field or value. It is no error, since a wall may precede the passages that it hides.
 void warn_of_unmatched_denials(GatewayClient& client, const json::object& deny) {
@@ -56,7 +55,13 @@ Status create_key(GatewayClient& client, const KeyOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(deny);
   warn_of_unmatched_denials(client, *deny);
   const json::object definition{
-      {"name", options.name}, {"role", options.role}, {"allow", *allow}, {"deny", *deny}};
+      {"name", options.name},
+      {"role", options.role},
+      {"allow", *allow},
+      {"deny", *deny},
+      {"groups", json::value_from(options.groups)},
+      {"priority", options.priority},
+      {"max_rate", options.max_rate ? json::value(*options.max_rate) : json::value()}};
   const Result<HttpResponse> response =
       client.send_unchecked({"POST", "/v1/keys", json::serialize(definition)});
   DRIFTLESS_RETURN_IF_ERROR(response);
@@ -82,8 +87,9 @@ void print_keys(const json::object& response) {
     std::string line =
         fmt::format("{:<24} {}", key.at("name").as_string().c_str(),
                     key.at("revoked").as_bool() ? "revoked" : key.at("role").as_string().c_str());
-    for (const char* field : {"allow", "deny"}) {
-      line += key.at(field).is_null() ? "" : fmt::format("  {} {}", field, format_json(key.at(field)));
+    for (const char* field : {"allow", "deny", "groups", "priority", "max_rate"}) {
+      const json::value* value = key.as_object().if_contains(field);
+      line += value == nullptr || value->is_null() ? "" : fmt::format("  {} {}", field, format_json(*value));
     }
     if (const json::value* reason = key.as_object().if_contains("disabled_reason")) {
       line += fmt::format("  disabled, because {}", reason->as_string().c_str());
@@ -106,6 +112,11 @@ void add_key_commands(CLI::App& app) {
       ->allow_extra_args(false);
   create.add_option("--deny", options->deny_expressions, "FIELD=VALUE that hides a passage; repeatable")
       ->allow_extra_args(false);
+  create.add_option("--group", options->groups, "Group by which walls may name the key; repeatable")
+      ->allow_extra_args(false);
+  create.add_option("--priority", options->priority, "Of all its searches: interactive or batch")
+      ->capture_default_str();
+  create.add_option("--max-rate", options->max_rate, "Requests per second on each gateway");
   set_client_callback(create, [options](GatewayClient& client) { return create_key(client, *options); });
 
   set_client_callback(
@@ -155,7 +166,14 @@ void add_certificate_commands(CLI::App& app) {
 
 }  // namespace
 
+void warn_of_unconfirmed_gateways(const json::object& response) {
+  for (const json::value& name : response.at("unconfirmed_gateways").as_array()) {
+    print_diagnostic("warning: {} has not confirmed the change\n", name.as_string().c_str());
+  }
+}
+
 void add_security_commands(CLI::App& app) {
+  add_wall_commands(app);
   add_key_commands(app);
   add_certificate_commands(app);
 }

@@ -28,6 +28,10 @@ Result<proto::KeyList> read_keys(const ExportSourceOptions& options, const Backu
   for (const Error& error : keys->errors) {
     print_diagnostic("{}: {}\n", manifest.keys->name, make_printable(error.message));
   }
+  if (keys->has_invalid_wall) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a wall cannot be restored, and leaving it out would lift it");
+  }
   if (!keys->errors.empty() && !options.skips_invalid_lines) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} API keys cannot be restored: add --skip-invalid to leave them out",

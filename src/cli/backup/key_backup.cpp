@@ -33,6 +33,24 @@ Status import_batch(GatewayClient& client, std::deque<proto::ApiKey>& keys) {
   return {};
 }
 
+Status import_walls(GatewayClient& client, const proto::KeyList& list) {
+  for (auto wall = list.walls().begin(); wall != list.walls().end();) {
+    std::string body = format_wall_line(*wall++);
+    for (size_t count = 1; wall != list.walls().end() && count < kMaxChangedWallCount; ++wall, ++count) {
+      const std::string line = format_wall_line(*wall);
+      if (body.size() + line.size() > kMaxKeyImportBytes) {
+        break;
+      }
+      body += line;
+    }
+    DRIFTLESS_RETURN_IF_ERROR(client.send_with_retries({"POST", "/v1/import/keys", body}));
+  }
+  if (!list.walls().empty()) {
+    fmt::print("{} walls restored\n", list.walls_size());
+  }
+  return {};
+}
+
 Result<ParsedKeys> fetch_installed_keys(GatewayClient& client) {
   return client.send_with_retries({.target = "/v1/export/keys"}).map([](const HttpResponse& response) {
     return parse_key_lines(response.body);
@@ -125,7 +143,7 @@ Status KeyInstaller::check_keys_installable(const proto::KeyList& list) {
 
 Status KeyInstaller::install_keys(const proto::KeyList& list) {
   if (list.keys().empty()) {
-    return {};
+    return import_walls(*client_, list);
   }
   // The first request needs an admin key, and the key with which the others are sent.
   std::deque<proto::ApiKey> keys(list.keys().begin(), list.keys().end());
@@ -157,6 +175,7 @@ Status KeyInstaller::install_keys(const proto::KeyList& list) {
   while (!keys.empty()) {
     DRIFTLESS_RETURN_IF_ERROR(import_batch(*client_, keys));
   }
+  DRIFTLESS_RETURN_IF_ERROR(import_walls(*client_, list));
   return report_name_conflicts(*client_, list);
 }
 

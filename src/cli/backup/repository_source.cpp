@@ -7,9 +7,11 @@
 #include "backup/restore_batches.h"
 #include "cli/backup/repository_client.h"
 #include "cli/backup/restore_source.h"
+#include "cli/standard_streams.h"
 #include "common/concurrency/parallel.h"
 #include "common/hash.h"
 #include "common/json.h"
+#include "security/backup_keys.h"
 #include "security/key_export.h"
 
 namespace driftless {
@@ -57,6 +59,14 @@ Result<proto::KeyList> read_keys(const OpenedBackup& backup) {
   for (proto::ApiKey& key : *keys.list.mutable_keys()) {
     key.set_is_revoked(key.is_revoked() || revoked_hashes.contains(key.secret_sha256()));
   }
+  // The walls of the latest backup hold too, like its revocations.
+  const BackupEntry& latest =
+      entries->empty() ? backup.entry : *std::ranges::max_element(*entries, {}, &BackupEntry::id);
+  ParsedKeys latest_keys = parse_key_lines(latest.manifest.settings().key_lines());
+  for (const std::string& warning : add_lacking_walls(latest_keys.list, keys.list)) {
+    print_diagnostic("{}\n", warning);
+  }
+  keys.list.mutable_walls()->Swap(latest_keys.list.mutable_walls());
   return std::move(keys.list);
 }
 

@@ -2,15 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/wall_definition.h"
 #include "common/random_id.h"
 #include "controller/etcd/record_format.h"
 #include "security/api_key.h"
+#include "security/wall_changes.h"
 
 namespace driftless {
 namespace {
 
 constexpr std::string_view kRevisionKey = "/driftless/keys-revision";
 constexpr std::string_view kKeyPrefix = "/driftless/keys/";
+constexpr std::string_view kWallPrefix = "/driftless/keys-walls/";
 constexpr std::string_view kVotersKey = "/driftless/keys-voters";
 constexpr size_t kMaxQueueLength = 1000;
 // By then the gateway has given up, and a change would come as a surprise.
@@ -21,16 +24,19 @@ uint64_t find_max_revision(const proto::KeyTableUpdate& update) {
   for (const proto::ApiKey& key : update.keys()) {
     revision = std::max(revision, key.revision());
   }
+  for (const proto::WallRecord& wall : update.walls()) {
+    revision = std::max(revision, wall.revision());
+  }
   return revision;
 }
 
 template <typename Record>
-Status parse_key_record(const EtcdEntry& entry, Record& record) {
+Status parse_key_record(const EtcdEntry& entry, Record& record, uint32_t max_version = kApiKeyFormatVersion) {
   if (!record.ParseFromString(entry.value) || record.format_version() == 0 ||
-      record.format_version() > kApiKeyFormatVersion) {
+      record.format_version() > max_version) {
     return make_error(ErrorCode::kCorruption,
                       "etcd key {} does not hold an API key record of format_version 1 to {}", entry.key,
-                      kApiKeyFormatVersion);
+                      max_version);
   }
   return {};
 }
@@ -127,6 +133,11 @@ Status KeyStore::load_table(EtcdRevision etcd_revision) {
   for (const EtcdEntry& entry : *entries) {
     DRIFTLESS_RETURN_IF_ERROR(parse_key_record(entry, *update.add_keys()));
   }
+  const auto wall_entries = etcd_.list_entries(kWallPrefix);
+  DRIFTLESS_RETURN_IF_ERROR(wall_entries);
+  for (const EtcdEntry& entry : *wall_entries) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_key_record(entry, *update.add_walls(), kWallFormatVersion));
+  }
   update.set_revision(find_max_revision(update));
   table_ = {};
   table_.merge_update(update);
@@ -154,7 +165,12 @@ Status KeyStore::recover_lost_records(const proto::KeyTableUpdate& known_records
                  batch.keys_size());
     DRIFTLESS_RETURN_IF_ERROR(commit_records(std::move(batch)));
   }
-  return {};
+  const proto::KeyTableUpdate lost_records = table_.select_lacking_records(known_records);
+  if (!lost_records.walls().empty()) {
+    spdlog::warn("etcd was rolled back: recovering walls from a member: wall_count={}",
+                 lost_records.walls_size());
+  }
+  return commit_walls({lost_records.walls().begin(), lost_records.walls().end()});
 }
 
 Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
@@ -170,7 +186,12 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
   if (!table_.accepts_caller(condition.issuer_name())) {
     return make_error(ErrorCode::kUnauthenticated, "the caller lost its access while the request ran");
   }
-  return table_.plan_change(request).and_then(std::bind_front(&KeyStore::commit_keys, this));
+  Result<std::vector<proto::ApiKey>> keys = table_.plan_change(request);
+  DRIFTLESS_RETURN_IF_ERROR(keys);
+  // An imported key must not be valid without the walls of its import.
+  DRIFTLESS_RETURN_IF_ERROR(plan_wall_change(*table_.get_wall_table().get_index(), request)
+                                .and_then(std::bind_front(&KeyStore::commit_walls, this)));
+  return keys->empty() ? Status() : commit_keys(std::move(*keys));
 }
 
 Status KeyStore::change_voters(const proto::KeyTableRequest& request) {
@@ -214,6 +235,23 @@ Status KeyStore::commit_keys(std::vector<proto::ApiKey> keys) {
   return {};
 }
 
+Status KeyStore::commit_walls(std::vector<proto::WallRecord> walls) {
+  for (auto next = walls.begin(); next != walls.end();) {
+    proto::KeyTableUpdate update;
+    const uint64_t revision = choose_revision();
+    for (size_t size_bytes = 0;
+         next != walls.end() && std::cmp_less(update.walls_size(), kMaxImportedKeyCount) &&
+         size_bytes + kMaxWallDefinitionBytes < kMaxKeyImportBytes;
+         ++next) {
+      size_bytes += next->ByteSizeLong();
+      next->set_revision(next->revision() == 0 ? revision : next->revision());
+      *update.add_walls() = std::move(*next);
+    }
+    DRIFTLESS_RETURN_IF_ERROR(commit_records(std::move(update)));
+  }
+  return {};
+}
+
 Status KeyStore::commit_records(proto::KeyTableUpdate update,
                                 std::vector<EtcdTransaction::Condition> conditions) {
   update.set_revision(std::max(table_.get_revision(), find_max_revision(update)));
@@ -224,6 +262,9 @@ Status KeyStore::commit_records(proto::KeyTableUpdate update,
                               .writes = {{std::string(kRevisionKey), revision_value}}};
   for (const proto::ApiKey& key : update.keys()) {
     transaction.writes.push_back({std::string(kKeyPrefix) + key.name(), key.SerializeAsString()});
+  }
+  for (const proto::WallRecord& wall : update.walls()) {
+    transaction.writes.push_back({std::string(kWallPrefix) + wall.name(), wall.SerializeAsString()});
   }
   if (update.has_voters()) {
     transaction.writes.push_back({std::string(kVotersKey), update.voters().SerializeAsString()});

@@ -1,4 +1,4 @@
-// Keeps the API keys in etcd, and serves them to the members.
+// Keeps the API keys and named walls in etcd, and serves them to the members.
 #pragma once
 
 #include "common/concurrency/thread_pool.h"
@@ -33,6 +33,8 @@ class KeyStore {
   uint64_t choose_revision() const;
   // Stores keys under a new revision.
   Status commit_keys(std::vector<proto::ApiKey> keys);
+  // Stores walls in as many transactions as they need. Those without a revision get a new one.
+  Status commit_walls(std::vector<proto::WallRecord> walls);
   // Stores the records of update as they are, in one transaction.
   Status commit_records(proto::KeyTableUpdate update,
                         std::vector<EtcdTransaction::Condition> conditions = {});

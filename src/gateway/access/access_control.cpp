@@ -3,6 +3,7 @@
 #include <boost/beast/core/string.hpp>
 
 #include "access/wall_guard.h"
+#include "access/wall_reference.h"
 #include "gateway/write/write_batch.h"
 #include "security/api_key.h"
 #include "security/browser_guard.h"
@@ -55,9 +56,39 @@ Status check_key(const KeyCache& keys, const std::string& key_name) {
   return {};
 }
 
-Status check_walls(const KeyCache& keys, const std::shared_ptr<const WallGuard>& guard) {
+// The nodes apply no wall to a read that carries no reference, although their walls may be more recent.
+Status check_unrestricted_read(const KeyCache& keys, const std::shared_ptr<const KeyGrant>& grant) {
+  DRIFTLESS_RETURN_IF_ERROR(check_key(keys, grant->name));
+  if (is_viewer_restricted(*grant->viewer, *keys.get_named_walls())) {
+    return make_error(ErrorCode::kUnavailable, "the walls changed while the request ran: repeat it");
+  }
+  return {};
+}
+
+Status check_walls(const KeyCache& keys, const std::shared_ptr<WallGuard>& guard, bool replaces_metadata) {
   DRIFTLESS_RETURN_IF_ERROR(keys.check_lease());
-  return guard->check_current_walls(*keys.get_walls());
+  return guard->check_current_walls(keys.get_walls(), replaces_metadata);
+}
+
+std::shared_ptr<const Visibility> get_visibility(const KeyCache& keys,
+                                                 const std::shared_ptr<const Viewer>& viewer) {
+  WallIndexPointer walls = keys.get_named_walls();
+  return is_viewer_restricted(*viewer, *walls) ? std::make_shared<const Visibility>(viewer, std::move(walls))
+                                               : nullptr;
+}
+
+void add_wall_guard(const KeyCache& keys, const HttpRequest& request, const KeyGrant& grant, Caller& caller) {
+  // parse_write_origin refuses an invalid value.
+  const WallRemoval removal =
+      parse_wall_removal(find_header(request.headers, kWallRemovalHeader)).value_or(WallRemoval::kStrict);
+  // A certificate needs no key lease, but without one the gateway may have missed a wall.
+  const bool are_walls_known = grant.viewer || keys.check_lease();
+  const AllWalls walls = are_walls_known ? keys.get_walls() : AllWalls();
+  caller.wall_guard = std::make_shared<WallGuard>(walls, removal, grant.viewer);
+  caller.mandatory_filter = grant.viewer ? format_wall_reference(*grant.viewer, *walls.named_walls) : "";
+  if (grant.viewer || (are_walls_known && removal != WallRemoval::kAllow)) {
+    caller.check_walls = std::bind_front(check_walls, std::cref(keys), caller.wall_guard);
+  }
 }
 
 }  // namespace
@@ -123,19 +154,21 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
   auto audit = std::make_shared<AuditRecord>(
       audit_log_, grant->name, request,
       required_role == Role::kRead ? kReadAuditTimeout : Duration(kWriteTimeout));
-  Caller caller{grant->name, grant->mandatory_filter, std::move(audit)};
-  if (!find_bearer_token(request).empty()) {
-    caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);
-  }
+  Caller caller{.key_name = grant->name,
+                .audit = std::move(audit),
+                .has_batch_priority = grant->has_batch_priority,
+                .rate_limiter = grant->rate_limiter};
   if (required_role == Role::kWrite) {
-    // parse_write_origin refuses an invalid value.
-    const WallRemoval removal =
-        parse_wall_removal(find_header(request.headers, kWallRemovalHeader)).value_or(WallRemoval::kStrict);
-    // A certificate needs no key lease, but without one the gateway may have missed a wall.
-    const bool are_walls_known = caller.check_credentials || keys_.check_lease();
-    caller.wall_guard = std::make_shared<WallGuard>(are_walls_known ? keys_.get_walls() : nullptr, removal);
-    if (are_walls_known && removal != WallRemoval::kAllow) {
-      caller.check_walls = std::bind_front(check_walls, std::cref(keys_), caller.wall_guard);
+    add_wall_guard(keys_, request, *grant, caller);
+  } else if (grant->viewer) {
+    caller.mandatory_filter = format_wall_reference(*grant->viewer, *keys_.get_named_walls());
+  }
+  if (grant->viewer) {
+    caller.get_visibility = std::bind_front(get_visibility, std::cref(keys_), grant->viewer);
+    if (required_role != Role::kWrite && caller.mandatory_filter.empty()) {
+      caller.check_credentials = std::bind_front(check_unrestricted_read, std::cref(keys_), *authentication);
+    } else {
+      caller.check_credentials = std::bind_front(check_key, std::cref(keys_), grant->name);
     }
   }
   return caller;

@@ -87,8 +87,12 @@ Error KeyCache::make_lease_error() const {
                       poll_failure_.empty() ? "it has not reached the other processes" : poll_failure_)};
 }
 
-std::shared_ptr<const WallSet> KeyCache::get_walls() const {
-  return keys_.read_table(std::mem_fn(&KeyTable::get_walls)).get();
+AllWalls KeyCache::get_walls() const {
+  return {keys_.read_table(std::mem_fn(&KeyTable::get_walls)).get(), get_named_walls()};
+}
+
+WallIndexPointer KeyCache::get_named_walls() const {
+  return keys_.read_table([](const KeyTable& table) { return table.get_wall_table().get_index(); });
 }
 
 bool KeyCache::is_unverified_table_empty() const {

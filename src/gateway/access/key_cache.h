@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "access/wall_guard.h"
 #include "common/concurrency/mutex.h"
 #include "gateway/access/key_voter_updater.h"
 
@@ -29,8 +30,9 @@ class KeyCache {
     return check_lease().map([&] { return keys_.read_table(read); });
   }
 
-  // Needs no lease, and may therefore be outdated.
-  std::shared_ptr<const WallSet> get_walls() const;
+  // These need no lease, and may therefore be outdated.
+  AllWalls get_walls() const;
+  WallIndexPointer get_named_walls() const;
 
   // Whether etcd and the reachable nodes, which may be too few for a lease, have no key.
   bool is_unverified_table_empty() const;

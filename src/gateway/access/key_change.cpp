@@ -30,7 +30,10 @@ class KeyChange {
       co_return make_failure(precondition.error());
     }
     const bool is_restriction =
-        (!request_.has_created_key() && !request_.has_converted_keys()) || has_wall(request_.created_key()) ||
+        (request_.has_changed_walls()
+             ? !std::ranges::all_of(request_.changed_walls().walls(), &proto::WallRecord::is_deleted)
+             : !request_.has_created_key() && !request_.has_converted_keys()) ||
+        has_wall(request_.created_key()) ||
         keys_.read_table([](const KeyTable& table) { return table.get_keys().empty(); });
     const TimePoint deadline = Clock::now() + kRetryTimeout;
     UnconfirmedNames names = co_await run_attempt();
@@ -92,7 +95,9 @@ class KeyChange {
     if (!period) {
       co_return tl::unexpected(period.error());
     }
-    is_stored_ = keys_.read_table([this](const KeyTable& table) { return table.has_change(request_); });
+    // A period forgets nothing, but a later change may have replaced a wall.
+    is_stored_ = (request_.has_changed_walls() && period->id() == request_.condition().period_id()) ||
+                 keys_.read_table([this](const KeyTable& table) { return table.has_change(request_); });
     if (!is_stored_) {
       co_return make_error(ErrorCode::kUnavailable, "etcd has been restored");
     }
@@ -168,8 +173,9 @@ class KeyChange {
   KeyChangeOutcome make_failure(Error error) const {
     const bool may_be_stored = may_be_stored_ && error.code == ErrorCode::kUnavailable;
     if (may_be_stored) {
-      error.message = fmt::format("the change {} stored, but a gateway may still use the old API keys: {}",
-                                  is_stored_ ? "is" : "may be", error.message);
+      error.message =
+          fmt::format("the change {} stored, but a gateway may still use the old API keys or walls: {}",
+                      is_stored_ ? "is" : "may be", error.message);
     }
     return {tl::unexpected(std::move(error)), may_be_stored};
   }

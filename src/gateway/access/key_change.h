@@ -1,4 +1,4 @@
-// Changes the API keys, and waits until the change holds on every gateway.
+// Changes the API keys or walls, and waits until the change holds on every gateway.
 #pragma once
 
 #include "gateway/access/key_cache.h"

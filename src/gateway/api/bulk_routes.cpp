@@ -8,7 +8,6 @@
 #include "gateway/write/bulk_plan.h"
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
-#include "gateway/write/put_wall_check.h"
 
 namespace driftless {
 namespace {
@@ -68,7 +67,6 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
   if (!plan) {
     co_return make_error_response(plan.error());
   }
-  co_await exempt_harmless_puts(context, request.caller, *plan);
   std::string().swap(request.http.body);
   const std::vector<AuditedLine> lines = std::move(plan->audited_lines);
   co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {

@@ -1,5 +1,6 @@
 #include "gateway/api/change_request.h"
 
+#include "access/wall_guard.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
@@ -95,7 +96,9 @@ Result<ParsedChange> parse_change(const ApiRequest& request, const Selection& se
     return make_error(ErrorCode::kInvalidArgument, "filter is empty: expected at least one condition");
   }
   change.change_id = compute_change_id(*origin, request.http.body);
-  change.definition.set_filter(selection.filter);
+  change.definition.set_filter(
+      combine_filters(selection.requested_filter,
+                      request.caller.wall_guard ? request.caller.wall_guard->expand_caller_walls() : ""));
   change.definition.set_reports_ids(request.caller.audit != nullptr);
   find_named_document(parse_json(selection.requested_filter).value(), change);
   return change;
@@ -198,8 +201,7 @@ Task<Result<std::string>> serve_change(const GatewayContext& context, const ApiR
     }
   }
   const Result<ParsedChange> change =
-      co_await run_request_parser(context, estimate_filter_bytes(request.http.body),
-                                  [&] { return parse_change(request, *selection, route); });
+      co_await run_work(&context.workers, [&] { return parse_change(request, *selection, route); });
   if (!change) {
     co_return tl::unexpected(change.error());
   }

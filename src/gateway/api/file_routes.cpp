@@ -97,15 +97,13 @@ std::vector<const LoadedFile*> match_files(const FileQueries& queries,
 }
 
 Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiRequest& request) {
-  Result<Filter> wall;
-  const Result<FileQueries> queries = co_await run_work(&context.workers, [&] {
-    wall = parse_filter_text(request.caller.mandatory_filter);
-    return wall.and_then([&](const Filter&) { return parse_file_queries(request.http.body); });
-  });
+  const Result<FileQueries> queries =
+      co_await run_work(&context.workers, [&] { return parse_file_queries(request.http.body); });
   if (!queries) {
     co_return tl::unexpected(queries.error());
   }
-  const Result<std::vector<LoadedFile>> files = co_await read_loaded_files(context, queries->ids, *wall);
+  const Result<std::vector<LoadedFile>> files =
+      co_await read_loaded_files(context, queries->ids, request.caller);
   if (!files) {
     co_return tl::unexpected(files.error());
   }
@@ -134,7 +132,6 @@ Result<LoadCursor> parse_cursor(const json::value& value) {
 
 struct ListRequest {
   std::string filter;
-  Filter wall;
   LoadCursor cursor;
 };
 
@@ -149,11 +146,9 @@ Result<ListRequest> parse_list_request(const ApiRequest& request) {
   }
   Result<LoadCursor> cursor = parse_cursor(body->get_object()["cursor"]);
   DRIFTLESS_RETURN_IF_ERROR(cursor);
-  Result<Filter> wall = parse_filter_text(request.caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(wall);
   json::object filter;
   filter[kLoadField] = body->at("load");
-  return ListRequest{combine_filters(format_json(filter), request.caller.mandatory_filter), std::move(*wall),
+  return ListRequest{combine_filters(format_json(filter), request.caller.mandatory_filter),
                      std::move(*cursor)};
 }
 
@@ -167,7 +162,8 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   if (!page) {
     co_return tl::unexpected(page.error());
   }
-  const Result<std::vector<LoadedFile>> files = co_await read_loaded_files(context, page->ids, list->wall);
+  const Result<std::vector<LoadedFile>> files =
+      co_await read_loaded_files(context, page->ids, request.caller);
   if (!files) {
     co_return tl::unexpected(files.error());
   }

@@ -1,3 +1,4 @@
+#include "access/wall_definition.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "gateway/access/key_change.h"
@@ -121,7 +122,11 @@ void handle_export(const GatewayContext& context, KeyCache& keys, const ApiReque
 
 void handle_import(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
                    HttpResponder respond) {
-  auto [list, errors] = parse_key_lines(request.http.body);
+  auto [list, errors, has_invalid_wall] = parse_key_lines(request.http.body);
+  if (std::cmp_greater(list.walls_size(), kMaxChangedWallCount)) {
+    errors.push_back({ErrorCode::kTooLarge, fmt::format("the import has {} walls, the limit is {}",
+                                                        list.walls_size(), kMaxChangedWallCount)});
+  }
   if (std::cmp_greater(list.keys_size(), kMaxImportedKeyCount)) {
     errors.push_back({ErrorCode::kTooLarge, fmt::format("the import has {} keys, the limit is {}",
                                                         list.keys_size(), kMaxImportedKeyCount)});
@@ -132,6 +137,9 @@ void handle_import(const GatewayContext& context, KeyCache& keys, const ApiReque
   }
   json::array entries;
   std::ranges::transform(list.keys(), std::back_inserter(entries), format_key);
+  for (const proto::WallRecord& wall : list.walls()) {
+    entries.emplace_back(json::object()).get_object()["wall"] = format_wall(wall);
+  }
   proto::KeyTableRequest change;
   *change.mutable_imported_keys() = std::move(list);
   spawn_task(context.cluster_loop,

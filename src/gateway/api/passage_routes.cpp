@@ -1,13 +1,11 @@
 #include <iterator>
 
-#include "access/visibility.h"
 #include "common/json.h"
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/routing/replica_call.h"
-#include "gateway/write/put_wall_check.h"
 #include "gateway/write/request_identity.h"
 #include "gateway/write/shard_write.h"
 #include "replication/write_condition.h"
@@ -40,12 +38,10 @@ Result<PassageLine> parse_request_line(const ApiRequest& request, const WriteOri
   if (request.http.method == "DELETE") {
     return PassageLine{.passage = {.id = request.path_parameter}, .is_delete = true};
   }
-  const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   Result<Passage> passage =
       parse_passage_body(request.path_parameter, request.http.body, {.date_order = origin.date_order});
   DRIFTLESS_RETURN_IF_ERROR(passage);
-  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(passage->metadata, *mandatory_filter));
+  DRIFTLESS_RETURN_IF_ERROR(check_new_metadata(request.caller, passage->metadata));
   return PassageLine{.passage = std::move(*passage)};
 }
 
@@ -84,13 +80,6 @@ void send_write(const GatewayContext& context, ShardId shard, proto::WriteBatch 
                  });
 }
 
-Task<> check_walls_and_send(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-                            ApiRequest request, HttpResponder respond) {
-  proto::WriteBatch* const checked_batch = &batch;
-  co_await exempt_harmless_puts(context, request.caller, shard, std::span(&checked_batch, 1));
-  send_write(context, shard, std::move(batch), std::move(request), std::move(respond));
-}
-
 void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
   Result<proto::WriteBatch> batch = build_batch(request);
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
@@ -99,12 +88,7 @@ void write_passage(const GatewayContext& context, ApiRequest request, HttpRespon
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  if (batch->has_wall_protection()) {
-    spawn_task(context.cluster_loop, check_walls_and_send(context, shard, std::move(*batch),
-                                                          std::move(request), std::move(respond)));
-  } else {
-    send_write(context, shard, std::move(*batch), std::move(request), std::move(respond));
-  }
+  send_write(context, shard, std::move(*batch), std::move(request), std::move(respond));
 }
 
 void handle_write(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
@@ -120,10 +104,8 @@ void handle_write(const GatewayContext& context, ApiRequest request, HttpRespond
 // A passage that the caller may not see is reported like an unknown one.
 Result<HttpResponse> make_passage_response(const proto::GetResponse& response, const ApiRequest& request,
                                            const Topology& topology) {
-  const Result<Filter> mandatory_filter = parse_filter_text(request.caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   const proto::StoredPassage& passage = response.passage();
-  if (!response.has_passage() || !mandatory_filter->matches(extract_attributes(passage.metadata()))) {
+  if (!response.has_passage() || !request.caller.may_see_metadata(passage.metadata())) {
     return make_error_response(
         {ErrorCode::kNotFound, fmt::format("no passage has the id \"{}\"", request.path_parameter)},
         /*resource=*/"passage");

@@ -5,11 +5,13 @@
 #include <optional>
 #include <set>
 
+#include "access/visibility.h"
 #include "common/text.h"
 #include "gateway/api/key_response.h"
 #include "gateway/api/migration_guard.h"
 #include "gateway/limits/route_limiter.h"
 #include "query/filter_cost.h"
+#include "security/rate_limiter.h"
 
 namespace driftless {
 namespace {
@@ -125,6 +127,15 @@ Task<HttpResponse> add_final_authorization(const Route& route, std::function<Sta
                                     std::move(handler));
 }
 
+HttpResponse make_rate_response(const Caller& caller, Duration delay) {
+  HttpResponse response = make_error_response(
+      {ErrorCode::kOverloaded, fmt::format("the API key {} exceeds its max_rate of {} requests per second",
+                                           caller.key_name, caller.rate_limiter->get_max_rate())});
+  response.headers = {
+      {"Retry-After", std::to_string(std::chrono::ceil<std::chrono::seconds>(delay).count())}};
+  return response;
+}
+
 Task<> forward_response(Task<HttpResponse> handler, HttpResponder respond) {
   respond(co_await std::move(handler));
 }
@@ -137,6 +148,11 @@ Task<HttpResponse> run_on_executor(TaskExecutor executor, Task<HttpResponse> han
 }
 
 }  // namespace
+
+bool Caller::may_see_metadata(std::string_view metadata) const {
+  const std::shared_ptr<const Visibility> visibility = get_visibility ? get_visibility() : nullptr;
+  return !visibility || visibility->admits_metadata(metadata);
+}
 
 Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request) {
   // The request may have waited in a queue.
@@ -216,15 +232,41 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   if (!match) {
     return audit_refusal(http_request, std::move(match.error()));
   }
-  const auto& [route, limiter, migration_handler] = *match->entry;
+  const Caller& caller = match->caller;
+  if (const Duration delay =
+          caller.rate_limiter ? caller.rate_limiter->acquire_request(Clock::now()) : Duration();
+      delay != Duration()) {
+    return add_auditing(caller.audit, AuditDurability::kWritten,
+                        make_ready_task(make_rate_response(caller, delay)));
+  }
+  return match->entry->route.role == Role::kRead && caller.get_visibility && caller.mandatory_filter.empty()
+             ? repeat_if_restricted(std::move(http_request), std::move(*match))
+             : run_request(std::move(http_request), std::move(*match));
+}
+
+Task<HttpResponse> Router::repeat_if_restricted(HttpRequest request, Match match) const {
+  const auto get_visibility = match.caller.get_visibility;
+  HttpResponse response = co_await run_request(request, std::move(match));
+  if (response.status != get_http_status(ErrorCode::kUnavailable) || !get_visibility()) {
+    co_return response;
+  }
+  tl::expected<Match, HttpResponse> next_match = match_request(request);
+  if (!next_match) {
+    co_return response;
+  }
+  co_return co_await run_request(std::move(request), std::move(*next_match));
+}
+
+Task<HttpResponse> Router::run_request(HttpRequest http_request, Match match) const {
+  const auto& [route, limiter, migration_handler] = *match.entry;
   const ApiHandler& api_handler = migration_guard_->is_active() ? migration_handler : route.handler;
-  std::shared_ptr<AuditRecord> audit = match->caller.audit;
-  std::function<Status()> check_credentials = match->caller.check_credentials;
+  std::shared_ptr<AuditRecord> audit = match.caller.audit;
+  std::function<Status()> check_credentials = match.caller.check_credentials;
   const size_t query_start = http_request.target.find('?');
   std::string query_string =
       query_start == std::string::npos ? "" : http_request.target.substr(query_start + 1);
-  ApiRequest request{std::move(http_request), std::move(match->path_parameter), std::move(query_string),
-                     std::move(match->caller)};
+  ApiRequest request{std::move(http_request), std::move(match.path_parameter), std::move(query_string),
+                     std::move(match.caller)};
   if (route.priority == RoutePriority::kLatencyCritical &&
       estimate_search_bytes(request.http.body) <= kMaxInlineFilterBytes) {
     return add_auditing(std::move(audit), route.audit_durability,

@@ -17,7 +17,9 @@ namespace driftless {
 
 struct GatewayContext;
 class MigrationGuard;
+class RateLimiter;
 class RouteLimiter;
+class Visibility;
 class WallGuard;
 
 // Each role includes the ones before it.
@@ -25,7 +27,8 @@ enum class Role { kNone, kRead, kWrite, kAdmin };
 
 struct Caller {
   std::string key_name;  // Empty without access control.
-  // A filter in JSON that every passage must match for this caller to see or change it. Empty accepts all.
+  // The text of a filter that stands for the caller's walls in a read. Empty if no wall may hide anything
+  // from it.
   std::string mandatory_filter;
   // The request's line in the audit log, to which a handler may add fields. Null without access control.
   std::shared_ptr<AuditRecord> audit;
@@ -36,8 +39,17 @@ struct Caller {
   // access.
   std::function<Status()> check_credentials;
   // Fails as WallGuard::check_current_walls does.
-  std::function<Status()> check_walls;
+  std::function<Status(bool replaces_metadata)> check_walls;
+  // Under the latest walls. Returns null if they hide nothing from the caller. Null for a caller without a
+  // name.
+  std::function<std::shared_ptr<const Visibility>()> get_visibility;
+  // Whether its key limits all its searches to the batch priority.
+  bool has_batch_priority = false;
+  // Null without a limit. The router acquires one request.
+  std::shared_ptr<RateLimiter> rate_limiter;
 
+  // Call it after the metadata has been read. It may compile a wall.
+  bool may_see_metadata(std::string_view metadata) const;
   // Versions count all writes to a shard, those of hidden passages too.
   bool may_see_versions() const { return mandatory_filter.empty(); }
 };
@@ -117,6 +129,9 @@ class Router {
     Caller caller;
   };
 
+  // A read that began without walls is repeated if a wall has excluded its caller meanwhile.
+  Task<HttpResponse> repeat_if_restricted(HttpRequest request, Match match) const;
+  Task<HttpResponse> run_request(HttpRequest request, Match match) const;
   // Returns the route that the request's sender may call, or the refusal.
   tl::expected<Match, HttpResponse> match_request(const HttpRequest& request) const;
 

@@ -27,6 +27,7 @@ void add_status_routes(Router& router, const GatewayContext& context, ControlCli
                        const AccessControl& access_control);
 void add_admin_routes(Router& router, ControlClient& control_client);
 void add_key_routes(Router& router, const GatewayContext& context, KeyCache& keys);
+void add_wall_routes(Router& router, const GatewayContext& context, KeyCache& keys);
 void add_fault_routes(Router& router, const GatewayContext& context);
 // The dashboard and /openapi.json. They hold no data, and so need no API key.
 void add_asset_routes(Router& router);

@@ -30,6 +30,19 @@ Status check_walls_agree(const KeyTable& table, const FieldDeclaration& declarat
                         name, declaration.field, format_json(*options));
     }
   }
+  absl::flat_hash_set<std::string_view> checked_types{""};
+  for (const proto::WallRecord* wall : table.get_wall_table().get_index()->list_active_records()) {
+    const json::value field_types = checked_types.insert(wall->field_types()).second
+                                        ? parse_json(wall->field_types()).value()
+                                        : json::object();
+    if (const json::value* options = field_types.as_object().if_contains(declaration.field);
+        options != nullptr && parse_condition_type(options->as_object()) != declaration.type) {
+      return make_error(ErrorCode::kConflict,
+                        "the wall {} compares the field \"{}\" as {}: delete the wall, change the "
+                        "declaration, and store the wall again",
+                        wall->name(), declaration.field, format_json(*options));
+    }
+  }
   return {};
 }
 

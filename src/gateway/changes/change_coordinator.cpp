@@ -141,13 +141,13 @@ Task<Status> ChangeCoordinator::record_intents(const std::string& requested_filt
     co_return co_await await_callback<Status>(
         [&](auto on_done) { request_.caller.audit->record_intent(fields, std::move(on_done)); });
   };
+  const std::string filter = combine_filters(requested_filter, request_.caller.mandatory_filter);
   const ShardVisitor list_matches = [&](ShardId shard) -> Task<Status> {
     std::string after_id;
     Status status;
     for (bool has_more = attempt_.is_retry() || attempt_.get_surveys().at(shard).match_count() != 0;
          status && has_more;) {
-      const auto page =
-          co_await select_in_shard(context_, shard, definition_.filter(), after_id, kListedMatchCount);
+      const auto page = co_await select_in_shard(context_, shard, filter, after_id, kListedMatchCount);
       if (!page) {
         co_return tl::unexpected(page.error());
       }

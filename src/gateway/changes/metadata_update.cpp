@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "access/visibility.h"
+#include "access/wall_guard.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "query/filter_cost.h"
@@ -24,18 +24,6 @@ Status add_field(std::string_view field, FieldSet& fields) {
                       abbreviate_text(field, 80));
   }
   return {};
-}
-
-// A target meets every condition before the update, and a condition depends only on its own fields.
-Status check_stays_visible(const proto::MetadataUpdate& update, const FieldSet& changed_fields,
-                           const std::string& mandatory_filter) {
-  Result<Filter> filter = parse_filter_text(mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(filter);
-  std::erase_if(filter->conditions, [&](const Condition& condition) {
-    return std::ranges::none_of(changed_fields,
-                                [&](const std::string& field) { return condition.fields.contains(field); });
-  });
-  return check_metadata_visible(update.assignments(), *filter);
 }
 
 }  // namespace
@@ -67,7 +55,9 @@ Result<proto::MetadataUpdate> parse_metadata_update(const json::object& fields, 
   if (changed_fields.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "an update needs at least one field in set or remove");
   }
-  DRIFTLESS_RETURN_IF_ERROR(check_stays_visible(update, changed_fields, origin.caller.mandatory_filter));
+  if (origin.caller.wall_guard) {
+    DRIFTLESS_RETURN_IF_ERROR(origin.caller.wall_guard->check_update(update.assignments(), changed_fields));
+  }
   return update;
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "access/file_line.h"
-#include "access/visibility.h"
 #include "access/wall_guard.h"
 #include "common/json.h"
 #include "common/passages/document_hash.h"
@@ -164,17 +163,21 @@ size_t DocumentDecider::choose_id_index(const DocumentLine& line) const {
   return find_target_index(line.metadata, candidates);
 }
 
+bool DocumentRules::is_caller_restricted() const {
+  return wall_guard != nullptr && wall_guard->is_caller_restricted();
+}
+
 Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, const std::string& id) const {
   if (rules_.is_cancellation) {
     return make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled");
   }
   const Document& document = documents_.at(id);
-  const Filter& wall = rules_.mandatory_filter;
-  if (!std::ranges::all_of(document.metadata,
-                           [&](const std::string& stored) { return is_metadata_visible(stored, wall); })) {
+  if (rules_.is_caller_restricted() &&
+      !std::ranges::all_of(document.metadata,
+                           std::bind_front(&WallGuard::may_change_passage, rules_.wall_guard))) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
   }
-  if (line.texts.empty() && wall.conditions.empty()) {
+  if (line.texts.empty() && !rules_.is_caller_restricted()) {
     return std::string();
   }
   if (!line.texts.empty() && !document.metadata.empty() &&
@@ -198,7 +201,8 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   DRIFTLESS_RETURN_IF_ERROR(check_file(line, id));
   Result<std::string> metadata = build_metadata(line, id, document.metadata);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
-  DRIFTLESS_RETURN_IF_ERROR(check_metadata_visible(*metadata, wall));
+  DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard != nullptr ? rules_.wall_guard->check_new_metadata(*metadata)
+                                                         : Status());
   for (const std::string& stored :
        rules_.wall_guard != nullptr ? document.metadata : std::span<const std::string>()) {
     DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(stored, *metadata));
@@ -265,8 +269,7 @@ proto::DocumentMutation& DocumentDecider::prepare_mutation(const DocumentLine& l
     mutations_.emplace_back().set_id(id);
   }
   proto::DocumentMutation& mutation = mutations_[*document.mutation_index];
-  const bool is_plain_delete =
-      line.texts.empty() && line.ids.size() == 1 && rules_.mandatory_filter.conditions.empty();
+  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 && !rules_.is_caller_restricted();
   if (!document.is_changed && !is_plain_delete && !rules_.is_cancellation) {
     mutation.set_expected_metadata_digest(document.stored.metadata_digest());
     if (compares_text(line, id)) {

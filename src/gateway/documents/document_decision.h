@@ -36,13 +36,14 @@ inline constexpr size_t kMaxExcessBytes = size_t{16} << 20;
 // What the lines of one request are checked against.
 struct DocumentRules {
   DateOrderRules date_order;
-  Filter mandatory_filter;
   WallGuard* wall_guard = nullptr;    // Null without access control.
   bool allows_source_change = false;  // See kSourceChangeHeader.
   bool is_cancellation = false;
   bool records_refusals = false;  // For a retry, which only a request with an idempotency key can have.
   size_t remaining_excess_bytes = kMaxExcessBytes;
   std::vector<std::string> required_fields;  // See check_required_fields().
+
+  bool is_caller_restricted() const;
 };
 
 struct LineDecision {

@@ -178,16 +178,9 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
       .is_cancellation = origin->is_cancellation,
       .records_refusals = !origin->idempotency_key.empty()};
   const std::string& body = request.http.body;
-  const std::string& filter_text = request.caller.mandatory_filter;
-  const Result<std::vector<DocumentGroup>> groups = co_await run_work(
-      body.size() > kMaxInlineEmbeddingBytes || filter_text.size() > kMaxInlineFilterBytes ? &context.workers
-                                                                                           : nullptr,
-      [&] {
-        return parse_filter_text(filter_text).and_then([&](Filter filter) {
-          rules.mandatory_filter = std::move(filter);
-          return plan_documents(body, *origin);
-        });
-      });
+  const Result<std::vector<DocumentGroup>> groups =
+      co_await run_work(body.size() > kMaxInlineEmbeddingBytes ? &context.workers : nullptr,
+                        [&] { return plan_documents(body, *origin); });
   if (!groups) {
     co_return tl::unexpected(groups.error());
   }

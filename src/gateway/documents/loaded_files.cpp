@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "access/visibility.h"
 #include "common/json.h"
+#include "gateway/api/router.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/selection/shard_selection.h"
 #include "rpc/message.h"
@@ -16,14 +16,14 @@ namespace {
 
 constexpr uint32_t kDocumentsPerPage = 10'000;
 
-void add_file(const std::string& id, const proto::DocumentState& state, const Filter& mandatory_filter,
+void add_file(const std::string& id, const proto::DocumentState& state, const Caller& caller,
               std::vector<LoadedFile>& files) {
   if (state.metadata().empty()) {
     return;
   }
   LoadedFile& file = files.emplace_back(LoadedFile{id});
   for (const std::string& metadata : state.metadata()) {
-    file.is_visible &= is_metadata_visible(metadata, mandatory_filter);
+    file.is_visible &= caller.may_see_metadata(metadata);
     if (file.source.empty()) {
       file.source = find_document_source(metadata);
       const boost::json::value digest = parse_metadata(metadata)[kDigestField];
@@ -36,7 +36,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Fi
 
 Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& context,
                                                         std::span<const std::string> ids,
-                                                        const Filter& mandatory_filter) {
+                                                        const Caller& caller) {
   const absl::flat_hash_set<std::string> distinct_ids(ids.begin(), ids.end());
   std::vector<std::string> id_list(distinct_ids.begin(), distinct_ids.end());
   const std::string no_request_id;
@@ -47,7 +47,7 @@ Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& co
   co_return co_await run_work(&context.workers, [&] {
     std::vector<LoadedFile> files;
     for (const auto& [id, state] : states.documents) {
-      add_file(id, state, mandatory_filter, files);
+      add_file(id, state, caller, files);
     }
     return files;
   });

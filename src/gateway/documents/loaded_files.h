@@ -10,7 +10,7 @@
 
 namespace driftless {
 
-struct Filter;
+struct Caller;
 
 struct LoadedFile {
   std::string id;
@@ -22,7 +22,7 @@ struct LoadedFile {
 // Returns the stored ones among the documents with these IDs, in no order.
 Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& context,
                                                         std::span<const std::string> ids,
-                                                        const Filter& mandatory_filter);
+                                                        const Caller& caller);
 
 // The documents of a shard are listed by ID, and the shards in order.
 struct LoadCursor {

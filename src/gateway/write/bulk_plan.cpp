@@ -1,6 +1,5 @@
 #include "gateway/write/bulk_plan.h"
 
-#include "access/visibility.h"
 #include "gateway/write/request_identity.h"
 #include "replication/batch_compression.h"
 #include "schema/line_reader.h"
@@ -38,15 +37,14 @@ proto::WriteBatch& reserve_element(BulkPlan& plan, ShardId shard, const BatchEle
 }
 
 Status plan_line(BulkPlan& plan, const InputLine& input, size_t line_index, const PassageSyntax& syntax,
-                 const Caller& caller, const Filter& mandatory_filter) {
+                 const Caller& caller) {
   Result<PassageLine> line = parse_passage_line(input.text, syntax);
   DRIFTLESS_RETURN_IF_ERROR(line);
   const Passage& passage = line->passage;
   if (caller.audit) {
     plan.audited_lines.push_back({input.number, passage.id, line->is_delete});
   }
-  DRIFTLESS_RETURN_IF_ERROR(line->is_delete ? Status()
-                                            : check_metadata_visible(passage.metadata, mandatory_filter));
+  DRIFTLESS_RETURN_IF_ERROR(line->is_delete ? Status() : check_new_metadata(caller, passage.metadata));
   proto::WriteBatch& batch =
       reserve_element(plan, plan.shard_map.find_passage_shard(passage.id),
                       {input.number, line_index / kPartLineCount, 1,
@@ -89,15 +87,13 @@ Result<std::vector<LineError>> collect_line_errors(std::string_view body, LineVi
 
 Result<BulkPlan> plan_bulk(std::string_view body, const ShardMap& shard_map, const WriteOrigin& origin,
                            bool is_restore) {
-  const Result<Filter> mandatory_filter = parse_filter_text(origin.caller.mandatory_filter);
-  DRIFTLESS_RETURN_IF_ERROR(mandatory_filter);
   BulkPlan plan(shard_map);
   const PassageSyntax syntax{.date_order = origin.date_order, .is_restore = is_restore};
   RequestIdentity identity(origin, "bulk");
   size_t line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
     identity.add_line(input.text, syntax);
-    return plan_line(plan, input, line_count++, syntax, origin.caller, *mandatory_filter);
+    return plan_line(plan, input, line_count++, syntax, origin.caller);
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   plan.errors = std::move(*errors);

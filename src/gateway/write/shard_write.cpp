@@ -11,6 +11,7 @@
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 #include "replication/document_field.h"
+#include "replication/write_condition.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -147,7 +148,7 @@ class ShardWrite {
     }
     Error cause{request_.batch().spaces().empty() ? ErrorCode::kSpaceMismatch : ErrorCode::kUnavailable};
     for (milliseconds backoff = kMinRetryBackoff;; backoff = std::min(2 * backoff, kMaxRetryBackoff)) {
-      Result<proto::WriteResponse> reply = co_await run_attempt(cause.code);
+      Result<proto::WriteResponse> reply = co_await decide_mutations(cause.code);
       if (reply) {
         context_.view_store.record_commit(
             shard_, {Epoch{reply->committed_epoch()}, LogPosition{reply->committed_position()}});
@@ -179,6 +180,22 @@ class ShardWrite {
  private:
   int get_element_count() const {
     return request_.batch().mutations_size() + request_.batch().documents_size();
+  }
+
+  // Sends the batch until its shard has no more questions about walls.
+  Task<Result<proto::WriteResponse>> decide_mutations(ErrorCode previous_error) {
+    Result<proto::WriteResponse> reply = co_await run_attempt(previous_error);
+    while (reply && std::ranges::count(reply->versions(), kUndecidedVersion) != 0) {
+      is_outcome_unknown_ |= get_element_count() > 1;  // The shard may have applied the others.
+      const Status status = co_await run_work(&context_.workers, [&] {
+        return add_wall_verdicts(*client_connection_.wall_guard, *reply, *request_.mutable_batch());
+      });
+      if (!status) {
+        co_return tl::unexpected(status.error());
+      }
+      reply = co_await run_attempt(ErrorCode::kUnavailable);
+    }
+    co_return reply;
   }
 
   Task<Result<proto::WriteResponse>> run_attempt(ErrorCode previous_error) {
@@ -306,13 +323,13 @@ class ShardWrite {
   }
 
   Status check_access() const {
-    if (client_connection_.check_credentials) {
-      DRIFTLESS_RETURN_IF_ERROR(client_connection_.check_credentials());
+    const proto::WriteBatch& batch = request_.batch();
+    if (client_connection_.check_walls && (get_element_count() != 0 || batch.filter_change().has_start())) {
+      DRIFTLESS_RETURN_IF_ERROR(client_connection_.check_walls(
+          !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete) ||
+          std::ranges::any_of(batch.documents(), &proto::DocumentMutation::has_replacement)));
     }
-    const bool may_remove_wall =
-        !std::ranges::all_of(request_.batch().mutations(), &proto::Mutation::is_delete) ||
-        std::ranges::any_of(request_.batch().documents(), &proto::DocumentMutation::has_replacement);
-    return may_remove_wall && client_connection_.check_walls ? client_connection_.check_walls() : Status();
+    return client_connection_.check_credentials ? client_connection_.check_credentials() : Status();
   }
 
   const GatewayContext& context_;
@@ -341,6 +358,7 @@ ClientConnection make_client_connection(const ApiRequest& request) {
   connection.check_credentials = request.caller.check_credentials;
   connection.audit = request.caller.audit;
   connection.check_walls = request.caller.check_walls;
+  connection.wall_guard = request.caller.wall_guard;
   return connection;
 }
 

@@ -16,7 +16,8 @@ struct ClientConnection {
   std::optional<std::weak_ptr<const Stream>> stream;
   // As in Caller. A failure abandons the write too, unless a later attempt passes.
   std::function<Status()> check_credentials;
-  std::function<Status()> check_walls;  // For a batch with a put.
+  std::function<Status(bool replaces_metadata)> check_walls;
+  std::shared_ptr<WallGuard> wall_guard;
   // Gets the IDs of each batch before the batch is sent. Null without access control.
   std::shared_ptr<const AuditRecord> audit;
 };

@@ -5,6 +5,7 @@
 
 #include "access/wall_guard.h"
 #include "common/json.h"
+#include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 #include "replication/write_condition.h"
 #include "rpc/stream.h"
@@ -17,8 +18,12 @@ constexpr size_t kMaxIdempotencyKeyBytes = 512;
 
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
   const WallGuard* guard = origin.caller.wall_guard.get();
-  if (guard == nullptr || guard->get_removal() == WallRemoval::kAllow ||
-      std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete)) {
+  if (guard == nullptr || origin.is_cancellation) {
+    return;
+  }
+  const bool may_lift_wall = guard->get_removal() != WallRemoval::kAllow &&
+                             !std::ranges::all_of(batch.mutations(), &proto::Mutation::is_delete);
+  if (batch.mutations().empty() || (!may_lift_wall && !guard->is_caller_restricted())) {
     return;
   }
   const WallFields& fields = guard->get_wall_fields();
@@ -27,6 +32,8 @@ void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
   }
   proto::WallProtection& protection = *batch.mutable_wall_protection();
   protection.set_is_strict(guard->get_removal() == WallRemoval::kStrict);
+  protection.set_allows_removal(!may_lift_wall);
+  protection.set_is_caller_restricted(guard->is_caller_restricted());
   protection.set_covers_all_fields(!fields);
   if (fields) {
     protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
@@ -90,8 +97,25 @@ void complete_batch(proto::WriteBatch& batch, std::string request_id, const Writ
     }
   }
   batch.set_request_id(std::move(request_id));
-  batch.set_access_filter(origin.caller.mandatory_filter);
   protect_walls(batch, origin);
+}
+
+Status check_new_metadata(const Caller& caller, std::string_view metadata) {
+  return caller.wall_guard ? caller.wall_guard->check_new_metadata(metadata) : Status();
+}
+
+Status add_wall_verdicts(WallGuard& guard, const proto::WriteResponse& reply, proto::WriteBatch& batch) {
+  DRIFTLESS_RETURN_IF_ERROR(expand_batch(batch));
+  for (const proto::MetadataRefusal& refusal : reply.refusals()) {
+    if (refusal.has_unchecked_values() && std::cmp_less(refusal.index(), batch.mutations_size())) {
+      proto::Mutation& mutation = *batch.mutable_mutations(static_cast<int>(refusal.index()));
+      *mutation.add_wall_verdicts() = guard.decide_mutation(
+          refusal.unchecked_values(),
+          mutation.is_delete() ? std::nullopt : std::optional<std::string_view>(mutation.metadata()));
+    }
+  }
+  compress_batch(batch);
+  return {};
 }
 
 Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {

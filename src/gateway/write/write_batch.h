@@ -36,9 +36,16 @@ bool is_cancellation(const ApiRequest& request);
 // Appends line to batch, and returns its mutation.
 proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 
-// For the mutations of a client's puts and deletes. Sets the request ID, the access filter and the wall
-// protection (see put_wall_check.h). For a cancellation, it makes each mutation fail its condition.
+// For the mutations of a client's puts and deletes. Sets the request ID and the WallProtection. For a
+// cancellation, it makes each mutation fail its condition. Each put must have passed check_new_metadata().
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin);
+
+// Fails with kForbidden if a wall would hide a passage with metadata from caller.
+[[nodiscard]] Status check_new_metadata(const Caller& caller, std::string_view metadata);
+
+// Answers the questions that reply has about undecided mutations of batch. It may compile walls.
+[[nodiscard]] Status add_wall_verdicts(WallGuard& guard, const proto::WriteResponse& reply,
+                                       proto::WriteBatch& batch);
 
 // Sets the spaces and the digests of batch. Embeds on the calling thread.
 [[nodiscard]] Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch);

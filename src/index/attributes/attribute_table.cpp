@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "index/attributes/restricted_runs.h"
+
 namespace driftless {
 namespace {
 
@@ -82,6 +84,9 @@ void AttributeTable::compute_group_keys(const Grouping& grouping, std::span<Valu
 }
 
 bool AttributeTable::satisfies_condition(const Condition& condition, uint32_t run, WorkCost& cost) const {
+  if (condition.restriction) {
+    return is_run_admitted(*condition.restriction, *this, run, cost);
+  }
   const OrdinalRange fields = dictionary_.find_fields(condition.fields);
   const RunOrdinals::Reader reader = create_reader(fields);
   cost += WorkCost(reader.count_reads(run));
@@ -140,11 +145,18 @@ void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter
     table->run_ordinals_.prefetch_columns();
   }
   absl::InlinedVector<Test, 64> tests;
+  absl::InlinedVector<const AttributeInterval*, 2 * kMaxConditionCount> tested_fields;
+  for (const Condition& condition : filter.conditions | std::views::take(kMaxConditionCount)) {
+    if (condition.restriction) {
+      std::ranges::copy(condition.restriction->get_fields(), std::back_inserter(tested_fields));
+    } else {
+      tested_fields.push_back(&condition.fields);
+    }
+  }
   for (const auto [table, row] : rows) {
-    for (const Condition& condition :
-         filter.conditions | std::views::take(table->is_damaged() ? 0 : kMaxConditionCount)) {
-      if (const OrdinalRange fields = table->dictionary_.find_fields(condition.fields);
-          fields.get_size() == 1) {
+    for (const AttributeInterval* names :
+         tested_fields | std::views::take(table->is_damaged() ? 0 : kMaxConditionCount)) {
+      if (const OrdinalRange fields = table->dictionary_.find_fields(*names); fields.get_size() == 1) {
         tests.push_back(
             {&table->dictionary_, fields.begin, table->runs_.find_run(row), table->create_reader(fields)});
         tests.back().reader.prefetch_run(tests.back().run);

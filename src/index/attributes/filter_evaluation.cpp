@@ -1,5 +1,7 @@
 #include "index/attributes/filter_evaluation.h"
 
+#include "index/attributes/restricted_runs.h"
+
 namespace driftless {
 namespace {
 
@@ -14,7 +16,8 @@ constexpr size_t kBitmapRowsPerNanosecond = 64;
 }  // namespace
 
 WorkCost estimate_lookup_cost(const Condition& condition) {
-  return kLookupCost + kIntervalCost * std::ssize(condition.intervals);
+  return condition.restriction ? kRestrictionTableCost
+                               : kLookupCost + kIntervalCost * std::ssize(condition.intervals);
 }
 
 FilterEvaluation::FilterEvaluation(const Filter& filter, const AttributeIndex& index, uint32_t row_count,
@@ -75,7 +78,8 @@ bool FilterEvaluation::prepare_next_condition(const AttributeTable& table, WorkC
   }
   if (conditions_.size() == filter_.conditions.size()) {
     std::ranges::sort(conditions_, {}, [](const PendingCondition& other) {
-      return std::pair(other.condition->negated, other.posting_count);
+      return std::tuple(other.condition->negated, other.condition->restriction != nullptr,
+                        other.posting_count);
     });
   }
   return true;
@@ -89,11 +93,13 @@ bool FilterEvaluation::apply_next_condition(const AttributeTable& table, WorkCos
     remaining_run_count_ = run_count;
     remaining_runs_ = RowBitmap(run_count, /*is_full=*/condition.negated);
   }
-  if (!pending.attribute_indexes &&
+  if (!pending.attribute_indexes && !condition.restriction &&
       kAttributeTestCost * remaining_run_count_ > estimate_lookup_cost(condition)) {
     look_up_attributes(table, pending, cost);
   }
-  if (!pending.attribute_indexes) {
+  if (condition.restriction) {
+    retain_admitted_runs(*condition.restriction, table, remaining_runs_, cost);
+  } else if (!pending.attribute_indexes) {
     remaining_runs_.retain_rows(
         [&](uint32_t run) { return table.satisfies_condition(condition, run, cost); });
   } else if (applied_count_ == 1 && !condition.negated) {

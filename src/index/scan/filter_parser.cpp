@@ -1,9 +1,18 @@
 #include "index/scan/filter_parser.h"
 
+#include "query/restriction.h"
+
 namespace driftless {
 namespace {
 
 constexpr size_t kMaxWaitingCount = 64;
+// All searches of a node may wait for one change of the walls.
+constexpr size_t kMaxWallWaitingCount = 4096;
+
+bool is_long_filter(std::string_view text) {
+  detach_restriction_line(text);
+  return estimate_filter_bytes(text) > kMaxInlineFilterBytes;
+}
 
 // Delivers its result when it is destroyed, so also when the pool drops its task.
 class ParseOutcome {
@@ -32,20 +41,32 @@ Status parse_query_filter(IndexQuery& query) {
   if (!query.filter_text || query.filter) {
     return {};
   }
-  return parse_filter_text(*query.filter_text).map([&](Filter filter) {
+  return parse_filter_text(*query.filter_text, query.restrictions).map([&](Filter filter) {
     query.filter = std::make_shared<const Filter>(std::move(filter));
   });
 }
 
+bool FilterParser::has_long_unparsed_filter(const IndexQuery& query) {
+  if (query.filter || !query.filter_text) {
+    return false;
+  }
+  std::string_view text = *query.filter_text;
+  const std::string_view line = detach_restriction_line(text);
+  return is_long_filter(text) ||
+         (!line.empty() && query.restrictions != nullptr && !query.restrictions->is_ready(line));
+}
+
 void FilterParser::submit_query(IndexQuery query, TimePoint deadline,
                                 Callback<void(Result<IndexQuery>)> on_parsed) {
-  if (pool_.get_queue_length() >= kMaxWaitingCount) {
-    on_parsed(
-        make_error(ErrorCode::kOverloaded, "{} long filters are waiting to be parsed", kMaxWaitingCount));
+  const bool is_long = is_long_filter(*query.filter_text);
+  ThreadPool& pool = is_long ? pool_ : wall_pool_;
+  if (const size_t max_count = is_long ? kMaxWaitingCount : kMaxWallWaitingCount;
+      pool.get_queue_length() >= max_count) {
+    on_parsed(make_error(ErrorCode::kOverloaded, "{} filters are waiting to be parsed", max_count));
     return;
   }
-  pool_.submit([query = std::move(query), deadline,
-                outcome = std::make_unique<ParseOutcome>(std::move(on_parsed))]() mutable {
+  pool.submit([query = std::move(query), deadline,
+               outcome = std::make_unique<ParseOutcome>(std::move(on_parsed))]() mutable {
     outcome->set_result(parse_unless_expired(std::move(query), deadline));
   });
 }

@@ -14,18 +14,20 @@ namespace driftless {
 // Thread-safe.
 class FilterParser {
  public:
-  static bool has_long_unparsed_filter(const IndexQuery& query) {
-    return !query.filter && query.filter_text &&
-           estimate_filter_bytes(*query.filter_text) > kMaxInlineFilterBytes;
-  }
+  // Also true if the filter refers to walls that the node has yet to receive or compile.
+  static bool has_long_unparsed_filter(const IndexQuery& query);
 
   // on_parsed runs exactly once, on any thread, and gets the query with its filter set.
   void submit_query(IndexQuery query, TimePoint deadline, Callback<void(Result<IndexQuery>)> on_parsed);
   // Fails the waiting queries and all later ones.
-  void stop() { pool_.stop(); }
+  void stop() {
+    wall_pool_.stop();
+    pool_.stop();
+  }
 
  private:
   ThreadPool pool_{"filter-parser", 1, lower_thread_priority};
+  ThreadPool wall_pool_{"wall-waiter", 1};  // For short filters, which must not wait behind long ones.
 };
 
 }  // namespace driftless

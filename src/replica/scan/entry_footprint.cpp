@@ -16,10 +16,10 @@ namespace {
 
 bool has_only_known_fields(const proto::WriteBatch& write) {
   using Batch = proto::WriteBatch;
-  constexpr std::array<int, 8> kKnownNumbers{
-      Batch::kRequestIdFieldNumber,    Batch::kSpacesFieldNumber,        Batch::kMutationsFieldNumber,
-      Batch::kAccessFilterFieldNumber, Batch::kCompressedFieldNumber,    Batch::kDocumentsFieldNumber,
-      Batch::kLineIndexesFieldNumber,  Batch::kWallProtectionFieldNumber};
+  constexpr std::array kKnownNumbers{Batch::kRequestIdFieldNumber,     Batch::kSpacesFieldNumber,
+                                     Batch::kMutationsFieldNumber,     Batch::kCompressedFieldNumber,
+                                     Batch::kDocumentsFieldNumber,     Batch::kLineIndexesFieldNumber,
+                                     Batch::kWallProtectionFieldNumber};
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   Batch::GetReflection()->ListFields(write, &fields);
   return std::ranges::all_of(fields, [&](const google::protobuf::FieldDescriptor* field) {

@@ -57,6 +57,7 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
                       replies};
   for (DecodedScanQuery& query : *queries) {
     IndexQuery& index_query = context.queries.emplace_back(convert_scan_query(now, std::move(query)));
+    index_query.restrictions = service.host.get_restrictions();
     index_query.is_cancelled = replies->get_cancellation(context.queries.size() - 1);
     index_query.late_max_distance = replies->get_late_max_distance(context.queries.size() - 1);
   }

@@ -42,7 +42,8 @@ Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShar
 }
 
 // Returns nothing for a filter with text conditions, which select_text_matches() parses.
-Result<std::optional<Filter>> parse_metadata_filter(const proto::SelectRequest& request, TimePoint deadline) {
+Result<std::optional<Filter>> parse_metadata_filter(const ReplicaHost& host,
+                                                    const proto::SelectRequest& request, TimePoint deadline) {
   if (!request.lists_documents() && has_text_conditions(request.filter())) {
     return std::nullopt;
   }
@@ -50,7 +51,7 @@ Result<std::optional<Filter>> parse_metadata_filter(const proto::SelectRequest& 
     return make_error(ErrorCode::kTimeout, "the selection was queued for timeout_ms={}",
                       request.timeout_ms());
   }
-  return parse_filter_text(request.filter()).map([](Filter filter) {
+  return parse_filter_text(request.filter(), host.get_restrictions()).map([](Filter filter) {
     return std::optional(std::move(filter));
   });
 }
@@ -103,7 +104,8 @@ Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPoint
   }
   const SelectedShard shard{ShardId{request.shard()}, snapshot->index};
   proto::SelectResponse response;
-  const Result<std::optional<Filter>> filter = parse_metadata_filter(request, budget.deadline);
+  const Result<std::optional<Filter>> filter =
+      parse_metadata_filter(workers.get_host(), request, budget.deadline);
   DRIFTLESS_RETURN_IF_ERROR(filter);
   DRIFTLESS_RETURN_IF_ERROR(
       request.limit() == 0 ? count_matches(workers, shard, *data->store, request, *filter, budget, response)

@@ -15,14 +15,16 @@ constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
 constexpr size_t kReadsPerPick = 2048;
 constexpr size_t kSampleSize = 256;
 
-Result<std::shared_ptr<const TextRequest>> parse_request(std::string_view filter_text, TextBudget budget) {
+Result<std::shared_ptr<const TextRequest>> parse_request(std::string_view filter_text,
+                                                         const RestrictionSource* restrictions,
+                                                         TextBudget budget) {
   Result<TextConditions> conditions = detach_text_conditions(filter_text);
   DRIFTLESS_RETURN_IF_ERROR(conditions);
-  Result<Filter> filter = parse_filter_text(filter_text);
+  Result<Filter> filter = parse_filter_text(filter_text, restrictions);
   DRIFTLESS_RETURN_IF_ERROR(filter);
   std::optional<Filter> wall;
   if (conditions->wall() != filter_text) {
-    Result<Filter> parsed_wall = parse_filter_text(conditions->wall());
+    Result<Filter> parsed_wall = parse_filter_text(conditions->wall(), restrictions);
     DRIFTLESS_RETURN_IF_ERROR(parsed_wall);
     wall = std::move(*parsed_wall);
   }
@@ -35,7 +37,8 @@ Result<std::shared_ptr<const TextRequest>> parse_request(std::string_view filter
 Result<TextSelection> TextSelection::create(TextWorkers& workers, std::vector<SelectedShard> shards,
                                             std::string_view filter, TextBudget budget) {
   DRIFTLESS_RETURN_IF_ERROR(budget.check_deadline());
-  Result<std::shared_ptr<const TextRequest>> request = parse_request(filter, std::move(budget));
+  Result<std::shared_ptr<const TextRequest>> request =
+      parse_request(filter, workers.get_host().get_restrictions(), std::move(budget));
   DRIFTLESS_RETURN_IF_ERROR(request);
   TextSelection selection(workers, std::move(shards), std::move(*request));
   DRIFTLESS_RETURN_IF_ERROR(selection.compute_bounds());

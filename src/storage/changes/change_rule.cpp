@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "access/wall_reference.h"
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
 #include "common/json.h"
@@ -28,7 +29,7 @@ class LongFilterCache {
         }
       }
     }
-    return parse_filter_text(text).map([&](Filter parsed) {
+    return parse_expanded_filter(text).map([&](Filter parsed) {
       auto filter = std::make_shared<const Filter>(std::move(parsed));
       if (const MutexLock lock(mutex_); !digest.empty()) {
         filters_.emplace_front(digest, filter);

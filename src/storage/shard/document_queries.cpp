@@ -45,18 +45,17 @@ struct VisiblePassages {
 };
 
 Result<VisiblePassages> select_visible_passages(const StoreReader& reader, const proto::DocumentRow& row,
-                                                const proto::DocumentPageRequest& request) {
-  const Result<Filter> filter = parse_filter_text(request.access_filter());
-  DRIFTLESS_RETURN_IF_ERROR(filter);
+                                                const proto::DocumentPageRequest& request,
+                                                const Filter& filter) {
   const auto is_visible = [&](const std::string& metadata) {
-    return filter->matches(extract_attributes(metadata));
+    return filter.matches(extract_attributes(metadata));
   };
   const size_t max_count = size_t{request.limit()} + 1;
   const auto visible_group_count =
-      filter->conditions.empty()
+      filter.conditions.empty()
           ? row.groups_size()
           : std::ranges::count_if(row.groups(), is_visible, &proto::DocumentRow::MetadataGroup::metadata);
-  if (visible_group_count == row.groups_size() && (filter->conditions.empty() || !row.groups().empty())) {
+  if (visible_group_count == row.groups_size() && (filter.conditions.empty() || !row.groups().empty())) {
     return VisiblePassages{!row.index_bounds().empty(),
                            list_passage_indexes(row, request.start_index(), max_count), row.text_hash(),
                            row.metadata_hash()};
@@ -112,14 +111,15 @@ Result<proto::DocumentStateResponse> read_document_states(const Tables& tables, 
 }
 
 Result<proto::DocumentPageResponse> read_document_page(const Tables& tables, const ShardStore& store,
-                                                       const proto::DocumentPageRequest& request) {
+                                                       const proto::DocumentPageRequest& request,
+                                                       const Filter& access_filter) {
   const ShardId shard = store.get_shard();
   const PinnedSnapshot snapshot(tables, get_stripe(Table::kIds, Key(shard).view()));
   const StoreReader reader(tables, shard, snapshot.get());
   const Result<proto::DocumentRow> row =
       read_document_row(tables, shard, request.document_id(), snapshot.get());
   DRIFTLESS_RETURN_IF_ERROR(row);
-  const Result<VisiblePassages> visible = select_visible_passages(reader, *row, request);
+  const Result<VisiblePassages> visible = select_visible_passages(reader, *row, request, access_filter);
   DRIFTLESS_RETURN_IF_ERROR(visible);
   proto::DocumentPageResponse response;
   if (!visible->has_passage || row->is_incomplete()) {

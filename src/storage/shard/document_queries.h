@@ -13,7 +13,8 @@ namespace driftless {
 
 // Takes the texts from store, which keeps those of superseded versions for some time.
 [[nodiscard]] Result<proto::DocumentPageResponse> read_document_page(
-    const Tables& tables, const ShardStore& store, const proto::DocumentPageRequest& request);
+    const Tables& tables, const ShardStore& store, const proto::DocumentPageRequest& request,
+    const Filter& access_filter);
 
 [[nodiscard]] Result<proto::PassageMetadataResponse> read_passage_metadata(
     const Tables& tables, ShardId shard, const proto::PassageMetadataRequest& request);

@@ -29,7 +29,7 @@ size_t count_independent_entries(std::span<const Result<DecodedEntry>> entries,
       return false;
     }
     const proto::WriteBatch& write = entry->record.write();
-    const bool has_walls = !write.access_filter().empty() || write.has_wall_protection();
+    const bool has_walls = write.has_wall_protection();
     return write.documents().empty() && !write.has_missing_restore() &&
            keys.size() + write.mutations_size() < kMaxGroupKeyCount &&
            keys.insert(write.request_id()).second &&

@@ -116,9 +116,9 @@ class TableShardStore final : public ShardStore {
     return read_document_states(tables_, shard_, request, LogPosition{get_state().applied_position()});
   }
 
-  Result<proto::DocumentPageResponse> find_document_page(
-      const proto::DocumentPageRequest& request) const override {
-    return read_document_page(tables_, *this, request);
+  Result<proto::DocumentPageResponse> find_document_page(const proto::DocumentPageRequest& request,
+                                                         const Filter& access_filter) const override {
+    return read_document_page(tables_, *this, request, access_filter);
   }
 
   Result<proto::PassageMetadataResponse> find_passage_metadata(

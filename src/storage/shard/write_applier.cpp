@@ -97,18 +97,14 @@ Status WriteApplier::apply_write() {
   DRIFTLESS_RETURN_IF_ERROR(schema);
 
   // A duplicate gets its outcome although the spaces or the restore have changed since.
-  Result<BatchFilters> filters = BatchFilters();
+  Status status;
   if (!earlier || !is_duplicate()) {
-    filters =
-        validate_write()
-            .and_then([&] { return check_schema(*schema); })
-            .and_then([&] {
-              return write_.has_migration_version_floor() ? Status() : apply_restore_rules(write_, state_);
-            })
-            .and_then([&] { return parse_batch_filters(write_); });
+    status = validate_write().and_then([&] { return check_schema(*schema); }).and_then([&] {
+      return write_.has_migration_version_floor() ? Status() : apply_restore_rules(write_, state_);
+    });
   }
-  if (!filters) {
-    applied_.versions = tl::unexpected(filters.error());
+  if (!status) {
+    applied_.versions = tl::unexpected(status.error());
     return {};
   }
 
@@ -120,7 +116,7 @@ Status WriteApplier::apply_write() {
   applied_.changes.reserve(text_versions_.size());
   last_changes_.reserve(write_.mutations_size());
   for (int index = 0; index < write_.mutations_size(); ++index) {
-    const Result<Version> version = apply_mutation(index, *filters);
+    const Result<Version> version = apply_mutation(index);
     DRIFTLESS_RETURN_IF_ERROR(version);
     applied_.versions->push_back(*version);
   }
@@ -205,7 +201,7 @@ bool WriteApplier::report_refusal() {
   return found != refusals_.end();
 }
 
-Result<Version> WriteApplier::apply_mutation(int index, const BatchFilters& filters) {
+Result<Version> WriteApplier::apply_mutation(int index) {
   const uint32_t line_index = get_line_index(write_, index);
   if (const std::optional<Version> version = find_line_version(recorded_, line_index)) {
     return *version;
@@ -225,26 +221,29 @@ Result<Version> WriteApplier::apply_mutation(int index, const BatchFilters& filt
       return skipped->second == kRefusedVersion ? kRefusedVersion : record_line(skipped->second);
     }
   }
-  const Result<const DocumentWalls*> document = inspect_document(mutation.id(), filters.access_filter);
-  DRIFTLESS_RETURN_IF_ERROR(document);
-  if ((*document)->is_hidden) {
-    return record_line(kHiddenPassageVersion);
+  if (undecided_ids_.contains(mutation.id())) {
+    return kUndecidedVersion;
   }
+  const Result<std::span<const std::string>> document = list_document_metadata(mutation.id());
+  DRIFTLESS_RETURN_IF_ERROR(document);
   Result<std::optional<PassageRecord>> previous = find_current_record(index);
   DRIFTLESS_RETURN_IF_ERROR(previous);
   std::optional<CurrentPassage> current;
   if (const std::optional<PassageRecord>& record = *previous) {
     current = {record->version, record->text_hash, record->metadata, record->text_digest};
   }
-  if (const std::optional<Version> skip_reason = find_skip_reason(mutation, filters, current)) {
-    return record_line(*skip_reason);
+  auto wall_outcome =
+      wall_rules_.find_outcome(mutation, {current ? std::optional(current->metadata) : std::nullopt,
+                                          *document, write_.restore_attempt_id() != 0});
+  if (!wall_outcome) {
+    undecided_ids_.insert(mutation.id());
+    proto::MetadataRefusal& refusal = applied_.refusals.emplace_back();
+    refusal.set_index(index);
+    *refusal.mutable_unchecked_values() = std::move(wall_outcome.error());
+    return kUndecidedVersion;
   }
-  // A passage that is added to a document stays behind the document's walls.
-  if (const std::string& metadata = (*document)->metadata;
-      !current && !mutation.is_delete() && !metadata.empty() && write_.restore_attempt_id() == 0 &&
-      find_wall_field_change(filters.wall_fields, filters.wall_removal, metadata, mutation.metadata()) &&
-      mutation.checked_metadata_digest() != compute_sha256(metadata)) {
-    return record_line(kWallFieldOmittedVersion);
+  if (const std::optional<Version> skip_reason = find_skip_reason(mutation, *wall_outcome, current)) {
+    return record_line(*skip_reason);
   }
   if (mutation.is_delete() && !current) {
     return record_line(allocate_version());
@@ -270,28 +269,35 @@ Result<std::optional<PassageRecord>> WriteApplier::find_current_record(int mutat
   return reader_.read_record(stored_version);
 }
 
-Result<const WriteApplier::DocumentWalls*> WriteApplier::inspect_document(std::string_view passage_id,
-                                                                          const Filter& access_filter) {
-  const bool has_walls = !access_filter.conditions.empty() || write_.has_wall_protection();
+Result<std::span<const std::string>> WriteApplier::list_document_metadata(std::string_view passage_id) {
   const std::string_view id =
-      has_walls ? parse_passage_id(passage_id).value_or(PassageLocation()).document_id : "";
-  const auto [entry, is_new] = documents_.try_emplace(std::string(id));
-  DocumentWalls& document = entry->second;
-  if (!is_new || id.empty()) {
-    return &document;
+      wall_rules_.is_active() ? parse_passage_id(passage_id).value_or(PassageLocation()).document_id : "";
+  if (id.empty()) {
+    return {};
+  }
+  const auto [entry, is_new] = document_metadata_.try_emplace(std::string(id));
+  std::vector<std::string>& list = entry->second;
+  if (!is_new) {
+    return list;
   }
   const Result<proto::DocumentRow> row = read_document_row(tables_, shard_, id);
   DRIFTLESS_RETURN_IF_ERROR(row);
-  Result<std::string> metadata = find_document_metadata(reader_, id, *row);
+  const Result<std::string> metadata = find_document_metadata(reader_, id, *row);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
-  document.metadata = std::move(*metadata);
-  if (!document.metadata.empty() && !access_filter.conditions.empty()) {
+  if (metadata->empty()) {
+    return list;
+  }
+  list.push_back(*metadata);
+  if (wall_rules_.is_caller_restricted()) {
+    absl::flat_hash_set<std::string> listed{*metadata};
     DRIFTLESS_RETURN_IF_ERROR(visit_document_metadata(reader_, id, *row, [&](const std::string& stored) {
-      document.is_hidden = !access_filter.matches(extract_attributes(stored));
-      return !document.is_hidden;
+      if (listed.insert(stored).second) {
+        list.push_back(stored);
+      }
+      return true;
     }));
   }
-  return &document;
+  return list;
 }
 
 Result<Version> WriteApplier::apply_document(proto::DocumentMutation& document, size_t first_passage) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include "access/stored_wall_values.h"
 #include "replication/deduplication.h"
 #include "replication/write_condition.h"
 #include "storage/shard/decoded_entry.h"
@@ -32,12 +34,6 @@ class WriteApplier {
   const DocumentMarks& get_document_marks() const { return document_marks_; }
 
  private:
-  // What the put or delete of a single passage has to know about its document, as it was before the entry.
-  struct DocumentWalls {
-    std::string metadata;    // See find_document_metadata().
-    bool is_hidden = false;  // Wholly or in part.
-  };
-
   bool is_duplicate() const;
   [[nodiscard]] Status validate_write() const;
   // Fills refusals_. It rejects the whole batch while a pending declaration may yet refuse a line.
@@ -45,10 +41,10 @@ class WriteApplier {
   // Returns whether the schema refuses the mutation or document whose version is due next.
   bool report_refusal();
 
-  [[nodiscard]] Result<Version> apply_mutation(int index, const BatchFilters& filters);
+  [[nodiscard]] Result<Version> apply_mutation(int index);
   [[nodiscard]] Result<std::optional<PassageRecord>> find_current_record(int mutation_index) const;
-  [[nodiscard]] Result<const DocumentWalls*> inspect_document(std::string_view passage_id,
-                                                              const Filter& access_filter);
+  // Returns StoredMetadata::document, as it was before the entry.
+  [[nodiscard]] Result<std::span<const std::string>> list_document_metadata(std::string_view passage_id);
 
   // first_passage is the index of its first passage in list_batch_passages().
   [[nodiscard]] Result<Version> apply_document(proto::DocumentMutation& document, size_t first_passage);
@@ -72,8 +68,10 @@ class WriteApplier {
   // For each ID that a mutation has changed, the index of its last change in applied_.changes.
   absl::flat_hash_map<std::string, size_t> last_changes_;
   absl::flat_hash_map<uint32_t, std::string> refusals_;  // By the index of the version.
-  absl::flat_hash_map<std::string, DocumentWalls> documents_;
   SkippedDocuments skipped_documents_;
+  const ShardWallRules wall_rules_{write_};
+  absl::flat_hash_map<std::string, std::vector<std::string>> document_metadata_;
+  absl::flat_hash_set<std::string> undecided_ids_;
 };
 
 }  // namespace driftless

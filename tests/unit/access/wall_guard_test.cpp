@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "access/wall.h"
+#include "access/wall_index.h"
 
 namespace driftless {
 namespace {
@@ -13,8 +13,8 @@ constexpr std::string_view kDenyAcme = R"({"client":{"none_of_folded":["acme","g
 constexpr std::string_view kDenyInitech = R"({"client":{"none_of_folded":["initech"]}})";
 constexpr std::string_view kAllowParis = R"({"office":"paris"})";
 
-std::shared_ptr<const WallSet> make_walls(std::initializer_list<const Wall*> walls) {
-  return std::make_shared<WallSet>(walls);
+AllWalls make_walls(std::initializer_list<const Wall*> walls) {
+  return {std::make_shared<WallSet>(walls), std::make_shared<WallIndex>()};
 }
 
 class WallGuardTest : public testing::Test {
@@ -25,7 +25,7 @@ class WallGuardTest : public testing::Test {
 
   const Wall deny_acme_ = parse_wall(kDenyAcme);
   const Wall allow_paris_ = parse_wall(kAllowParis);
-  const std::shared_ptr<const WallSet> walls_ = make_walls({&deny_acme_, &allow_paris_});
+  const AllWalls walls_ = make_walls({&deny_acme_, &allow_paris_});
 };
 
 TEST_F(WallGuardTest, refuses_the_omission_of_a_denied_value) {
@@ -75,18 +75,18 @@ TEST_F(WallGuardTest, a_new_wall_stops_only_the_requests_that_it_concerns) {
   const auto current_walls = make_walls({&deny_acme_, &deny_initech});
   WallGuard guard(walls_, WallRemoval::kStrict);
   ASSERT_TRUE(guard.check_replacement(R"({"client":"hooli"})", R"({"client":"other"})"));
-  EXPECT_TRUE(guard.check_current_walls(*current_walls));
-  EXPECT_FALSE(guard.check_current_walls(*make_walls({&deny_acme_, &deny_matter})));
+  EXPECT_TRUE(guard.check_current_walls(current_walls, true));
+  EXPECT_FALSE(guard.check_current_walls(make_walls({&deny_acme_, &deny_matter}), true));
   ASSERT_TRUE(guard.check_replacement(R"({"client":"initech"})", R"({"client":"other"})"));
-  EXPECT_FALSE(guard.check_current_walls(*current_walls));
+  EXPECT_FALSE(guard.check_current_walls(current_walls, true));
 }
 
 TEST(WallGuardWithoutWallsTest, accepts_only_what_is_safe_under_any_wall) {
-  WallGuard guard(nullptr, WallRemoval::kRefuse);
+  WallGuard guard({}, WallRemoval::kRefuse);
   EXPECT_FALSE(guard.check_replacement(R"({"a":1,"b":2})", R"({"a":1})"));
   EXPECT_TRUE(guard.check_replacement(R"({"a":1,"b":2})", R"({"a":1,"b":3})"));
   EXPECT_FALSE(guard.check_file_fields(R"({"a":1})"));
-  EXPECT_FALSE(WallGuard(nullptr, WallRemoval::kStrict).check_replacement(R"({"a":1})", R"({"a":2})"));
+  EXPECT_FALSE(WallGuard({}, WallRemoval::kStrict).check_replacement(R"({"a":1})", R"({"a":2})"));
 }
 
 }  // namespace

@@ -4,9 +4,12 @@
 #include <deque>
 #include <random>
 
+#include "access/wall_guard.h"
+#include "access/wall_index.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/documents/document_rounds.h"
+#include "query/filter.h"
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
 #include "replication/write_condition.h"
@@ -20,6 +23,15 @@ namespace json = boost::json;
 constexpr size_t kSimulatedShardCount = 2;
 constexpr size_t kSimulatedDocumentCount = 4;
 constexpr std::string_view kWallFilter = R"({"client":"open"})";
+
+WallGuard& get_wall_guard() {
+  static const auto viewer =
+      std::make_shared<Viewer>(Viewer{.key_wall = std::make_shared<KeyWall>(std::string(kWallFilter))});
+  static WallGuard guard({std::make_shared<WallSet>(std::array{&viewer->key_wall->get_conditions()}),
+                          std::make_shared<WallIndex>()},
+                         WallRemoval::kAllow, viewer);
+  return guard;
+}
 
 using Fields = std::map<std::string, std::string>;
 // The text and the metadata of each passage, by its index.
@@ -66,7 +78,7 @@ ModelDocument read_stored_document(const ShardStore& store, const std::string& i
   proto::DocumentPageRequest request;
   request.set_document_id(id);
   request.set_limit(100);
-  const proto::DocumentPageResponse page = store.find_document_page(request).value();
+  const proto::DocumentPageResponse page = store.find_document_page(request, {}).value();
   ModelDocument document;
   for (const proto::StoredPassage& passage : page.passages()) {
     document[parse_passage_id(passage.id()).value().index] = {
@@ -209,7 +221,7 @@ class DocumentSimulation {
 
   void start_attempt(Request& request, bool is_cancellation = false) {
     const auto attempt = std::make_shared<Attempt>(Attempt{request});
-    attempt->rules.mandatory_filter = parse_filter_text(request.has_wall ? kWallFilter : "").value();
+    attempt->rules.wall_guard = request.has_wall ? &get_wall_guard() : nullptr;
     attempt->rules.is_cancellation = is_cancellation;
     attempt->rules.records_refusals = true;
     std::vector<InputLine> lines;

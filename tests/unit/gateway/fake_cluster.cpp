@@ -4,11 +4,15 @@
 #include <random>
 #include <thread>
 
+#include "access/stored_wall_values.h"
+#include "access/visibility.h"
+#include "access/wall_guard.h"
 #include "common/hash.h"
 #include "embedding/model/model_builder.h"
 #include "query/filter.h"
 #include "replication/batch_compression.h"
 #include "replication/line_outcomes.h"
+#include "replication/write_condition.h"
 #include "search/merge.h"
 
 namespace driftless {
@@ -95,7 +99,16 @@ void FakeCluster::start_gateway(size_t index) {
                      .search = {.aggregation = {.min_node_count = 1, .nodes_per_slice = 2}}});
   Gateway& gateway = *gateways_[index];
   gateway.get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
-    return Caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};
+    Caller caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};
+    if (!caller.mandatory_filter.empty()) {
+      const auto viewer =
+          std::make_shared<Viewer>(Viewer{.key_wall = std::make_shared<KeyWall>(caller.mandatory_filter)});
+      const AllWalls walls{std::make_shared<WallSet>(std::array{&viewer->key_wall->get_conditions()}),
+                           std::make_shared<WallIndex>()};
+      caller.wall_guard = std::make_shared<WallGuard>(walls, WallRemoval::kAllow, viewer);
+      caller.get_visibility = [=] { return std::make_shared<Visibility>(viewer, walls.named_walls); };
+    }
+    return caller;
   });
   DRIFTLESS_CHECK(gateway.get_context().drift.add_model(*get_default_model()));
   http_client_ = HttpClient::create(loop_, "http://" + gateway.start().value()).value();
@@ -264,12 +277,7 @@ Result<proto::FetchResponse> FakeCluster::handle_fetch(size_t node, const proto:
   return response;
 }
 
-Version FakeCluster::apply_mutation(const proto::Mutation& mutation, const Filter& access_filter) {
-  const auto existing = state_.passages.find(mutation.id());
-  if (existing != state_.passages.end() &&
-      !access_filter.matches(extract_attributes(existing->second.metadata()))) {
-    return 0;
-  }
+Version FakeCluster::apply_mutation(const proto::Mutation& mutation) {
   const Version version = ++state_.last_version;
   if (mutation.is_delete()) {
     state_.passages.erase(mutation.id());
@@ -300,17 +308,29 @@ Result<proto::WriteTicket> FakeCluster::handle_ticket(size_t node, const proto::
 }
 
 Result<proto::WriteResponse> FakeCluster::handle_write(size_t node, const proto::WriteRequest& request) {
-  const Filter access_filter = parse_filter_text(request.batch().access_filter()).value();
+  const ShardWallRules wall_rules(request.batch());
   proto::WriteBatch batch = request.batch();
   DRIFTLESS_CHECK(expand_batch(batch));
   proto::WriteResponse response;
   for (int index = 0; index < batch.mutations_size(); ++index) {
     const proto::Mutation& mutation = batch.mutations(index);
     DRIFTLESS_CHECK(compute_shard(mutation.id(), shard_count_) == ShardId{request.ticket().shard()});
+    const auto stored = state_.passages.find(mutation.id());
+    const auto wall_outcome = wall_rules.find_outcome(
+        mutation,
+        stored == state_.passages.end() ? StoredMetadata() : StoredMetadata{stored->second.metadata()});
+    if (!wall_outcome) {
+      proto::MetadataRefusal& refusal = *response.add_refusals();
+      refusal.set_index(index);
+      *refusal.mutable_unchecked_values() = wall_outcome.error();
+      response.add_versions(kUndecidedVersion);
+      continue;
+    }
     const auto [line, is_new] =
         state_.line_versions.try_emplace({batch.request_id(), get_line_index(batch, index)});
     if (is_new) {
-      line->second = apply_mutation(mutation, access_filter);
+      line->second =
+          wall_outcome == proto::WallVerdict::ADMITTED ? apply_mutation(mutation) : kHiddenPassageVersion;
     }
     response.add_versions(line->second);
   }

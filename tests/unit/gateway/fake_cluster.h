@@ -93,7 +93,7 @@ class FakeCluster {
                                                          const proto::VectorCheckRequest& request);
   Result<proto::FaultResponse> handle_fault(size_t node, const proto::FaultRequest& request);
   proto::HeartbeatResponse handle_heartbeat(const proto::HeartbeatRequest& request);
-  Version apply_mutation(const proto::Mutation& mutation, const Filter& access_filter);
+  Version apply_mutation(const proto::Mutation& mutation);
   void start_gateway(size_t index);
 
   const uint32_t shard_count_;

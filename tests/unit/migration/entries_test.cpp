@@ -4,6 +4,7 @@
 #include "migration/storage_migration.h"
 #include "proto/document.pb.h"
 #include "proto/legacy_write.pb.h"
+#include "query/filter.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -94,7 +95,7 @@ class EntriesTest : public testing::Test, protected TestStorage {
     proto::DocumentPageRequest request;
     request.set_document_id(id);
     request.set_limit(10);
-    return store->find_document_page(request).value();
+    return store->find_document_page(request, {}).value();
   }
 
   static proto::LogRecord make_copy(const std::string& id) {

@@ -24,7 +24,10 @@ class LogMigrationTest : public testing::TestWithParam<uint32_t>, public TestSto
   // Version 3 of the value rules is the first to read the passage's date.
   static proto::LogRecord make_walled_delete() {
     proto::LogRecord record = make_write("delete", {{"lease", ""}});
-    record.mutable_write()->set_access_filter(R"({"signed":{"gte":"2024-01-01"}})");
+    // The present format keeps the legacy field as an unknown one.
+    proto::legacy::WriteBatch legacy_fields;
+    legacy_fields.set_access_filter(R"({"signed":{"gte":"2024-01-01"}})");
+    record.mutable_write()->MergeFromString(legacy_fields.SerializeAsString());
     return record;
   }
 

@@ -29,7 +29,7 @@ class DeclaredField {
     const Result<Filter> filter =
         FilterBinder(schema_)
             .bind_filter(parse_json(make_metadata(fmt::format("{{{}}}", operators))).value())
-            .and_then(parse_filter_text);
+            .and_then([](const std::string& text) { return parse_filter_text(text); });
     const std::vector<FieldAttributes> fields = extract_attributes(make_metadata(value));
     return !filter                                                               ? "invalid"
            : !check_condition_is_decided(filter->conditions.at(0), "id", fields) ? "undecided"

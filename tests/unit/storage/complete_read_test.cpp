@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "query/filter.h"
 #include "storage/tables/row_batch.h"
 #include "storage/tables/row_cursor.h"
 #include "unit/storage/storage_fixture.h"
@@ -114,11 +115,11 @@ TEST_F(CompleteReadTest, fails_a_document_read_at_a_damaged_first_block_of_an_id
   request.set_document_id(document_id);
   request.set_limit(1000);
   const std::filesystem::path path = split_table(Table::kIds);
-  ASSERT_EQ(store->find_document_page(request).value().passages_size(), request.limit());
+  ASSERT_EQ(store->find_document_page(request, {}).value().passages_size(), request.limit());
   close();
   flip_bit(path, 100);
   reopen();
-  const auto response = store->find_document_page(request);
+  const auto response = store->find_document_page(request, {});
   ASSERT_FALSE(response) << response->passages_size();
   EXPECT_EQ(response.error().code, ErrorCode::kCorruption);
 }

@@ -2,6 +2,7 @@
 
 #include "common/compression.h"
 #include "common/passages/document_id.h"
+#include "query/filter.h"
 #include "replication/write_condition.h"
 #include "storage/texts/text_block.h"
 #include "storage/texts/text_pack.h"
@@ -51,8 +52,7 @@ class DocumentStoreTest : public testing::Test, public TestStorage {
     request.set_document_id(id);
     request.set_start_index(start_index);
     request.set_limit(limit);
-    request.set_access_filter(access_filter);
-    return store->find_document_page(request).value();
+    return store->find_document_page(request, parse_filter_text(access_filter).value()).value();
   }
 
   // Applies one random entry to the document and to model.

@@ -2,8 +2,10 @@
 
 #include <random>
 
+#include "access/stored_wall_values.h"
 #include "replication/deduplication.h"
 #include "replication/line_outcomes.h"
+#include "replication/write_condition.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -123,12 +125,29 @@ TEST_F(ShardStoreTest, rejects_write_without_digests_in_an_open_space_but_allows
             hash_bytes("one", to_underlying(kFirstSpace)));
 }
 
-TEST_F(ShardStoreTest, skips_passages_that_fail_the_access_filter) {
+TEST_F(ShardStoreTest, leaves_the_mutations_of_a_walled_passage_undecided_until_they_have_verdicts) {
   proto::LogRecord walled = make_write("", {{"walled", "secret"}});
   walled.mutable_write()->mutable_mutations(0)->set_metadata(R"({"matter":"x"})");
   commit(walled);
   proto::LogRecord restricted = make_write("", {{"walled", ""}, {"walled", "overwritten"}, {"new", "text"}});
-  restricted.mutable_write()->set_access_filter(R"({"matter":"y"})");
+  proto::WriteBatch& batch = *restricted.mutable_write();
+  batch.set_request_id("restricted");
+  batch.mutable_wall_protection()->add_folded_field_names("matter");
+  batch.mutable_wall_protection()->set_is_caller_restricted(true);
+  const AppliedEntry first = commit(restricted);
+  EXPECT_THAT(first.versions.value(), ElementsAre(kUndecidedVersion, kUndecidedVersion, 2));
+  ASSERT_EQ(first.refusals.size(), 1);
+  EXPECT_EQ(first.refusals[0].unchecked_values().replaced(), R"({"matter":"x"})");
+
+  proto::WallVerdict& outdated = *batch.mutable_mutations(0)->add_wall_verdicts();
+  outdated.set_values_digest(compute_values_digest({}));
+  outdated.set_outcome(proto::WallVerdict::ADMITTED);
+  EXPECT_THAT(commit(restricted).versions.value(), ElementsAre(kUndecidedVersion, kUndecidedVersion, 2));
+  for (const int index : {0, 1}) {
+    proto::WallVerdict& verdict = *batch.mutable_mutations(index)->add_wall_verdicts();
+    verdict.set_values_digest(compute_values_digest(first.refusals[0].unchecked_values()));
+    verdict.set_outcome(proto::WallVerdict::PASSAGE_HIDDEN);
+  }
   EXPECT_THAT(commit(restricted).versions.value(), ElementsAre(0, 0, 2));
   EXPECT_THAT(read_all_texts(*store), ElementsAre(Pair("new", "text"), Pair("walled", "secret")));
 }

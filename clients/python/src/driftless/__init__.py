@@ -24,6 +24,7 @@ from driftless.models import (
     SearchAnswer,
     StoredPassage,
 )
+from driftless.walls import Wall
 
 __all__ = [
     "Backup",
@@ -47,4 +48,5 @@ __all__ = [
     "StoredPassage",
     "UnavailableError",
     "UnknownOutcomeError",
+    "Wall",
 ]

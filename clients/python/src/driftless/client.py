@@ -34,6 +34,7 @@ from driftless.models import (
     Version,
 )
 from driftless.transport import Gateway, Request, Transport
+from driftless.walls import WallMethods
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
 SEARCH_GRACE_PERIOD_S = 2.0
@@ -92,7 +93,7 @@ def encode_header(parameter_name: str, value: str) -> str:
     return value.encode().decode("latin-1")
 
 
-class Client(BackupMethods):
+class Client(BackupMethods, WallMethods):
     """A thread-safe client of one cluster.
 
     A request goes to the gateway with the fewest open requests. If that one fails or refuses, it goes to the

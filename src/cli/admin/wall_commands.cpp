@@ -1,0 +1,109 @@
+#include <CLI/CLI.hpp>
+
+#include "cli/admin/security_commands.h"
+#include "cli/client/client_options.h"
+#include "cli/client/filter_expression.h"
+#include "query/filter.h"
+#include "schema/line_reader.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+struct WallOptions {
+  std::string name;
+  std::vector<std::string> filter_expressions;
+  std::vector<std::string> spelling_expressions;
+  std::vector<std::string> allowed_principals;
+  std::vector<std::string> denied_principals;
+  std::filesystem::path path;
+};
+
+Status set_wall(GatewayClient& client, const WallOptions& options) {
+  Result<json::object> filter = parse_filter_expressions("--filter", options.filter_expressions);
+  DRIFTLESS_RETURN_IF_ERROR(filter);
+  Result<json::object> spellings = parse_field_values("--any-spelling", options.spelling_expressions);
+  DRIFTLESS_RETURN_IF_ERROR(spellings);
+  for (auto& [field, values] : *spellings) {
+    values = json::object{{kAnySpellingOperator, values}};
+  }
+  json::object definition;
+  definition["filter"] = spellings->empty() ? json::value(*filter)
+                         : filter->empty()  ? json::value(*spellings)
+                                            : json::value(json::array{*filter, *spellings});
+  if (!options.allowed_principals.empty()) {
+    definition["allow_only"] = json::value_from(options.allowed_principals);
+  }
+  if (!options.denied_principals.empty()) {
+    definition["deny"] = json::value_from(options.denied_principals);
+  }
+  return client.request_json({"PUT", "/v1/walls/" + encode_percent(options.name), format_json(definition)})
+      .map(warn_of_unconfirmed_gateways);
+}
+
+Status load_walls(GatewayClient& client, const std::filesystem::path& path) {
+  std::string body;
+  DRIFTLESS_RETURN_IF_ERROR(
+      visit_file_lines(path, [&, line_count = uint64_t{1}](const InputLine& line) mutable {
+        body.append(line.number - std::exchange(line_count, line.number), '\n').append(line.text);
+        return Status();
+      }));
+  return client.request_json({"POST", "/v1/walls", std::move(body)}, std::chrono::minutes(10))
+      .map([](const json::object& response) {
+        warn_of_unconfirmed_gateways(response);
+        fmt::print("{} walls stored\n", format_json(response.at("acknowledged")));
+      });
+}
+
+void print_wall(const json::value& wall) {
+  fmt::print("{}\n", format_json(wall));
+}
+
+}  // namespace
+
+void add_wall_commands(CLI::App& app) {
+  const auto options = std::make_shared<WallOptions>();
+  CLI::App& group = *app.add_subcommand("wall", "Manage named walls")->require_subcommand(1);
+
+  CLI::App& set = *group.add_subcommand("set", "Create or replace a wall");
+  set.add_option("name", options->name, "Name of the wall")->required();
+  set.add_option("--filter", options->filter_expressions,
+                 "Condition on the passages behind the wall, as in `search`")
+      ->allow_extra_args(false);
+  set.add_option("--any-spelling", options->spelling_expressions,
+                 "FIELD=VALUE that also matches other case, spacing and punctuation; repeatable")
+      ->allow_extra_args(false);
+  set.add_option("--allow-only", options->allowed_principals,
+                 "key:NAME, user:SUBJECT or group:NAME that may see them; repeatable")
+      ->allow_extra_args(false);
+  set.add_option("--deny", options->denied_principals, "A principal that may not; repeatable")
+      ->allow_extra_args(false);
+  set_client_callback(set, [options](GatewayClient& client) { return set_wall(client, *options); });
+
+  CLI::App& load = *group.add_subcommand("load", "Create or replace the walls of a JSON Lines file");
+  load.add_option("file", options->path, "One wall on each line, or - for standard input")->required();
+  set_client_callback(load, [options](GatewayClient& client) { return load_walls(client, options->path); });
+
+  set_client_callback(
+      *group.add_subcommand("list", "Print the walls as JSON Lines"), [](GatewayClient& client) {
+        return client.request_json({.target = "/v1/walls"}).map([](const json::object& response) {
+          std::ranges::for_each(response.at("walls").as_array(), print_wall);
+        });
+      });
+
+  CLI::App& show = *group.add_subcommand("show", "Print one wall");
+  show.add_option("name", options->name, "Name of the wall")->required();
+  set_client_callback(show, [options](GatewayClient& client) {
+    return client.request_json({.target = "/v1/walls/" + encode_percent(options->name)}).map(print_wall);
+  });
+
+  CLI::App& remove = *group.add_subcommand("delete", "Delete a wall");
+  remove.add_option("name", options->name, "Name of the wall")->required();
+  set_client_callback(remove, [options](GatewayClient& client) {
+    return client.request_json({"DELETE", "/v1/walls/" + encode_percent(options->name)})
+        .map(warn_of_unconfirmed_gateways);
+  });
+}
+
+}  // namespace driftless

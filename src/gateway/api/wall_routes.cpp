@@ -1,0 +1,194 @@
+// The routes of named walls.
+#include "access/wall_definition.h"
+#include "access/wall_index.h"
+#include "common/json.h"
+#include "gateway/access/key_change.h"
+#include "gateway/api/routes.h"
+#include "gateway/schema/field_existence.h"
+#include "gateway/schema/schema_access.h"
+#include "schema/line_reader.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+using WallRecords = std::vector<proto::WallRecord>;
+
+struct ParsedWalls {
+  WallRecords walls;
+  std::map<std::pair<std::string, bool>, UndeclaredField> fields;
+};
+
+Status add_definition(const json::value& definition, const SchemaPointer& schema, ParsedWalls& parsed) {
+  FilterBinder binder(schema);
+  Result<proto::WallRecord> wall = parse_wall_definition(definition, binder);
+  DRIFTLESS_RETURN_IF_ERROR(wall);
+  parsed.walls.push_back(std::move(*wall));
+  for (const UndeclaredField& field : binder.get_undeclared_fields()) {
+    parsed.fields.try_emplace({field.name, field.is_folded}, field);
+  }
+  return {};
+}
+
+Status parse_single_wall(const ApiRequest& request, const SchemaPointer& schema, ParsedWalls& parsed) {
+  Result<json::value> definition = parse_json(request.http.body);
+  DRIFTLESS_RETURN_IF_ERROR(definition);
+  if (const json::value name(make_printable(request.path_parameter));
+      is_json_object(*definition) && definition->get_object().emplace("name", name).first->value() != name) {
+    return make_error(ErrorCode::kInvalidArgument, "name is {}, but the path names the wall {}",
+                      abbreviate_json(definition->at("name")), abbreviate_json(name));
+  }
+  return add_definition(*definition, schema, parsed);
+}
+
+Status parse_wall_lines(std::string_view body, const SchemaPointer& schema, ParsedWalls& parsed) {
+  absl::flat_hash_set<std::string> names;
+  return visit_buffer_lines(body, [&](const InputLine& line) -> Status {
+    Status status = parse_json(line.text).and_then(
+        [&](const json::value& definition) { return add_definition(definition, schema, parsed); });
+    if (status && !names.insert(parsed.walls.back().name()).second) {
+      status =
+          make_error(ErrorCode::kInvalidArgument, "the name \"{}\" is repeated", parsed.walls.back().name());
+    }
+    return status ? Status()
+                  : make_error(status.error().code, "line {}: {}; no wall was changed", line.number,
+                               status.error().message);
+  });
+}
+
+// A wall keeps the types that its fields have now.
+Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& keys,
+                                      const ApiRequest& request) {
+  ParsedWalls parsed;
+  const Result<SchemaPointer> schema = co_await read_schema(context);
+  if (!schema) {
+    co_return tl::unexpected(schema.error());
+  }
+  Status status = co_await run_work(&context.workers, [&] {
+    return request.http.method == "PUT" ? parse_single_wall(request, *schema, parsed)
+                                        : parse_wall_lines(request.http.body, *schema, parsed);
+  });
+  // A field that a wall uses has been checked, so that closing a matter does not read every shard.
+  std::vector<UndeclaredField> new_fields;
+  const WallIndexPointer walls = keys.get_named_walls();
+  for (const auto& [key, field] : parsed.fields) {
+    if (!walls->get_fields().contains({field.name, field.is_folded})) {
+      new_fields.push_back(field);
+    }
+  }
+  if (status) {
+    status = co_await check_fields_exist(context, std::move(new_fields));
+  }
+  co_return status.map([&] { return std::move(parsed.walls); });
+}
+
+// Responds with body and the field unconfirmed_gateways.
+Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, const Caller& caller,
+                                WallRecords walls, json::object body) {
+  std::set<std::string> unconfirmed_names;
+  for (auto next = walls.begin(); next != walls.end();) {
+    proto::KeyTableRequest change;
+    change.mutable_condition()->set_issuer_name(caller.key_name);
+    json::array audited_walls;
+    for (size_t size_bytes = 0; next != walls.end() && audited_walls.size() < kMaxChangedWallCount &&
+                                size_bytes < kMaxKeyImportBytes;
+         ++next) {
+      size_bytes += next->ByteSizeLong();
+      audited_walls.push_back(next->is_deleted() ? json::object{{"name", next->name()}, {"deleted", true}}
+                                                 : format_wall(*next));
+      *change.mutable_changed_walls()->add_walls() = std::move(*next);
+    }
+    if (caller.audit) {
+      const Status status = co_await await_callback<Status>([&](auto on_done) {
+        caller.audit->record_intent(",\"walls\":" + format_json(std::move(audited_walls)),
+                                    std::move(on_done));
+      });
+      if (!status) {
+        co_return make_error_response(status.error());
+      }
+    }
+    const KeyChangeOutcome outcome = co_await await_callback<KeyChangeOutcome>(
+        [&](auto on_done) { commit_key_change(context, keys, std::move(change), std::move(on_done)); });
+    if (!outcome.unconfirmed_names) {
+      const Error& error = outcome.unconfirmed_names.error();
+      co_return make_error_response(error, error.code == ErrorCode::kNotFound ? "wall" : "");
+    }
+    unconfirmed_names.insert(outcome.unconfirmed_names->begin(), outcome.unconfirmed_names->end());
+  }
+  body["unconfirmed_gateways"] = json::array(unconfirmed_names.begin(), unconfirmed_names.end());
+  co_return HttpResponse{.body = format_json(body)};
+}
+
+Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
+  if (const Result<TopologyPointer> topology = context.topology_source.get_topology(); !topology) {
+    co_return make_error_response(topology.error());
+  }
+  Result<WallRecords> walls = co_await parse_walls(context, keys, request);
+  if (!walls) {
+    co_return make_error_response(walls.error());
+  }
+  json::object body;
+  if (request.http.method == "PUT") {
+    body = format_wall(walls->front());
+  } else {
+    body["acknowledged"] = walls->size();
+  }
+  co_return co_await commit_walls(context, keys, request.caller, std::move(*walls), std::move(body));
+}
+
+Task<HttpResponse> handle_delete(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
+  WallRecords walls(1);
+  walls[0].set_format_version(kWallFormatVersion);
+  walls[0].set_name(make_printable(abbreviate_text(request.path_parameter, 200)));
+  walls[0].set_is_deleted(true);
+  json::object body;
+  body["name"] = walls[0].name();
+  body["deleted"] = true;
+  co_return co_await commit_walls(context, keys, request.caller, std::move(walls), std::move(body));
+}
+
+Task<HttpResponse> handle_get(KeyCache& keys, ApiRequest request) {
+  if (const Status status = keys.check_lease(); !status) {
+    co_return make_error_response(status.error());
+  }
+  const WallIndexPointer walls = keys.get_named_walls();
+  const NamedWall* wall = walls->find_record(request.path_parameter);
+  if (wall == nullptr || wall->get_record().is_deleted()) {
+    co_return make_error_response(
+        {ErrorCode::kNotFound,
+         fmt::format("no wall has the name \"{}\"", abbreviate_text(request.path_parameter, 200))},
+        "wall");
+  }
+  co_return make_json_response(format_json(format_wall(wall->get_record())));
+}
+
+Task<HttpResponse> handle_list(const GatewayContext& context, KeyCache& keys, ApiRequest /*request*/) {
+  if (const Status status = keys.check_lease(); !status) {
+    co_return make_error_response(status.error());
+  }
+  co_return co_await run_work(&context.workers, [&] {
+    const WallIndexPointer walls = keys.get_named_walls();
+    json::array entries;
+    for (const proto::WallRecord* wall : walls->list_active_records()) {
+      entries.push_back(format_wall(*wall));
+    }
+    return make_json_response(format_json(json::object{{"walls", std::move(entries)}}));
+  });
+}
+
+}  // namespace
+
+void add_wall_routes(Router& router, const GatewayContext& context, KeyCache& keys) {
+  const auto bind_handler = [&](auto handler) {
+    return ApiCoroutine(std::bind_front(handler, std::cref(context), std::ref(keys)));
+  };
+  router.add_route({"GET", "/v1/walls", Role::kAdmin, bind_handler(handle_list)});
+  router.add_route({"POST", "/v1/walls", Role::kAdmin, bind_handler(handle_store), kMaxRequestBodyBytes});
+  router.add_route(
+      {"GET", "/v1/walls/{name}", Role::kAdmin, ApiCoroutine(std::bind_front(handle_get, std::ref(keys)))});
+  router.add_route({"PUT", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_store)});
+  router.add_route({"DELETE", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_delete)});
+}
+
+}  // namespace driftless
