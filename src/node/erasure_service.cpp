@@ -7,7 +7,8 @@
 #include "common/metrics.h"
 #include "common/random_id.h"
 #include "common/text.h"
-#include "replica/io/link_targets.h"
+#include "replica/io/damaged_databases.h"
+#include "replica/io/foreign_files.h"
 
 namespace driftless {
 namespace {
@@ -41,7 +42,8 @@ Status make_stopping_error() {
 
 // Fails if a copy remains that only the operator may delete.
 Status remove_copies(const std::filesystem::path& data_directory) {
-  DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_database(data_directory));
+  DRIFTLESS_RETURN_IF_ERROR(remove_differing_replicas(data_directory));
+  DRIFTLESS_RETURN_IF_ERROR(check_no_damaged_database(data_directory));
   return check_no_foreign_copy(get_database_path(data_directory));
 }
 

@@ -7,7 +7,7 @@
 #include <ranges>
 
 #include "common/metrics.h"
-#include "replica/io/link_targets.h"
+#include "replica/io/damaged_databases.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
 
@@ -106,24 +106,30 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
         report(error);
       }
     };
+    const std::filesystem::path& data_directory = environment_.options.data_directory;
+    const bool is_damage_kept = is_database_corrupt_ && !should_quarantine;
+    if (const Status status = remove_checkpoint(data_directory); !status) {
+      environment_.on_failure(status.error());
+      return;
+    }
+    const Status checkpoint =
+        is_damage_kept ? create_checkpoint(get_database_path(data_directory)) : Status();
+    if (!checkpoint) {
+      spdlog::error("damaged replicas stay closed until the database is replaced: {}",
+                    checkpoint.error().message);
+    }
     auto database =
         open_node_database(environment_.options, cluster_id, should_quarantine,
                            {.on_failure = on_failure, .may_skip_damaged_tables = is_database_corrupt_});
-    const std::filesystem::path& data_directory = environment_.options.data_directory;
     if (database && are_packs_handed_over) {
       record_quarantine_handover(data_directory);
     }
     // Deleting a damaged replica leaves the damaged table, which would fail a later compaction.
-    const bool is_damage_kept = is_database_corrupt_ && !should_quarantine;
     if (database && is_damage_kept) {
       set_suspect_marker(data_directory, true);
     }
     if (database && should_quarantine) {
       copy_intact_shards(environment_.options, cluster_id, **database, is_stopped_);
-      // The copy opens the quarantined database, which would delete the markers among its packs.
-      if (const Status status = mark_link_targets(get_quarantine_path(data_directory)); !status) {
-        spdlog::warn("cannot mark the link targets of the damaged database: {}", status.error().message);
-      }
     }
     auto stored_shards = database.and_then([](const auto& opened) { return opened->list_shards(); });
     if (const Status status = stored_shards.and_then([&](const std::vector<ShardId>& shards) {
@@ -137,10 +143,10 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
     auto damaged_shards =
         is_database_corrupt_ ? find_damaged_shards(**database, *stored_shards) : std::set<ShardId>();
     auto closed_logs = read_closed_logs(data_directory, **database, damaged_shards);
-    const Status point_status = (*database)->complete_published_points(shard_count);
     *is_checking_shards = false;
-    if (!point_status) {
-      environment_.on_failure(point_status.error());
+    const bool has_checkpoint = is_damage_kept && checkpoint && !damaged_shards.empty();
+    if (const Status status = has_checkpoint ? Status() : remove_checkpoint(data_directory); !status) {
+      environment_.on_failure(status.error());
       return;
     }
     std::set<ShardId> quarantined_shards = list_pending_handovers(data_directory, shard_count);
@@ -151,9 +157,11 @@ void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_ove
       quarantined_shards_ = std::move(quarantined_shards);
       has_suspect_tables_ = has_suspect_tables;
     }
-    environment_.loop.post([this, database = std::move(*database), shards = std::move(*stored_shards),
+    environment_.loop.post([this, has_checkpoint, database = std::move(*database),
+                            shards = std::move(*stored_shards),
                             damaged_shards = std::move(damaged_shards)]() mutable {
       damaged_shards_ = std::move(damaged_shards);
+      checkpoint_state_ = has_checkpoint ? CheckpointState::kTemporary : CheckpointState::kAbsent;
       environment_.storage =
           std::make_unique<NodeStorage>(std::move(database), environment_.view->settings.cluster_id(),
                                         environment_.loop, environment_.options.credentials);

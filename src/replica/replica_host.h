@@ -79,24 +79,18 @@ class ReplicaHost {
     bool is_disputed = false;
   };
 
+  // See create_checkpoint().
+  enum class CheckpointState : uint8_t { kAbsent, kTemporary, kRetained };
+
   // These are in replica_host_damage.cpp.
   void quarantine_when_redundant(TimePoint deadline);
   void quarantine_database();
-  void replace_database(const std::set<ShardId>& shards, bool are_packs_handed_over);
   void postpone_quarantine(TimePoint deadline, std::string_view reason);
   // Runs on_finished on the loop, unless the host has stopped.
   void hand_over_packs(const std::filesystem::path& database_directory, const std::set<ShardId>& shards,
                        Callback<void(const Status&)> on_finished);
   // Tries one quarantined shard after another, beginning at first_shard, until none is left.
   void hand_over_quarantined_packs(ShardId first_shard);
-  // Only its assignment shows whether the log of a shard is forked. That of a shard which has moved away
-  // arrives after the node has reported it as quarantined.
-  [[nodiscard]] Status check_assignments(const std::set<ShardId>& shards) const;
-  // Whether the database may hold writes of shard that a recovery dropped. False without an assignment.
-  bool may_hold_dropped_writes(const std::filesystem::path& database_directory, ShardId shard) const;
-  // Sets the fork marker of database_directory if that is so for one of shards.
-  [[nodiscard]] Status retain_dropped_writes(const std::filesystem::path& database_directory,
-                                             const std::set<ShardId>& shards) const;
   void discard_damaged_replica(ShardId shard);
   void delete_damaged_replica(ShardId shard);
 
@@ -118,6 +112,7 @@ class ReplicaHost {
   // Replicas that cannot be opened in a corrupt database that was kept, and those of them being deleted.
   std::set<ShardId> damaged_shards_;
   std::set<ShardId> discarding_shards_;
+  CheckpointState checkpoint_state_ = CheckpointState::kAbsent;
   // Null unless the database is corrupt. Unlike that of NodeStorage, it needs no open database.
   std::unique_ptr<TextHandover> pack_handover_;
   bool has_table_check_started_ = false;

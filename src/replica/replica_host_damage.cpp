@@ -2,9 +2,8 @@
 // handover.
 #include <spdlog/spdlog.h>
 
+#include "replica/io/damaged_databases.h"
 #include "replica/replica_host.h"
-#include "replication/configuration.h"
-#include "storage/published_points.h"
 
 namespace driftless {
 namespace {
@@ -19,89 +18,31 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
     postpone_quarantine(deadline, "some of its shards have no majority without this node");
     return;
   }
-  // The move deletes an earlier database.corrupt.
+  // The move ends the handover of an earlier database.corrupt.
   const std::set<ShardId> shards =
       list_pending_handovers(environment_.options.data_directory, get_shard_count());
   {
     const MutexLock lock(published_mutex_);
     quarantined_shards_ = shards;
   }
-  hand_over_packs(
-      get_quarantine_path(environment_.options.data_directory), shards,
-      [this, deadline, shards](const Status& handover) {
-        const Status status = handover.and_then([&] { return check_assignments(shards); }).and_then([&] {
-          return retain_dropped_writes(get_quarantine_path(environment_.options.data_directory), shards);
-        });
-        if (status) {
-          quarantine_database();
-        } else {
-          postpone_quarantine(deadline, "an earlier database.corrupt may have the last copy of a text: " +
-                                            status.error().message);
-        }
-      });
+  hand_over_packs(get_quarantine_path(environment_.options.data_directory), shards,
+                  [this, deadline](const Status& status) {
+                    if (status) {
+                      quarantine_database();
+                    } else {
+                      postpone_quarantine(deadline,
+                                          "an earlier database.corrupt may have the last copy of a text: " +
+                                              status.error().message);
+                    }
+                  });
 }
 
 // A handover now keeps the snapshots from copying damage. Its failure must not delay the move, because a peer
 // may need this node's replica before it can serve the handover.
 void ReplicaHost::quarantine_database() {
-  environment_.maintenance_pool.submit(
-      [this, shard_count = get_shard_count(), cluster_id = environment_.view->settings.cluster_id()] {
-        const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
-        salvage_published_points(directory, environment_.options, cluster_id, shard_count);
-        environment_.loop.post([this, directory, shards = list_shards_with_data(directory, shard_count)] {
-          if (!is_stopped_) {
-            hand_over_packs(directory, shards, [this, shards](const Status& status) {
-              replace_database(shards, status.has_value());
-            });
-          }
-        });
-      });
-}
-
-// The comparison precedes the rebuild, because a node that is in sync again is absent from no recovery.
-void ReplicaHost::replace_database(const std::set<ShardId>& shards, bool are_packs_handed_over) {
-  if (const Status status =
-          retain_dropped_writes(get_database_path(environment_.options.data_directory), shards);
-      !status) {
-    environment_.on_failure(status.error());
-    return;
-  }
-  open_storage(true, are_packs_handed_over && check_assignments(shards));
-}
-
-Status ReplicaHost::check_assignments(const std::set<ShardId>& shards) const {
-  for (const ShardId shard : shards) {
-    if (!environment_.view->assignments.contains(shard)) {
-      return make_error(ErrorCode::kUnavailable, "the configuration of shard {} has not arrived",
-                        to_underlying(shard));
-    }
-  }
-  return {};
-}
-
-bool ReplicaHost::may_hold_dropped_writes(const std::filesystem::path& database_directory,
-                                          ShardId shard) const {
-  const auto assignment = environment_.view->assignments.find(shard);
-  const std::map<ShardId, LogPoint> points = read_published_points(database_directory);
-  return has_unknown_history(database_directory) ||
-         (assignment != environment_.view->assignments.end() &&
-          may_be_forked(assignment->second.configuration(), environment_.options.name,
-                        points.contains(shard) ? std::optional(points.at(shard)) : std::nullopt));
-}
-
-Status ReplicaHost::retain_dropped_writes(const std::filesystem::path& database_directory,
-                                          const std::set<ShardId>& shards) const {
-  DRIFTLESS_RETURN_IF_ERROR(retain_released_quarantine(database_directory));
-  const auto shard = std::ranges::find_if(
-      shards, std::bind_front(&ReplicaHost::may_hold_dropped_writes, this, database_directory));
-  if (shard == shards.end() || !needs_fork_check(database_directory)) {
-    return {};
-  }
-  spdlog::error(
-      "shard {}: the damaged database may hold acknowledged writes that no other node has, so it is never "
-      "deleted",
-      to_underlying(*shard));
-  return set_fork_marker(database_directory);
+  const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
+  hand_over_packs(directory, list_shards_with_packs(directory, get_shard_count()),
+                  [this](const Status& status) { open_storage(true, status.has_value()); });
 }
 
 void ReplicaHost::postpone_quarantine(TimePoint deadline, std::string_view reason) {
@@ -146,7 +87,7 @@ void ReplicaHost::hand_over_quarantined_packs(ShardId first_shard) {
   }
   const auto finish_attempt = [this, shard = *next, is_last = shards.size() == 1](bool has_succeeded) {
     if (has_succeeded) {
-      if (is_last) {  // Before an erasure may delete the directory.
+      if (is_last) {  // Before an erasure tells the operator to delete the directory.
         record_quarantine_handover(environment_.options.data_directory);
       }
       const MutexLock lock(published_mutex_);
@@ -155,12 +96,8 @@ void ReplicaHost::hand_over_quarantined_packs(ShardId first_shard) {
     environment_.loop.post([this, shard] { hand_over_quarantined_packs(ShardId{to_underlying(shard) + 1}); });
   };
   hand_over_packs(get_quarantine_path(environment_.options.data_directory), {*next},
-                  [this, finish_attempt, shard = *next](const Status& status) {
-                    const bool has_succeeded =
-                        retain_dropped_writes(get_quarantine_path(environment_.options.data_directory),
-                                              {shard}) &&
-                        check_assignments({shard}) && status;
-                    environment_.maintenance_pool.submit(std::bind_front(finish_attempt, has_succeeded));
+                  [this, finish_attempt](const Status& status) {
+                    environment_.maintenance_pool.submit(std::bind_front(finish_attempt, status.has_value()));
                   });
 }
 
@@ -184,8 +121,7 @@ void ReplicaHost::discard_damaged_replica(ShardId shard) {
   const auto assignment = environment_.view->assignments.find(shard);
   if (assignment == environment_.view->assignments.end() ||
       !is_replica_redundant(assignment->second, environment_.options.name) ||
-      may_hold_dropped_writes(get_database_path(environment_.options.data_directory), shard) ||
-      !discarding_shards_.insert(shard).second) {
+      checkpoint_state_ == CheckpointState::kAbsent || !discarding_shards_.insert(shard).second) {
     return;
   }
   hand_over_packs(
@@ -204,6 +140,13 @@ void ReplicaHost::discard_damaged_replica(ShardId shard) {
 }
 
 void ReplicaHost::delete_damaged_replica(ShardId shard) {
+  if (checkpoint_state_ == CheckpointState::kTemporary) {
+    if (const Status status = retain_checkpoint(environment_.options.data_directory); !status) {
+      environment_.on_failure(status.error());
+      return;
+    }
+    checkpoint_state_ = CheckpointState::kRetained;
+  }
   spdlog::error("shard {}: deleting the damaged replica, which is rebuilt from other nodes",
                 to_underlying(shard));
   environment_.maintenance_pool.submit([this, shard] {

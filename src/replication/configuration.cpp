@@ -68,17 +68,6 @@ bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied)
   return std::ranges::any_of(configuration.recoveries(), std::bind_front(is_dropped_by, applied));
 }
 
-bool may_be_forked(const proto::ShardConfiguration& configuration, std::string_view node,
-                   std::optional<LogPoint> published) {
-  if (published) {
-    return is_forked(configuration, *published);
-  }
-  return std::ranges::any_of(configuration.recoveries(), [&](const proto::EpochStart& recovery) {
-    // Earlier releases recorded neither the previous epoch nor the absent nodes.
-    return !recovery.has_previous_epoch() || std::ranges::count(recovery.absent_nodes(), node) != 0;
-  });
-}
-
 bool is_serving_member(const proto::ShardConfiguration& configuration, std::string_view node,
                        Incarnation incarnation) {
   return configuration.forked_node().empty() &&

@@ -39,10 +39,6 @@ bool is_dropped_by(LogPoint point, const proto::EpochStart& start);
 // Whether a replica that has applied the log up to `applied` holds entries that a recovery dropped.
 bool is_forked(const proto::ShardConfiguration& configuration, LogPoint applied);
 
-// The same for a damaged replica on node. published is unset if no copy of it is readable.
-bool may_be_forked(const proto::ShardConfiguration& configuration, std::string_view node,
-                   std::optional<LogPoint> published);
-
 // Whether the incarnation serves reads.
 bool is_serving_member(const proto::ShardConfiguration& configuration, std::string_view node,
                        Incarnation incarnation);

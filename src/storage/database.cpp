@@ -5,7 +5,6 @@
 #include "common/files/file.h"
 #include "replication/closed_log.h"
 #include "storage/database_files.h"
-#include "storage/published_points.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/store_rows.h"
 #include "storage/shard/table_shard_store.h"
@@ -114,9 +113,6 @@ Result<std::unique_ptr<Database>> Database::open(const std::filesystem::path& di
     DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(birth_path, ""));
   }
   database->birth_time_ns_ = read_birth_time_ns(birth_path);
-  Result<std::unique_ptr<PublishedPointFile>> published_points = PublishedPointFile::open(*database->tables_);
-  DRIFTLESS_RETURN_IF_ERROR(published_points);
-  database->published_points_ = std::move(*published_points);
   DRIFTLESS_RETURN_IF_ERROR(database->check_format());
   DRIFTLESS_RETURN_IF_ERROR(database->remove_incomplete_shards());
   return database;
@@ -235,7 +231,7 @@ Result<std::shared_ptr<ShardStore>> Database::open_shard(ShardId shard) {
 }
 
 std::unique_ptr<ShardLog> Database::open_log(ShardId shard) const {
-  return std::make_unique<ShardLog>(*tables_, *published_points_, shard);
+  return std::make_unique<ShardLog>(*tables_, shard);
 }
 
 Status Database::remove_shard(ShardId shard) {
@@ -285,27 +281,8 @@ Status Database::write_owner(ShardId shard, const proto::ReplicaOwner& owner) {
   return batch.write(WriteKind::kLogAppend);
 }
 
-Status Database::complete_published_points(uint32_t shard_count) {
-  const Result<std::vector<ShardId>> stored_shards = list_shards();
-  DRIFTLESS_RETURN_IF_ERROR(stored_shards);
-  const std::map<ShardId, LogPoint> points = read_published_points(tables_->get_database().GetName());
-  for (uint32_t number = 0; number < shard_count; ++number) {
-    const ShardId shard{number};
-    if (std::ranges::count(*stored_shards, shard) == 0) {
-      DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, {}));
-    } else if (const Result<StoredReplicaState> state = open_log(shard)->load_state()) {
-      if (const LogPoint point = compute_published_point(*state);
-          !points.contains(shard) || points.at(shard) < point) {
-        DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, point));
-      }
-    }
-  }
-  return published_points_->start_sync().get();
-}
-
 Status Database::sync_logs() {
-  std::future<Status> point_status = published_points_->start_sync();
-  return tables_->sync_log().and_then([&] { return point_status.get(); });
+  return tables_->sync_log();
 }
 
 Status Database::sync() {
@@ -338,14 +315,8 @@ Status Database::install_snapshot(ShardId shard, Callback<Result<proto::Snapshot
 
 void Database::share_shard_files(ShardId shard, const Database& copy) const {
   // A failure only leaves the space in use.
-  std::error_code error =
-      remove_database_entry(tables_->get_database().GetName(), get_vector_directory(*tables_, shard));
-  for (uint64_t pack_index = 0; !error; ++pack_index) {
-    const std::filesystem::path path = get_pack_path(*tables_, shard, pack_index);
-    const std::filesystem::path link_path = path.string() + ".tmp";
-    if (create_hard_link(get_pack_path(*copy.tables_, shard, pack_index), link_path, error); !error) {
-      rename(link_path, path, error);
-    }
+  if (!remove_database_entry(tables_->get_database().GetName(), get_vector_directory(*tables_, shard))) {
+    link_pack_files(*tables_, shard, get_pack_directory(*copy.tables_, shard));
   }
 }
 
@@ -354,7 +325,6 @@ Status Database::copy_chunks(ShardId shard, Callback<Result<proto::SnapshotChunk
   const Result<proto::ShardState> state = StoreReader(*tables_, shard).read_state();
   DRIFTLESS_RETURN_IF_ERROR(state);
   const LogPoint applied{Epoch{state->applied_epoch()}, LogPosition{state->applied_position()}};
-  DRIFTLESS_RETURN_IF_ERROR(published_points_->write_point(shard, applied));
   RowBatch batch(*tables_);
   put_log_start(batch, shard, applied);
   batch.put(Table::kNode, make_shard_list_key(shard), kShardComplete);

@@ -14,7 +14,6 @@
 namespace driftless {
 
 class BulkModeSwitch;
-class PublishedPointFile;
 
 inline constexpr uint32_t kDatabaseFormatVersion = 5;
 
@@ -62,10 +61,6 @@ class Database {
   // suspended.
   [[nodiscard]] Status verify_tables() const;
 
-  // Updates the missing and outdated records of read_published_points(), as far as the logs are readable, and
-  // resets those of the absent shards. No log may be written meanwhile.
-  [[nodiscard]] Status complete_published_points(uint32_t shard_count);
-
   // Makes the earlier calls of ShardLog::write_entries and ShardLog::write_published_position durable.
   [[nodiscard]] Status sync_logs();
   // Makes all earlier writes durable. During a bulk load it can take a second.
@@ -98,7 +93,6 @@ class Database {
   [[nodiscard]] Result<std::vector<ShardId>> list_shards(std::string_view condition) const;
 
   std::shared_ptr<Tables> tables_;
-  std::unique_ptr<PublishedPointFile> published_points_;
   uint32_t previous_value_rules_ = 0;
   int64_t birth_time_ns_ = 0;
   std::atomic<uint64_t> shard_change_count_ = 0;

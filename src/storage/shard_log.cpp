@@ -2,7 +2,6 @@
 
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
-#include "storage/published_points.h"
 #include "storage/shard/decoded_entry.h"
 #include "storage/shard/store_rows.h"
 #include "storage/tables/row_cursor.h"
@@ -70,7 +69,6 @@ Status ShardLog::write_entries(const LogSlice& slice) {
 }
 
 Status ShardLog::write_published_position(LogPoint point) {
-  DRIFTLESS_RETURN_IF_ERROR(published_points_.write_point(shard_, point));
   RowBatch batch(tables_);
   const Key key = Key(shard_).append(LogPosition{});
   const std::string previous_row =

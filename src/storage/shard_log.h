@@ -12,15 +12,13 @@
 
 namespace driftless {
 
-class PublishedPointFile;
 class Tables;
 
 // Every write is atomic, and durable after the next Database::sync(). One thread at a time may write, while
 // others read.
 class ShardLog {
  public:
-  ShardLog(const Tables& tables, PublishedPointFile& published_points, ShardId shard)
-      : tables_(tables), published_points_(published_points), shard_(shard) {}
+  ShardLog(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
 
   // Call it before any write.
   [[nodiscard]] Result<StoredReplicaState> load_state();
@@ -42,7 +40,6 @@ class ShardLog {
   }
 
   const Tables& tables_;
-  PublishedPointFile& published_points_;
   const ShardId shard_;
   mutable Mutex mutex_;
   LogPosition trimmed_position_ GUARDED_BY(mutex_) = LogPosition{};

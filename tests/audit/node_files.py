@@ -35,7 +35,7 @@ def group_files_by_kind(directory):
     """Return the files outside a quarantined database, by their suffix or by their name without digits."""
     groups = collections.defaultdict(list)
     for path in list_files(directory):
-        if "database.corrupt" not in path.parts:
+        if not any(part.startswith(("database.corrupt", "database.checkpoint")) for part in path.parts):
             groups[re.sub(r"[-\d]", "", path.suffix or path.name)].append(path)
     return groups
 

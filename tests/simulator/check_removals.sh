@@ -170,9 +170,6 @@ check_removal "naming the activated incarnation after a crash during an activati
 replace_text replication/predecessor.cpp 'owner.state() != proto::Predecessor::STATE_SHUT_DOWN' 'false'
 check_removal "dropping the evidence of an owner that has not shut down"
 
-replace_text replication/configuration.cpp 'std::ranges::count(recovery.absent_nodes(), node) != 0' 'false'
-check_removal "keeping a damaged database whose published point is unknown"
-
 replace_text controller/planning/shard_planning.cpp 'list_preferred_nodes(model, shard)' \
   '{shard.record->desired_nodes().begin(), shard.record->desired_nodes().end()}'
 check_removal "replacing a primary that no gateway reaches"

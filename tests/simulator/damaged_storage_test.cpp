@@ -54,8 +54,7 @@ TEST_P(DamagedStorage, power_loss_under_writes_leaves_no_forked_published_point)
     restart_node("a");
     restart_node("b");
     wait_for_serving_nodes({"a", "b"});
-    EXPECT_FALSE(may_be_forked(get_configuration(), "c", get_image("c").published));
-    EXPECT_TRUE(may_be_forked(get_configuration(), "c", std::nullopt));
+    EXPECT_FALSE(is_forked(get_configuration(), get_image("c").published));
     cluster->damage_store("c");
     expect_recovery_with({"initial"});
   }

@@ -205,28 +205,22 @@ TEST_F(LostDisk, forked_log_is_kept_and_halts_the_shard_until_it_is_declared_los
   expect_recovery_with({"y", "z"});
 }
 
-TEST_F(LostDisk, unreadable_log_may_be_forked_by_a_recovery_that_a_release_recorded) {
-  fork_history();
-  proto::ShardConfiguration configuration = get_configuration();
-  ASSERT_FALSE(may_be_forked(configuration, "a", std::nullopt));
-  for (proto::EpochStart& recovery : *configuration.mutable_recoveries()) {
-    recovery.clear_absent_nodes();
-    recovery.clear_previous_epoch();
-  }
-  EXPECT_TRUE(may_be_forked(configuration, "c", std::nullopt));
-  EXPECT_FALSE(may_be_forked(configuration, "a", get_image("a").published));
+bool is_recorded_as_absent(const proto::ShardConfiguration& configuration, std::string_view node) {
+  return std::ranges::any_of(configuration.recoveries(), [&](const proto::EpochStart& recovery) {
+    return std::ranges::count(recovery.absent_nodes(), node) != 0;
+  });
 }
 
-TEST_F(LostDisk, unreadable_log_may_be_forked_from_its_declaration_until_its_node_is_in_sync) {
+TEST_F(LostDisk, node_is_recorded_as_absent_from_its_declaration_until_it_is_in_sync) {
   fork_history();
   cluster->declare_lost("c");
   wait_for_serving_nodes({"a", "b"});
   ASSERT_TRUE(write_to_primary("z"));
-  EXPECT_TRUE(may_be_forked(get_configuration(), "c", std::nullopt));
-  EXPECT_FALSE(may_be_forked(get_configuration(), "b", std::nullopt));
+  EXPECT_TRUE(is_recorded_as_absent(get_configuration(), "c"));
+  EXPECT_FALSE(is_recorded_as_absent(get_configuration(), "b"));
   cluster->replace_disk("c", {});
   expect_recovery_with({"y", "z"});
-  EXPECT_FALSE(may_be_forked(get_configuration(), "c", std::nullopt));
+  EXPECT_FALSE(is_recorded_as_absent(get_configuration(), "c"));
 }
 
 TEST_F(LostDisk, published_point_shows_a_fork_that_no_controller_knows) {
@@ -234,8 +228,8 @@ TEST_F(LostDisk, published_point_shows_a_fork_that_no_controller_knows) {
   roll_back_majority({});
   cluster->get_checker() = common_history;
   wait_for_serving_nodes({"a", "b"});
-  EXPECT_TRUE(may_be_forked(get_configuration(), "c", get_image("c").published));
-  EXPECT_TRUE(may_be_forked(get_configuration(), "c", std::nullopt));
+  EXPECT_TRUE(is_forked(get_configuration(), get_image("c").published));
+  EXPECT_TRUE(is_recorded_as_absent(get_configuration(), "c"));
 }
 
 TEST_F(LostDisk, forked_log_becomes_the_history_when_the_others_are_declared_lost) {

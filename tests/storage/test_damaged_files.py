@@ -162,7 +162,11 @@ def test_damaged_replica_of_one_shard_does_not_block_another_that_needs_the_node
     wait_for_log(cluster, damaged_node, "shard 1: deleting the damaged replica")
     cluster.wait_until_verified()
     check_answers(cluster, embedder, passages)
-    assert not get_database(cluster, damaged_node).with_suffix(".corrupt").exists()
+    assert not database.with_suffix(".corrupt").exists()
+    (retained,) = database.parent.glob("database.c*")
+    assert retained.name.startswith("database.corrupt-")
+    assert state_key.upper() not in run_ldb(f"--db={retained}", "--column_family=state", "scan").upper()
+    assert f"0x{1:016x}" in run_ldb(f"--db={retained}", "--column_family=records", "scan")
 
 
 @pytest.mark.parametrize("column_family", ["texts", "records"])

@@ -12,7 +12,7 @@ import pytest
 from support.corpus import generate_passages
 from support.database_files import get_database, run_ldb
 from support.disk_faults import DiskFaults
-from support.erasure import is_erasure_blocked
+from support.erasure import delete_damaged_database, is_erasure_blocked
 from support.proxy import TcpProxy
 from support.recovery import set_argument
 from support.waiting import wait_until
@@ -52,6 +52,7 @@ def test_erases_replicas_drained_nodes_and_damaged_databases(start_cluster, samp
     cluster.run_command("nodes", "drain", "node-0", "--wait")
     assert find_files(cluster, *deleted) and find_files(cluster, *replaced[1:])
 
+    delete_damaged_database(cluster)
     assert "Erased in" in cluster.run_command("erase", "--wait").stdout
     assert find_files(cluster, *deleted, *replaced[1:]) == []
     assert not quarantine.exists()
@@ -319,37 +320,17 @@ def quarantine_linked_database(cluster, target, subdirectory="."):
     return database.with_suffix(".corrupt")
 
 
-def test_erases_a_damaged_database_behind_a_symbolic_link(start_cluster, tmp_path):
-    cluster = start_cluster(shards=1)
-    deleted = put_secret_passage(cluster)
-    link = quarantine_linked_database(cluster, tmp_path / "target")
-    cluster.client.delete_passage(deleted[0])
-    cluster.run_command("erase", "--wait")
-    assert list((tmp_path / "target").iterdir()) == []
-    assert not link.is_symlink()
-    assert find_files(cluster, *deleted) == []
-
-
-@pytest.mark.parametrize("is_reused", [False, True])
-def test_erasure_deletes_no_other_directory_behind_the_link_of_a_damaged_database(
-    start_cluster, tmp_path, is_reused
+@pytest.mark.parametrize("subdirectory", [".", "texts"])
+def test_erasure_names_the_link_target_of_a_damaged_database_and_keeps_it(
+    start_cluster, tmp_path, subdirectory
 ):
-    cluster = start_cluster(shards=1)
-    put_secret_passage(cluster)
+    cluster = start_cluster_with_packs(start_cluster)
     target = tmp_path / "target"
-    link = quarantine_linked_database(cluster, target)
-    if is_reused:
-        shutil.rmtree(target)
-    unrelated_directory = target / ("texts" if is_reused else "backups")
-    unrelated_directory.mkdir(parents=True)
-    path = "/v1/erasures/" + cluster.client.send_request("POST", "/v1/erasures").expect_json()["id"]
-    wait_until(
-        lambda: "is a link to" in str(cluster.client.send_request("GET", path).expect_json()["waiting_for"]),
-        "the erasure names the link",
-    )
-    link.unlink()
+    quarantine_linked_database(cluster, target, subdirectory)
+    assert is_erasure_blocked(cluster, f"delete its files in the link target {target}")
+    delete_damaged_database(cluster)
     cluster.run_command("erase", "--wait")
-    assert unrelated_directory.exists()
+    assert any(target.rglob("*.pack"))
 
 
 def start_cluster_with_packs(start_cluster):
@@ -362,13 +343,6 @@ def start_cluster_with_packs(start_cluster):
     return cluster
 
 
-def test_erases_the_linked_texts_of_a_damaged_database(start_cluster, tmp_path):
-    cluster = start_cluster_with_packs(start_cluster)
-    quarantine_linked_database(cluster, tmp_path / "target", "texts")
-    cluster.run_command("erase", "--wait")
-    assert list((tmp_path / "target").iterdir()) == []
-
-
 @pytest.mark.parametrize(
     "relative_path",
     [
@@ -376,7 +350,6 @@ def test_erases_the_linked_texts_of_a_damaged_database(start_cluster, tmp_path):
         "database/.000012.sst.Ab3xYz",
         "database/lost/000004.log",
         "database/.rsync-partial/000012.sst",
-        "database.corrupt/texts/lease.txt",
     ],
 )
 def test_erasure_waits_for_a_foreign_file_and_keeps_it(start_cluster, relative_path):
@@ -402,27 +375,6 @@ def create_files(directory, *names):
         path.parent.mkdir(parents=True, exist_ok=True)
         path.touch()
     return paths
-
-
-def test_foreign_file_retains_no_file_of_a_damaged_database(start_cluster):
-    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
-    directory = cluster.get_data_directory("node-0")
-    paths = create_files(directory / "database.corrupt", "CURRENT.bak", "000004.log", "texts/0/000000.pack")
-    paths += create_files(directory / "database.corrupt", "published")  # As this release leaves it.
-    paths += create_files(directory / "database.differing", "0-0123456789abcdef/000004.log")
-    assert is_erasure_blocked(cluster, "CURRENT.bak")
-    assert [path for path in paths if path.exists()] == paths[:1]
-
-
-def test_deletion_of_a_linked_damaged_database_starts_with_published(start_cluster, tmp_path):
-    cluster = start_cluster(shards=1, replicas=1, nodes=1, gateways=1)
-    target = tmp_path / "target"
-    # The deletion fails at texts/0, which it cannot empty.
-    published, log, *_ = create_files(target, "published", "000004.log", "quarantined", "texts/0/lost+found")
-    (target / "texts/quarantined").write_text("version 1\n0\n")
-    get_database(cluster, "node-0").with_suffix(".corrupt").symlink_to(target)
-    assert is_erasure_blocked(cluster, "cannot access the files")
-    assert log.exists() and not published.exists()
 
 
 @pytest.mark.parametrize("vector_path", [".", "vectors", "index/vectors"])
@@ -472,55 +424,10 @@ def test_neither_start_nor_erasure_deletes_foreign_files_in_a_linked_subdirector
     cluster.kill_processes("node-1")
     (database / "CURRENT").unlink()
     cluster.start_processes("node-1")
-    wait_until((target / "quarantined").exists, "the link target is marked")
+    wait_until(database.with_suffix(".corrupt").exists, "the database is quarantined")
     cluster.wait_until_verified()
-    assert is_erasure_blocked(cluster, "is a link to")
+    assert is_erasure_blocked(cluster, "link target")
+    delete_damaged_database(cluster)
+    cluster.run_command("erase", "--wait")
     assert [path for path in foreign_paths if not path.exists()] == []
     assert [path.name for path in (tmp_path / "contracts").iterdir()] == ["lease.txt"]
-
-    for name in ("notes.txt", "contracts"):
-        (target / name).unlink()
-    for name in ("backups", "2024", "0"):
-        shutil.rmtree(target / name)
-    cluster.run_command("erase", "--wait")
-    assert list(target.iterdir()) == []
-
-
-@pytest.mark.parametrize(
-    ("name", "expected_reason"), [("node-1", "the running database uses"), ("node-2", "is a link to")]
-)
-def test_erasure_deletes_no_live_texts_in_a_marked_link_target(
-    start_cluster, tmp_path, name, expected_reason
-):
-    cluster = start_cluster_with_packs(start_cluster)
-    quarantine_linked_database(cluster, tmp_path / "target")
-    cluster.kill_processes(name)
-    texts, reused_directory = get_database(cluster, name) / "texts", tmp_path / "target/texts"
-    shutil.copytree(texts, tmp_path / "texts")
-    shutil.rmtree(texts)
-    for path in list(reused_directory.rglob("*.pack")):
-        path.unlink()
-    shutil.copytree(tmp_path / "texts", reused_directory, dirs_exist_ok=True)
-    texts.symlink_to(reused_directory)
-    cluster.start_processes(name)
-    cluster.wait_until_verified()
-    assert is_erasure_blocked(cluster, expected_reason)
-    assert any(reused_directory.rglob("*.pack"))
-
-
-def test_link_target_with_another_file_does_not_prevent_a_second_rebuild(start_cluster, tmp_path):
-    cluster = start_cluster(shards=1)
-    put_secret_passage(cluster)
-    target = tmp_path / "target"
-    link = quarantine_linked_database(cluster, target)
-    (target / ".snapshot").mkdir()
-    cluster.kill_processes("node-1")
-    (get_database(cluster, "node-1") / "CURRENT").unlink()
-    cluster.start_processes("node-1")
-    wait_until(lambda: not link.is_symlink(), "the second database is quarantined")
-    cluster.wait_until_verified()
-    assert is_erasure_blocked(cluster, "is a link to")
-    (target / ".snapshot").rmdir()
-    cluster.run_command("erase", "--wait")
-    assert list(target.iterdir()) == []
-    assert list(link.parent.glob("database.corrupt*")) == []

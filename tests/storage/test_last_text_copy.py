@@ -8,6 +8,7 @@ import pytest
 from support.corpus import generate_passages
 from support.database_files import flip_bit, get_current_manifest, get_database, list_live_tables, run_ldb
 from support.disk_faults import DiskFaults
+from support.erasure import delete_damaged_database
 from support.waiting import wait_until
 
 
@@ -317,6 +318,7 @@ def test_damaged_database_hands_over_a_shard_that_moved_under_an_earlier_control
     flip_bit(get_current_manifest(get_database(cluster, damaged)), 10)
     cluster.start_processes("controller-0", damaged)
     wait_for_log_line(cluster, damaged, "moving the corrupt database")
+    delete_damaged_database(cluster)
     cluster.run_command("erase", "--wait")
     assert not list(cluster.get_data_directory(damaged).rglob("*.pack"))
     check_texts(cluster, passages)
@@ -337,11 +339,12 @@ def test_damaged_node_rejoins_a_restarted_survivor_and_hands_over_afterwards(sta
 
     cluster.kill_processes(damaged)  # The next process has to resume the handover.
     cluster.start_processes(damaged)
-    wait_until(lambda: "database.corrupt" in cluster.run_command("erase").stdout, "the erasure waits")
+    wait_until(lambda: "last copy of a text" in cluster.run_command("erase").stdout, "the erasure waits")
     cluster.run_command("nodes", "remove", lost, "--lost")
     cluster.wait_for_full_answers()
     shutil.rmtree(cluster.get_data_directory(lost))
     cluster.start_processes(lost)
+    delete_damaged_database(cluster)
     cluster.run_command("erase", "--wait")
     assert not get_database(cluster, damaged).with_suffix(".corrupt").exists()
     check_texts(cluster, passages)

@@ -1,5 +1,8 @@
 """Checks of a running erasure."""
 
+import re
+import subprocess
+
 from .waiting import wait_until
 
 
@@ -26,3 +29,12 @@ def is_erasure_blocked(cluster, *expected_reasons):
 
     wait_until(has_outcome, f"the erasure is done or waits for one of {expected_reasons}")
     return not erasure["done"]
+
+
+def delete_damaged_database(cluster):
+    """Run the command that an erasure names for a damaged database."""
+    output = wait_until(
+        lambda: re.search("run `(rm -r .*)` on this node", cluster.run_command("erase").stdout),
+        "the erasure names a command",
+    )
+    subprocess.run(output[1], shell=True, check=True)

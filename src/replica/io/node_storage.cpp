@@ -3,15 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <regex>
 
 #include "common/files/file.h"
 #include "common/random_id.h"
-#include "replica/io/link_targets.h"
+#include "replica/io/damaged_databases.h"
 #include "replica/io/replica_owner.h"
 #include "replication/configuration.h"
 #include "storage/database_files.h"
-#include "storage/published_points.h"
 
 namespace driftless {
 namespace {
@@ -22,7 +20,6 @@ constexpr uint64_t kMinQuarantineFreeBytes = uint64_t{512} << 20;
 
 // Empty files in a database's directory.
 constexpr std::string_view kSuspectMarker = "suspect";
-constexpr std::string_view kForkMarker = "forked";
 constexpr std::string_view kUnknownHistoryMarker = "unknown-history";
 
 bool has_marker(const std::filesystem::path& path) {
@@ -67,34 +64,6 @@ bool may_hold_rows(const std::filesystem::path& directory) {
   return static_cast<bool>(error);
 }
 
-// Whether directory is a database.corrupt of an earlier release, with rows and without a marker. A running
-// database may have reused the target of a link, and no erasure deletes an unmarked target.
-bool is_unmarked_legacy_quarantine(const std::filesystem::path& directory) {
-  std::error_code ignored;
-  return !is_file_missing(directory) && !needs_fork_check(directory) &&
-         !has_marker(directory / kHandoverMarker) && !has_marker(directory / kForkMarker) &&
-         !is_symlink(directory, ignored) && may_hold_rows(directory);
-}
-
-Status remove_corrupt_database(const std::filesystem::path& directory) {
-  std::error_code error;
-  // A release's directory may have been inaccessible or absent at the node's start. This writes no marker,
-  // which would get in the way of an operator who is deleting the directory.
-  const bool is_legacy = !has_marker(directory / kForkMarker) &&
-                         !exists(directory / kPublishedFileName, error) && !error &&
-                         is_unmarked_legacy_quarantine(directory);
-  if (is_legacy || (!error && exists(directory / kForkMarker, error))) {
-    return make_error(ErrorCode::kConflict,
-                      "{} may hold acknowledged writes that no other node has: delete it to give them up",
-                      directory.string());
-  }
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot read {}: {}", directory.string(), error.message());
-  }
-  DRIFTLESS_RETURN_IF_ERROR(remove_quarantined_files(directory, get_database_path(directory.parent_path())));
-  return remove_directory(directory);
-}
-
 Status check_free_space(const std::filesystem::path& data_directory) {
   std::error_code ignored;  // An error gives the maximum.
   if (const uint64_t free_bytes = space(data_directory, ignored).available;
@@ -107,23 +76,21 @@ Status check_free_space(const std::filesystem::path& data_directory) {
 
 // Every release after 0.1.0 creates `synced` when it opens a database.
 Status mark_unknown_history(const std::filesystem::path& directory) {
-  const bool is_of_first_release = !is_file_missing(directory) && is_file_missing(directory / "synced") &&
-                                   is_file_missing(directory / kPublishedFileName) &&
-                                   may_hold_rows(directory);
+  const bool is_of_first_release =
+      !is_file_missing(directory) && is_file_missing(directory / "synced") && may_hold_rows(directory);
   return is_of_first_release ? write_file_atomically(directory / kUnknownHistoryMarker, "") : Status();
+}
+
+// Release 0.1.0 did not record when a shard continued from old disks, so a replica that it wrote last may
+// hold the only copy of a write. True for its databases until an opening finds that each replica has
+// rejoined.
+bool has_unknown_history(const std::filesystem::path& database_directory) {
+  return has_marker(database_directory / kUnknownHistoryMarker);
 }
 
 // A replica that has logged an entry of a current epoch has lost nothing to a recovery.
 bool has_rejoined(const Database& database, ShardId shard) {
   return database.read_owner(shard).value_or(std::nullopt).has_value();
-}
-
-Status move_directory(const std::filesystem::path& source, const std::filesystem::path& destination) {
-  std::error_code error;
-  if (rename(source, destination, error); error) {
-    return make_error(ErrorCode::kIoError, "cannot move {}: {}", source.string(), error.message());
-  }
-  return {};
 }
 
 // check_progress runs before each chunk, and its error ends the copy.
@@ -157,51 +124,10 @@ Status copy_published_entries(ShardLog& source, ShardLog& destination) {
   return {};
 }
 
-Status quarantine_directory(const std::filesystem::path& data_directory,
-                            const std::filesystem::path& directory) {
-  const std::filesystem::path quarantine_path = get_quarantine_path(data_directory);
-  spdlog::error("moving the corrupt database to {}, and rebuilding its replicas", quarantine_path.string());
-  if (const Status status = remove_corrupt_database(quarantine_path);
-      !status && status.error().code == ErrorCode::kConflict) {
-    const std::string retained_path =
-        fmt::format("{}-{:016x}", quarantine_path.string(), generate_random_id());
-    spdlog::warn("keeping the earlier damaged database as {}: {}", retained_path, status.error().message);
-    DRIFTLESS_RETURN_IF_ERROR(retain_released_quarantine(quarantine_path));
-    DRIFTLESS_RETURN_IF_ERROR(move_directory(quarantine_path, retained_path));
-  } else {
-    DRIFTLESS_RETURN_IF_ERROR(status);
-  }
-  // The operator may have moved a quarantined database back.
-  if (has_marker(directory / kHandoverMarker)) {
-    DRIFTLESS_RETURN_IF_ERROR(remove_directory(directory / kHandoverMarker));
-  }
-  if (is_file_missing(directory / kPublishedFileName)) {  // See needs_fork_check.
-    // This release has never opened the database, and earlier releases recorded no absent nodes.
-    if (may_hold_rows(directory)) {
-      spdlog::error(
-          "{} has no file `published` and may hold acknowledged writes that no other node has, so it is "
-          "never deleted",
-          directory.string());
-      DRIFTLESS_RETURN_IF_ERROR(set_fork_marker(directory));
-    }
-    DRIFTLESS_RETURN_IF_ERROR(write_file_atomically(directory / kPublishedFileName, ""));
-  }
-  std::error_code error;
-  if (is_symlink(directory, error)) {
-    spdlog::warn("{} is a symbolic link, but the new database is a directory at that path",
-                 directory.string());
-  }
-  return move_directory(directory, quarantine_path);
-}
-
 }  // namespace
 
 std::filesystem::path get_database_path(const std::filesystem::path& data_directory) {
   return data_directory / "database";
-}
-
-std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory) {
-  return data_directory / "database.corrupt";
 }
 
 bool is_node_redundant(const ClusterView& view, std::string_view node_name) {
@@ -250,48 +176,12 @@ std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_
   return logs;
 }
 
-void salvage_published_points(const std::filesystem::path& database_directory,
-                              const ReplicaHostOptions& options, const std::string& cluster_id,
-                              uint32_t shard_count) {
-  const auto database =
-      Database::open(database_directory, {.may_skip_damaged_tables = true, .migration = options.migration});
-  if (database && (*database)->claim_identity(cluster_id, options.name)) {
-    std::ignore = (*database)->complete_published_points(shard_count);
-  }
-}
-
-Status retain_released_quarantine(const std::filesystem::path& directory) {
-  if (!is_unmarked_legacy_quarantine(directory)) {
-    return {};
-  }
-  spdlog::error(
-      "{} is from an earlier release and may hold acknowledged writes that no other node has, so it is never "
-      "deleted",
-      directory.string());
-  return set_fork_marker(directory);
-}
-
-bool needs_fork_check(const std::filesystem::path& database_directory) {
-  const bool is_quarantined = database_directory == get_quarantine_path(database_directory.parent_path());
-  return !is_file_missing(is_quarantined ? database_directory / kPublishedFileName : database_directory);
-}
-
-Status set_fork_marker(const std::filesystem::path& database_directory) {
-  return write_file_atomically(database_directory / kForkMarker, "");
-}
-
-std::set<ShardId> list_shards_with_data(const std::filesystem::path& database_directory,
-                                        uint32_t shard_count) {
-  if (std::error_code error; !exists(database_directory, error) && !error) {
-    return {};
-  }
-  const std::map<ShardId, LogPoint> points = read_published_points(database_directory);
+std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
+                                         uint32_t shard_count) {
   std::set<ShardId> shards;
   for (uint32_t number = 0; number < shard_count; ++number) {
-    const ShardId shard{number};
-    if (!points.contains(shard) || points.at(shard) != LogPoint{} ||
-        !PackFiles(database_directory, shard).is_empty()) {
-      shards.insert(shard);
+    if (!PackFiles(database_directory, ShardId{number}).is_empty()) {
+      shards.insert(ShardId{number});
     }
   }
   return shards;
@@ -299,12 +189,9 @@ std::set<ShardId> list_shards_with_data(const std::filesystem::path& database_di
 
 std::set<ShardId> list_pending_handovers(const std::filesystem::path& data_directory, uint32_t shard_count) {
   const std::filesystem::path directory = get_quarantine_path(data_directory);
-  return has_marker(directory / kHandoverMarker) ? std::set<ShardId>()
-                                                 : list_shards_with_data(directory, shard_count);
-}
-
-void record_quarantine_handover(const std::filesystem::path& data_directory) {
-  update_marker(get_quarantine_path(data_directory) / kHandoverMarker, true);
+  return is_file_missing(directory) || is_quarantine_handed_over(data_directory)
+             ? std::set<ShardId>()
+             : list_shards_with_packs(directory, shard_count);
 }
 
 bool has_suspect_marker(const std::filesystem::path& data_directory) {
@@ -343,11 +230,7 @@ Result<std::unique_ptr<Database>> open_node_database(const ReplicaHostOptions& o
                                                      DatabaseHooks hooks) {
   const std::filesystem::path directory = get_database_path(options.data_directory);
   if (should_quarantine) {
-    DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(options.data_directory, directory));
-  }
-  // An unreadable directory is damage, which the database has to find itself.
-  if (const Status status = remove_link_target_markers(directory); !status) {
-    spdlog::warn("cannot remove the markers of link targets: {}", status.error().message);
+    DRIFTLESS_RETURN_IF_ERROR(quarantine_directory(directory));
   }
   DRIFTLESS_RETURN_IF_ERROR(mark_unknown_history(directory));
   hooks.migration = options.migration;
@@ -421,10 +304,6 @@ void quarantine_shard(const std::filesystem::path& data_directory, const ShardSt
   }
 }
 
-bool has_unknown_history(const std::filesystem::path& database_directory) {
-  return has_marker(database_directory / kUnknownHistoryMarker);
-}
-
 Status retain_unproven_replica(const std::filesystem::path& data_directory, const Database& database,
                                const ShardStore& store, const std::atomic<bool>& is_stopped) {
   const ShardId shard = store.get_shard();
@@ -432,8 +311,7 @@ Status retain_unproven_replica(const std::filesystem::path& data_directory, cons
       store.get_state().applied_position() == 0) {
     return {};
   }
-  const std::filesystem::path directory =
-      data_directory / fmt::format("database.corrupt-{:016x}", generate_random_id());
+  const std::filesystem::path directory = make_retained_path(data_directory);
   Status status =
       check_free_space(data_directory)
           .and_then([&] { return Database::open(directory); })
@@ -441,8 +319,7 @@ Status retain_unproven_replica(const std::filesystem::path& data_directory, cons
             return copy_shard(store, *copy, is_stopped, std::bind_front(check_free_space, data_directory))
                 .and_then(
                     [&] { return copy_published_entries(*database.open_log(shard), *copy->open_log(shard)); })
-                .and_then([&] { return copy->sync(); })
-                .and_then([&] { return set_fork_marker(directory); });
+                .and_then([&] { return copy->sync(); });
           });
   if (!status) {
     std::ignore = remove_directory(directory);
@@ -455,22 +332,8 @@ Status retain_unproven_replica(const std::filesystem::path& data_directory, cons
   return {};
 }
 
-Status remove_quarantined_database(const std::filesystem::path& data_directory) {
-  static const std::regex pattern(R"(database\.corrupt-[0-9a-f]{16})");
-  const Status differing_removal = remove_directory(get_differing_root(data_directory));
-  DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(get_quarantine_path(data_directory)));
-  DRIFTLESS_RETURN_IF_ERROR(differing_removal);
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(data_directory, error); entry != end(entry);
-       entry.increment(error)) {
-    if (std::regex_match(entry->path().filename().string(), pattern)) {
-      DRIFTLESS_RETURN_IF_ERROR(remove_corrupt_database(entry->path()));
-    }
-  }
-  if (error) {
-    return make_error(ErrorCode::kIoError, "cannot list {}: {}", data_directory.string(), error.message());
-  }
-  return {};
+Status remove_differing_replicas(const std::filesystem::path& data_directory) {
+  return remove_directory(get_differing_root(data_directory));
 }
 
 }  // namespace driftless

@@ -29,35 +29,13 @@ std::set<ShardId> find_damaged_shards(Database& database, std::span<const ShardI
 std::map<ShardId, ClosedLog> read_closed_logs(const std::filesystem::path& data_directory,
                                               const Database& database, const std::set<ShardId>& shards);
 
-// Runs Database::complete_published_points on the damaged database_directory, which must be closed. A
-// failure only leaves records missing.
-void salvage_published_points(const std::filesystem::path& database_directory,
-                              const ReplicaHostOptions& options, const std::string& cluster_id,
-                              uint32_t shard_count);
-
-// Sets the fork marker if directory is a database.corrupt that an earlier release has left. No comparison can
-// rule out a fork, because its logs may be unreadable, and 41f7d39 recorded no recoveries. Call it before
-// record_quarantine_handover.
-[[nodiscard]] Status retain_released_quarantine(const std::filesystem::path& directory);
-
-// False if the operator has deleted database_directory. Every quarantine leaves the file `published`, so also
-// false for a database.corrupt without it: it is from an earlier release, or its deletion has
-// started.
-bool needs_fork_check(const std::filesystem::path& database_directory);
-
-// Marks a damaged database that may hold writes which a recovery dropped. Only the operator deletes it.
-[[nodiscard]] Status set_fork_marker(const std::filesystem::path& database_directory);
-
 std::filesystem::path get_database_path(const std::filesystem::path& data_directory);
-std::filesystem::path get_quarantine_path(const std::filesystem::path& data_directory);
 
-// Returns the shards of which the database may have packs or published entries.
-std::set<ShardId> list_shards_with_data(const std::filesystem::path& database_directory,
-                                        uint32_t shard_count);
+std::set<ShardId> list_shards_with_packs(const std::filesystem::path& database_directory,
+                                         uint32_t shard_count);
 
-// Returns the shards with data in database.corrupt, or none after record_quarantine_handover.
+// Returns the shards with packs in database.corrupt, or none after record_quarantine_handover.
 std::set<ShardId> list_pending_handovers(const std::filesystem::path& data_directory, uint32_t shard_count);
-void record_quarantine_handover(const std::filesystem::path& data_directory);
 
 // See MemberReport.has_suspect_tables. The marker outlasts the process.
 bool has_suspect_marker(const std::filesystem::path& data_directory);
@@ -85,19 +63,14 @@ void copy_intact_shards(const ReplicaHostOptions& options, const std::string& cl
 void quarantine_shard(const std::filesystem::path& data_directory, const ShardStore& store,
                       const std::atomic<bool>& is_stopped);
 
-// Release 0.1.0 did not record when a shard continued from old disks, so a replica that it wrote last may
-// hold the only copy of a write. True for its databases until an opening finds that each replica has
-// rejoined.
-bool has_unknown_history(const std::filesystem::path& database_directory);
-
-// Call it before store is replaced or deleted. Unless the replica is known to be redundant, it copies it into
+// Call it before store is replaced or deleted. If release 0.1.0 wrote the replica last, it copies it into
 // a database.corrupt-ID that only the operator deletes.
 [[nodiscard]] Status retain_unproven_replica(const std::filesystem::path& data_directory,
                                              const Database& database, const ShardStore& store,
                                              const std::atomic<bool>& is_stopped);
 
-// Deletes database.differing, database.corrupt and its retained predecessors, also behind symbolic links.
-[[nodiscard]] Status remove_quarantined_database(const std::filesystem::path& data_directory);
+// Deletes database.differing.
+[[nodiscard]] Status remove_differing_replicas(const std::filesystem::path& data_directory);
 
 struct NodeStorage {
   NodeStorage(std::unique_ptr<Database> opened_database, const std::string& cluster_id, EventLoop& loop,

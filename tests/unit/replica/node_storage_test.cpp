@@ -2,12 +2,20 @@
 
 #include <gtest/gtest.h>
 
-#include "common/files/file.h"
-#include "storage/published_points.h"
+#include "replica/io/damaged_databases.h"
 #include "support/temporary_directory.h"
 
 namespace driftless {
 namespace {
+
+std::vector<ShardId> list_retained_shards(const std::filesystem::path& data_directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    if (entry.path().filename().string().starts_with("database.corrupt-")) {
+      return Database::open(entry.path()).value()->list_shards().value();
+    }
+  }
+  return {};
+}
 
 TEST(NodeStorageTest, copy_of_an_intact_shard_keeps_its_mark_and_its_published_entries) {
   constexpr ShardId kShard{0};
@@ -34,76 +42,33 @@ TEST(NodeStorageTest, copy_of_an_intact_shard_keeps_its_mark_and_its_published_e
   EXPECT_EQ(state.entries.size(), 2);
 }
 
-TEST(NodeStorageTest, salvage_takes_the_later_of_the_published_record_and_the_log) {
-  constexpr ShardId kShard{0};
+TEST(NodeStorageTest, second_quarantine_keeps_the_first_database) {
   const TemporaryDirectory directory;
   const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
-  const std::filesystem::path path = get_database_path(options.data_directory) / "published";
-  const std::filesystem::path outdated_path = options.data_directory / "outdated";
-  constexpr LogPoint kLastPoint{Epoch{1}, LogPosition{2}};
+  ASSERT_TRUE(open_node_database(options, "cluster", false, {}).value()->open_shard(ShardId{0}));
+  EXPECT_TRUE(check_no_damaged_database(options.data_directory));
+  ASSERT_TRUE(open_node_database(options, "cluster", true, {}));
+  ASSERT_TRUE(open_node_database(options, "cluster", true, {}));
+
+  remove_all(get_quarantine_path(options.data_directory));
+  EXPECT_EQ(list_retained_shards(options.data_directory), std::vector{ShardId{0}});
+  EXPECT_FALSE(check_no_damaged_database(options.data_directory));
+}
+
+TEST(NodeStorageTest, retained_checkpoint_keeps_a_replica_that_is_deleted_afterwards) {
+  const TemporaryDirectory directory;
+  const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
+  ASSERT_TRUE(open_node_database(options, "cluster", false, {}).value()->open_shard(ShardId{0}));
+  ASSERT_TRUE(create_checkpoint(get_database_path(options.data_directory)));
   {
     const auto database = open_node_database(options, "cluster", false, {}).value();
-    ASSERT_TRUE(database->open_shard(kShard));
-    const auto log = database->open_log(kShard);
-    ASSERT_TRUE(log->load_state());
-    auto entry = std::make_shared<proto::LogEntry>();
-    entry->set_epoch(1);
-    ASSERT_TRUE(log->write_entries({LogPosition{1}, {entry, entry}}));
-    ASSERT_TRUE(log->write_published_position({Epoch{1}, LogPosition{1}}));
-    copy_file(path, outdated_path);
-    ASSERT_TRUE(log->write_published_position(kLastPoint));
-    ASSERT_TRUE(database->sync());
+    ASSERT_TRUE(retain_checkpoint(options.data_directory));
+    ASSERT_TRUE(database->remove_shard(ShardId{0}));
+    std::atomic<bool> is_cancelled = false;
+    ASSERT_TRUE(database->erase_deleted_rows(is_cancelled));
   }
-  rename(outdated_path, path);
-  salvage_published_points(path.parent_path(), options, "cluster", 1);
-  EXPECT_EQ(read_published_points(path.parent_path()).at(kShard), kLastPoint);
-}
-
-TEST(NodeStorageTest, only_the_quarantine_of_a_release_is_retained_without_a_comparison) {
-  for (const bool is_released : {false, true}) {
-    const TemporaryDirectory directory;
-    const ReplicaHostOptions options{.name = "node", .data_directory = directory.get_path()};
-    ASSERT_TRUE(open_node_database(options, "cluster", false, {}));
-    ASSERT_TRUE(open_node_database(options, "cluster", true, {}));
-    const std::filesystem::path quarantine_path = get_quarantine_path(options.data_directory);
-    ASSERT_TRUE(!is_released || remove(quarantine_path / "published"));
-    ASSERT_TRUE(retain_released_quarantine(quarantine_path));
-    EXPECT_NE(remove_quarantined_database(options.data_directory).has_value(), is_released);
-    EXPECT_EQ(exists(quarantine_path / "CURRENT"), is_released);
-  }
-}
-
-TEST(NodeStorageTest, foreign_log_does_not_count_as_the_quarantine_of_a_release) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path quarantine_path = get_quarantine_path(directory.get_path());
-  create_directory(quarantine_path);
-  ASSERT_TRUE(write_file_atomically(quarantine_path / "fsck.log", ""));
-  ASSERT_TRUE(retain_released_quarantine(quarantine_path));
-  EXPECT_FALSE(exists(quarantine_path / "forked"));
-  ASSERT_TRUE(write_file_atomically(quarantine_path / "000004.log", ""));
-  ASSERT_TRUE(retain_released_quarantine(quarantine_path));
-  EXPECT_TRUE(exists(quarantine_path / "forked"));
-}
-
-TEST(NodeStorageTest, interrupted_deletion_does_not_count_as_the_quarantine_of_a_release) {
-  // The order of a directory's entries depends on their names.
-  for (int table_number = 0; table_number < 16; ++table_number) {
-    const TemporaryDirectory directory;
-    const std::filesystem::path target = directory.get_path() / "target";
-    // Behind a link, the deletion fails at a directory that it cannot empty.
-    create_directories(target / (std::to_string(table_number) + ".sst") / "lost+found");
-    for (const char* name : {"published", "handed-over", "quarantined"}) {
-      ASSERT_TRUE(write_file_atomically(target / name, ""));
-    }
-    const std::filesystem::path quarantine_path = get_quarantine_path(directory.get_path());
-    create_directory_symlink(target, quarantine_path);
-    ASSERT_FALSE(remove_quarantined_database(directory.get_path()));
-    ASSERT_FALSE(exists(target / "published"));
-    remove(quarantine_path);
-    rename(target, quarantine_path);
-    ASSERT_TRUE(retain_released_quarantine(quarantine_path));
-    EXPECT_FALSE(exists(quarantine_path / "forked"));
-  }
+  ASSERT_TRUE(remove_checkpoint(options.data_directory));
+  EXPECT_EQ(list_retained_shards(options.data_directory), std::vector{ShardId{0}});
 }
 
 }  // namespace

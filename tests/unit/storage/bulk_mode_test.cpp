@@ -1,7 +1,6 @@
 #include <csignal>
 #include <random>
 
-#include "storage/published_points.h"
 #include "storage/shard/table_shard_store.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -45,8 +44,7 @@ struct BareReplica {
   }
 
   std::shared_ptr<Tables> tables;
-  std::unique_ptr<PublishedPointFile> published_points = PublishedPointFile::open(*tables).value();
-  ShardLog log{*tables, *published_points, kShard};
+  ShardLog log{*tables, kShard};
   std::shared_ptr<ShardStore> store = open_table_shard_store(*tables, kShard).value();
   uint64_t last_position = 0;
 };
