@@ -109,7 +109,8 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
     return;
   }
   ++searches_in_flight_;
-  HttpRequest request{"POST", "/v1/search", query.format_request_body(options_.timeout_ms)};
+  HttpRequest request{"POST", "/v1/search",
+                      query.format_request_body(options_.timeout_ms, options_.priority == "batch")};
   send_request(
       std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
       [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {

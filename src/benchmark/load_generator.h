@@ -23,6 +23,7 @@ struct LoadOptions {
   bool is_round_robin = false;
   size_t thread_count = 2;
   uint64_t timeout_ms = 1000;
+  std::string priority = "interactive";
   size_t max_in_flight = 4096;  // For searches and for writes, each.
   size_t sample_count = 1000;   // Answers kept for checking, drawn uniformly.
 };

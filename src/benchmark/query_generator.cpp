@@ -159,13 +159,13 @@ void add_filter(const Corpus& corpus, const QueryOptions& options, RandomStream&
 
 }  // namespace
 
-std::string BenchmarkQuery::format_request_body(uint64_t timeout_ms) const {
+std::string BenchmarkQuery::format_request_body(uint64_t timeout_ms, bool is_batch) const {
   std::string body = fmt::format(R"({{"k":{},"timeout_ms":{},"query":)", k, timeout_ms);
   append_json_string(body, text);
   if (filter_kind != FilterKind::kNone) {
     body += R"(,"filter":)" + filter.format_json();
   }
-  return body + '}';
+  return body + (is_batch ? R"(,"priority":"batch"})" : "}");
 }
 
 BenchmarkQuery generate_query(const Corpus& corpus, const QueryOptions& options, uint64_t query_index) {

@@ -34,7 +34,7 @@ struct QueryOptions {
 };
 
 struct BenchmarkQuery {
-  std::string format_request_body(uint64_t timeout_ms) const;
+  std::string format_request_body(uint64_t timeout_ms, bool is_batch = false) const;
 
   std::string text;
   uint32_t k = 10;

@@ -230,6 +230,9 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
   add_non_negative("--burst-duration", run.burst_duration_s, "Seconds that the burst lasts");
   add_query_options(command, load.queries);
   add_positive("--timeout-ms", load.timeout_ms, "timeout_ms of each search");
+  command.add_option("--priority", load.priority, "priority of each search")
+      ->check(CLI::IsMember({"interactive", "batch"}))
+      ->capture_default_str();
   add_positive("--threads", load.thread_count, "Threads for connections");
   command.add_flag("--round-robin", load.is_round_robin,
                    "Rotate through the URLs, instead of preferring the one with the fewest open requests");

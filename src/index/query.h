@@ -62,6 +62,8 @@ struct IndexQuery {
   TimePoint refusal_time = TimePoint::max();
   // See SearchRequest::client_timeout.
   std::optional<Duration> client_timeout;
+  // See PriorityScheduler.
+  bool is_batch = false;
 
   // The number of hits after which the search usually has a maximum distance.
   uint32_t get_likely_hit_count() const {

@@ -10,7 +10,7 @@
 #include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
 #include "index/scan/filter_parser.h"
-#include "index/scan/scheduler.h"
+#include "index/scan/priority_scheduler.h"
 
 namespace driftless {
 namespace {
@@ -69,10 +69,7 @@ class ScanEngine::State {
       if (is_stopping_) {
         return tl::unexpected(make_stop_error());
       }
-      DRIFTLESS_RETURN_IF_ERROR(scheduler_.check_capacity(Clock::now()));
-      for (std::unique_ptr<ScheduledSearch>& search : searches) {
-        scheduler_.add_search(std::move(search));
-      }
+      DRIFTLESS_RETURN_IF_ERROR(scheduler_.add_searches(Clock::now(), searches));
     }
     work_available_.notify_one();
     return {};
@@ -163,7 +160,7 @@ class ScanEngine::State {
   const InstructionSet instruction_set_;
   mutable Mutex mutex_;
   std::condition_variable work_available_;
-  Scheduler scheduler_ GUARDED_BY(mutex_);
+  PriorityScheduler scheduler_ GUARDED_BY(mutex_);
   ScanStatistics statistics_ GUARDED_BY(mutex_);
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;

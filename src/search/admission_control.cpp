@@ -24,11 +24,14 @@ constexpr size_t kMinSampleCount = 16;
 
 }  // namespace
 
-AdmissionControl::AdmissionControl(const SearchOptions& options)
-    : target_latency_(options.target_latency.value_or(2 * options.objective.latency)) {}
+AdmissionControl::AdmissionControl(const SearchOptions& options, bool admits_bursts)
+    : target_latency_(options.target_latency.value_or(2 * options.objective.latency)),
+      admits_bursts_(admits_bursts),
+      limit_(admits_bursts ? kMaxLimit : 0) {}
 
 Status AdmissionControl::acquire(size_t gateway_count) {
   min_limit_ = std::max(kMinSampleCount, kMinClusterLimit / std::max<size_t>(gateway_count, 2));
+  limit_ = std::max(limit_, static_cast<double>(min_limit_));
   ++interval_.arrival_count;
   if (static_cast<double>(running_count_) >= limit_) {
     ++interval_.refusal_count;
@@ -76,7 +79,7 @@ void AdmissionControl::finish_interval(TimePoint now) {
   if (interval.refusal_count == 0 && (keeps_growing || is_standing)) {
     // The cause may be a stall that has ended, so the first cut is mild.
     limit_ = std::min(limit_, compute_running_count(kStandingDelayShare));
-  } else if (interval.refusal_count == 0 && !is_growing) {
+  } else if (interval.refusal_count == 0 && !is_growing && admits_bursts_) {
     limit_ *= kMaxLimitFactor;
   } else if (interval.refusal_count != 0 && running_count <= std::ceil(limit_)) {
     // Searches from before the last cut would say nothing about the present limit. The root damps the

@@ -16,7 +16,8 @@ class AdmissionControl {
  public:
   static constexpr size_t kMaxLimit = 8192;
 
-  explicit AdmissionControl(const SearchOptions& options);
+  // Without admits_bursts, the limit starts at its least value, and rises only while it is reached.
+  explicit AdmissionControl(const SearchOptions& options, bool admits_bursts = true);
 
   // Fails with kOverloaded at the limit. Each success needs one release. Delay the reply to a refused search
   // by the latency objective, or clients that prefer the fewest open requests would all choose this gateway.
@@ -43,9 +44,10 @@ class AdmissionControl {
   bool detect_standing_queue(TimePoint now);
 
   const Seconds target_latency_;
+  const bool admits_bursts_;
   size_t running_count_ = 0;
   size_t min_limit_ = 0;
-  double limit_ = kMaxLimit;
+  double limit_;
   Interval interval_;
   bool was_growing_ = false;
   std::optional<TimePoint> long_queue_start_time_;

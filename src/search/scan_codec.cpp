@@ -103,6 +103,7 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_may_guess(limits.may_guess);
     query.set_max_document_count(limits.max_document_count);
     query.set_collapse(request.collapse);
+    query.set_is_batch(request.is_batch);
     query.set_schema_version_limit(request.schema_version ? *request.schema_version + 1 : 0);
     // The peer's refusal has to arrive before the plan's deadline.
     query.set_timeout_ms(convert_to_milliseconds((deadline - now) * 7 / 8));
@@ -165,6 +166,7 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     SearchRequest request{.k = query.k(),
                           .collapse = query.collapse(),
                           .collapse_field = query.collapse_field(),
+                          .is_batch = query.is_batch(),
                           .timeout = std::chrono::milliseconds(query.timeout_ms()),
                           .client_timeout = std::chrono::milliseconds(query.client_timeout_ms())};
     if (query.filter_number() != 0) {

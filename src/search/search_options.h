@@ -56,4 +56,15 @@ struct SearchOptions {
   }
 };
 
+// Searches of batch priority have a coordinator and an admission limit of their own, which favor throughput.
+inline SearchOptions derive_batch_options(SearchOptions options) {
+  constexpr int kTimeFactor = 2;
+  options.objective.latency *= kTimeFactor;
+  options.delay_per_request *= kTimeFactor;
+  if (options.target_latency) {
+    *options.target_latency *= kTimeFactor;
+  }
+  return options;
+}
+
 }  // namespace driftless

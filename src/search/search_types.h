@@ -54,6 +54,7 @@ struct SearchRequest {
   std::optional<uint64_t> schema_version;
   std::optional<SearchCursor> cursor;
   bool allow_partial = true;
+  bool is_batch = false;  // Yields to the other searches, which are interactive.
   std::chrono::milliseconds timeout{1000};
   // Set on an aggregator or a node, whose `timeout` is only the time that remains.
   std::optional<std::chrono::milliseconds> client_timeout;

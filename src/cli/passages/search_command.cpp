@@ -19,6 +19,7 @@ struct SearchOptions {
   bool skips_unreadable = false;
   TextConditionOptions text_conditions;
   int64_t timeout_ms = 1000;
+  std::string priority = "interactive";
   std::string cursor;
   bool collapse = false;
   std::optional<std::string> collapse_field;
@@ -70,6 +71,7 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
                        {"k", options.k},
                        {"filter", *filter},
                        {"timeout_ms", options.timeout_ms},
+                       {"priority", options.priority},
                        {"allow_partial", !options.requires_full_answer}};
   request["collapse"] =
       options.collapse_field ? json::value(*options.collapse_field) : json::value(options.collapse);
@@ -101,6 +103,9 @@ void add_search_command(CLI::App& app) {
   command->add_flag("--skip-unreadable", options->skips_unreadable, kSkipUnreadableHelp);
   options->text_conditions.register_flags(*command);
   command->add_option("--timeout-ms", options->timeout_ms, "Deadline of the search")->capture_default_str();
+  command->add_option("--priority", options->priority, "With batch, the search yields to interactive ones")
+      ->check(CLI::IsMember({"interactive", "batch"}))
+      ->capture_default_str();
   command->add_flag("--collapse", options->collapse,
                     "Print each distinct text once, with its number of copies");
   command->add_flag("--rerank", options->rerank,

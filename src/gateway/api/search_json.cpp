@@ -55,6 +55,14 @@ Status parse_collapse(const json::value& value, FilterBinder& binder, SearchRequ
   return {};
 }
 
+Result<bool> parse_priority(const json::value& value) {
+  if (value != "batch" && value != "interactive") {
+    return make_error(ErrorCode::kInvalidArgument, R"(priority is {}: expected "interactive" or "batch")",
+                      abbreviate_json(value));
+  }
+  return value == "batch";
+}
+
 Status parse_field(std::string_view field, const json::value& value, FilterBinder& binder,
                    SearchRequest& request) {
   if (field == "query") {
@@ -75,6 +83,9 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
   if (field == "allow_partial") {
     return assign_result(request.allow_partial, parse_boolean_field(field, value));
   }
+  if (field == "priority") {
+    return assign_result(request.is_batch, parse_priority(value));
+  }
   if (field == "timeout_ms") {
     return assign_result(request.timeout, parse_integer_field(field, value, 1, kMaxTimeoutMs));
   }
@@ -82,7 +93,7 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
   return make_error(
       ErrorCode::kInvalidArgument,
       "unknown field {}: expected query, k, filter, contains, excludes, match, collapse, rerank, "
-      "cursor, allow_partial or timeout_ms",
+      "cursor, allow_partial, priority or timeout_ms",
       abbreviate_json(json::value(field)));
 }
 

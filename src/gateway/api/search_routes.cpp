@@ -4,6 +4,7 @@
 #include "gateway/api/search_json.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
+#include "gateway/search/field_check.h"
 #include "gateway/search/search_service.h"
 #include "query/filter_cost.h"
 
@@ -21,9 +22,10 @@ void audit_answer(AuditRecord& audit, const SearchAnswer& answer) {
   audit.add_json("ids", ids + ']');
 }
 
-// Searches under the binder's schema.
+// Searches under the binder's schema, and sets timeout to that of the request.
 Task<Result<SearchAnswer>> attempt_search(const GatewayContext& context, SearchService& search_service,
-                                          ApiRequest& request, FilterBinder& binder, bool is_retry) {
+                                          ApiRequest& request, FilterBinder& binder, bool is_retry,
+                                          Duration& timeout) {
   const Caller& caller = request.caller;
   Result<SearchRequest> search =
       co_await run_request_parser(context, estimate_search_bytes(request.http.body), [&] {
@@ -41,6 +43,8 @@ Task<Result<SearchAnswer>> attempt_search(const GatewayContext& context, SearchS
   if (const Status status = check_phrases_are_decidable(context, search->filter); !status) {
     co_return tl::unexpected(status.error());
   }
+  timeout = search->timeout;
+  search->is_batch |= caller.has_batch_priority;
   search->cancellation = request.http.disconnect;
   search->memory = request.http.response_memory;
   if (!binder.has_used_schema()) {
@@ -51,20 +55,22 @@ Task<Result<SearchAnswer>> attempt_search(const GatewayContext& context, SearchS
 
 // The shards reject a search under an old schema, so the cached one serves until a search fails.
 Task<Result<SearchAnswer>> search_with_schema(const GatewayContext& context, SearchService& search_service,
-                                              ApiRequest& request) {
+                                              SearchFieldCheck& field_check, ApiRequest& request) {
+  const TimePoint start_time = Clock::now();
+  Duration timeout{};
   FilterBinder binder(context.schema_cache.get_schema());
   for (bool is_retry = false;; is_retry = true) {
-    Result<SearchAnswer> answer = co_await attempt_search(context, search_service, request, binder, is_retry);
+    Result<SearchAnswer> answer =
+        co_await attempt_search(context, search_service, request, binder, is_retry, timeout);
     if (answer) {
       // An excluded shard may have the field.
-      std::vector<UndeclaredField> fields = list_unknown_fields(context, binder.get_undeclared_fields());
+      const std::vector<UndeclaredField> fields =
+          list_unknown_fields(context, binder.get_undeclared_fields());
       if (fields.empty() || !answer->excluded.empty() || !request.caller.mandatory_filter.empty()) {
         co_return answer;
       }
-      const Status status =
-          co_await run_on_cluster_loop(context, check_fields_exist(context, std::move(fields)));
-      co_return status || status.error().code != ErrorCode::kInvalidArgument ? std::move(answer)
-                                                                             : tl::unexpected(status.error());
+      const Status status = co_await field_check.check_fields(fields, answer->hits, start_time + timeout);
+      co_return status.map([&] { return std::move(*answer); });
     }
     if (answer.error().code != ErrorCode::kInvalidArgument || !binder.has_used_schema() ||
         !context.topology_source.get_topology()) {
@@ -84,11 +90,12 @@ Task<Result<SearchAnswer>> search_with_schema(const GatewayContext& context, Sea
 }
 
 Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& search_service,
-                                 ApiRequest request) {
+                                 const std::shared_ptr<SearchFieldCheck>& field_check, ApiRequest request) {
   const TimePoint start_time = Clock::now();
   const Caller& caller = request.caller;
   const std::shared_ptr<MemoryReservation> memory = request.http.response_memory;
-  const Result<SearchAnswer> answer = co_await search_with_schema(context, search_service, request);
+  const Result<SearchAnswer> answer =
+      co_await search_with_schema(context, search_service, *field_check, request);
   if (!answer) {
     co_return make_error_response(answer.error());
   }
@@ -106,7 +113,8 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service) {
   // A sync of the audit log on a busy disk would exceed the latency objective.
   router.add_route({"POST", "/v1/search", Role::kRead,
-                    std::bind_front(handle_search, std::cref(context), std::ref(search_service)),
+                    std::bind_front(handle_search, std::cref(context), std::ref(search_service),
+                                    std::make_shared<SearchFieldCheck>(context)),
                     kMaxJsonBodyBytes, AuditDurability::kWritten, RoutePriority::kLatencyCritical});
 }
 

@@ -90,6 +90,12 @@ Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer 
   return answer;
 }
 
+// The latency of an answer that waited for an unreachable shard says nothing about the load.
+bool reflects_load(const Result<SearchAnswer>& answer) {
+  return answer &&
+         std::ranges::count(answer->excluded, proto::EXCLUSION_UNREACHABLE, &ShardExclusion::reason) == 0;
+}
+
 SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
   if (answer) {
     return answer->excluded.empty() ? SearchOutcome::kFull : SearchOutcome::kPartial;
@@ -99,25 +105,32 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
 
 }  // namespace
 
-SearchService::SearchService(const GatewayContext& context, const SearchOptions& options,
-                             size_t verifier_count)
+SearchService::SearchService(const GatewayContext& context, const RpcCredentials& credentials,
+                             const SearchOptions& options, size_t verifier_count)
     : context_(context),
       objective_(options.objective),
+      batch_client_(context.search_loop, credentials),
       driver_(context.search_loop, {&context.search_client}, options),
-      ordinary_admission_(options),
-      large_admission_(options),
-      verifiers_("search-verifier", verifier_count) {}
+      batch_driver_(context.search_loop, {&batch_client_}, derive_batch_options(options)),
+      admission_(context.search_loop, options),
+      verifiers_("search-verifier", verifier_count),
+      batch_verifiers_("batch-verifier", verifier_count, set_background_priority) {}
 
 Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   const TimePoint start_time = Clock::now();
-  if (const Status admission = admit_search(request.k); !admission) {
-    const Result<SearchAnswer> refusal = tl::unexpected(admission.error());
-    count_search(classify_outcome(refusal));
-    if (admission.error().code == ErrorCode::kOverloaded) {
-      co_await sleep_for(
-          std::min<Duration>(objective_.latency, request.timeout));  // See AdmissionControl::acquire.
-    }
-    co_return refusal;
+  const Result<size_t> gateway_count = context_.topology_source.get_topology().map(
+      [](const TopologyPointer& topology) { return topology->gateway_count; });
+  if (!gateway_count) {
+    count_search(SearchOutcome::kFailed);
+    co_return tl::unexpected(gateway_count.error());
+  }
+  const Status admission = co_await admission_.acquire(request, *gateway_count);
+  const TimePoint admission_time = Clock::now();
+  if (!admission) {
+    count_search(SearchOutcome::kRefused);
+    // See AdmissionControl::acquire.
+    co_await sleep_for(start_time + std::min<Duration>(objective_.latency, request.timeout) - admission_time);
+    co_return tl::unexpected(admission.error());
   }
   const auto shared_request = std::make_shared<const SearchRequest>(std::move(request));
   Result<SearchAnswer> answer =
@@ -127,7 +140,12 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   }
   count_search(shared_request->cancellation.stop_requested() ? SearchOutcome::kAbandoned
                                                              : classify_outcome(answer));
-  record_result(shared_request->k, answer, start_time);
+  const TimePoint end_time = Clock::now();
+  if (!shared_request->is_batch) {
+    observe_stage(SearchStage::kTotal, end_time - start_time);
+  }
+  admission_.release(*shared_request,
+                     reflects_load(answer) ? std::optional(end_time - admission_time) : std::nullopt);
   co_return answer;
 }
 
@@ -162,13 +180,16 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
   }
   Result<UnverifiedAnswer> result = co_await await_callback<Result<UnverifiedAnswer>>([&](auto on_finished) {
     context_.search_loop.dispatch([this, job, on_finished = std::move(on_finished)]() mutable {
-      driver_.submit(std::move(job), std::move(on_finished));
+      SearchDriver& driver = job.request->is_batch ? batch_driver_ : driver_;
+      driver.submit(std::move(job), std::move(on_finished));
     });
   });
   if (!result) {
     co_return tl::unexpected(result.error());
   }
-  observe_search_times(result->times, /*is_aggregator=*/false);
+  if (!job.request->is_batch) {
+    observe_search_times(result->times, /*is_aggregator=*/false);
+  }
   SearchAnswer& answer = result->answer;
   Status status;
   if (!answer.excluded.empty()) {
@@ -197,12 +218,14 @@ Task<Status> SearchService::verify_answer(SearchJob& job, SearchAnswer& answer) 
   };
   // The largest answers go to workers of a lower priority, so that no ordinary search waits behind them.
   const size_t byte_count = count_hit_bytes(answer.hits);
-  if (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes) {
+  const bool is_batch = job.request->is_batch;
+  if (!is_batch && (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes)) {
     co_return co_await run_sized_work(context_, byte_count, verify_hits);
   }
   co_return co_await await_callback<Status>([&](auto on_verified) {
-    verifiers_.submit(
-        [&verify_hits, on_verified = std::move(on_verified)]() mutable { on_verified(verify_hits()); });
+    (is_batch ? batch_verifiers_ : verifiers_)
+        .submit(
+            [&verify_hits, on_verified = std::move(on_verified)]() mutable { on_verified(verify_hits()); });
   });
 }
 
@@ -241,25 +264,6 @@ Status SearchService::embed_query(SearchJob& job) const {
   job.vector = vectors->front();
   observe_stage(SearchStage::kEmbed, Clock::now() - start_time);
   return {};
-}
-
-Status SearchService::admit_search(uint32_t k) {
-  const Result<TopologyPointer> topology = context_.topology_source.get_topology();
-  DRIFTLESS_RETURN_IF_ERROR(topology);
-  const MutexLock lock(mutex_);
-  return (k <= kMaxOrdinaryK ? ordinary_admission_ : large_admission_).acquire((*topology)->gateway_count);
-}
-
-void SearchService::record_result(uint32_t k, const Result<SearchAnswer>& answer, TimePoint start_time) {
-  const TimePoint now = Clock::now();
-  observe_stage(SearchStage::kTotal, now - start_time);
-  // The latency of an answer that waited for an unreachable shard says nothing about the load.
-  const bool is_representative = answer && std::ranges::count(answer->excluded, proto::EXCLUSION_UNREACHABLE,
-                                                              &ShardExclusion::reason) == 0;
-  const MutexLock lock(mutex_);
-  (k <= kMaxOrdinaryK ? ordinary_admission_ : large_admission_)
-      .release(now, is_representative ? std::optional(now - start_time) : std::nullopt);
-  set_search_limit(ordinary_admission_.get_limit());
 }
 
 }  // namespace driftless

@@ -2,22 +2,25 @@
 #pragma once
 
 #include "common/concurrency/coroutine.h"
-#include "common/concurrency/mutex.h"
 #include "gateway/gateway_context.h"
+#include "gateway/search/search_admission.h"
 #include "gateway/search/search_driver.h"
-#include "search/admission_control.h"
 
 namespace driftless {
 
 class SearchService {
  public:
-  SearchService(const GatewayContext& context, const SearchOptions& options, size_t verifier_count);
+  SearchService(const GatewayContext& context, const RpcCredentials& credentials,
+                const SearchOptions& options, size_t verifier_count);
 
   // Runs on any loop. Fails with kOverloaded, kTimeout, or kUnavailable, which is also the result of a
   // partial answer unless the request allows one, and with kConflict for a cursor from another space.
   Task<Result<SearchAnswer>> search(SearchRequest request);
   // Call it after the loops have stopped.
-  void stop() { verifiers_.stop(); }
+  void stop() {
+    verifiers_.stop();
+    batch_verifiers_.stop();
+  }
 
  private:
   Task<Result<SearchAnswer>> search_with_retries(std::shared_ptr<const SearchRequest> request,
@@ -30,17 +33,18 @@ class SearchService {
   Task<Status> confirm_vector(const SearchJob& job);
   // Sets the job's routes, space and vector.
   [[nodiscard]] Status embed_query(SearchJob& job) const;
-  [[nodiscard]] Status admit_search(uint32_t k);
-  void record_result(uint32_t k, const Result<SearchAnswer>& answer, TimePoint start_time);
 
   const GatewayContext& context_;
   const LatencyObjective objective_;
-  SearchDriver driver_;  // Runs on the cluster loop.
-  Mutex mutex_;
-  // Searches for many hits have a limit of their own, so that they cannot cause the refusal of ordinary ones.
-  AdmissionControl ordinary_admission_ GUARDED_BY(mutex_);
-  AdmissionControl large_admission_ GUARDED_BY(mutex_);
-  ThreadPool verifiers_;  // The admission limits bound its queue.
+  // Batch searches share no connection, batch, retry budget or latency estimate with interactive ones.
+  RpcClient batch_client_;
+  // These run on the search loop.
+  SearchDriver driver_;
+  SearchDriver batch_driver_;
+  SearchAdmission admission_;
+  // The admission limits bound their queues.
+  ThreadPool verifiers_;
+  ThreadPool batch_verifiers_;
 };
 
 }  // namespace driftless

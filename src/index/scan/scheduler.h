@@ -68,12 +68,13 @@ class Scheduler {
   bool has_finished_searches() const { return !finished_.empty(); }
 
   void fail_all_searches(const Error& error);
+  // take_task includes this.
+  void fail_abandoned_searches(TimePoint now);
   bool has_queued_work() const { return !waiting_.empty() || !steps_.empty(); }
   // Returns how long the oldest search that has not started has waited, or zero.
   Duration get_queueing_delay(TimePoint now) const;
 
  private:
-  void fail_abandoned_searches(TimePoint now);
   void fail_searches(absl::FunctionRef<std::optional<Error>(const ScheduledSearch&)> get_error);
   // Withdraws the search's work that has not started.
   void set_error(ScheduledSearch& search, Error error);

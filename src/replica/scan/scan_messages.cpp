@@ -18,6 +18,7 @@ IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
   }
   query.refusal_time = now + request.timeout;
   query.client_timeout = request.client_timeout;
+  query.is_batch = request.is_batch;
   query.collapse = request.collapse;
   query.group_field = request.collapse_field;
   query.schema_version = request.schema_version;

@@ -1,5 +1,7 @@
 #include "unit/gateway/fake_cluster.h"
 
+#include "proto/selection.pb.h"
+
 #include <algorithm>
 #include <random>
 #include <thread>
@@ -76,6 +78,11 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
     serve_method(node, &FakeCluster::handle_get);
     serve_method(node, &FakeCluster::handle_vector_check);
     serve_method(node, &FakeCluster::handle_fault);
+    node_servers_[node]->register_method<proto::SelectRequest, proto::SelectResponse>(
+        [unanswered = std::vector<Responder<proto::SelectResponse>>()](
+            const proto::SelectRequest& /*request*/, Responder<proto::SelectResponse> respond) mutable {
+          unanswered.push_back(std::move(respond));
+        });
     node_addresses_.push_back(node_servers_.back()->listen("127.0.0.1:0").value());
   }
   gateways_.resize(gateway_count);

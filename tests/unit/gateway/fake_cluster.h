@@ -58,7 +58,7 @@ struct JsonResponse {
 };
 
 // Shard s has its replicas on the nodes s, s + 1 and s + 2, modulo the node count. The request header
-// "Test-Filter" becomes the caller's mandatory filter.
+// "Test-Filter" becomes the caller's mandatory filter. No node answers a selection.
 class FakeCluster {
  public:
   // Requests go to the first gateway. More than one form an aggregation tier. The nodes' addresses lead the

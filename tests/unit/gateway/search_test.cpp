@@ -78,6 +78,20 @@ TEST_P(SearchTest, keeps_concurrent_searches_apart) {
   }
 }
 
+TEST_P(SearchTest, the_check_of_an_undeclared_field_ends_at_the_timeout_and_is_needless_after_a_hit) {
+  const JsonResponse unchecked =
+      cluster.search({{"query", kQuery}, {"filter", json::object{{"parity", 2}}}, {"timeout_ms", 3000}});
+  EXPECT_EQ(unchecked.status, 429);
+  EXPECT_THAT(json::serialize(unchecked.body), HasSubstr("undeclared field"));
+  for (const int parity : {1, 2}) {
+    EXPECT_EQ(
+        cluster
+            .search({{"query", kQuery}, {"filter", json::object{{"parity", parity}}}, {"timeout_ms", 3000}})
+            .status,
+        200);
+  }
+}
+
 TEST_P(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
   const HttpHeaders restricted{{"Test-Filter", R"({"parity":1})"}};
   EXPECT_EQ(list_hits(cluster.search({{"query", kQuery}}, restricted)),

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "search/batch_admission.h"
+
 namespace driftless {
 namespace {
 
@@ -134,6 +136,45 @@ TEST_F(AdmissionControlTest, adopts_a_network_that_has_become_slow) {
 TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {
   simulate(2000, 10, 0);
   EXPECT_EQ(queue.size(), AdmissionControl::kMaxLimit);
+}
+
+// A server with a capacity of 10 searches per millisecond gets twice as many.
+TEST(BatchAdmission, keeps_a_server_busy_with_a_short_queue_and_refuses_only_at_the_deadline) {
+  BatchAdmission admission({});
+  std::deque<TimePoint> running;
+  size_t completed_count = 0;
+  size_t refused_count = 0;
+  Duration max_latency{};
+  TimePoint now = Clock::now();
+  for (int step = 0; step < 3000; ++step) {
+    now += milliseconds(1);
+    for (int count = 0; count < 10 && !running.empty() && now - running.front() >= milliseconds(15);
+         ++count) {
+      max_latency = std::max(max_latency, now - running.front());
+      admission.release(now, now - running.front());
+      running.pop_front();
+      completed_count += step >= 2000 ? 1 : 0;
+    }
+    for (int count = 0; count < 20; ++count) {
+      admission.add_waiter(now + milliseconds(40), {}, [&, arrival_time = now](const Status& status) {
+        if (status) {
+          running.push_back(now);
+        } else {
+          EXPECT_EQ(now - arrival_time, milliseconds(40));
+          ++refused_count;
+        }
+      });
+    }
+    std::vector<BatchAdmission::Decision> decisions;
+    admission.expire_waiters(now, decisions);
+    admission.admit_waiters(1, decisions);
+    for (BatchAdmission::Decision& decision : decisions) {
+      decision.waiter(decision.status);
+    }
+  }
+  EXPECT_EQ(completed_count, 10000);
+  EXPECT_GT(refused_count, 25000);
+  EXPECT_LE(max_latency, milliseconds(40));
 }
 
 }  // namespace

@@ -143,6 +143,7 @@ class Client(BackupMethods, WallMethods):
         collapse: bool | str = False,
         rerank: bool = False,
         cursor: str | None = None,
+        priority: Literal["interactive", "batch"] | None = None,
         timeout_ms: int = 1000,
     ) -> SearchAnswer:
         """Returns the exact top k over all shards.
@@ -151,6 +152,7 @@ class Client(BackupMethods, WallMethods):
         match adds terms and connectors, such as "indemnif! /5 negligence".
         collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
+        With priority="batch", the search yields to interactive ones.
 
         Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
         """
@@ -158,6 +160,7 @@ class Client(BackupMethods, WallMethods):
         body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_text_conditions(
             contains, excludes, match
         )
+        options["priority"] = priority
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_GRACE_PERIOD_S
         reply = self._transport.send_request(
