@@ -100,7 +100,7 @@ void check_vector_file(FuzzedDataProvider& provider) {
     std::ofstream(paths[index]) << bytes;
   }
   VectorFile file(SpaceId{}, paths[0], paths[1]);
-  DRIFTLESS_CHECK(file.open_files().ok() && file.erase_vector(2).ok());
+  DRIFTLESS_CHECK(file.open_files().ok() && file.erase_vectors({{Version{2}}}).ok());
   write_vectors(file, {3});
   bool has_rewritten_vector = false;
   const auto check_vector = [&](const StoredVector& stored) {

@@ -4,6 +4,7 @@ import secrets
 import signal
 
 import pytest
+from support import text_packs
 from support.corpus import generate_passages
 from support.database_files import get_database
 from support.erasure import assert_erasure_awaits
@@ -96,10 +97,11 @@ def replace_file(cluster, path, content):
 def test_erases_an_older_pack_that_was_put_back(single_node):
     path, passages = write_first_pack(single_node)
     old_content = path.read_bytes()
+    old_rows = list(text_packs.decode_rows(path))
     single_node.client.delete_passage(passages[0]["id"])
     single_node.run_command("erase", "--wait")
     erased_content = path.read_bytes()
-    assert len(erased_content) < len(old_content)
+    assert list(text_packs.decode_rows(path)) == old_rows[1:]
     replace_file(single_node, path, old_content)
     single_node.run_command("erase", "--wait")
     assert path.read_bytes() == erased_content

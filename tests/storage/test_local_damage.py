@@ -62,7 +62,7 @@ def test_file_with_a_bad_sector_is_replaced(start_cluster, kind):
         path = (
             find_table_of_shard(cluster, "node-0", 0)
             if kind == "table"
-            else next(database.rglob("*.vectors2"))
+            else next(database.rglob("*.vectors3"))
         )
         with open(path, "rb") as file:
             faults.set_rule("read", path.name, errno.EIO)

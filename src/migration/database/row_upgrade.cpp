@@ -1,6 +1,7 @@
 #include "migration/database/row_upgrade.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "common/hash.h"
 #include "storage/shard/store_rows.h"
@@ -67,8 +68,8 @@ struct __attribute__((packed)) Version1Slot {
   }
 };
 
-Status migrate_vector_file(const Tables& tables, const std::filesystem::path& path, const ShardView& view,
-                           VectorFile& file) {
+Status migrate_version_1_file(const Tables& tables, const std::filesystem::path& path, const ShardView& view,
+                              VectorFile& file) {
   if (std::error_code ignored; !exists(path, ignored)) {
     return {};
   }
@@ -90,6 +91,61 @@ Status migrate_vector_file(const Tables& tables, const std::filesystem::path& pa
   DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file.sync_files()));
   DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->DeleteFile(path)));
   return tables.sync_directory(path.parent_path());
+}
+
+// Slot N locates the record of version N, which is the vector and then any other space.
+struct __attribute__((packed)) Version2Slot {
+  uint64_t offset : 40;
+  uint64_t size_bytes : 23;
+  uint64_t has_other_space : 1;
+  uint32_t checksum;
+};
+
+rocksdb::Status read_version_2_vectors(const SparseFile& slot_file, const SparseFile& data_file,
+                                       SpaceId space, Version begin, std::vector<StoredVector>& vectors) {
+  std::vector<Version2Slot> slots(kBatchVectorCount);
+  rocksdb::Status status =
+      slot_file.read_bytes(begin * sizeof(Version2Slot), std::as_writable_bytes(std::span(slots)));
+  for (Version version = begin; status.ok() && version < begin + kBatchVectorCount; ++version) {
+    const Version2Slot& slot = slots[version - begin];
+    const size_t space_bytes = slot.has_other_space * sizeof(SpaceId);
+    if (slot.size_bytes <= space_bytes || uint64_t{slot.offset} + slot.size_bytes > data_file.get_size()) {
+      continue;
+    }
+    std::string record(slot.size_bytes, '\0');
+    status = data_file.read_bytes(slot.offset, std::as_writable_bytes(std::span(record)));
+    if (slot.checksum == static_cast<uint32_t>(hash_bytes(record, version))) {
+      StoredVector& vector =
+          vectors.emplace_back(StoredVector{version, space, record.substr(0, record.size() - space_bytes)});
+      std::memcpy(&vector.measured_space, &record[vector.vector.size()], space_bytes);
+    }
+  }
+  return status;
+}
+
+// The vectors from a read error on are left out, and so are recomputed.
+Status migrate_version_2_files(const Tables& tables, ShardId shard, SpaceId space, const ShardView& view,
+                               VectorFile& file) {
+  SparseFile slot_file(get_vector_path(tables, shard, space, "slots2"));
+  SparseFile data_file(get_vector_path(tables, shard, space, "vectors2"));
+  if (std::error_code ignored;
+      !exists(slot_file.get_path(), ignored) && !exists(data_file.get_path(), ignored)) {
+    return {};
+  }
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(slot_file.open_file()));
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(data_file.open_file()));
+  bool is_readable = true;
+  for (Version begin = 0; is_readable && begin * sizeof(Version2Slot) < slot_file.get_size();
+       begin += kBatchVectorCount) {
+    std::vector<StoredVector> vectors;
+    is_readable = read_version_2_vectors(slot_file, data_file, space, begin, vectors).ok();
+    DRIFTLESS_RETURN_IF_ERROR(write_live_vectors(tables, view, vectors, file));
+  }
+  DRIFTLESS_RETURN_IF_ERROR(tables.check_status(file.sync_files()));
+  for (const SparseFile* old_file : {&slot_file, &data_file}) {
+    DRIFTLESS_RETURN_IF_ERROR(tables.check_status(rocksdb::Env::Default()->DeleteFile(old_file->get_path())));
+  }
+  return tables.sync_directory(get_vector_directory(tables, shard));
 }
 
 }  // namespace
@@ -151,7 +207,8 @@ Status migrate_vectors(const Tables& tables, ShardId shard, const ShardView& vie
     const Key prefix = Key(shard).append(to_underlying(space));
     DRIFTLESS_RETURN_IF_ERROR(migrate_vector_table(tables, prefix, view, *file));
     DRIFTLESS_RETURN_IF_ERROR(
-        migrate_vector_file(tables, get_version_1_vector_path(tables, shard, space), view, *file));
+        migrate_version_1_file(tables, get_vector_path(tables, shard, space, "vectors1"), view, *file));
+    DRIFTLESS_RETURN_IF_ERROR(migrate_version_2_files(tables, shard, space, view, *file));
   }
   return {};
 }

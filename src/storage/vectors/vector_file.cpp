@@ -1,20 +1,22 @@
 #include "storage/vectors/vector_file.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <cstring>
+#include <set>
 
 #include "common/hash.h"
+#include "storage/vectors/vector_record.h"
 
 namespace driftless {
 namespace {
 
 constexpr uint64_t kMaxDataBytes = uint64_t{1} << 40;
-constexpr size_t kMaxRecordBytes = (size_t{1} << 23) - 1;
+constexpr size_t kMaxRecordBytes = (size_t{1} << 24) - 1;
 
 // Reading and writing this many unchanged slots costs less than the system calls of another batch.
-constexpr Version kMaxSkippedSlotCount = 64;
-constexpr Version kSlotsPerRead = 8192;
+constexpr uint64_t kMaxSkippedSlotCount = 64;
+constexpr uint64_t kSlotsPerRead = 8192;
 // Replaced records are freed in ranges of this size, or of this share of a small file. One call for each
 // batch took longer than the rest of a repair on a file system that discards blocks
 // (journal/vector-files.md).
@@ -23,20 +25,28 @@ constexpr uint64_t kFileBytesPerFreedByte = 64;
 // A data file is compacted when it takes more than twice the size of its records, plus this.
 constexpr uint64_t kCompactionSlackBytes = uint64_t{256} << 10;
 // Writes wait for one step of a compaction, or of the clearing of gaps.
-constexpr size_t kRecordsPerStep = 1024;
+constexpr size_t kGapsPerStep = 1024;
+constexpr Version kVersionsPerStep = 1024;
 
-uint32_t compute_checksum(Version version, std::string_view record) {
-  return hash_bytes(record, version);
+uint32_t compute_checksum(uint64_t record_index, std::string_view record) {
+  return hash_bytes(record, record_index);
+}
+
+uint64_t get_record_index(const StoredVector* vector) {
+  return vector->version / kRecordVersionCount;
 }
 
 }  // namespace
 
-// A record in the data file is the vector, followed by its measured space if that is not the file's.
 struct __attribute__((packed)) VectorFile::Slot {
   uint64_t offset : 40;
-  uint64_t size_bytes : 23;  // Of the record. Zero in an empty slot.
-  uint64_t has_other_space : 1;
+  uint64_t size_bytes : 24;  // Of the record. Zero in an empty slot.
   uint32_t checksum;
+
+  static Slot locate_record(uint64_t record_index, uint64_t offset, std::string_view record) {
+    DRIFTLESS_CHECK(record.size() <= kMaxRecordBytes);
+    return record.empty() ? Slot{} : Slot{offset, record.size(), compute_checksum(record_index, record)};
+  }
 
   Extent get_extent() const { return {offset, uint64_t{offset} + size_bytes}; }
 
@@ -71,11 +81,11 @@ rocksdb::Status VectorFile::open_files() {
 rocksdb::Status VectorFile::list_gaps(std::vector<Extent>& gaps) const {
   const MutexLock lock(mutex_);
   rocksdb::Status status;
-  const Version slot_count = slots_.get_size() / sizeof(Slot);
+  const uint64_t slot_count = slots_.get_size() / sizeof(Slot);
   std::vector<Extent> extents = {{data_.get_size(), data_.get_size()}};
   std::vector<Slot> slots;
-  for (Version version = 0; status.ok() && version < slot_count; version += kSlotsPerRead) {
-    status = read_slots({version, std::min(slot_count, version + kSlotsPerRead)}, slots);
+  for (uint64_t index = 0; status.ok() && index < slot_count; index += kSlotsPerRead) {
+    status = read_slots(index, std::min(slot_count, index + kSlotsPerRead), slots);
     Slot::append_extents(slots, extents);
   }
   std::ranges::sort(extents, {}, &Extent::begin);
@@ -90,12 +100,11 @@ rocksdb::Status VectorFile::list_gaps(std::vector<Extent>& gaps) const {
 }
 
 rocksdb::Status VectorFile::clear_unreferenced_data() {
-  std::vector<Extent> gaps;  // Records are only appended, so a gap stays one.
+  std::vector<Extent> gaps;  // Records only grow at the end of the file, so a gap stays one.
   rocksdb::Status status = list_gaps(gaps);
-  for (size_t index = 0; status.ok() && index < gaps.size(); index += kRecordsPerStep) {
+  for (size_t index = 0; status.ok() && index < gaps.size(); index += kGapsPerStep) {
     const MutexLock lock(mutex_);
-    status =
-        data_.clear_extents(std::span(gaps).subspan(index, std::min(kRecordsPerStep, gaps.size() - index)));
+    status = data_.clear_extents(std::span(gaps).subspan(index, std::min(kGapsPerStep, gaps.size() - index)));
   }
   return status.ok() && data_.get_size() > 0 ? data_.sync_file() : status;
 }
@@ -122,12 +131,12 @@ rocksdb::Status VectorFile::compact_if_fragmented() {
     may_be_fragmented_ = true;
     return {};
   }
-  const Version slot_count = slots_.get_size() / sizeof(Slot);
-  for (Version version = 0; status.ok() && version < slot_count; version += kRecordsPerStep) {
+  const Version end = slots_.get_size() / sizeof(Slot) * kRecordVersionCount;
+  for (Version version = 0; status.ok() && version < end; version += kVersionsPerStep) {
     const MutexLock lock(mutex_);
     const bool has_other_replacements = may_be_fragmented_;
     std::vector<StoredVector> vectors;
-    status = read_vectors({version, version + kRecordsPerStep}, vectors);
+    status = read_vectors({version, version + kVersionsPerStep}, vectors);
     status = status.ok() ? write_batches(vectors) : status;
     may_be_fragmented_ = has_other_replacements;
   }
@@ -143,8 +152,9 @@ rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors)
 rocksdb::Status VectorFile::write_batches(std::span<const StoredVector> vectors) {
   std::vector<const StoredVector*> batch;
   for (const StoredVector& vector : vectors) {
-    if (!batch.empty() && (vector.version <= batch.back()->version ||
-                           vector.version - batch.back()->version > kMaxSkippedSlotCount)) {
+    if (!batch.empty() &&
+        (vector.version <= batch.back()->version ||
+         get_record_index(&vector) - get_record_index(batch.back()) > kMaxSkippedSlotCount)) {
       if (auto status = write_batch(std::exchange(batch, {})); !status.ok()) {
         return status;
       }
@@ -157,43 +167,80 @@ rocksdb::Status VectorFile::write_batches(std::span<const StoredVector> vectors)
 }
 
 rocksdb::Status VectorFile::write_batch(std::span<const StoredVector* const> batch) {
-  const Version first_version = batch.front()->version;
+  const uint64_t first_index = get_record_index(batch.front());
   std::vector<Slot> slots;
-  rocksdb::Status status = read_slots({first_version, batch.back()->version + 1}, slots);
+  rocksdb::Status status = read_slots(first_index, get_record_index(batch.back()) + 1, slots);
   std::vector<Slot> old_slots;
-  old_slots.reserve(batch.size());
   const uint64_t data_offset = data_.get_size();
   std::string records;
-  for (const StoredVector* stored : batch) {
-    const auto& [version, measured_space, vector] = *stored;
-    const size_t record_offset = records.size();
-    records += vector;
-    if (measured_space != space_) {
-      records.append(reinterpret_cast<const char*>(&measured_space), sizeof(SpaceId));
+  std::string old_record;
+  std::string record;
+  while (status.ok() && !batch.empty()) {
+    const uint64_t index = get_record_index(batch.front());
+    const size_t vector_count = std::ranges::upper_bound(batch, index, {}, get_record_index) - batch.begin();
+    Slot& slot = slots[index - first_index];
+    status = read_record(index, slot, old_record);
+    merge_record(index, old_record, std::exchange(batch, batch.subspan(vector_count)).first(vector_count),
+                 record);
+    // The last record of the file grows where it is, or single writes would leave mostly zeros.
+    const bool is_extended = records.empty() && !old_record.empty() && slot.get_extent().end == data_offset &&
+                             record.starts_with(old_record);
+    const size_t kept_bytes = is_extended ? old_record.size() : 0;
+    if (!is_extended) {
+      old_slots.push_back(slot);
     }
-    const std::string_view record = std::string_view(records).substr(record_offset);
-    DRIFTLESS_CHECK(record.size() <= kMaxRecordBytes);
-    old_slots.push_back(std::exchange(slots[version - first_version],
-                                      Slot{data_offset + record_offset, record.size(),
-                                           measured_space != space_, compute_checksum(version, record)}));
+    slot = Slot::locate_record(index, data_offset + records.size() - kept_bytes, record);
+    records.append(record, kept_bytes);
   }
   if (data_offset + records.size() > kMaxDataBytes) {
     return rocksdb::Status::NoSpace("the vector file has reached 1 TiB");
   }
   status = status.ok() ? clear_replaced_records(old_slots) : status;
   status = status.ok() ? data_.write_bytes(data_offset, std::as_bytes(std::span(records))) : status;
-  return status.ok() ? slots_.write_bytes(first_version * sizeof(Slot), std::as_bytes(std::span(slots)))
+  return status.ok() ? slots_.write_bytes(first_index * sizeof(Slot), std::as_bytes(std::span(slots)))
                      : status;
+}
+
+rocksdb::Status VectorFile::read_record(uint64_t record_index, const Slot& slot, std::string& record) const {
+  record.resize(slot.size_bytes);
+  rocksdb::Status status = record.empty()
+                               ? rocksdb::Status()
+                               : data_.read_bytes(slot.offset, std::as_writable_bytes(std::span(record)));
+  record.resize(status.ok() && slot.checksum == compute_checksum(record_index, record) ? record.size() : 0);
+  return status;
+}
+
+void VectorFile::merge_record(uint64_t record_index, std::string_view old_record,
+                              std::span<const StoredVector* const> replacements, std::string& record) const {
+  std::array<bool, kRecordVersionCount> are_kept{};
+  for (Version index = 0; index < kRecordVersionCount; ++index) {
+    are_kept[index] = !is_erased(record_index * kRecordVersionCount + index);
+  }
+  const auto append_replacements = [&](Version end) {
+    for (; !replacements.empty() && replacements.front()->version < end;
+         replacements = replacements.subspan(1)) {
+      append_record_entry(*replacements.front(), space_, record);
+      are_kept[replacements.front()->version % kRecordVersionCount] = false;
+    }
+  };
+  record.clear();
+  visit_record_entries(old_record, record_index, space_, [&](const StoredVector& vector) {
+    append_replacements(vector.version + 1);
+    if (are_kept[vector.version % kRecordVersionCount]) {
+      append_record_entry(vector, space_, record);
+    }
+  });
+  append_replacements((record_index + 1) * kRecordVersionCount);
 }
 
 rocksdb::Status VectorFile::visit_vectors(VersionRange range,
                                           absl::FunctionRef<void(const StoredVector&)> visitor) const {
   rocksdb::Status retry_status;
-  // A concurrent write may have moved the record since its slot was read.
-  const rocksdb::Status status = visit_records(range, visitor, [&](Version version) {
+  // A concurrent write may have changed the record since its slot was read.
+  const rocksdb::Status status = visit_records(range, visitor, [&](VersionRange record_range) {
     std::vector<StoredVector> vectors;
     if (const MutexLock lock(mutex_); retry_status.ok()) {
-      retry_status = read_vectors({version, version + 1}, vectors);
+      retry_status = read_vectors(record_range, vectors);
     }
     std::ranges::for_each(vectors, visitor);
   });
@@ -202,50 +249,78 @@ rocksdb::Status VectorFile::visit_vectors(VersionRange range,
 
 rocksdb::Status VectorFile::read_vectors(VersionRange range, std::vector<StoredVector>& vectors) const {
   return visit_records(
-      range, [&](const StoredVector& vector) { vectors.push_back(vector); }, [](Version /*version*/) {});
+      range, [&](const StoredVector& vector) { vectors.push_back(vector); }, [](VersionRange /*range*/) {});
 }
 
 rocksdb::Status VectorFile::visit_records(VersionRange range,
                                           absl::FunctionRef<void(const StoredVector&)> visitor,
-                                          absl::FunctionRef<void(Version)> on_mismatch) const {
+                                          absl::FunctionRef<void(VersionRange)> on_mismatch) const {
+  const uint64_t first_index = range.begin / kRecordVersionCount;
   std::vector<Slot> slots;
-  rocksdb::Status status = read_slots(range, slots);
+  rocksdb::Status status =
+      read_slots(first_index, (range.end + kRecordVersionCount - 1) / kRecordVersionCount, slots);
+  const auto visit_entry = [&](const StoredVector& vector) {
+    if (vector.version >= range.begin && vector.version < range.end) {
+      visitor(vector);
+    }
+  };
   std::string records;
-  StoredVector stored;
   for (std::span<const Slot> remaining = slots; status.ok() && !remaining.empty();) {
     const Slot* slot = remaining.data();
     const Extent extent = Slot::take_adjacent_records(remaining);
     records.resize(extent.get_size());
     status = data_.read_bytes(extent.begin, std::as_writable_bytes(std::span(records)));
     for (; status.ok() && slot != remaining.data(); ++slot) {
-      const size_t space_bytes = slot->has_other_space * sizeof(SpaceId);
-      if (slot->size_bytes < std::max<size_t>(1, space_bytes)) {
+      if (slot->size_bytes == 0) {
         continue;
       }
       const auto record = std::string_view(records).substr(slot->offset - extent.begin, slot->size_bytes);
-      stored.version = range.begin + (slot - slots.data());
-      if (slot->checksum == compute_checksum(stored.version, record)) {
-        stored.vector = record.substr(0, record.size() - space_bytes);
-        stored.measured_space = space_;
-        std::memcpy(&stored.measured_space, record.data() + stored.vector.size(), space_bytes);
-        visitor(stored);
+      const uint64_t index = first_index + (slot - slots.data());
+      if (slot->checksum == compute_checksum(index, record)) {
+        visit_record_entries(record, index, space_, visit_entry);
       } else {
-        on_mismatch(stored.version);
+        on_mismatch({std::max(range.begin, index * kRecordVersionCount),
+                     std::min(range.end, (index + 1) * kRecordVersionCount)});
       }
     }
   }
   return status;
 }
 
-rocksdb::Status VectorFile::erase_vector(Version version) {
-  const MutexLock lock(mutex_);
-  are_erased_.resize(std::max<size_t>(are_erased_.size(), version + 1));
-  are_erased_[version] = true;
+rocksdb::Status VectorFile::erase_vectors(std::span<const Version> versions) {
+  std::set<uint64_t> record_indexes;
+  MutexLock lock(mutex_);
+  for (const Version version : versions) {
+    are_erased_.resize(std::max<size_t>(are_erased_.size(), version + 1));
+    are_erased_[version] = true;
+    record_indexes.insert(version / kRecordVersionCount);
+  }
+  lock.unlock();
+  for (const uint64_t index : record_indexes) {
+    const MutexLock record_lock(mutex_);
+    if (rocksdb::Status status = remove_erased_entries(index); !status.ok()) {
+      return status;
+    }
+  }
+  return {};
+}
+
+// It overwrites the record only after its checksum has confirmed the slot. Otherwise it clears both.
+rocksdb::Status VectorFile::remove_erased_entries(uint64_t record_index) {
   std::vector<Slot> slots;
-  rocksdb::Status status = read_slots({version, version + 1}, slots);
-  status = status.ok() ? data_.clear_extents({{slots.front().get_extent()}}) : status;
-  return status.ok() ? slots_.clear_extents({{Extent{version * sizeof(Slot), (version + 1) * sizeof(Slot)}}})
-                     : status;
+  std::string old_record;
+  std::string record;
+  rocksdb::Status status = read_slots(record_index, record_index + 1, slots);
+  status = status.ok() ? read_record(record_index, slots[0], old_record) : status;
+  merge_record(record_index, old_record, {}, record);
+  const Extent extent = slots[0].get_extent();
+  slots[0] = Slot::locate_record(record_index, extent.begin, record);
+  status = status.ok() ? data_.write_bytes(extent.begin, std::as_bytes(std::span(record))) : status;
+  status = status.ok() ? data_.clear_extents({{Extent{extent.begin + record.size(), extent.end}}}) : status;
+  const Extent slot_extent{record_index * sizeof(Slot), (record_index + 1) * sizeof(Slot)};
+  return !status.ok()     ? status
+         : record.empty() ? slots_.clear_extents({{slot_extent}})
+                          : slots_.write_bytes(slot_extent.begin, std::as_bytes(std::span(slots)));
 }
 
 rocksdb::Status VectorFile::sync_files() const {
@@ -259,10 +334,11 @@ void VectorFile::remove_files() const {
   remove(data_.get_path(), ignored);
 }
 
-rocksdb::Status VectorFile::read_slots(VersionRange range, std::vector<Slot>& slots) const {
-  slots.assign(range.end - range.begin, Slot{});
+rocksdb::Status VectorFile::read_slots(uint64_t begin_index, uint64_t end_index,
+                                       std::vector<Slot>& slots) const {
+  slots.assign(end_index - begin_index, Slot{});
   rocksdb::Status status =
-      slots_.read_bytes(range.begin * sizeof(Slot), std::as_writable_bytes(std::span(slots)));
+      slots_.read_bytes(begin_index * sizeof(Slot), std::as_writable_bytes(std::span(slots)));
   std::ranges::replace_if(
       slots, [data_size = data_.get_size()](const Slot& slot) { return slot.get_extent().end > data_size; },
       Slot{});

@@ -1,8 +1,8 @@
 // The stored vectors of one shard in one space. Private to this module. See docs/internals/storage.md.
 //
-// Vectors differ in size, so they are appended to a data file, and a slot file locates each by its version.
-// The files need no atomicity: every vector can be recomputed, and one that fails its checksum counts as
-// missing.
+// Vectors differ in size, so they are appended to a data file in records, and a slot file locates each
+// record. The files need no atomicity: every vector can be recomputed, and those of a record that fails its
+// checksum count as missing.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -36,8 +36,8 @@ class VectorFile {
   // Visits the stored vectors of range in ascending order. Takes memory in proportion to the range.
   rocksdb::Status visit_vectors(VersionRange range,
                                 absl::FunctionRef<void(const StoredVector&)> visitor) const;
-  // Overwrites the vector and its slot with zeros.
-  rocksdb::Status erase_vector(Version version);
+  // Overwrites the vectors, and needs no free disk space.
+  rocksdb::Status erase_vectors(std::span<const Version> versions);
   rocksdb::Status sync_files() const;
 
  private:
@@ -46,12 +46,19 @@ class VectorFile {
   // A bad sector would fail the database at each opening. Without the files, the vectors are recomputed.
   void remove_files() const;
   // A slot that points beyond the data is returned as an empty one.
-  rocksdb::Status read_slots(VersionRange range, std::vector<Slot>& slots) const;
+  rocksdb::Status read_slots(uint64_t begin_index, uint64_t end_index, std::vector<Slot>& slots) const;
   // Sets gaps to the ascending extents of the data file that no slot locates.
   rocksdb::Status list_gaps(std::vector<Extent>& gaps) const;
-  // Like visit_vectors. Calls on_mismatch for each version whose record fails its checksum.
+  // Like visit_vectors. Calls on_mismatch with the part of range in each record that fails its checksum.
   rocksdb::Status visit_records(VersionRange range, absl::FunctionRef<void(const StoredVector&)> visitor,
-                                absl::FunctionRef<void(Version)> on_mismatch) const;
+                                absl::FunctionRef<void(VersionRange)> on_mismatch) const;
+  // Sets record to the bytes that slot locates, or clears it if they fail their checksum.
+  rocksdb::Status read_record(uint64_t record_index, const Slot& slot, std::string& record) const;
+  // Sets record to old_record, with the ascending replacements and without the erased versions.
+  void merge_record(uint64_t record_index, std::string_view old_record,
+                    std::span<const StoredVector* const> replacements, std::string& record) const
+      EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  rocksdb::Status remove_erased_entries(uint64_t record_index) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Appends the intact vectors of range to vectors.
   rocksdb::Status read_vectors(VersionRange range, std::vector<StoredVector>& vectors) const
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);

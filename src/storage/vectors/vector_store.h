@@ -12,7 +12,9 @@ using VectorFiles = std::map<SpaceId, std::shared_ptr<VectorFile>>;
 
 std::filesystem::path get_vector_root(const Tables& tables);
 std::filesystem::path get_vector_directory(const Tables& tables, ShardId shard);
-std::filesystem::path get_version_1_vector_path(const Tables& tables, ShardId shard, SpaceId space);
+// The extension ends in the format version, as in "vectors1" or "slots2".
+std::filesystem::path get_vector_path(const Tables& tables, ShardId shard, SpaceId space,
+                                      std::string_view extension);
 
 // Returns the files of the state's open spaces, reusing open_files, and deletes the shard's other files.
 [[nodiscard]] Result<VectorFiles> open_vector_files(const Tables& tables, ShardId shard,

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/files/file.h"
+#include "storage/vectors/vector_record.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -96,29 +97,49 @@ TEST_F(VectorFileTest, compaction_bounds_the_size_and_hides_no_vector_from_reade
   check_vectors();
 }
 
-TEST_F(VectorFileTest, a_damaged_or_truncated_vector_is_missing) {
-  EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90));
+TEST_F(VectorFileTest, only_the_vectors_of_a_damaged_or_truncated_record_are_missing) {
+  ASSERT_TRUE(file->write_vectors({{make_vector(40), make_vector(100)}}).ok());
+  EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 40, 90, 100));
   flip_bit(data_path, 2805);
   std::filesystem::resize_file(data_path, file_size(data_path) - 1);
   reopen();
-  EXPECT_THAT(list_versions(), ElementsAre(28, 30));
+  EXPECT_THAT(list_versions(), ElementsAre(40, 90));
+  ASSERT_TRUE(file->write_vectors({{make_vector(29)}}).ok());
+  EXPECT_THAT(list_versions(), ElementsAre(29, 40, 90));
+  EXPECT_EQ(count_data_bytes(28), 0);
 }
 
-TEST_F(VectorFileTest, a_damaged_slot_hides_only_its_own_vector) {
+TEST_F(VectorFileTest, a_damaged_slot_hides_only_its_own_record) {
+  ASSERT_TRUE(file->write_vectors({{make_vector(40)}}).ok());
   for (size_t offset = 0; offset < kSlotBytes; ++offset) {
-    flip_bit(slot_path, 29 * kSlotBytes + offset);
-    EXPECT_THAT(list_versions(), ElementsAre(28, 30, 90)) << offset;
-    flip_bit(slot_path, 29 * kSlotBytes + offset);
+    flip_bit(slot_path, 40 / kRecordVersionCount * kSlotBytes + offset);
+    EXPECT_THAT(list_versions(), ElementsAre(28, 29, 30, 90)) << offset;
+    flip_bit(slot_path, 40 / kRecordVersionCount * kSlotBytes + offset);
   }
+}
+
+TEST_F(VectorFileTest, single_appended_vectors_leave_no_gaps_and_omit_their_zero_axes) {
+  const uint64_t old_size = file_size(data_path);
+  std::vector<StoredVector> expected;
+  for (Version version = 1000; version < 1100; ++version) {
+    expected.push_back(
+        {version, kFirstSpace, "cell+axes" + std::string(8, '\0') + std::string(version % 2, 't')});
+    ASSERT_TRUE(file->write_vectors({&expected.back(), 1}).ok());
+  }
+  EXPECT_EQ(file_size(data_path) - old_size, 100 * (2 + 9) + 50);
+  std::vector<StoredVector> actual;
+  ASSERT_TRUE(
+      file->visit_vectors({1001, 1099}, [&](const StoredVector& each) { actual.push_back(each); }).ok());
+  EXPECT_EQ(actual, std::vector(expected.begin() + 1, expected.end() - 1));
 }
 
 TEST_F(VectorFileTest, erasure_leaves_only_zeros_and_keeps_the_neighbors) {
-  ASSERT_TRUE(file->erase_vector(28).ok());
-  ASSERT_TRUE(file->erase_vector(30).ok());
+  const uint64_t old_size = file_size(data_path);
+  ASSERT_TRUE(file->erase_vectors({{30, 28}}).ok());
   EXPECT_THAT(list_versions(), ElementsAre(29, 90));
-  for (const Version version : {29, 90, 5000}) {
-    ASSERT_TRUE(file->erase_vector(version).ok());
-  }
+  EXPECT_EQ(count_data_bytes(28) + count_data_bytes(30), 0);
+  EXPECT_EQ(file_size(data_path), old_size);
+  ASSERT_TRUE(file->erase_vectors({{29, 90, 5000}}).ok());
   EXPECT_THAT(read_file(slot_path).value() + read_file(data_path).value(), Each('\0'));
 }
 
@@ -132,11 +153,12 @@ TEST_F(VectorFileTest, a_replaced_vector_leaves_no_copy) {
 }
 
 TEST_F(VectorFileTest, opening_clears_the_vectors_whose_slots_were_lost) {
-  std::filesystem::resize_file(slot_path, 31 * kSlotBytes);
-  std::fstream(slot_path).seekp(28 * kSlotBytes) << std::string(kSlotBytes, '\0');
+  ASSERT_TRUE(file->write_vectors({{make_vector(40)}}).ok());
+  std::filesystem::resize_file(slot_path, (40 / kRecordVersionCount + 1) * kSlotBytes);
+  std::fstream(slot_path).seekp(28 / kRecordVersionCount * kSlotBytes) << std::string(kSlotBytes, '\0');
   reopen();
   EXPECT_EQ(count_data_bytes(28) + count_data_bytes(90), 0);
-  EXPECT_THAT(list_versions(), ElementsAre(29, 30));
+  EXPECT_THAT(list_versions(), ElementsAre(40));
 }
 
 TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) {
@@ -149,7 +171,7 @@ TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) 
     VectorFile file(kFirstSpace, directory.get_path() / "slots", data_path);
     ASSERT_TRUE(file.open_files().ok());
     const Version erased_version = 1 + random() % kVersionCount;
-    ASSERT_TRUE(file.erase_vector(erased_version).ok());
+    ASSERT_TRUE(file.erase_vectors({&erased_version, 1}).ok());
     std::vector<StoredVector> vectors;
     for (Version version = 1; version <= kVersionCount; ++version) {
       if (random() % 100 < rewritten_percent) {
@@ -166,14 +188,14 @@ TEST(VectorFile, keeps_only_the_newest_vectors_after_dense_and_sparse_rewrites) 
     }
 
     std::map<Version, EncodedVector> actual;
-    size_t live_bytes = 0;
+    std::string live_entries;
     const auto add_vector = [&](const StoredVector& stored) {
       actual[stored.version] = stored.vector;
-      live_bytes += stored.vector.size();
+      append_record_entry(stored, kFirstSpace, live_entries);
     };
     ASSERT_TRUE(file.visit_vectors({0, kVersionCount + 1}, add_vector).ok());
     ASSERT_EQ(actual, expected);
-    ASSERT_EQ(count_nonzero_bytes(data_path), live_bytes);
+    ASSERT_EQ(count_nonzero_bytes(data_path), live_entries.size());
   }
 }
 
