@@ -1,0 +1,166 @@
+#!/usr/bin/python3
+"""Loads the mixed corpus into one node, and measures its disk space by kind of file, with the peaks.
+
+It then restarts the node, replaces a share of the documents and erases them. Each step prints one JSON object.
+Sizes are allocated bytes for each passage, and include deleted files that the node still has open.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+KINDS_BY_DIRECTORY = {"texts": "texts", "vectors": "vectors", "words": "words"}
+KINDS_BY_SUFFIX = {".sst": "tables", ".log": "logs"}
+
+
+class Node:
+    def __init__(self, binary: Path, directory: Path, port: int) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.url = f"http://127.0.0.1:{port}"
+
+    def make_command(self, *arguments: object) -> list[str]:
+        return [str(self.binary), *map(str, arguments)]
+
+    def run_command(self, *arguments: object) -> None:
+        subprocess.run(self.make_command(*arguments), check=True, stdout=subprocess.DEVNULL)
+
+    def get_process(self) -> dict[str, Any]:
+        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        return dict(next(process for process in processes if process["role"] == "node"))
+
+    def read_processor_seconds(self) -> float:
+        fields = Path(f"/proc/{self.get_process()['pid']}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    def measure_files(self) -> collections.Counter[str]:
+        process = self.get_process()
+        database = Path(process["data_directory"]) / "database"
+        sizes: collections.Counter[str] = collections.Counter()
+        for parent, _, names in os.walk(database):
+            kind = KINDS_BY_DIRECTORY.get(Path(parent).parent.name)
+            for path in (Path(parent, name) for name in names):
+                with contextlib.suppress(FileNotFoundError):
+                    sizes[kind or KINDS_BY_SUFFIX.get(path.suffix, "other")] += path.stat().st_blocks * 512
+        with contextlib.suppress(OSError):
+            for path in Path(f"/proc/{process['pid']}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if (status := path.stat()).st_nlink == 0:
+                        sizes["deleted"] += status.st_blocks * 512
+        return sizes
+
+    def wait_until_idle(self) -> None:
+        """The delay before a purge is 20 s at most."""
+        idle_seconds = 0
+        while idle_seconds < 22:
+            start_seconds = self.read_processor_seconds()
+            time.sleep(2)
+            idle_seconds = idle_seconds + 2 if self.read_processor_seconds() - start_seconds < 1 else 0
+
+    def load_documents(self, *corpus_options: object) -> None:
+        generate = self.make_command("bench", "corpus", "--documents", *corpus_options)
+        with subprocess.Popen(generate, stdout=subprocess.PIPE) as generator:
+            load = self.make_command("load", "--documents", "--url", self.url, "-")
+            subprocess.run(load, stdin=generator.stdout, stdout=subprocess.DEVNULL, check=True)
+
+    def restart(self) -> None:
+        process = self.get_process()
+        os.kill(process["pid"], signal.SIGKILL)
+        while any(Path(f"/proc/{process['pid']}/fd").glob("*")):
+            time.sleep(0.01)
+        self.run_command("cluster", "start", "--directory", self.directory, process["name"])
+        body = json.dumps({"query": "termination", "allow_partial": False}).encode()
+        request = urllib.request.Request(f"{self.url}/v1/search", body, {"Content-Type": "application/json"})
+        deadline = time.monotonic() + 600
+        while time.monotonic() < deadline:
+            with contextlib.suppress(OSError):
+                urllib.request.urlopen(request).close()
+                return
+            time.sleep(0.05)
+        raise TimeoutError("the node did not answer within 600 s of its start")
+
+
+def measure_step(node: Node, passage_count: int, name: str, run_step: Callable[[], None]) -> None:
+    """The processor time and the peak include the background work after the step."""
+    samples = [node.measure_files()]
+    is_finished = threading.Event()
+
+    def sample_files() -> None:
+        while not is_finished.wait(1):
+            samples.append(node.measure_files())
+
+    sampler = threading.Thread(target=sample_files, daemon=True)
+    sampler.start()
+    start_pid, start_processor_seconds = node.get_process()["pid"], node.read_processor_seconds()
+    start_time = time.monotonic()
+    run_step()
+    seconds = time.monotonic() - start_time
+    start_processor_seconds *= node.get_process()["pid"] == start_pid
+    step_processor_seconds = node.read_processor_seconds() - start_processor_seconds
+    node.wait_until_idle()
+    is_finished.set()
+    sampler.join()
+    sizes = node.measure_files()
+    results = {
+        "seconds": seconds,
+        "node_seconds": step_processor_seconds,
+        "node_seconds_until_idle": node.read_processor_seconds() - start_processor_seconds,
+        "peak_bytes": max(sample.total() for sample in [*samples, sizes]) / passage_count,
+        "bytes": sizes.total() / passage_count,
+    } | {kind: size / passage_count for kind, size in sorted(sizes.items())}
+    print(name, json.dumps({key: round(value, 1) for key, value in results.items()}), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="+", type=Path, help="passage files to splice")
+    parser.add_argument("--count", type=int, default=5_000_000, help="passages of all shards")
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--binary", type=Path, default=Path("build/driftless"))
+    parser.add_argument("--model", type=Path, required=True)
+    parser.add_argument("--replacement-stride", type=int, default=667, help="0 skips the erasure")
+    parser.add_argument("--base-port", type=int, default=7700)
+    options = parser.parse_args()
+
+    with tempfile.TemporaryDirectory() as directory:
+        node = Node(options.binary, Path(directory) / "cluster", options.base_port)
+        layout = [
+            f"--shards={options.shards}",
+            "--replicas=1",
+            "--nodes=1",
+            "--gateways=1",
+            "--etcd-members=1",
+        ]
+        settings = ["--model", options.model, "--base-port", options.base_port]
+        threads = f"--node-threads={len(os.sched_getaffinity(0))}"
+        corpus = [*options.files, "--profile=mixed", f"--count={options.count}"]
+
+        def replace_and_erase() -> None:
+            node.load_documents(
+                *corpus, "--shards=0", f"--shard-count={options.replacement_stride}", "--seed=2"
+            )
+            node.run_command("erase", "--wait", "--url", node.url)
+
+        try:
+            node.run_command("cluster", "up", "--directory", node.directory, *layout, *settings, threads)
+            measure_step(node, options.count, "load", lambda: node.load_documents(*corpus))
+            measure_step(node, options.count, "restart", node.restart)
+            if options.replacement_stride:
+                measure_step(node, options.count, "erasure", replace_and_erase)
+        finally:
+            node.run_command("cluster", "down", "--directory", node.directory)
+
+
+if __name__ == "__main__":
+    main()
