@@ -32,6 +32,8 @@ struct PassageRecord {
   // compute_value_digest(text), which identifies the text, whereas text_hash only detects damage. Zero while
   // ShardState.has_text_digests is false, if this replica could not read the text.
   ValueDigest text_digest = 0;
+  // In a record that was read from the store: the key of the RecordRun that has its ID and metadata, or zero.
+  Version run_version = 0;
 
   ValueDigest get_indexed_text_digest() const { return text_digest != 0 ? text_digest : text_hash; }
   std::optional<uint64_t> find_digest(SpaceId space) const {
@@ -42,7 +44,10 @@ struct PassageRecord {
     }
     return std::nullopt;
   }
-  bool operator==(const PassageRecord&) const = default;
+  bool operator==(const PassageRecord& other) const {
+    return version == other.version && id == other.id && metadata == other.metadata &&
+           text_hash == other.text_hash && digests == other.digests && text_digest == other.text_digest;
+  }
 };
 
 // Local to one replica, and always recomputable from the text.

@@ -72,7 +72,6 @@ class SnapshotWriter {
       return make_error(ErrorCode::kInvalidArgument, "a snapshot has no table {}", chunk.table());
     }
     RowBatch batch(tables_);
-    proto::RecordRow record;
     for (int index = 0; index < chunk.keys_size(); ++index) {
       const Key key = std::move(Key(shard_).append(chunk.keys(index)));
       batch.insert(table, key, chunk.values(index));
@@ -84,11 +83,15 @@ class SnapshotWriter {
         }
       } else if (table == Table::kRecords) {
         const Version version = decode_trailing_number(key.view());
-        if (!record.ParseFromString(chunk.values(index)) || !get_text_flag(version)) {
+        // Its run has arrived before it.
+        const auto record =
+            StoreReader(tables_, shard_).try_decode_record(version, chunk.values(index), last_run_);
+        DRIFTLESS_RETURN_IF_ERROR(record);
+        if (!*record || !get_text_flag(version)) {
           return make_error(ErrorCode::kCorruption, "the snapshot lacks the record or the text of version {}",
                             version);
         }
-        batch.insert(Table::kIds, Key(shard_).append(record.id()), Key().append(version).view());
+        batch.insert(Table::kIds, Key(shard_).append((*record)->id), Key().append(version).view());
       }
     }
     return batch.write();
@@ -112,6 +115,7 @@ class SnapshotWriter {
   const ShardId shard_;
   std::unique_ptr<TextPackWriter> pack_writer_;
   std::map<uint64_t, TextDictionaryPointer> dictionaries_;  // By ID.
+  StoreReader::LastRun last_run_;
   RowSummary received_;
   // The versions whose text has arrived, by pack index.
   absl::flat_hash_map<uint64_t, std::bitset<kPackVersionCount>> text_flags_;

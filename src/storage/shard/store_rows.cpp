@@ -1,7 +1,38 @@
 #include "storage/shard/store_rows.h"
 
+#include "common/passages/document_id.h"
+#include "storage/shard/record_runs.h"
+
 namespace driftless {
+namespace {
+
+std::optional<PassageRecord> decode_record_row(Version version, std::string_view value) {
+  thread_local proto::RecordRow row;
+  if (!row.ParseFromArray(value.data(), static_cast<int>(value.size())) ||
+      row.spaces_size() != row.code_digests_size()) {
+    return std::nullopt;
+  }
+  PassageRecord record{.version = version,
+                       .id = row.id(),
+                       .metadata = row.metadata(),
+                       .text_hash = row.text_hash(),
+                       .text_digest = decode_value_digest(row.text_digest())};
+  for (int index = 0; index < row.spaces_size(); ++index) {
+    record.digests.push_back({SpaceId{row.spaces(index)}, row.code_digests(index)});
+  }
+  return record;
+}
+
+}  // namespace
+
 std::string encode_record(const PassageRecord& record) {
+  return encode_record(record, record.run_version);
+}
+
+std::string encode_record(const PassageRecord& record, Version run_version) {
+  if (run_version != 0) {
+    return encode_run_record(record, run_version);
+  }
   thread_local proto::RecordRow row;
   row.Clear();
   row.set_id(record.id);
@@ -79,8 +110,9 @@ Result<std::vector<std::optional<PassageRecord>>> StoreReader::find_records(
   std::ranges::transform(versions, keys.begin(),
                          [&](Version version) { return make_version_key(shard_, version); });
   std::vector<std::optional<PassageRecord>> records(versions.size());
+  LastRun last_run;
   DRIFTLESS_RETURN_IF_ERROR(look_up_rows(Table::kRecords, keys, [&](size_t index, std::string_view value) {
-    return decode_record(versions[index], value).map([&](PassageRecord record) {
+    return decode_record(versions[index], value, last_run).map([&](PassageRecord record) {
       records[index] = std::move(record);
     });
   }));
@@ -139,23 +171,43 @@ Result<std::optional<PassageRecord>> StoreReader::find_record(Version version) c
   if (!*exists) {
     return std::nullopt;
   }
-  return decode_record(version, value.ToStringView());
+  LastRun last_run;
+  return decode_record(version, value.ToStringView(), last_run);
 }
 
-Result<PassageRecord> StoreReader::decode_record(Version version, std::string_view value) const {
-  thread_local proto::RecordRow row;
-  if (!row.ParseFromArray(value.data(), static_cast<int>(value.size())) ||
-      row.spaces_size() != row.code_digests_size()) {
-    return tables_.report_corruption(fmt::format("the record of version {} is invalid", version));
+Result<PassageRecord> StoreReader::decode_record(Version version, std::string_view value,
+                                                 LastRun& last_run) const {
+  Result<std::optional<PassageRecord>> record = try_decode_record(version, value, last_run);
+  DRIFTLESS_RETURN_IF_ERROR(record);
+  if (!*record) {
+    return tables_.report_corruption(
+        fmt::format("the record of version {} is invalid or lacks its run", version));
   }
-  PassageRecord record{.version = version,
-                       .id = row.id(),
-                       .metadata = row.metadata(),
-                       .text_hash = row.text_hash(),
-                       .text_digest = decode_value_digest(row.text_digest())};
-  for (int index = 0; index < row.spaces_size(); ++index) {
-    record.digests.push_back({SpaceId{row.spaces(index)}, row.code_digests(index)});
+  return std::move(**record);
+}
+
+Result<std::optional<PassageRecord>> StoreReader::try_decode_record(Version version, std::string_view value,
+                                                                    LastRun& last_run) const {
+  if (!is_run_record(value)) {
+    return decode_record_row(version, value);
   }
+  PassageRecord record{.version = version};
+  if (!decode_run_record(value, record)) {
+    return std::nullopt;
+  }
+  if (record.run_version != last_run.version) {
+    auto run = tables_.read_message<proto::RecordRun>(
+        Table::kState, make_record_run_key(shard_, record.run_version), snapshot_);
+    DRIFTLESS_RETURN_IF_ERROR(run);
+    last_run = {record.run_version, std::move(*run).value_or(proto::RecordRun())};
+  }
+  const proto::RecordRun& run = last_run.run;
+  const Version offset = version - record.run_version;
+  if (offset >= run.version_count()) {
+    return std::nullopt;
+  }
+  record.id = format_passage_id({run.document_id(), run.first_passage_index() + offset});
+  record.metadata = run.metadata();
   return record;
 }
 

@@ -10,7 +10,10 @@
 
 namespace driftless {
 
+// Returns the stored row of a record that was read from the store.
 std::string encode_record(const PassageRecord& record);
+// run_version is zero for a record outside any run.
+std::string encode_record(const PassageRecord& record, Version run_version);
 
 void put_log_start(RowBatch& batch, ShardId shard, LogPoint last_trimmed);
 
@@ -19,6 +22,12 @@ const proto::SpaceState* find_open_space(const proto::ShardState& state, SpaceId
 // Reads at a RocksDB snapshot, or the latest state if that is null.
 class StoreReader {
  public:
+  // Saves reading a run again for each of its records.
+  struct LastRun {
+    Version version = 0;
+    proto::RecordRun run;
+  };
+
   StoreReader(const Tables& tables, ShardId shard, const rocksdb::Snapshot* snapshot = nullptr)
       : tables_(tables), shard_(shard), snapshot_(snapshot) {}
 
@@ -34,7 +43,12 @@ class StoreReader {
   [[nodiscard]] Result<std::optional<PassageRecord>> find_record(Version version) const;
   [[nodiscard]] Result<std::vector<std::optional<PassageRecord>>> find_records(
       std::span<const Version> versions) const;
-  [[nodiscard]] Result<PassageRecord> decode_record(Version version, std::string_view value) const;
+  [[nodiscard]] Result<PassageRecord> decode_record(Version version, std::string_view value,
+                                                    LastRun& last_run) const;
+  // Returns nothing if value is invalid or lacks its run, and reports no corruption for that.
+  [[nodiscard]] Result<std::optional<PassageRecord>> try_decode_record(Version version,
+                                                                       std::string_view value,
+                                                                       LastRun& last_run) const;
 
  private:
   using ValueVisitor = absl::FunctionRef<Status(size_t key_index, std::string_view value)>;

@@ -57,6 +57,7 @@ class StoreView final : public ShardView {
 
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
     const Version end = std::min(range.end, get_state().last_version() + 1);
+    StoreReader::LastRun last_run;
     for (Version begin = range.begin; begin < end; begin += kGroupVersionCount - begin % kGroupVersionCount) {
       const Result<RecordGroupPointer> group = read_record_group(begin - begin % kGroupVersionCount);
       DRIFTLESS_RETURN_IF_ERROR(group);
@@ -64,7 +65,7 @@ class StoreView final : public ShardView {
         if (version < begin || version >= end) {
           continue;
         }
-        Result<PassageRecord> record = reader_.decode_record(version, value);
+        Result<PassageRecord> record = reader_.decode_record(version, value, last_run);
         DRIFTLESS_RETURN_IF_ERROR(record);
         if (!visitor(*record)) {
           return {};

@@ -6,6 +6,7 @@
 #include "storage/shard/document_queries.h"
 #include "storage/shard/entry_applier.h"
 #include "storage/shard/entry_group.h"
+#include "storage/shard/record_runs.h"
 #include "storage/shard/snapshot.h"
 #include "storage/shard/write_applier.h"
 #include "storage/storage_migration.h"
@@ -361,17 +362,20 @@ class TableShardStore final : public ShardStore {
   Status purge_batch(std::vector<LogPosition>& positions) {
     RowBatch batch(tables_);
     std::vector<Version> versions;
+    std::vector<Version> run_versions;
     for (; !positions.empty() && versions.size() < kPurgeBatchVersionCount; positions.pop_back()) {
       const Key key = Key(shard_, StateRow::kSuperseded).append(positions.back());
       const auto superseded = tables_.read_message<proto::SupersededVersions>(Table::kState, key);
       DRIFTLESS_RETURN_IF_ERROR(superseded);
       if (*superseded) {
         versions.insert(versions.end(), (*superseded)->versions().begin(), (*superseded)->versions().end());
+        std::ranges::copy((*superseded)->run_versions(), std::back_inserter(run_versions));
       }
       batch.remove(Table::kState, key);
     }
     DRIFTLESS_RETURN_IF_ERROR(erase_vectors(tables_, get_vector_files(), versions));
     DRIFTLESS_RETURN_IF_ERROR(texts_.purge_texts(versions, batch));
+    DRIFTLESS_RETURN_IF_ERROR(purge_record_runs(tables_, shard_, std::move(run_versions), batch));
     words_.record_purged_versions(versions);
     return batch.write();
   }

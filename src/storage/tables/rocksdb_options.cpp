@@ -89,10 +89,12 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
     options.max_bytes_for_level_base = 32 * kMebibyte;
     options.target_file_size_base = 8 * kMebibyte;
   }
-  if (table == Table::kRecords) {
+  if (table == Table::kRecords || table == Table::kState || table == Table::kIds) {
     options.bottommost_compression = rocksdb::kZSTD;
     options.bottommost_compression_opts.enabled = true;
     options.bottommost_compression_opts.level = 1;
+  }
+  if (table == Table::kRecords) {
     enable_append_compaction(options);
   }
   if (table == Table::kIds) {

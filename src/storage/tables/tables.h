@@ -34,6 +34,7 @@ enum class StateRow : char {
   kTextBlock = 'b',        // By log position.
   kDocument = 'd',         // By the digest of its ID.
   kDeletedMetadata = 'm',  // See storage/shard/deleted_metadata.h.
+  kRecordRun = 'e',        // By its first version.
   kSchema = 'f',
   kFilterChange = 'j',  // By change ID.
   kDocumentLocks = 'k',
@@ -41,12 +42,20 @@ enum class StateRow : char {
   kChangedDocuments = 'c',    // By a prefix of that digest.
 };
 // All but kLogStart.
-inline constexpr std::array kSnapshotStateRows = {
-    StateRow::kShardState,       StateRow::kRequestRecord, StateRow::kRequestId,
-    StateRow::kSuperseded,       StateRow::kPack,          StateRow::kTextBlock,
-    StateRow::kDocument,         StateRow::kDocumentLocks, StateRow::kUnfinishedDocument,
-    StateRow::kChangedDocuments, StateRow::kSchema,        StateRow::kFilterChange,
-    StateRow::kDeletedMetadata};
+inline constexpr std::array kSnapshotStateRows = {StateRow::kShardState,
+                                                  StateRow::kRequestRecord,
+                                                  StateRow::kRequestId,
+                                                  StateRow::kSuperseded,
+                                                  StateRow::kPack,
+                                                  StateRow::kTextBlock,
+                                                  StateRow::kDocument,
+                                                  StateRow::kRecordRun,
+                                                  StateRow::kDocumentLocks,
+                                                  StateRow::kUnfinishedDocument,
+                                                  StateRow::kChangedDocuments,
+                                                  StateRow::kSchema,
+                                                  StateRow::kFilterChange,
+                                                  StateRow::kDeletedMetadata};
 
 // Builds a key. Numbers are big-endian, so that keys sort as the numbers do.
 class Key {

@@ -4,6 +4,8 @@
 #include "common/passages/document_id.h"
 #include "query/filter.h"
 #include "replication/write_condition.h"
+#include "storage/shard/record_runs.h"
+#include "storage/tables/row_cursor.h"
 #include "storage/texts/text_block.h"
 #include "storage/texts/text_pack.h"
 #include "unit/storage/storage_fixture.h"
@@ -172,6 +174,87 @@ TEST_F(DocumentStoreTest, keeps_the_texts_and_metadata_of_a_long_document_across
 }
 
 // Two packs of documents whose metadata does not compress, with plain passages between them.
+class RecordRunTest : public DocumentStoreTest {
+ protected:
+  static constexpr const char* kMetadata = R"({"party":"Zanzibar Holdings"})";
+
+  // Closes the store meanwhile.
+  size_t count_rows_with_metadata(Table table, const Key& prefix) {
+    close();
+    size_t count = 0;
+    EXPECT_TRUE(visit_rows(
+        {*Tables::open(get_path(), {}).value(), table, prefix, prefix.get_prefix_end(), std::nullopt},
+        [&](std::string_view /*key*/, std::string_view value) {
+          count += value.find(kMetadata) != std::string_view::npos ? 1 : 0;
+          return Status();
+        }));
+    reopen();
+    return count;
+  }
+
+  size_t purge_and_count_runs() {
+    EXPECT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
+    return count_rows_with_metadata(Table::kState, Key(kShard, StateRow::kRecordRun));
+  }
+
+  std::map<std::string, std::string> read_all_metadata() const {
+    std::map<std::string, std::string> metadata;
+    EXPECT_TRUE(store->create_view()->visit_records({}, [&](const PassageRecord& record) {
+      return metadata.emplace(record.id, record.metadata).second;
+    }));
+    return metadata;
+  }
+};
+
+TEST_F(RecordRunTest, stores_the_metadata_once_until_the_last_passage_is_purged) {
+  commit(make_document_write("", "deal", std::vector<std::string>(600, "text"), kMetadata));
+  EXPECT_EQ(count_rows_with_metadata(Table::kRecords, Key(kShard)), 0);
+  Edits deletes;
+  for (int index = 0; index < 599; ++index) {
+    deletes.emplace_back(fmt::format("deal#{}", index), "");
+  }
+  commit(make_write("", deletes));
+  EXPECT_EQ(purge_and_count_runs(), 1);
+  EXPECT_THAT(read_all_metadata(), ElementsAre(Pair("deal#599", kMetadata)));
+
+  commit(make_write("", {{"deal#599", "edited"}}));
+  EXPECT_EQ(purge_and_count_runs(), 0);
+  EXPECT_THAT(read_all_metadata(), ElementsAre(Pair("deal#599", "")));
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(RecordRunTest, keeps_its_summaries_when_a_record_of_a_run_is_changed) {
+  proto::LogRecord write =
+      make_write("", {{"deal#0", "a"}, {"deal#1", "b"}, {"deal#2", "c"}, {"deal#1", "again"}});
+  for (proto::Mutation& put : *write.mutable_write()->mutable_mutations()) {
+    put.set_metadata(kMetadata);
+  }
+  commit(write);
+  proto::LogRecord update;
+  update.mutable_digest_update()->set_space(to_underlying(kFirstSpace));
+  update.mutable_digest_update()->add_versions(3);
+  update.mutable_digest_update()->add_code_digests(77);
+  commit(update);
+  EXPECT_EQ(purge_and_count_runs(), 1);
+  EXPECT_THAT(read_all_metadata(),
+              ElementsAre(Pair("deal#0", kMetadata), Pair("deal#1", kMetadata), Pair("deal#2", kMetadata)));
+  EXPECT_EQ(store->create_view()->find_record("deal#2").value().value().find_digest(kFirstSpace), 77);
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(RecordRunTest, a_missing_run_is_damage) {
+  commit(make_document_write("", "deal", {"a", "b"}, kMetadata));
+  close();
+  {
+    const auto tables = Tables::open(get_path(), {}).value();
+    ASSERT_TRUE(tables->get_database()
+                    .Delete({}, tables->get_family(Table::kState), make_record_run_key(kShard, 1))
+                    .ok());
+  }
+  reopen();
+  EXPECT_EQ(store->create_view()->find_record("deal#1").error().code, ErrorCode::kCorruption);
+}
+
 class DocumentPackTest : public DocumentStoreTest {
  protected:
   static constexpr int kDocumentCount = 60;
