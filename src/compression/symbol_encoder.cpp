@@ -71,8 +71,15 @@ std::string_view SymbolEncoder::encode_text(std::string_view text) const {
   match_buffer.resize(std::max(match_buffer.size(), atoms.get_count()));
   SymbolTrie::Match* const matches = match_buffer.data();
   size_t match_count = 0;
+  const uint32_t last_rank = codewords_.size() - 1;
   for (size_t begin = 0; begin < atoms.get_count(); begin = matches[match_count++].end) {
     matches[match_count] = trie_.find_longest_match(atoms, begin);
+    const uint32_t rank = std::min(matches[match_count].symbol, last_rank);
+    __builtin_prefetch(&codewords_[rank]);
+    __builtin_prefetch(&table_.extents_[rank]);
+  }
+  for (const SymbolTrie::Match& match : std::span(matches, match_count)) {
+    __builtin_prefetch(table_.get_symbol(std::min(match.symbol, last_rank)).data());
   }
 
   // A byte takes at most its own code, and those that start and end its literal.
