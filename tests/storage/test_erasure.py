@@ -221,7 +221,7 @@ def test_removal_of_a_replica_waits_for_its_running_purge(start_cluster):
     cluster, name = start_cluster_with_spare_node(start_cluster)
     with DiskFaults(cluster, name) as faults:
         deleted = put_secret_passage(cluster)
-        faults.set_rule("sync", ".slots2")
+        faults.set_rule("sync", ".slots3")
         cluster.client.delete_passage(deleted[0])
         cluster.run_command("erase")
         faults.wait_for_match()
