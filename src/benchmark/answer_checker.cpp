@@ -125,6 +125,9 @@ class AnswerChecker {
         report_error(sample_index, hit.id, "is repeated or out of order");
       } else if (!index || !is_searched(*index, corpus_.generate_labels(*index), sample)) {
         report_error(sample_index, hit.id, "is not among the searched passages");
+      } else if (const WallContext& walls = sample.query.walls;
+                 walls.acknowledged.hides_passage(walls.principal, corpus_.generate_labels(*index))) {
+        report_error(sample_index, hit.id, "is behind a wall");
       } else if (std::ranges::none_of(list_possible_states(*index, sample), matches_hit)) {
         report_error(sample_index, hit.id, "is deleted or stale, or has the wrong text or distance");
       }
@@ -154,7 +157,9 @@ class AnswerChecker {
       for (size_t sample_index = 0; sample_index < distances.size(); ++sample_index) {
         if (distances[sample_index] <= max_distances_[sample_index]) [[unlikely]] {
           labels = labels ? labels : corpus_.generate_labels(index);
-          if (is_searched(index, *labels, samples_[sample_index])) {
+          if (const WallContext& walls = samples_[sample_index].query.walls;
+              is_searched(index, *labels, samples_[sample_index]) &&
+              !walls.requested.hides_passage(walls.principal, *labels)) {
             check_omission(sample_index, index, revision, distances[sample_index]);
           }
         }

@@ -7,15 +7,19 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 constexpr size_t kMaxReportedErrorCount = 5;
 
 // A record is stored as the array of these fields.
 auto tie_fields(LabelCondition& value) {
   return std::tie(value.field, value.comparison, value.values);
 }
+auto tie_fields(WallState& value) {
+  return std::tie(value.initial_count, value.closing_count);
+}
 auto tie_fields(BenchmarkQuery& value) {
-  return std::tie(value.index, value.text, value.k, value.filter.conditions, value.filter.contract_type);
+  return std::tie(value.index, value.text, value.k, value.filter.conditions, value.filter.contract_type,
+                  value.walls.principal, value.walls.acknowledged, value.walls.requested);
 }
 auto tie_fields(AnswerHit& value) {
   return std::tie(value.id, value.distance, value.text_hash);

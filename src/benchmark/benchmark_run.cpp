@@ -29,6 +29,21 @@ boost::json::object format_kinds(std::span<const char* const> names,
   return kinds;
 }
 
+boost::json::object summarize_wall_changes(Result<std::vector<double>> latencies_ms) {
+  boost::json::object summary;
+  if (!latencies_ms) {
+    summary["error"] = latencies_ms.error().message;
+    return summary;
+  }
+  std::ranges::sort(*latencies_ms);
+  summary["count"] = latencies_ms->size();
+  if (!latencies_ms->empty()) {
+    summary["p50_ms"] = std::llround((*latencies_ms)[latencies_ms->size() / 2]);
+    summary["max_ms"] = std::llround(latencies_ms->back());
+  }
+  return summary;
+}
+
 // Runs the steps of options, and appends one report for each. Returns whether the last met the objective.
 bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json::array& reports) {
   const std::vector<LoadPhase> phases = plan_phases(options);
@@ -145,6 +160,10 @@ Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
   }
   report.json["steps"] = std::move(steps);
   report.json["request_errors"] = boost::json::value_from(generator.get_error_messages());
+
+  if (WallDriver* driver = generator.get_wall_driver()) {
+    report.json["wall_changes"] = summarize_wall_changes(driver->stop_changes());
+  }
 
   const Status restored = generator.restore_corpus();
   if (!options.search_log_path.empty()) {

@@ -8,8 +8,8 @@
 namespace driftless {
 
 // docs/internals/benchmark.md describes the corpus and the traffic of each.
-enum class Profile { kBasic, kMixed, kStale };
-inline constexpr std::array kProfileNames = {"basic", "mixed", "stale"};
+enum class Profile { kBasic, kMixed, kStale, kWalls };
+inline constexpr std::array kProfileNames = {"basic", "mixed", "stale", "walls"};
 
 // Successive passages form a contract, which is a document.
 inline constexpr uint64_t kPassagesPerContract = 50;
@@ -50,7 +50,7 @@ class Corpus {
 
   const CorpusOptions& get_options() const { return options_; }
   const SourceSet& get_sources() const { return sources_; }
-  // The stale profile extends the mixed one.
+  // The other profiles extend the mixed one.
   bool is_mixed() const { return options_.profile != Profile::kBasic; }
   // Whether the profile's model is fitted on source.
   bool is_fitted(const Source& source) const;

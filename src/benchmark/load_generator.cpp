@@ -21,8 +21,9 @@ constexpr Duration kWriteTimeout = seconds(15);
 constexpr size_t kRestoreBatchLineCount = 2000;
 constexpr int kRestoreAttemptCount = 30;
 
-Status send_bulk(HttpClient& client, const std::string& body) {
-  const Result<HttpResponse> response = client.send_blocking({"POST", "/v1/bulk", body}, kWriteTimeout);
+Status send_bulk(HttpClient& client, const std::string& body, const HttpHeaders& headers) {
+  const Result<HttpResponse> response =
+      client.send_blocking({"POST", "/v1/bulk", body, headers}, kWriteTimeout);
   DRIFTLESS_RETURN_IF_ERROR(response);
   const Result<boost::json::value> reply = parse_json(response->body);
   boost::json::error_code error;
@@ -45,19 +46,26 @@ LoadGenerator::LoadGenerator(const Corpus& corpus, LoadOptions options)
 
 Result<std::unique_ptr<LoadGenerator>> LoadGenerator::create(const Corpus& corpus, LoadOptions options) {
   std::unique_ptr<LoadGenerator> generator(new LoadGenerator(corpus, std::move(options)));
+  const bool has_walls = corpus.get_options().profile == Profile::kWalls;
   for (size_t thread = 0; thread < generator->options_.thread_count; ++thread) {
     EventLoop& loop = generator->loops_.emplace_back("bench");
     for (const std::string& url : generator->options_.urls) {
-      Result<std::unique_ptr<HttpClient>> client =
-          HttpClient::create(loop, url, generator->options_.tls, generator->options_.headers);
+      Result<std::unique_ptr<HttpClient>> client = HttpClient::create(
+          loop, url, generator->options_.tls, has_walls ? HttpHeaders() : generator->options_.headers);
       DRIFTLESS_RETURN_IF_ERROR(client);
       generator->clients_.push_back(std::move(*client));
     }
+  }
+  if (has_walls) {
+    generator->wall_driver_ = std::make_unique<WallDriver>(
+        *generator->clients_.front(), generator->options_.headers, generator->options_.walls);
+    DRIFTLESS_RETURN_IF_ERROR(generator->wall_driver_->start_changes());
   }
   return generator;
 }
 
 LoadGenerator::~LoadGenerator() {
+  std::ignore = wall_driver_ && wall_driver_->stop_changes();
   for (EventLoop& loop : loops_) {
     loop.stop();
   }
@@ -111,6 +119,11 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
   ++searches_in_flight_;
   HttpRequest request{"POST", "/v1/search",
                       query.format_request_body(options_.timeout_ms, options_.priority == "batch")};
+  if (wall_driver_) {
+    query.walls = {static_cast<uint32_t>(random_.draw_integer(0, kPrincipalCount - 1)),
+                   wall_driver_->get_acknowledged_state()};
+    request.headers = wall_driver_->make_headers(query.walls.principal);
+  }
   send_request(
       std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
       [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
@@ -120,6 +133,7 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
           if (Result<Answer> answer = parse_answer(response->body)) {
             record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
             record.excluded_shards = answer->excluded_shards;
+            query.walls.requested = wall_driver_ ? wall_driver_->get_requested_state() : WallState();
             offer_sample({std::move(query), record.scheduled_time, record.reply_time, std::move(*answer)});
           } else {
             record.outcome = Outcome::kError;
@@ -152,6 +166,14 @@ void LoadGenerator::send_write(TimePoint scheduled_time) {
   ++writes_in_flight_;
   const Passage passage = corpus_.generate_passage(record.passage_index, record.state.value_or(0));
   HttpRequest request{"DELETE", "/v1/passages/" + encode_percent(passage.id)};
+  if (wall_driver_) {
+    const auto principal = static_cast<uint32_t>(random_.draw_integer(0, kPrincipalCount - 1));
+    WallState walls = wall_driver_->get_requested_state();
+    ++walls.closing_count;
+    request.headers = walls.hides_passage(principal, corpus_.generate_labels(record.passage_index))
+                          ? wall_driver_->get_admin_headers()
+                          : wall_driver_->make_headers(principal);
+  }
   if (record.state) {
     request.method = "PUT";
     request.body = fmt::format(R"({{"metadata":{},"text":)", passage.metadata);
@@ -196,6 +218,7 @@ void LoadGenerator::offer_sample(SampledAnswer sample) {
 }
 
 Status LoadGenerator::restore_corpus() {
+  const HttpHeaders headers = wall_driver_ ? wall_driver_->get_admin_headers() : HttpHeaders();
   std::set<uint64_t> written_indexes;
   for (const WriteRecord& write : writes_) {
     written_indexes.insert(write.passage_index);
@@ -209,10 +232,10 @@ Status LoadGenerator::restore_corpus() {
                   : fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(index));
       body += '\n';
     }
-    Status status = send_bulk(get_client(0), body);
+    Status status = send_bulk(get_client(0), body, headers);
     for (int attempt = 1; !status && attempt < kRestoreAttemptCount; ++attempt) {
       std::this_thread::sleep_for(milliseconds(500));
-      status = send_bulk(get_client(attempt % options_.urls.size()), body);
+      status = send_bulk(get_client(attempt % options_.urls.size()), body, headers);
     }
     DRIFTLESS_RETURN_IF_ERROR(status);
   }

@@ -8,6 +8,7 @@
 
 #include "benchmark/gateway_chooser.h"
 #include "benchmark/records.h"
+#include "benchmark/wall_driver.h"
 #include "common/concurrency/mutex.h"
 #include "http/client.h"
 
@@ -18,6 +19,7 @@ struct LoadOptions {
   TlsContextPointer tls;
   HttpHeaders headers;
   QueryOptions queries;
+  WallOptions walls;  // For Profile::kWalls.
   // Otherwise a request goes to the URL with the fewest open ones. Round robin lets the slowest gateway set
   // the p99, so use it only to show that effect. See journal/gateway-choice.md.
   bool is_round_robin = false;
@@ -45,6 +47,9 @@ class LoadGenerator {
   // Runs phases back to back until get_next_phase returns none, and waits for all replies. Returns the time
   // at which the first began.
   TimePoint run_phases(Callback<std::optional<LoadPhase>()> get_next_phase);
+
+  // Null except in Profile::kWalls.
+  WallDriver* get_wall_driver() { return wall_driver_.get(); }
 
   // Undoes all writes, so that the cluster holds exactly the corpus again.
   [[nodiscard]] Status restore_corpus();
@@ -79,6 +84,7 @@ class LoadGenerator {
   const LoadOptions options_;
   std::deque<EventLoop> loops_;
   std::vector<std::unique_ptr<HttpClient>> clients_;  // By thread, and then by URL.
+  std::unique_ptr<WallDriver> wall_driver_;
   GatewayChooser gateways_;
   RandomStream random_;
   // A reply's callback completes its record, and then decrements the matching counter.

@@ -7,6 +7,7 @@
 
 #include "benchmark/corpus.h"
 #include "benchmark/filter_generator.h"
+#include "benchmark/wall_model.h"
 
 namespace driftless {
 
@@ -42,6 +43,7 @@ struct BenchmarkQuery {
   QueryKind kind = QueryKind::kKeywords;
   FilterKind filter_kind = FilterKind::kNone;
   uint64_t index = 0;  // The argument of generate_query.
+  WallContext walls;   // Set by the load generator.
 };
 
 // One query in ten repeats the text of one of 1,000 popular queries, by Zipf's law. If the corpus has

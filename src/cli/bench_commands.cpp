@@ -198,6 +198,9 @@ void add_run_options(CLI::App& command, BenchArguments& arguments) {
     command.add_option(name, value, description)->check(CLI::NonNegativeNumber);
   };
   load.urls = {arguments.client.url};
+  command.add_option("--walls", load.walls.initial_count, "Walls before the traffic of --profile walls")
+      ->check(CLI::Range(uint32_t{0}, kMaxInitialWallCount));
+  add_non_negative("--wall-changes", load.walls.changes_per_s, "New walls per second in --profile walls");
   add_credential_options(command, arguments.client);
   command.add_option("--url", load.urls, "Gateways, separated by commas")
       ->envname("DRIFTLESS_URL")
