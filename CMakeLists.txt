@@ -28,7 +28,7 @@ add_module(storage DEPENDS driftless_compression driftless_words driftless_repli
 add_module(backup DEPENDS driftless_storage driftless_placement)
 add_module(rpc DEPENDS driftless_common driftless_proto OpenSSL::SSL)
 add_module(http DEPENDS driftless_rpc Boost::url)
-add_module(security DEPENDS driftless_access driftless_http)
+add_module(security DEPENDS driftless_access driftless_http CURL::libcurl PkgConfig::cjose)
 add_module(membership DEPENDS driftless_placement driftless_replication driftless_security)
 add_module(drift DEPENDS driftless_embedding driftless_rpc driftless_membership)
 add_module(replica DEPENDS driftless_search driftless_drift driftless_index driftless_storage driftless_membership)

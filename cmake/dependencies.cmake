@@ -15,6 +15,7 @@ find_package(zstd REQUIRED)
 # RocksDB keeps the shared zstd that it was built against, instead of binding to our static copy.
 target_link_options(zstd::libzstd_static INTERFACE "LINKER:--exclude-libs,libzstd.a")
 
+pkg_check_modules(cjose REQUIRED IMPORTED_TARGET cjose)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)

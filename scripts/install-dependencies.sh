@@ -8,7 +8,7 @@ packages=(
   libabsl-dev libboost1.81-dev libboost-json1.81-dev libboost-url1.81-dev libcli11-dev libeigen3-dev
   libexpected-dev libfmt-dev libjemalloc-dev libprotobuf-dev librocksdb-dev libspdlog-dev libssl-dev
   libutf8proc-dev libxxhash-dev libzstd-dev prometheus-cpp-dev zlib1g-dev
-  libcsv-dev libcurl4-openssl-dev libgmime-3.0-dev libpugixml-dev libxml2-dev libzip-dev
+  libcjose-dev libjansson-dev libcsv-dev libcurl4-openssl-dev libgmime-3.0-dev libpugixml-dev libxml2-dev libzip-dev
 )
 if [[ "${1:-build}" == test ]]; then
   packages+=(
@@ -16,6 +16,7 @@ if [[ "${1:-build}" == test ]]; then
     python3-numpy python3-pytest python3-pytest-xdist python3-xxhash python3-venv util-linux
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
     python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
+    dbconfig-sqlite3 glewlwyd python3-jwcrypto
     etcd-client haproxy nginx pandoc prometheus python3-zstandard
   )
   # Debian has no small S3 server. Without MinIO, the tests of S3 repositories are skipped.

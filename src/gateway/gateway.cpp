@@ -37,7 +37,8 @@ AccessOptions make_access_options(const GatewayOptions& options) {
   const auto address = split_address(options.http_address);
   return {.audit_directory = options.data_directory / "audit",
           .uses_tls = options.http_tls != nullptr,
-          .listens_on_loopback = address && is_loopback_host(address->host)};
+          .listens_on_loopback = address && is_loopback_host(address->host),
+          .oidc = options.oidc};
 }
 
 }  // namespace
@@ -72,6 +73,7 @@ Gateway::Gateway(GatewayOptions options)
   cluster_loop_.post(lower_thread_priority);
   router_.set_authorizer(std::bind_front(&AccessControl::authorize_request, &access_control_));
   router_.set_refusal_auditor(std::bind_front(&AccessControl::create_refusal_record, &access_control_));
+  router_.set_credential_refresher(std::bind_front(&AccessControl::refresh_credentials, &access_control_));
   add_key_routes(router_, context_, key_cache_);
   add_wall_routes(router_, context_, key_cache_);
   add_search_routes(router_, context_, search_service_);
@@ -87,7 +89,7 @@ Gateway::Gateway(GatewayOptions options)
   add_status_routes(router_, context_, control_client_, access_control_);
   add_erasure_routes(router_, context_);
   add_fault_routes(router_, context_);
-  add_asset_routes(router_);
+  add_asset_routes(router_, access_control_.get_identity_provider());
   add_admin_routes(router_, control_client_);
   control_client_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);

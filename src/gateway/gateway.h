@@ -31,6 +31,7 @@ struct GatewayOptions {
   size_t loop_count = 1;
   size_t worker_count = 1;
   SearchOptions search;
+  OidcOptions oidc;
 };
 
 class Gateway {

@@ -1,5 +1,6 @@
 #include "security/audit_record.h"
 
+#include "access/viewer.h"
 #include "common/json.h"
 #include "common/random_id.h"
 #include "security/audit_log.h"
@@ -31,6 +32,9 @@ std::string format_string_field(std::string_view name, std::string_view value) {
 std::string format_request_fields(std::string_view key_name, const HttpRequest& request) {
   std::string fields = format_string_field("key", key_name) + format_string_field("method", request.method) +
                        format_string_field("path", make_printable(request.target));
+  if (key_name.starts_with(kUserPrincipal)) {
+    fields += format_string_field("user", key_name.substr(kUserPrincipal.size()));
+  }
   // Repeated status reads must have equal fields.
   if (!is_status_read(request)) {
     fields += format_string_field("request", fmt::format("{:016x}", generate_random_id()));

@@ -108,6 +108,7 @@ def call_passage_operations(api):
     for operation_id in (
         "checkLiveness",
         "checkReadiness",
+        "getIdentityProvider",
         "getMetrics",
         "putPassage",
         "getPassage",

@@ -16,6 +16,7 @@ struct GatewayArguments {
   size_t loop_count = std::min<size_t>(get_core_count(), 4);
   size_t worker_count = std::min<size_t>(get_core_count(), 8);
   SearchOptions search;
+  OidcOptions oidc;
 };
 
 // Clients need no certificate. Returns null without TLS.
@@ -80,10 +81,38 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
       ->default_str(std::to_string(options.objective.latency / std::chrono::milliseconds(1)));
 }
 
+void add_oidc_options(CLI::App& command, OidcOptions& options) {
+  CLI::Option* issuer = command.add_option("--oidc-issuer", options.rules.issuer,
+                                           "URL of an OpenID Connect provider whose tokens are accepted");
+  const auto add_option = [&](const std::string& name, auto& value, const std::string& help) {
+    return command.add_option(name, value, help)->needs(issuer)->allow_extra_args(false);
+  };
+  const auto check_not_empty = [](const std::string& value) {
+    return value.empty() ? "the value is empty" : "";
+  };
+  issuer->needs(add_option("--oidc-audience", options.rules.audience, "The `aud` that a token must have")
+                    ->check(check_not_empty));
+  add_option("--oidc-ca-file", options.ca_file,
+             "Authority of the provider's certificate (default: the system's)")
+      ->check(CLI::ExistingFile);
+  add_option("--oidc-groups-claim", options.rules.groups_claim, "The claim that lists a user's groups")
+      ->capture_default_str();
+  add_option("--oidc-read-group", options.read_groups,
+             "Group whose members may read; repeatable (default: every user)");
+  add_option("--oidc-write-group", options.write_groups, "Group whose members may write; repeatable");
+  add_option("--oidc-admin-group", options.admin_groups, "Group whose members may do everything; repeatable");
+  add_option("--oidc-client-id", options.client_id,
+             "The dashboard's client at the provider (default: the audience)");
+  add_option("--oidc-scope", options.scope, "The scopes that the dashboard requests")->capture_default_str();
+}
+
 Status run_gateway(GatewayArguments& arguments) {
   ServerOptions& server = arguments.server;
   DRIFTLESS_RETURN_IF_ERROR(check_exposure(server, "--rpc-listen", arguments.rpc_address));
   DRIFTLESS_RETURN_IF_ERROR(check_http_exposure(server, "--listen", server.listen_address));
+  DRIFTLESS_RETURN_IF_ERROR(arguments.oidc.rules.issuer.empty() && arguments.oidc.rules.audience.empty()
+                                ? Status()
+                                : check_provider_url(arguments.oidc.rules.issuer));
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   const auto http_tls = load_http_tls_context(arguments);
   DRIFTLESS_RETURN_IF_ERROR(http_tls);
@@ -101,7 +130,8 @@ Status run_gateway(GatewayArguments& arguments) {
                    .http_tls = *http_tls,
                    .loop_count = arguments.loop_count,
                    .worker_count = arguments.worker_count,
-                   .search = arguments.search});
+                   .search = arguments.search,
+                   .oidc = arguments.oidc});
   DRIFTLESS_RETURN_IF_ERROR(gateway.start());
   return serve_until_terminated(server, std::bind_front(&Router::dispatch_request, &gateway.get_router()));
 }
@@ -129,6 +159,7 @@ void add_gateway_command(CLI::App& app) {
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   add_search_options(command, arguments->search);
+  add_oidc_options(command, arguments->oidc);
   command.callback([arguments] { exit_on_error(run_gateway(*arguments)); });
 }
 

@@ -34,6 +34,13 @@ bool is_recovery_request(const HttpRequest& request) {
          path.starts_with("/v1/nodes/") || path.starts_with("/v1/drains/");
 }
 
+// With a provider, these are all that a cluster without keys allows a request without credentials.
+bool is_setup_request(const HttpRequest& request) {
+  const std::string_view path = get_path(request);
+  return is_recovery_request(request) || path == "/v1/keys" || path == "/v1/import/keys" ||
+         path == "/v1/export/keys";
+}
+
 // No key can have these names.
 std::shared_ptr<const KeyGrant> make_certificate_grant(const HttpRequest& request) {
   if (request.client_certificate == PeerCertificate::kMember) {
@@ -77,6 +84,18 @@ std::shared_ptr<const Visibility> get_visibility(const KeyCache& keys,
                                                : nullptr;
 }
 
+Task<> wait_for_keys(IdentityProvider& provider) {
+  co_await await_callback<bool>([&](Callback<void(bool)> on_done) {
+    provider.request_keys([on_done = std::move(on_done)]() mutable { on_done(true); });
+  });
+}
+
+// A token that no known key has signed may be valid if the provider cannot be asked.
+Error explain_token_error(const IdentityProvider& provider, const Error& error) {
+  const Status last_fetch = error.code == ErrorCode::kNotFound ? provider.check_last_fetch() : Status();
+  return last_fetch ? Error{ErrorCode::kUnauthenticated, error.message} : last_fetch.error();
+}
+
 void add_wall_guard(const KeyCache& keys, const HttpRequest& request, const KeyGrant& grant, Caller& caller) {
   // parse_write_origin refuses an invalid value.
   const WallRemoval removal =
@@ -93,13 +112,39 @@ void add_wall_guard(const KeyCache& keys, const HttpRequest& request, const KeyG
 
 }  // namespace
 
+AccessControl::AccessControl(AccessOptions options, const KeyCache& keys)
+    : options_(std::move(options)),
+      keys_(keys),
+      audit_log_(options_.audit_directory),
+      identity_provider_(
+          options_.oidc.rules.issuer.empty() ? nullptr : std::make_unique<IdentityProvider>(options_.oidc)) {}
+
+void AccessControl::stop() {
+  if (identity_provider_) {
+    identity_provider_->stop();
+  }
+  audit_log_.stop();
+}
+
+std::optional<Task<>> AccessControl::refresh_credentials(const HttpRequest& request) {
+  const std::string_view token = find_bearer_token(request);
+  if (!identity_provider_ || !has_token_form(token)) {
+    return std::nullopt;
+  }
+  const auto grant = identity_provider_->authenticate_token(token);
+  return grant || grant.error().code != ErrorCode::kNotFound
+             ? std::nullopt
+             : std::optional(wait_for_keys(*identity_provider_));
+}
+
 Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
     const HttpRequest& request) const {
   const std::string_view secret = find_bearer_token(request);
   if (secret.empty() && request.client_certificate != PeerCertificate::kNone) {
     return make_certificate_grant(request);
   }
-  const bool may_be_anonymous = secret.empty() && !options_.uses_tls;
+  const bool may_be_anonymous =
+      secret.empty() && !options_.uses_tls && (!identity_provider_ || is_setup_request(request));
   const auto lookup = keys_.read_table([&](const KeyTable& table) {
     return std::pair(table.get_keys().empty(), secret.empty() ? nullptr : table.find_grant(secret));
   });
@@ -111,6 +156,10 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
     return nullptr;
   }
   DRIFTLESS_RETURN_IF_ERROR(lookup);
+  if (!lookup->second && identity_provider_ && has_token_form(secret)) {
+    return identity_provider_->authenticate_token(secret).map_error(
+        std::bind_front(explain_token_error, std::cref(*identity_provider_)));
+  }
   if (!lookup->second) {
     return make_error(ErrorCode::kUnauthenticated, "{}",
                       secret.empty() ? "the request needs the header Authorization: Bearer API_KEY"
@@ -148,8 +197,9 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
                : Caller{.check_credentials = std::bind_front(check_key, std::cref(keys_), std::string())};
   }
   if (const auto role = static_cast<proto::KeyRole>(required_role); grant->role < role) {
-    return make_error(ErrorCode::kForbidden, "API key {} has the role {}, but this request needs {}",
-                      grant->name, get_role_name(grant->role), get_role_name(role));
+    return make_error(ErrorCode::kForbidden, "{}{} has the role {}, but this request needs {}",
+                      grant->name.starts_with(kUserPrincipal) ? "" : "API key ", grant->name,
+                      get_role_name(grant->role), get_role_name(role));
   }
   auto audit = std::make_shared<AuditRecord>(
       audit_log_, grant->name, request,

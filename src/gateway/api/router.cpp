@@ -1,5 +1,6 @@
 #include "gateway/api/router.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <optional>
@@ -19,6 +20,8 @@ namespace {
 constexpr size_t kMaxQuotedPathBytes = 200;
 // A route that needs no key reads no body, and its callers must not use up the memory budget for bodies.
 constexpr size_t kMaxPublicBodyBytes = 0;
+// What a sender may upload while its credentials are being refreshed.
+constexpr size_t kMaxUnverifiedBodyBytes = size_t{64} << 10;
 
 // Returns the still encoded parameter, which is empty for a literal pattern, or nothing without a match.
 std::optional<std::string_view> match_path(std::string_view pattern, std::string_view path) {
@@ -220,15 +223,52 @@ tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpReques
   return tl::unexpected(make_no_route_response(request.method, path, allowed_methods));
 }
 
+std::optional<Task<>> Router::refresh_credentials(const HttpRequest& request,
+                                                  const HttpResponse& refusal) const {
+  const bool is_authentication = refusal.status == get_http_status(ErrorCode::kUnauthenticated) ||
+                                 refusal.status == get_http_status(ErrorCode::kUnavailable);
+  return is_authentication && credential_refresher_ ? credential_refresher_(request) : std::nullopt;
+}
+
 tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) const {
-  return match_request(head).map([](const Match& match) {
-    const Route& route = match.entry->route;
+  const tl::expected<Match, HttpResponse> match = match_request(head);
+  if (match) {
+    const Route& route = match->entry->route;
     return route.role == Role::kNone ? kMaxPublicBodyBytes : route.max_body_bytes;
-  });
+  }
+  std::optional<Task<>> refresh = refresh_credentials(head, match.error());
+  if (!refresh) {
+    return tl::unexpected(match.error());
+  }
+  const std::string length_text(find_header(head.headers, "Content-Length"));
+  if (size_t body_bytes = 0; find_header(head.headers, "Transfer-Encoding").empty() &&
+                             (length_text.empty() || (absl::SimpleAtoi(length_text, &body_bytes) &&
+                                                      body_bytes <= kMaxUnverifiedBodyBytes))) {
+    return kMaxUnverifiedBodyBytes;
+  }
+  spawn_task(context_.cluster_loop, std::move(*refresh));
+  return tl::unexpected(make_error_response(
+      {ErrorCode::kUnavailable,
+       "no known key has signed the token: repeat the request once the gateway has fetched new ones"}));
 }
 
 Task<HttpResponse> Router::dispatch_request(HttpRequest http_request) const {
   tl::expected<Match, HttpResponse> match = match_request(http_request);
+  if (std::optional<Task<>> refresh =
+          match ? std::nullopt : refresh_credentials(http_request, match.error())) {
+    return dispatch_after(std::move(*refresh), std::move(http_request));
+  }
+  return dispatch_match(std::move(http_request), std::move(match));
+}
+
+Task<HttpResponse> Router::dispatch_after(Task<> refresh, HttpRequest request) const {
+  co_await std::move(refresh);
+  tl::expected<Match, HttpResponse> match = match_request(request);
+  co_return co_await dispatch_match(std::move(request), std::move(match));
+}
+
+Task<HttpResponse> Router::dispatch_match(HttpRequest http_request,
+                                          tl::expected<Match, HttpResponse> match) const {
   if (!match) {
     return audit_refusal(http_request, std::move(match.error()));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -100,6 +101,10 @@ using Authorizer = std::function<Result<Caller>(const HttpRequest&, Role require
 // Returns the audit record of a refused request, or null unless its sender is authenticated.
 using RefusalAuditor = std::function<std::shared_ptr<AuditRecord>(const HttpRequest&)>;
 
+// Returns a task after which the authorizer may accept a request that it has refused, or nothing. Nothing
+// happens until the task runs.
+using CredentialRefresher = std::function<std::optional<Task<>>(const HttpRequest&)>;
+
 // Configure it before the server listens. After that, the const methods are thread-safe.
 class Router {
  public:
@@ -110,6 +115,9 @@ class Router {
   // Without an authorizer, every request has an unrestricted caller.
   void set_authorizer(Authorizer authorizer);
   void set_refusal_auditor(RefusalAuditor auditor);
+  void set_credential_refresher(CredentialRefresher refresher) {
+    credential_refresher_ = std::move(refresher);
+  }
 
   // The server's HttpHeadCheck, HttpHandler and HttpRefusalHandler.
   tl::expected<size_t, HttpResponse> check_head(const HttpRequest& head) const;
@@ -129,6 +137,9 @@ class Router {
     Caller caller;
   };
 
+  std::optional<Task<>> refresh_credentials(const HttpRequest& request, const HttpResponse& refusal) const;
+  Task<HttpResponse> dispatch_after(Task<> refresh, HttpRequest request) const;
+  Task<HttpResponse> dispatch_match(HttpRequest request, tl::expected<Match, HttpResponse> match) const;
   // A read that began without walls is repeated if a wall has excluded its caller meanwhile.
   Task<HttpResponse> repeat_if_restricted(HttpRequest request, Match match) const;
   Task<HttpResponse> run_request(HttpRequest request, Match match) const;
@@ -140,6 +151,7 @@ class Router {
   std::vector<Entry> entries_;
   Authorizer authorizer_;
   RefusalAuditor refusal_auditor_;
+  CredentialRefresher credential_refresher_;
 };
 
 // Returns a 200 response with the JSON text, or the error response.

@@ -8,6 +8,7 @@ namespace driftless {
 
 class AccessControl;
 class ControlClient;
+class IdentityProvider;
 class KeyCache;
 class SearchService;
 
@@ -30,7 +31,8 @@ void add_key_routes(Router& router, const GatewayContext& context, KeyCache& key
 void add_wall_routes(Router& router, const GatewayContext& context, KeyCache& keys);
 void add_fault_routes(Router& router, const GatewayContext& context);
 // The dashboard and /openapi.json. They hold no data, and so need no API key.
-void add_asset_routes(Router& router);
+// The dashboard, and what it needs to sign in. provider may be null.
+void add_asset_routes(Router& router, const IdentityProvider* provider);
 
 // Lets any gateway inject a fault into this one.
 void register_fault_method(RpcServer& server, const GatewayContext& context);

@@ -9,6 +9,7 @@ const KEY_PADDING_PATTERN = /^[\s\p{Cf}\p{Quotation_Mark}`]+|[\s\p{Cf}\p{Quotati
 
 const storedKey = sessionStorage.getItem(KEY_STORAGE_NAME) ?? "";
 export const hasApiKey = KEY_PATTERN.test(storedKey);
+export const hasToken = storedKey.split(".").length === 3;
 
 export const UNKNOWN_KEY_MESSAGE = "The API key is unknown or revoked.";
 
@@ -18,14 +19,20 @@ export async function signIn(pastedText) {
   if (!KEY_PATTERN.test(key)) {
     return "That is not an API key: a key has only ASCII characters, and starts with dl_.";
   }
+  return storeCredential(key).then(() => "", () => UNKNOWN_KEY_MESSAGE);
+}
+
+// Reloads the page with an API key or a token. Throws if the gateway refuses it.
+export async function storeCredential(credential) {
   // The reload would give a shared link's search to the key, and a mistyped key would lose it.
-  if (await requestText("v1/cluster", undefined, REQUEST_TIMEOUT_MS, key).then(() => false, ({ status }) => status === 401)) {
-    return UNKNOWN_KEY_MESSAGE;
-  }
+  await requestText("v1/cluster", undefined, REQUEST_TIMEOUT_MS, credential).catch((error) => {
+    if (error.status === 401 || error.status === 403) {
+      throw error;
+    }
+  });
   sessionStorage.clear();
-  sessionStorage.setItem(KEY_STORAGE_NAME, key);
+  sessionStorage.setItem(KEY_STORAGE_NAME, credential);
   location.reload();
-  return "";
 }
 
 export function signOut() {
