@@ -32,12 +32,22 @@ static_assert(kMaxAxisCount * 128 * 128 + kMaxTermWeightSum * kTermWeightUnit < 
 // Zero from the space's axis_count on.
 using CellCoordinates = std::array<int8_t, kMaxAxisCount>;
 
+// Two groups of axes as the dot product instructions read them.
+struct alignas(64) InterleavedAxes {
+  static constexpr size_t kAxisCount = 2 * kAxisGroupSize;
+
+  std::array<int8_t, kAxisCount * sizeof(Code)> values;  // [dimension / 4][axis][dimension % 4]
+  std::array<int32_t, kAxisCount> sums;                  // Of each axis's components.
+};
+
 struct CellAxes {
   uint32_t cell_count = 0;
   uint32_t axis_count = 0;  // Of each cell: 16, 24 or 32.
   std::vector<Code> axes;   // [cell][axis]. Each is a unit vector times 128.
-  // The first index in `axes` of each group of kAxisGroupSize that is not all zero. A SpaceScorer sets it.
+  // The first index in `axes` of each group of kAxisGroupSize that is not all zero. A SpaceScorer sets it,
+  // and the copy of those groups.
   std::vector<uint16_t> nonzero_groups;
+  std::vector<InterleavedAxes> interleaved_groups;
 };
 
 struct CellPassage {

@@ -20,6 +20,20 @@ CellAxes list_nonzero_groups(CellAxes axes) {
   return axes;
 }
 
+CellAxes interleave_nonzero_groups(CellAxes axes) {
+  constexpr size_t kAxisCount = InterleavedAxes::kAxisCount;
+  axes.interleaved_groups.assign((axes.nonzero_groups.size() + 1) / 2, {});
+  for (size_t index = 0; index < axes.nonzero_groups.size() * kAxisGroupSize; ++index) {
+    const Code& axis = axes.axes[axes.nonzero_groups[index / kAxisGroupSize] + index % kAxisGroupSize];
+    InterleavedAxes& output = axes.interleaved_groups[index / kAxisCount];
+    for (size_t dimension = 0; dimension < axis.size(); ++dimension) {
+      output.values[(dimension / 4 * kAxisCount + index % kAxisCount) * 4 + dimension % 4] = axis[dimension];
+      output.sums[index % kAxisCount] += axis[dimension];
+    }
+  }
+  return axes;
+}
+
 template <typename Element>
 uint64_t hash_vector(const std::vector<Element>& elements, uint64_t seed) {
   return hash_bytes({reinterpret_cast<const char*>(elements.data()), elements.size() * sizeof(Element)},
@@ -29,14 +43,17 @@ uint64_t hash_vector(const std::vector<Element>& elements, uint64_t seed) {
 }  // namespace
 
 SpaceScorer::SpaceScorer(CellAxes cell_axes)
-    : cell_axes_(list_nonzero_groups(std::move(cell_axes))), checksum_(compute_checksum()) {}
+    : cell_axes_(interleave_nonzero_groups(list_nonzero_groups(std::move(cell_axes)))),
+      checksum_(compute_checksum()) {}
 
 uint64_t SpaceScorer::compute_checksum() const {
   const CellAxes* axes = find_cell_axes();
-  return axes == nullptr
-             ? 0
-             : hash_vector(axes->axes, hash_vector(axes->nonzero_groups,
-                                                   uint64_t{axes->cell_count} << 32 | axes->axis_count));
+  if (axes == nullptr) {
+    return 0;
+  }
+  const uint64_t counts = uint64_t{axes->cell_count} << 32 | axes->axis_count;
+  return hash_vector(axes->axes,
+                     hash_vector(axes->interleaved_groups, hash_vector(axes->nonzero_groups, counts)));
 }
 
 void SpaceScorer::restore_axes(const SpaceScorer& pristine) const {

@@ -258,10 +258,13 @@ TEST(CellIndexTest, groups_by_a_field_with_fewer_values_than_k) {
 void remove_posting(const Partition& partition) {
   const PostingList list = partition.postings.find_list(0);
   ASSERT_TRUE(list.is_tile_map);
-  const PostingWord word = list.get_word(0, std::popcount(list.get_words()));
-  auto& lanes = const_cast<uint8_t&>(word.codes[std::popcount(word.tiles)]);
-  ASSERT_NE(lanes, 0);
-  lanes &= lanes - 1;
+  // The term is in many rows of the first tile, whose lane mask follows two flags for each tile of the word.
+  const uint8_t* const body = list.get_body(0).data();
+  const size_t first_bit = 2 * std::popcount(list.get_tiles(0));
+  const LaneMask lanes = PostingWord(list.get_tiles(0), body).get_lanes(std::countr_zero(list.get_tiles(0)));
+  ASSERT_EQ(load_bits(body, first_bit), lanes);
+  const size_t bit = first_bit + std::countr_zero(lanes);
+  const_cast<uint8_t&>(body[bit / 8]) ^= 1U << bit % 8;
 }
 
 TEST(CellIndexTest, row_checks_notice_a_posting_that_was_never_written) {

@@ -57,6 +57,14 @@ using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
   }
 }
 
+constexpr auto kSingleBits = [] {
+  std::array<uint64_t, kWordTileCount> words{};
+  for (size_t bit = 0; bit < words.size(); ++bit) {
+    words[bit] = uint64_t{1} << bit;
+  }
+  return words;
+}();
+
 // The loop over a word's tiles has no branch, and is vectorized.
 [[DRIFTLESS_MULTIVERSIONED]] void intersect_mask(const LaneMask* __restrict lanes, BlockMask& mask) {
   const LaneMask initial_lanes = mask.has_lanes ? 0 : ~LaneMask{0};
@@ -68,7 +76,7 @@ using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
     for (size_t bit = 0; bit < kWordTileCount; ++bit) {
       const size_t tile = word * kWordTileCount + bit;
       mask.lanes[tile] = (mask.lanes[tile] | initial_lanes) & lanes[tile];
-      tiles |= kSingleLaneMasks[bit] & -uint64_t{mask.lanes[tile] != 0};
+      tiles |= kSingleBits[bit] & -uint64_t{mask.lanes[tile] != 0};
     }
     mask.tiles[word] &= tiles;
   }

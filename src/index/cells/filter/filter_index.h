@@ -42,6 +42,11 @@ struct IndexedCondition {
 // The positions of one block that remain. A tile is 64 positions.
 struct BlockMask {
   void reset_tiles(size_t tile_count);
+  void retain_words(uint32_t words) {
+    for (size_t word = 0; word < tiles.size(); ++word) {
+      tiles[word] &= -uint64_t{words >> word & 1};
+    }
+  }
   size_t count_tiles() const;
   bool has_tile(size_t tile) const {
     return (tiles[tile / kWordTileCount] >> tile % kWordTileCount & 1) != 0;

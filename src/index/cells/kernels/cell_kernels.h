@@ -1,7 +1,8 @@
 // The inner loops of a search in model format 3. Every instruction set finds the same rows and scores.
 //
-// They narrow a batch of partitions down in four stages, each of which bounds a row's score from above:
-//   1. the query's norm in the cell, plus the weights of the terms that occur in the tile;
+// They select the words of 64 tiles whose cone and terms can reach the limit, and then narrow a batch of
+// those down in four stages, each of which bounds a row's score from above:
+//   1. the best score in the word's cone, plus the weights of the terms that occur in the tile;
 //   2. the best score in the tile's cone, plus the same weights;
 //   3. the best score in the narrower cone of the row's quad, plus the weights of the terms that the row has;
 //   4. the exact score.
@@ -21,10 +22,11 @@ namespace driftless {
 struct ProjectedQuery {
   CellQuery query;  // With its terms ordered by falling weight.
   std::array<CellCoordinates, kMaxCellCount> coordinates;
-  std::array<int32_t, kMaxCellCount> coordinate_sums;
+  std::array<int32_t, kMaxCellCount> product_offsets;  // What the instruction set adds to each dot product.
   std::array<float, kMaxCellCount> norms;
+  std::array<float, kMaxCellCount> inverse_norms;  // Divided by TileCone::kInverseNormScale.
   uint8_t best_cell = 0;                           // It has the greatest norm.
-  std::array<uint8_t, kMaxCellCount> line_counts;  // The coordinates for a group's later lines are zero.
+  std::array<uint8_t, kMaxCellCount> line_counts;  // The coordinates for a cone block's later lines are zero.
 };
 
 // No row's coordinates score more in that cell.
@@ -32,33 +34,36 @@ inline int32_t bound_cell_score(const ProjectedQuery& query, const Partition& pa
   return static_cast<int32_t>(query.norms[cell] * partition.max_norm) + 2;
 }
 
-// Returns a bit for each word of 64 tiles that has slots of the range.
-inline uint32_t get_words(const CellRange& range) {
-  return (2U << (range.get_end_tile() - 1) / kWordTileCount) - (1U << range.first_tile / kWordTileCount);
-}
-
-// A search's view of one partition.
-struct PartitionScan {
+// A search's view of one cell range, or of a whole mixed partition.
+struct RangeBound {
   const Partition* partition;
-  uint32_t layout_index;  // In Search::layouts.
-  int32_t max_score;
-  int32_t max_dense_score;
-  int32_t term_score;  // Of all terms that occur in the partition.
-  int32_t priority;
-  const uint8_t* word_weights;                          // See WordWeights::get_weights().
-  std::array<uint32_t, kMaxQueryTermCount> references;  // To the posting list of each of the query's terms.
+  const uint8_t* word_weights;  // Of the partition. See WordWeights::get_weights().
+  uint32_t layout_index;        // In Search::layouts.
   uint16_t partition_index;
-  uint16_t possible_terms;  // A bit for each term that may occur in a word that can reach the limit.
-  bool is_masked;           // Only the slots of its BatchPartition::mask are searched.
+  uint16_t range_index;
+  int32_t max_score;
+  int32_t estimate;  // Of its best score. It only orders the work.
 };
 
-struct TileCandidate {
-  const CellRange* range;
-  uint16_t batch_index;
-  uint16_t tile;
-  float query_cosine;  // Of the query's angle to the center, rounded up.
-  int32_t center_score;
-  int32_t term_score;  // Of all terms that occur in the tile.
+// The same for the part of one word that lies in it.
+struct WordBound {
+  const RangeBound* range;
+  uint32_t word;
+  int32_t max_dense_score;
+  int32_t max_score;
+  int32_t estimate;
+};
+
+// The words that a batch reads in one partition.
+struct PartitionScan {
+  const Partition* partition;
+  std::span<const WordBound> words;  // Ascending.
+  uint32_t layout_index;
+  uint16_t partition_index;
+  uint16_t word_mask;  // A bit for each of those words that can reach the limit.
+  bool is_masked;      // Only the slots of its element of CellWorkspace::masks are searched.
+  std::array<PostingList, kMaxQueryTermCount>
+      lists;  // By term. Empty unless a word of word_mask may have it.
 };
 
 // Some rows of one tile.
@@ -78,7 +83,6 @@ struct SlotMatch {
   const PartitionScan* scan;
   uint32_t element;
   int32_t score;
-  Slot slot;
 };
 
 // The part of a ScanWorkspace that cell searches use. Most of it is never touched.
@@ -89,13 +93,20 @@ struct CellKernels {
   void (*project_query)(const CellAxes& axes, ProjectedQuery& projected);
   // Adds weight to the elements of weights whose bit is set. Their count is a multiple of 64.
   void (*add_term_weight)(const uint8_t* bits, uint8_t weight, std::span<uint8_t> weights);
-  // Runs stages 1 and 2 on up to kMaxBatchSize partitions, and sets the workspace's tiles. With a
-  // best_tile_count, it may omit those that are not among that many with the best centers and terms.
+  // Appends the words of the ranges that can reach min_score, in their order.
+  void (*select_words)(std::span<const RangeBound> ranges, const ProjectedQuery& query, int32_t min_score,
+                       std::vector<WordBound>& words);
+  // Runs stages 1 and 2 on up to kMaxBatchSize partitions with up to kMaxWordCount words, and sets the
+  // workspace's groups.
   void (*select_tiles)(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,
-                       std::optional<size_t> best_tile_count, CellWorkspace& workspace);
-  // Runs stage 3 on some of those tiles, which are ordered by their batch_index, and appends to rows.
-  void (*select_rows)(std::span<const TileCandidate> tiles, const ProjectedQuery& query, int32_t min_score,
-                      CellWorkspace& workspace, std::vector<RowCandidates>& rows);
+                       CellWorkspace& workspace);
+  // Keeps about tile_count of the tiles of those groups: the ones with the best centers and terms.
+  void (*retain_best_tiles)(size_t tile_count, CellWorkspace& workspace);
+  // Runs stage 3 on those tiles, and appends to rows.
+  void (*select_rows)(const ProjectedQuery& query, int32_t min_score, CellWorkspace& workspace,
+                      std::vector<RowCandidates>& rows);
+  // Orders rows by their centers and terms, and keeps the most promising rows of the first tile_count.
+  void (*retain_best_rows)(size_t tile_count, std::vector<RowCandidates>& rows);
   // Runs stage 4 on tiles until they have max_quad_count quads, which is at most kMaxQuadCount. Returns how
   // many tiles it has scored.
   size_t (*score_rows)(std::span<const RowCandidates> rows, const ProjectedQuery& query, int32_t min_score,
@@ -109,53 +120,48 @@ extern const CellKernels kAvx2CellKernels;
 extern const CellKernels kAvx512CellKernels;
 
 struct CellWorkspace {
-  static constexpr size_t kMaxBatchSize = 12;
-  // Stage 3 takes this many tiles at a time, so that its lists stay in the cache.
-  static constexpr size_t kChunkTileCount = 255;
+  static constexpr size_t kMaxBatchSize = 24;
+  static constexpr size_t kMaxWordCount = 256;
+  static_assert(kMaxWordCount >= kMaxPartitionWordCount + kMaxUnmixedRangeCount);
+  // Stage 3 takes whole words until it has this many tiles, so that their states stay in the cache.
+  static constexpr size_t kChunkTileCount = 256;
   static constexpr size_t kMaxQuadCount = 1024;
-  // Each cell may begin within a group. A list also has room for an element that is written and not kept.
+  // In a mixed partition, each cell may begin within a group. A list also has room for an element that is
+  // written and not kept.
   static constexpr size_t kMaxGroupCount =
-      kMaxBatchSize * (kMaxPartitionTileCount / kGroupTileCount + kMaxCellCount) + 1;
+      kMaxWordCount * kWordTileCount / kGroupTileCount + kMaxBatchSize * kMaxCellCount + 1;
 
-  // The query's postings in one partition.
-  struct BatchPartition {
-    alignas(64) std::array<uint8_t, kMaxPartitionTileCount> tile_weights;
-    // By word and term: the tiles that have the term, if its list is a tile map.
-    std::array<std::array<uint64_t, kMaxQueryTermCount>, kMaxPartitionWordCount> tiles;
-    BlockMask mask;
-    std::array<PostingList, kMaxQueryTermCount> lists;
-    uint32_t listed_terms;  // A bit for each term with a slot list.
+  // A word in which some tile has passed stage 1.
+  struct WordState {
+    alignas(64) std::array<uint8_t, kWordTileCount> tile_weights;  // Of the terms that occur in each tile.
+    std::array<uint8_t, kWordTileCount> state_offsets;             // Of each live tile, from first_state.
     const PartitionScan* scan;
-  };
-  struct GroupCandidate {
-    const CacheLine* group;
-    const CellRange* range;
+    uint64_t live_tiles;
+    uint16_t word;
     uint16_t batch_index;
-    uint16_t first_tile;
+    uint32_t first_state;
+    std::array<uint64_t, kMaxQueryTermCount> term_tiles;  // The tiles that have each term.
+  };
+  // Some tiles of one group and range.
+  struct GroupCandidate {
+    const CacheLine* cones;
+    const CellRange* range;
+    uint16_t word_index;  // In `words`.
+    uint16_t first_tile;  // In the word.
     uint16_t lanes;
   };
-  struct alignas(64) GroupScores {
+  struct alignas(64) ConeScores {
     std::array<int32_t, kGroupTileCount> center_scores;
-    std::array<float, kGroupTileCount> query_cosines;
+    std::array<int32_t, kGroupTileCount> max_scores;
   };
-  // A tile of a chunk.
+  // A tile of a chunk. A row's loss is the weight of the tile's terms that it has been found to lack.
+  struct TileLosses {
+    alignas(64) std::array<uint8_t, kTileRowCount> losses;
+    std::array<uint8_t, kTileRowCount> max_losses;  // With more, the row cannot reach the limit.
+  };
   struct TileState {
-    alignas(64) std::array<uint8_t, kTileRowCount> weights;  // Of each row's terms that have been read.
-    std::array<uint8_t, kTileRowCount> min_weights;          // What each row needs from all terms.
-  };
-  struct LiveTile {
     LaneMask lanes;
-    uint16_t chunk_index;
-    uint16_t unread_terms;  // A bit for each.
-    uint8_t unread_weight;
-  };
-  // One term in one tile of a chunk.
-  struct TilePosting {
-    const uint8_t* address;  // Of its word's codes, and later of its lanes.
-    uint8_t code_count;
-    uint8_t code;  // At first its index.
-    uint8_t weight;
-    uint16_t chunk_index;
+    uint32_t group_index;
   };
   struct QuadCandidate {
     const int8_t* coordinates;
@@ -163,23 +169,23 @@ struct CellWorkspace {
     uint32_t first_lane;
   };
 
-  explicit CellWorkspace(InstructionSet instruction_set) : kernels(get_cell_kernels(instruction_set)) {
-    chunk_indexes.fill(kChunkTileCount);
-  }
+  explicit CellWorkspace(InstructionSet instruction_set) : kernels(get_cell_kernels(instruction_set)) {}
 
   const CellKernels& kernels;
-  std::array<BatchPartition, kMaxBatchSize> partitions;
-  std::array<GroupCandidate, kMaxGroupCount> groups;
-  std::array<GroupScores, kMaxGroupCount> group_scores;
-  size_t group_count = 0;
-  std::array<TileCandidate, kMaxBatchSize * kMaxPartitionTileCount> tiles;
-  size_t tile_count = 0;
-  std::array<TilePosting, kChunkTileCount * kMaxQueryTermCount + 1> postings;
-  // The last element takes the postings of tiles outside the chunk.
-  std::array<TileState, kChunkTileCount + 1> tile_states;
-  std::array<LiveTile, kChunkTileCount + 1> live_tiles;
-  std::array<uint8_t, kMaxPartitionTileCount> chunk_indexes;  // By tile. kChunkTileCount between uses.
+  std::array<BlockMask, kMaxBatchSize> masks;  // By batch index.
+  std::array<WordState, kMaxWordCount + 1> words;
+  std::array<GroupCandidate, kMaxGroupCount> groups;  // Ordered by word and tile. Some may have no lanes.
+  std::array<ConeScores, kMaxGroupCount> group_scores;
+  std::array<TileLosses, kChunkTileCount + kWordTileCount> tile_losses;
+  std::array<TileState, kChunkTileCount + kWordTileCount> tile_states;
+  std::array<WordState*, kMaxWordCount> live_words;
   std::array<QuadCandidate, kMaxQuadCount + kTileQuadCount> quads;
+  size_t word_count = 0;
+  size_t group_count = 0;
+  // What entered stages 1 to 4 in the last call that ran each.
+  size_t weighed_tile_count = 0;
+  size_t bounded_group_count = 0;
+  size_t tile_count = 0;
   size_t quad_count = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "index/cells/kernels/cell_kernels.h"
+#include "index/cells/scan/ranked_index.h"
 
 #define DRIFTLESS_KERNEL maybe_unused
 
@@ -12,8 +13,6 @@ namespace {
 constexpr size_t kWidth = 4;
 #include "index/cells/kernels/vectors.inc"
 
-constexpr int32_t kProductBias = 0;
-
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_products(Ints sums, Ints stored, Ints query) {
   const auto stored_bytes = std::bit_cast<std::array<int8_t, sizeof(Ints)>>(stored);
   const auto query_bytes = std::bit_cast<std::array<int8_t, sizeof(Ints)>>(query);
@@ -21,17 +20,6 @@ constexpr int32_t kProductBias = 0;
     sums[index / kLineAxisCount] += stored_bytes[index] * query_bytes[index];
   }
   return sums;
-}
-
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_pairs(Ints left, Ints right) {
-  return Ints{left[0] + left[1], left[2] + left[3], right[0] + right[1], right[2] + right[3]};
-}
-
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes add_where(Bytes bytes, uint64_t mask, Bytes addends) {
-  for (size_t index = 0; index < sizeof(Bytes); ++index) {
-    bytes[index] += addends[index] * (mask >> index & 1);
-  }
-  return bytes;
 }
 
 template <typename Vector>
@@ -63,18 +51,26 @@ QuadInts multiply_quad(const int8_t* stored, const CellCoordinates& query, size_
   return sums;
 }
 
-uint16_t select_by_bit(const TermWords& words, size_t index) {
-  uint32_t bits = 0;
-  for (size_t term = 0; term < words.size(); ++term) {
-    bits |= (words[term] >> index & 1) << term;
-  }
-  return bits;
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints add_unsigned_products(Ints sums, Ints stored,
+                                                                           Ints query) {
+  return add_products(sums, stored, query);
 }
 
-uint8_t sum_selected(const TermBytes& bytes, uint16_t mask) {
-  uint8_t sum = 0;
-  visit_bits(mask, [&](size_t term) { sum += bytes[term]; });
-  return sum;
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes add_where(Bytes bytes, uint64_t mask, size_t part,
+                                                                Bytes addends) {
+  for (size_t index = 0; index < sizeof(Bytes); ++index) {
+    bytes[index] += addends[index] * (mask >> (part * sizeof(Bytes) + index) & 1);
+  }
+  return bytes;
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t select_nonnegative_bytes(Ints values) {
+  return compare_at_least(Bytes(values >= 0), Bytes{} + 1);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes spread_low_bytes(Ints values) {
+  constexpr uint32_t kEachByte = 0x01010101;
+  return Bytes((UnsignedInts(values) & UINT8_MAX) * kEachByte);
 }
 
 #include "index/cells/kernels/stages.inc"

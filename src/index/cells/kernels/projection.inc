@@ -1,71 +1,90 @@
 // Projects a query into every cell. stages.inc includes it.
 
-// Returns the products of code with kCount consecutive axes, each spread over kWidth / kCount lanes.
-template <size_t kCount>
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints multiply_axes(const Code* axes, const Code& code) {
-  if constexpr (kCount > 1) {
-    return add_pairs(multiply_axes<kCount / 2>(axes, code),
-                     multiply_axes<kCount / 2>(axes + kCount / 2, code));
-  } else {
-    Ints sums{};
-#pragma GCC unroll 8
-    for (size_t part = 0; part < sizeof(Code) / sizeof(Ints); ++part) {
-      sums = add_products(sums, load<Ints>(axes, part), load<Ints>(&code, part));
+using UnsignedCode = std::array<uint8_t, sizeof(Code)>;
+using AxisProducts = std::array<int32_t, kMaxCellCount * kMaxAxisCount>;
+
+// Adds the products of code, whose components are below 128, with the axes.
+[[DRIFTLESS_KERNEL, DRIFTLESS_NOINLINE]] void add_axis_products(std::span<const InterleavedAxes> blocks,
+                                                           const UnsignedCode& code, int32_t* products) {
+  // Independent sums hide the latency of the instruction.
+  constexpr size_t kSumCount = 4;
+  for (const InterleavedAxes& block : blocks) {
+    std::array<Ints, kSumCount> sums{};
+#pragma GCC unroll 64
+    for (size_t index = 0; index < sizeof(block.values) / sizeof(Ints); ++index) {
+      sums[index % kSumCount] =
+          add_unsigned_products(sums[index % kSumCount], load<Ints>(&block.values, index),
+                                Ints{} + load<int32_t>(&code, index / kPartCount));
     }
-    return sums;
+#pragma GCC unroll 4
+    for (size_t index = 0; index < kSumCount; ++index) {
+      store(load<Ints>(products, index % kPartCount) + sums[index], products, index % kPartCount);
+    }
+    products += InterleavedAxes::kAxisCount;
   }
 }
 
-// Returns the products of code with kWidth axes: those from first_axis on, in the concatenation of the nonzero
-// groups. The last group fills up the last vector.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints multiply_nonzero_axes(const CellAxes& axes, size_t first_axis,
-                                                                           const Code& code) {
-  const size_t group = first_axis / kAxisGroupSize;
-  const Code* const first = &axes.axes[axes.nonzero_groups[group] + first_axis % kAxisGroupSize];
-  if constexpr (kWidth > kAxisGroupSize) {
-    const Code* const second = &axes.axes[axes.nonzero_groups[std::min(group + 1, axes.nonzero_groups.size() - 1)]];
-    return add_pairs(multiply_axes<kAxisGroupSize>(first, code), multiply_axes<kAxisGroupSize>(second, code));
-  } else {
-    return multiply_axes<kWidth>(first, code);
+// Returns 64 plus the product of code with each axis of the nonzero groups. The instructions need one operand
+// from 0 to 127, so the least component is subtracted from all, and a wide range is divided into two halves.
+[[DRIFTLESS_KERNEL]] void multiply_axes(const CellAxes& axes, const Code& code, AxisProducts& products) {
+  const auto [min_value, max_value] = std::ranges::minmax(code);
+  for (size_t block = 0; block < axes.interleaved_groups.size(); ++block) {
+    for (size_t part = 0; part < kPartCount; ++part) {
+      store(load<Ints>(&axes.interleaved_groups[block].sums, part) * int32_t{min_value} + 64, &products,
+            block * kPartCount + part);
+    }
+  }
+  const int halving_count = max_value - min_value > INT8_MAX ? 1 : 0;
+  for (int half = 0; half <= halving_count; ++half) {
+    UnsignedCode summand;
+    for (size_t index = 0; index < code.size(); ++index) {
+      summand[index] = (code[index] - min_value + half) >> halving_count;
+    }
+    add_axis_products(axes.interleaved_groups, summand, products.data());
   }
 }
 
 [[DRIFTLESS_KERNEL]] void project_code(const CellAxes& axes, ProjectedQuery& projected) {
-  using NarrowBytes [[gnu::vector_size(kWidth)]] = int8_t;
-  const Code code = projected.query.code;
-  const int32_t offset = 64 - kProductBias * std::accumulate(code.begin(), code.end(), 0);
-  std::array<int8_t, kMaxCellCount * kMaxAxisCount + kWidth> products;
-  for (size_t first_axis = 0; first_axis < axes.nonzero_groups.size() * kAxisGroupSize; first_axis += kWidth) {
-    const Ints rounded = (multiply_nonzero_axes(axes, first_axis, code) + offset) >> 7;
-    const Ints clamped = -select_maximum(-select_maximum(rounded, Ints{} - 127), Ints{} - 127);
-    store(__builtin_convertvector(clamped, NarrowBytes), &products[first_axis]);
+  constexpr size_t kGroupLineCount = kAxisGroupSize / kLineAxisCount;
+  AxisProducts products;
+  multiply_axes(axes, projected.query.code, products);
+  // Whole vectors of the values are read.
+  const size_t axis_count = axes.nonzero_groups.size() * kAxisGroupSize;
+  std::array<int8_t, std::tuple_size_v<AxisProducts> + sizeof(Ints)> values;
+  std::fill_n(&values[axis_count], sizeof(Ints), 0);
+  for (size_t axis = 0; axis < axis_count; ++axis) {
+    values[axis] = static_cast<int8_t>(std::clamp(products[axis] >> 7, -127, 127));
   }
-  std::array<int8_t, (kMaxCellCount + 1) * kMaxAxisCount> values{};
-  for (size_t group = 0; group < axes.nonzero_groups.size(); ++group) {
-    std::memcpy(&values[axes.nonzero_groups[group]], &products[group * kAxisGroupSize], kAxisGroupSize);
+  // For each four axes.
+  std::array<int32_t, std::tuple_size_v<AxisProducts> / kLineAxisCount> offsets;
+  std::array<int32_t, std::tuple_size_v<AxisProducts> / kLineAxisCount> squares;
+  for (size_t index = 0; index * sizeof(Ints) < axis_count; ++index) {
+    const Ints vector = load<Ints>(&values, index);
+    const Ints offset = add_products(Ints{}, Ints{}, vector);
+    store(offset, &offsets, index);
+    store(add_products(-offset, vector, vector), &squares, index);
   }
-  CellCoordinates axis_mask{};
-  std::fill_n(axis_mask.begin(), axes.axis_count, -1);
-  for (size_t cell = 0; cell < axes.cell_count; ++cell) {
-    CellCoordinates coordinates;
-    int32_t sum = 0;
-    int32_t square_sum = 0;
-#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
-    for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-      const int16_t value = coordinates[axis] = values[cell * axes.axis_count + axis] & axis_mask[axis];
-      sum += value;
-      square_sum += value * value;
+  std::array<int32_t, kMaxCellCount> square_sums{};
+  projected.coordinates = {};
+  projected.product_offsets = {};
+  projected.line_counts = {};
+  for (size_t group = 0; const uint32_t first_axis : axes.nonzero_groups) {
+    const uint32_t cell = first_axis / axes.axis_count;
+    const uint32_t axis = first_axis % axes.axis_count;
+    std::memcpy(&projected.coordinates[cell][axis], &values[group * kAxisGroupSize], kAxisGroupSize);
+    projected.line_counts[cell] = axis / kLineAxisCount + kGroupLineCount;
+    for (size_t line = group * kGroupLineCount; line < (group + 1) * kGroupLineCount; ++line) {
+      projected.product_offsets[cell] += offsets[line];
+      square_sums[cell] += squares[line];
     }
-    uint8_t line_count = 0;
-    for (uint8_t line = 0; line < axes.axis_count / kLineAxisCount; ++line) {
-      line_count = load<int32_t>(&coordinates, line) != 0 ? line + 1 : line_count;
-    }
-    projected.line_counts[cell] = line_count;
-    projected.coordinates[cell] = coordinates;
-    projected.coordinate_sums[cell] = sum;
-    projected.norms[cell] = std::sqrt(static_cast<float>(square_sum));
+    ++group;
   }
-  projected.best_cell = std::max_element(projected.norms.data(), projected.norms.data() + axes.cell_count) -
-                        projected.norms.data();
-  std::fill(projected.norms.begin() + axes.cell_count, projected.norms.end(), 0);
+  int32_t best_key = 0;
+  for (int32_t cell = 0; cell < int32_t{kMaxCellCount}; ++cell) {
+    projected.norms[cell] = std::sqrt(static_cast<float>(square_sums[cell]));
+    projected.inverse_norms[cell] =
+        1 / (std::sqrt(static_cast<float>(std::max(1, square_sums[cell]))) * TileCone::kInverseNormScale);
+    best_key = std::max(best_key, square_sums[cell] * int32_t{kMaxCellCount} + cell);
+  }
+  projected.best_cell = best_key % kMaxCellCount;
 }

@@ -2,40 +2,21 @@
 // The larger steps are not inlined, so that a profile tells them apart.
 // Lists grow without branches: an element is always written, and the count decides whether it is kept.
 
-using BatchPartition = CellWorkspace::BatchPartition;
+using ConeScores = CellWorkspace::ConeScores;
 using GroupCandidate = CellWorkspace::GroupCandidate;
-using GroupScores = CellWorkspace::GroupScores;
-using LiveTile = CellWorkspace::LiveTile;
-using TilePosting = CellWorkspace::TilePosting;
+using WordState = CellWorkspace::WordState;
 
 // Returns the bits from begin up to end, where begin is below 64 and end is positive.
 constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   return ~uint64_t{0} << begin & ~uint64_t{0} >> (64 - std::min<size_t>(end, 64));
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_lines(const CacheLine* lines, size_t count) {
-  for (size_t line = 0; line < count; ++line) {
-    __builtin_prefetch(lines + line);
-  }
+// A load into the second-level cache, of which more can be outstanding than of those into the first.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address, 0, 2);
 }
 
-// Returns the first lane of each quad that has one of the lanes.
-constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
-  lanes |= lanes >> 1;
-  return (lanes | lanes >> 2) & 0x1111'1111'1111'1111;
-}
-
-// These two take 64 weights.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_weight(uint8_t* weights, uint64_t mask,
-                                                                uint8_t weight) {
-#pragma GCC unroll 4
-  for (size_t part = 0; part < kPartCount; ++part) {
-    store(add_where(load<Bytes>(weights, part), mask >> part * sizeof(Bytes), Bytes{} + weight), weights,
-          part);
-  }
-}
-
-// Returns the weights whose terms score at least min_term_score.
+// Returns the weights, of 64, whose terms score at least min_term_score.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t select_weights(const uint8_t* weights,
                                                                         int32_t min_term_score) {
   const uint32_t min_weight =
@@ -51,29 +32,84 @@ constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
 
 [[DRIFTLESS_KERNEL]] void add_term_weight(const uint8_t* bits, uint8_t weight, std::span<uint8_t> weights) {
   for (size_t line = 0; line < weights.size() / sizeof(CacheLine); ++line) {
-    add_weight(&weights[line * sizeof(CacheLine)], load_unaligned<uint64_t>(bits, line), weight);
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      const size_t index = line * kPartCount + part;
+      store(add_where(load<Bytes>(weights.data(), index), load_unaligned<uint64_t>(bits, line), part,
+                      Bytes{} + weight),
+            weights.data(), index);
+    }
   }
 }
 
-// Returns the dot products of the query's coordinates in the cell with the centers of a group.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline std::array<Ints, kPartCount> multiply_group(
-    const CacheLine* centers, const ProjectedQuery& query, size_t cell) {
-  const auto* coordinates = reinterpret_cast<const uint8_t*>(query.coordinates[cell].data());
-  std::array<Ints, kPartCount> sums;
-  sums.fill(Ints{} - kProductBias * query.coordinate_sums[cell]);
-  for (size_t line = 0; line < query.line_counts[cell]; ++line) {
-    const Ints query_bytes = Ints{} + load_unaligned<int32_t>(coordinates, line);
+constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_cones(const CacheLine* cones, size_t line_count) {
 #pragma GCC unroll 4
-    for (size_t part = 0; part < kPartCount; ++part) {
-      sums[part] = add_products(sums[part], load<Ints>(centers + line, part), query_bytes);
-    }
+  for (size_t line = 0; line <= kShortLineCount; ++line) {
+    prefetch_line(cones + line);
   }
-  return sums;
+  for (size_t line = kShortLineCount; line < line_count; ++line) {
+    prefetch_line(cones + line + 1);
+  }
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_center_products(const CacheLine* cones,
+    const CellCoordinates& query, size_t line, std::array<Ints, kPartCount>& products) {
+  const Ints query_bytes = Ints{} + load<int32_t>(&query, line);
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    products[part] = add_products(products[part], load<Ints>(cones + 1 + line, part), query_bytes);
+  }
+}
+
+// Bounds the coordinates' scores in a cone block of one cell, and returns the lanes in which those and the 16
+// weights reach min_score. No branch depends on them, so that several blocks overlap.
+//
+// Rows are within the angle a of a center, and the query is at the angle b from it. Then they score at most
+// cos(max(0, b - a)) times the product of the norms. The bound grows with the query's cosine, so kCosineSlack
+// covers the rounding of the center's norm and of the arithmetic.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t bound_cones(const CacheLine* cones, const uint8_t* weights,
+    const Partition& partition, const ProjectedQuery& query, size_t cell, int32_t min_score, ConeScores& scores) {
+  constexpr float kCosineSlack = 1e-4F;
+  std::array<Ints, kPartCount> products;
+  products.fill(Ints{} - query.product_offsets[cell]);
+#pragma GCC unroll 2
+  for (size_t line = 0; line < kShortLineCount; ++line) {
+    add_center_products(cones, query.coordinates[cell], line, products);
+  }
+  for (size_t line = kShortLineCount; line < query.line_counts[cell]; ++line) {
+    add_center_products(cones, query.coordinates[cell], line, products);
+  }
+  const auto max_score = static_cast<float>(bound_cell_score(query, partition, cell));
+  uint32_t lanes = 0;
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    const Ints fields = load<Ints>(cones, part);
+    const Floats row_cosines = __builtin_convertvector(fields >> 16, Floats) * (1 / TileCone::kCosineScale);
+    // At the cone's surface, the bound has its maximum.
+    const Floats query_cosines = select_minimum(
+        row_cosines, __builtin_convertvector(products[part], Floats) *
+                             (__builtin_convertvector(fields & 0xFFFF, Floats) * query.inverse_norms[cell]) +
+                         kCosineSlack);
+    const Floats sine_products = compute_square_roots(
+        select_maximum(Floats{}, (1 - query_cosines * query_cosines) * (1 - row_cosines * row_cosines)));
+    const Floats cosines = select_maximum(Floats{}, query_cosines * row_cosines + sine_products);
+    const Ints max_scores = __builtin_convertvector(cosines * max_score, Ints) + 2;
+    lanes |= compare_at_least(max_scores + load_widened(weights + part * kWidth) * kTermWeightUnit,
+                              Ints{} + min_score)
+             << part * kWidth;
+    store(products[part], &scores.center_scores, part);
+    store(max_scores, &scores.max_scores, part);
+  }
+  return lanes;
 }
 
 #include "index/cells/kernels/projection.inc"
-#include "index/cells/kernels/tile_stages.inc"
-// Stage 3 uses the cone bound of stage 2.
 #include "index/cells/kernels/row_stages.inc"
+#include "index/cells/kernels/seed_selection.inc"
+#include "index/cells/kernels/tile_stages.inc"
+#include "index/cells/kernels/word_selection.inc"
 
-constexpr CellKernels kKernels = {project_code, add_term_weight, select_tiles, select_rows, score_rows};
+constexpr CellKernels kKernels = {project_code,      add_term_weight, select_words,     select_tiles,
+                                  retain_best_tiles, select_rows,     retain_best_rows, score_rows};

@@ -1,25 +1,30 @@
 // Vectors of kWidth 32-bit lanes. The file of each instruction set defines kWidth and the function attribute
 // DRIFTLESS_KERNEL, and includes this. It then defines the operations below, and includes stages.inc.
 //
-//   add_products(sums, stored, query)       adds the dot product of each lane's four signed bytes, with
-//                                           kProductBias added to the stored ones; no query byte is -128
+//   add_products(sums, stored, query)        adds the dot product of each lane's four signed bytes, with
+//                                            a constant added to the stored ones; no query byte is -128
+//   add_unsigned_products(sums, stored, query) the same without a constant, for query bytes from 0 to 127
 //   multiply_quad(stored, query, axis_count) returns the dot products of four rows, and may read 8 bytes more
-//   add_pairs(left, right)                  returns the sums of adjacent lanes, first those of left
-//   add_where(bytes, mask, addends)         adds to the bytes whose bit is set
-//   compare_at_least(left, right)           returns one bit per lane, or per byte
-//   load_widened(bytes)                     loads one unsigned byte per lane; load_widened_quad() loads four
-//   select_by_bit(words, index)             returns that bit of each of 16 words
-//   sum_selected(bytes, mask)               adds those of 16 bytes whose bit is set
+//   add_where(bytes, mask, part, addends)    adds to the bytes whose bit is set, in that part of 64 bytes
+//   compare_at_least(left, right)            returns one bit per lane, or per byte
+//   select_nonnegative_bytes(values)         returns one bit for each byte of the lanes that are not negative
+//   spread_low_bytes(values)                 copies the lowest byte of each lane to its other three
+//   load_widened(bytes)                      loads one unsigned byte per lane; load_widened_quad() loads four
 //   compute_square_roots(values)
+
+// GCC 12 can take a loop's stores for accesses through a null pointer, conclude that the function has no
+// effect, and delete its calls.
+#ifdef __clang__
+#define DRIFTLESS_NOINLINE gnu::noinline
+#else
+#define DRIFTLESS_NOINLINE gnu::noipa
+#endif
 
 using Ints [[gnu::vector_size(kWidth * 4)]] = int32_t;
 using UnsignedInts [[gnu::vector_size(kWidth * 4)]] = uint32_t;
 using Floats [[gnu::vector_size(kWidth * 4)]] = float;
 using Bytes [[gnu::vector_size(kWidth * 4)]] = uint8_t;
 using QuadInts [[gnu::vector_size(kQuadRowCount * 4)]] = int32_t;
-using TermWords = std::array<uint64_t, kMaxQueryTermCount>;
-using TermBytes = std::array<uint8_t, kMaxQueryTermCount>;
-static_assert(kMaxQueryTermCount == 16);
 
 // A cache line consists of this many vectors.
 constexpr size_t kPartCount = sizeof(CacheLine) / sizeof(Ints);
@@ -39,4 +44,9 @@ template <typename Vector>
 template <typename Vector>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Vector select_maximum(Vector left, Vector right) {
   return left > right ? left : right;
+}
+
+template <typename Vector>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Vector select_minimum(Vector left, Vector right) {
+  return left < right ? left : right;
 }

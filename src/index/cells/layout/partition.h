@@ -19,14 +19,15 @@ inline constexpr size_t kQuadRowCount = 4;
 inline constexpr size_t kTileQuadCount = kTileRowCount / kQuadRowCount;
 // Most cells of a fitted model use only this many of their axes.
 inline constexpr size_t kShortAxisCount = 8;
-// A group of tiles is a cache line of their cones, and then their centers as the dot product instructions
-// read them, with one line for every four axes.
+// A cone block is a cache line of 16 cones, and then their centers as the dot product instructions read them,
+// with one line for every four axes. Each group of tiles has one, and so do the words of each cell range.
 inline constexpr size_t kGroupTileCount = 16;
+static_assert(kGroupTileCount == kMaxPartitionWordCount);
 inline constexpr size_t kLineAxisCount = 4;
 
 struct alignas(64) CacheLine : std::array<int8_t, 64> {};
 
-// A cone around a tile's center that contains its rows.
+// A cone around the center of a tile or a word that contains its rows.
 struct TileCone {
   static constexpr float kCosineScale = 32767;
   static constexpr float kInverseNormScale = 1 << 22;  // Centers have a norm of about 127.
@@ -35,14 +36,19 @@ struct TileCone {
   int16_t min_cosine;  // Of a row's angle to the center, rounded down.
 };
 
-// The same cosine for each quad of a tile, times kQuadCosineScale. Zero stands for any angle.
-using QuadCosines = std::array<uint8_t, kTileQuadCount>;
-inline constexpr float kQuadCosineScale = 255;
+// For each quad of a tile, by how much its rows are nearer to the center than the cone's surface. It is in
+// radians times kQuadAngleScale, and rounded down.
+using QuadAngles = std::array<uint8_t, kTileQuadCount>;
+inline constexpr float kQuadAngleScale = 256;
 
 // The slots of one cell in a partition. They begin with a tile, and have no gap.
 struct CellRange {
   uint32_t get_first_slot() const { return first_tile * kTileRowCount; }
   uint32_t get_end_tile() const { return first_tile + (slot_count + kTileRowCount - 1) / kTileRowCount; }
+  // Returns a bit for each word that has slots of the range.
+  uint32_t get_words() const {
+    return (2U << (get_end_tile() - 1) / kWordTileCount) - (1U << first_tile / kWordTileCount);
+  }
   // Returns the index of slot in the arrays of the partition, which pad a cell only to a whole quad.
   uint32_t get_element(uint32_t slot) const { return first_element + slot - get_first_slot(); }
 
@@ -53,6 +59,8 @@ struct CellRange {
   uint32_t coordinate_offset = 0;  // In the partition's coordinates.
   uint32_t axis_count = 0;         // kShortAxisCount if the other coordinates of all its rows are zero.
 };
+
+inline constexpr size_t kMaxUnmixedRangeCount = kMaxCellCount / 2;
 
 struct TileCell {
   uint8_t cell;
@@ -65,9 +73,12 @@ struct Partition {
   const CellRange* find_range(uint32_t slot) const;
   // True in a small layout, where most cells have only a tile or a few. A search then goes by tiles, because
   // a loop over the ranges would cost more than all its other work there.
-  bool is_mixed() const { return ranges.size() > kMaxCellCount / 2; }
-  const CacheLine* get_group(size_t group) const {
-    return groups + group * (axis_count / kLineAxisCount + 1);
+  bool is_mixed() const { return ranges.size() > kMaxUnmixedRangeCount; }
+  size_t get_block_line_count() const { return axis_count / kLineAxisCount + 1; }
+  const CacheLine* get_group(size_t group) const { return groups + group * get_block_line_count(); }
+  // Requires !is_mixed().
+  const CacheLine* get_word_cones(size_t range_index) const {
+    return word_cones + range_index * get_block_line_count();
   }
   const int8_t* locate_coordinates(const CellRange& range, uint32_t slot) const {
     return coordinates + range.coordinate_offset + size_t{slot - range.get_first_slot()} * range.axis_count;
@@ -91,21 +102,22 @@ struct Partition {
   // After a mismatch, is_damaged is true, and the arrays must not be read.
   bool verify_checksum() const;
 
+  // Every search reads the first cache line of every partition, and the heap keeps all their ranges close.
+  alignas(64) std::vector<CellRange> ranges;
+  const CacheLine* word_cones = nullptr;
   PostingTable postings;
-  std::vector<CellRange>
-      ranges;  // Every search reads these, and the heap keeps those of all partitions close.
-  const CacheLine* groups = nullptr;
-  const TileCell* tile_cells = nullptr;       // By tile, and padded with zeros to whole words.
-  const QuadCosines* quad_cosines = nullptr;  // By tile.
-  const int8_t* coordinates = nullptr;        // By range and slot.
-  const LayoutEntry* entries = nullptr;       // By element.
   uint32_t axis_count = 0;
   uint32_t tile_count = 0;
-  uint32_t first_tile = 0;  // In the layout. A multiple of kWordTileCount.
-  float max_norm = 0;       // Of any row's coordinates.
+  float max_norm = 0;  // Of any row's coordinates.
   mutable std::atomic<bool> is_damaged = false;
   mutable std::atomic<bool> is_vacated = false;  // It is damaged, and a search has seen all its rows deleted.
 
+  const CacheLine* groups = nullptr;
+  const TileCell* tile_cells = nullptr;     // By tile, and padded with zeros to whole words.
+  const QuadAngles* quad_angles = nullptr;  // By tile.
+  const int8_t* coordinates = nullptr;      // By range and slot.
+  const LayoutEntry* entries = nullptr;     // By element.
+  uint32_t first_tile = 0;                  // In the layout. A multiple of kWordTileCount.
   FingerprintArray fingerprints;
   const uint32_t* duplicate_offsets = nullptr;
   const LayoutEntry* duplicates = nullptr;

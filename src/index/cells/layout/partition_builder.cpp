@@ -9,9 +9,10 @@ constexpr size_t kMinShortFingerprintRowCount = 500'000;
 // The arrays of a partition, before they are copied to one allocation.
 struct PartitionArrays {
   std::vector<CellRange> ranges;
+  std::vector<CacheLine> word_cones;
   std::vector<CacheLine> groups;
   std::vector<TileCell> tile_cells;
-  std::vector<QuadCosines> quad_cosines;
+  std::vector<QuadAngles> quad_angles;
   std::vector<int8_t> coordinates;
   std::vector<LayoutEntry> entries;
   std::vector<VectorFingerprint> fingerprints;
@@ -84,24 +85,46 @@ void write_coordinates(std::span<const CellCoordinates> coordinates, size_t axis
   }
 }
 
+// Sets the cone with that index in a sequence of cone blocks.
+void write_cone(const CenteredCone& cone, size_t index, const Partition& partition,
+                std::vector<CacheLine>& blocks) {
+  const size_t line_count = partition.get_block_line_count();
+  const size_t first_line = index / kGroupTileCount * line_count;
+  blocks.resize(std::max(blocks.size(), first_line + line_count));
+  const size_t offset = index % kGroupTileCount * kLineAxisCount;
+  static_assert(sizeof(TileCone) == kLineAxisCount);
+  std::memcpy(&blocks[first_line][offset], &cone.cone, sizeof(TileCone));
+  for (size_t line = 1; line < line_count; ++line) {
+    std::memcpy(&blocks[first_line + line][offset], &cone.center[(line - 1) * kLineAxisCount],
+                kLineAxisCount);
+  }
+}
+
 void write_tile_bounds(std::span<const CellPiece> pieces, PartitionArrays& arrays, Partition& partition) {
-  const size_t line_count = partition.axis_count / kLineAxisCount;
-  arrays.groups.resize((partition.tile_count + kGroupTileCount - 1) / kGroupTileCount * (line_count + 1));
   for (size_t tile = 0; const CellPiece& piece : pieces) {
     const size_t first_index = piece.slots.data() - piece.source->slots.data();
     for (size_t index = first_index; index < first_index + piece.slots.size();
          index += kTileRowCount, ++tile) {
       const TileBound& bound = piece.source->tile_bounds[index / kTileRowCount];
-      CacheLine* group = &arrays.groups[tile / kGroupTileCount * (line_count + 1)];
-      const size_t offset = tile % kGroupTileCount * kLineAxisCount;
-      for (size_t line = 0; line < line_count; ++line) {
-        std::memcpy(&group[1 + line][offset], &bound.center[line * kLineAxisCount], kLineAxisCount);
-      }
-      static_assert(sizeof(TileCone) == kLineAxisCount);
-      std::memcpy(&group[0][offset], &bound.cone, sizeof(TileCone));
-      arrays.quad_cosines.push_back(bound.quad_cosines);
+      write_cone(bound.cone, tile, partition, arrays.groups);
+      arrays.quad_angles.push_back(bound.quad_angles);
       partition.max_norm = std::max(partition.max_norm, bound.max_norm);
     }
+  }
+}
+
+// coordinates are those of all slots, in order.
+void write_word_cones(std::span<const CellCoordinates> coordinates, const Partition& partition,
+                      PartitionArrays& arrays) {
+  for (size_t first_index = 0; const CellRange& range : arrays.ranges) {
+    visit_bits(range.get_words(), [&](size_t word) {
+      const size_t count =
+          std::min<size_t>(range.get_first_slot() + range.slot_count, (word + 1) * kWordSlotCount) -
+          std::max<size_t>(range.get_first_slot(), word * kWordSlotCount);
+      write_cone(enclose_vectors(coordinates.first(count)), first_index + word, partition, arrays.word_cones);
+      coordinates = coordinates.subspan(count);
+    });
+    first_index += kMaxPartitionWordCount;
   }
 }
 
@@ -113,10 +136,11 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   // A search loads a few bytes past the end of the postings and of the coordinates, so neither comes last.
   const std::span<std::byte> bytes = layout.storage.allocate(
       get_padded_size(table.buckets) + get_padded_size(table.lists) + get_padded_size(arrays.groups) +
-          get_padded_size(arrays.tile_cells) + get_padded_size(arrays.quad_cosines) +
-          get_padded_size(arrays.coordinates) + get_padded_size(arrays.entries) +
-          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.short_fingerprints) +
-          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
+          get_padded_size(arrays.tile_cells) + get_padded_size(arrays.quad_angles) +
+          get_padded_size(arrays.word_cones) + get_padded_size(arrays.coordinates) +
+          get_padded_size(arrays.entries) + get_padded_size(arrays.fingerprints) +
+          get_padded_size(arrays.short_fingerprints) + get_padded_size(arrays.duplicate_offsets) +
+          get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -127,9 +151,10 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   partition.ranges = arrays.ranges;
   partition.postings = PostingTable(store(table.buckets), table.buckets.size(), table.home_bucket_count);
   store(table.lists);
+  partition.word_cones = store(arrays.word_cones);
   partition.groups = store(arrays.groups);
   partition.tile_cells = store(arrays.tile_cells);
-  partition.quad_cosines = store(arrays.quad_cosines);
+  partition.quad_angles = store(arrays.quad_angles);
   partition.coordinates = store(arrays.coordinates);
   partition.entries = store(arrays.entries);
   partition.fingerprints = {store(arrays.fingerprints),
@@ -164,8 +189,12 @@ PageSize choose_page_size(const CellLayout& layout) {
 void build_partition(std::span<const CellPiece> pieces, const SourceRows& sources,
                      PostingWorkspace& workspace, CellLayout& layout, Partition& partition) {
   PartitionArrays arrays;
-  write_coordinates(sources.read_vectors(assign_slots(pieces, arrays), workspace), partition.axis_count,
-                    arrays);
+  const std::vector<CellCoordinates> coordinates =
+      sources.read_vectors(assign_slots(pieces, arrays), workspace);
+  write_coordinates(coordinates, partition.axis_count, arrays);
+  if (arrays.ranges.size() <= kMaxUnmixedRangeCount) {
+    write_word_cones(coordinates, partition, arrays);
+  }
   write_tile_bounds(pieces, arrays, partition);
   if (layout.row_count >= kMinShortFingerprintRowCount) {
     shorten_fingerprints(arrays);

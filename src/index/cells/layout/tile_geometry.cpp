@@ -391,23 +391,35 @@ class RowSplitter {
   }
 }
 
-// Moves the mean towards the center of the smallest enclosing ball (Badoiu and Clarkson, 2003).
-[[gnu::always_inline]] inline Vector find_center(TileMatrix& rows, size_t tile, size_t row_count) {
+// Moves the mean of some rows towards the center of their smallest enclosing ball (Badoiu and Clarkson,
+// 2003). products has room for their tiles.
+[[gnu::always_inline]] inline Vector find_center(TileMatrix& rows, size_t first_tile, size_t row_count,
+                                                 std::span<int32_t> products) {
   constexpr float kFirstStepShare = 0.125;
-  Direction center = sum_rows(rows, tile, 1 / (kFirstStepShare * static_cast<float>(row_count)));
-  Lanes products;
-  const std::span<int32_t> distances = std::span(products).first(row_count);
+  const size_t tile_count = products.size() / kTileRowCount;
+  const auto index_limit = static_cast<int32_t>(std::bit_ceil(products.size()));
+  Direction center{};
+  for (size_t tile = first_tile; tile < first_tile + tile_count; ++tile) {
+    add_scaled(center, sum_rows(rows, tile, 1 / (kFirstStepShare * static_cast<float>(row_count))), 1);
+  }
   for (size_t iteration = 0; iteration < kCenterIterationCount; ++iteration) {
-    rows.multiply_tile(tile, scale_to_norm(center, kCenterNorm), products.data());
-    attach_indexes(products, -1, kLaneCount);
-    add_scaled(center, rows.get_vector(tile * kTileRowCount + (find_max(distances) & (kLaneCount - 1))), 1);
+    const Vector factors = scale_to_norm(center, kCenterNorm);
+    for (size_t index = 0; index < tile_count; ++index) {
+      rows.multiply_tile(first_tile + index, factors, &products[index * kTileRowCount]);
+    }
+    attach_indexes(products, -1, index_limit);
+    const size_t farthest_row = find_max(products.first(row_count)) & (index_limit - 1);
+    add_scaled(center, rows.get_vector(first_tile * kTileRowCount + farthest_row), 1);
   }
   return scale_to_norm(center, kCenterNorm);
 }
 
-// Writes the indexes of the tile's rows to order, by ascending angle to the center.
-[[DRIFTLESS_MULTIVERSIONED]] TileBound bound_tile(TileMatrix& rows, size_t tile, std::span<uint32_t> order) {
-  const Vector center = find_center(rows, tile, order.size());
+struct TileAngles {
+  Lanes cosines;  // Of each row's angle to the center, as in TileCone.
+  int32_t max_square_norm;
+};
+
+[[gnu::always_inline]] inline TileAngles measure_angles(TileMatrix& rows, size_t tile, const Vector& center) {
   const double center_norm = std::sqrt(compute_dot_product(center, center));
   Lanes squares{};
   for (const Lanes& values : std::span(rows.get_tile(tile), rows.get_axis_count())) {
@@ -423,7 +435,24 @@ class RowSplitter {
     cosines[lane] = static_cast<int32_t>(
         std::max<double>(-TileCone::kCosineScale, std::floor(cosine * TileCone::kCosineScale) - 1));
   }
-  Lanes keys = cosines;
+  return {cosines, find_max(squares)};
+}
+
+CenteredCone make_cone(const Vector& center, int32_t min_cosine) {
+  const double center_norm = std::sqrt(compute_dot_product(center, center));
+  CenteredCone cone{.cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
+                             static_cast<int16_t>(min_cosine)}};
+  std::ranges::transform(center, cone.center.begin(),
+                         [](int32_t value) { return static_cast<int8_t>(value); });
+  return cone;
+}
+
+// Writes the indexes of the tile's rows to order, by ascending angle to the center.
+[[DRIFTLESS_MULTIVERSIONED]] TileBound bound_tile(TileMatrix& rows, size_t tile, std::span<uint32_t> order) {
+  Lanes keys;
+  const Vector center = find_center(rows, tile, order.size(), keys);
+  const auto [cosines, max_square_norm] = measure_angles(rows, tile, center);
+  keys = cosines;
   attach_indexes(keys, -1, kLaneCount);
   std::fill(keys.begin() + std::ssize(order), keys.end(), INT32_MAX);
   Lanes sorted_cosines;
@@ -432,16 +461,29 @@ class RowSplitter {
     order[rank] = rows.get_index(tile * kTileRowCount + lane);
     sorted_cosines[rank] = cosines[lane];
   }
-  TileBound bound{.cone = {static_cast<uint16_t>(std::lround(TileCone::kInverseNormScale / center_norm)),
-                           static_cast<int16_t>(sorted_cosines[order.size() - 1])},
-                  .max_norm = static_cast<float>(std::sqrt(find_max(squares)))};
-  for (size_t rank = 0; rank < order.size(); ++rank) {
-    bound.quad_cosines[rank / kQuadRowCount] = static_cast<uint8_t>(
-        static_cast<float>(std::max(0, sorted_cosines[rank])) * (kQuadCosineScale / TileCone::kCosineScale));
+  TileBound bound{.cone = make_cone(center, sorted_cosines[order.size() - 1]),
+                  .max_norm = static_cast<float>(std::sqrt(max_square_norm))};
+  const auto compute_angle = [&](size_t end_rank) {
+    return std::acos(sorted_cosines[std::min(end_rank, order.size()) - 1] / double{TileCone::kCosineScale});
+  };
+  const double cone_angle = compute_angle(kTileRowCount);
+  for (size_t quad = 0; (quad + 1) * kQuadRowCount < order.size(); ++quad) {
+    bound.quad_angles[quad] = static_cast<uint8_t>(std::min<double>(
+        UINT8_MAX, kQuadAngleScale * (cone_angle - compute_angle((quad + 1) * kQuadRowCount))));
   }
-  std::ranges::transform(center, bound.center.begin(),
-                         [](int32_t value) { return static_cast<int8_t>(value); });
   return bound;
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] CenteredCone enclose_rows(TileMatrix& rows, size_t row_count) {
+  std::vector<int32_t> products(count_tiles(row_count) * kTileRowCount);
+  const Vector center = find_center(rows, 0, row_count, products);
+  int32_t min_cosine = INT32_MAX;
+  for (size_t tile = 0; tile < count_tiles(row_count); ++tile) {
+    for (const int32_t cosine : measure_angles(rows, tile, center).cosines) {
+      min_cosine = std::min(min_cosine, cosine);
+    }
+  }
+  return make_cone(center, min_cosine);
 }
 
 // A model may leave its last axes zero.
@@ -451,6 +493,16 @@ size_t count_used_axes(std::span<const CellCoordinates> vectors) {
     std::ranges::transform(used_bits, vector, used_bits.begin(), std::bit_or<int8_t>());
   }
   return used_bits.rend() - std::find_if(used_bits.rbegin(), used_bits.rend(), std::identity());
+}
+
+TileMatrix create_matrix(std::span<const CellCoordinates> vectors) {
+  TileMatrix rows(vectors.size(), count_used_axes(vectors));
+  for (int32_t index = 0; const CellCoordinates& vector : vectors) {
+    rows.set_vector(index, vector);
+    rows.get_index(index) = index;
+    ++index;
+  }
+  return rows;
 }
 
 }  // namespace
@@ -476,12 +528,7 @@ std::vector<uint32_t> order_cells(const CellAxes& axes) {
 }
 
 TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors) {
-  TileMatrix rows(vectors.size(), count_used_axes(vectors));
-  for (int32_t index = 0; const CellCoordinates& vector : vectors) {
-    rows.set_vector(index, vector);
-    rows.get_index(index) = index;
-    ++index;
-  }
+  TileMatrix rows = create_matrix(vectors);
   if (vectors.size() > kTileRowCount) {
     RowSplitter(rows, vectors.size()).split_rows(0, vectors.size());
     refine_tiles(rows, vectors.size() / kTileRowCount);
@@ -493,6 +540,15 @@ TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors) {
         std::span(arrangement.order).subspan(first, std::min(kTileRowCount, vectors.size() - first))));
   }
   return arrangement;
+}
+
+CenteredCone enclose_vectors(std::span<const CellCoordinates> vectors) {
+  // find_center() keeps a row's index below its product, in 32 bits.
+  static_assert(double{kCenterNorm + 3} * 128 * 5.7 * kWordSlotCount < INT32_MAX &&
+                kMaxAxisCount < 5.7 * 5.7);
+  DRIFTLESS_CHECK(vectors.size() <= kWordSlotCount);
+  TileMatrix rows = create_matrix(vectors);
+  return enclose_rows(rows, vectors.size());
 }
 
 }  // namespace driftless

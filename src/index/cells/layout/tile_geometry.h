@@ -15,10 +15,14 @@ inline size_t count_tiles(size_t row_count) {
 // Returns all cells in an order in which neighbors are similar. A search then skips more partitions whole.
 std::vector<uint32_t> order_cells(const CellAxes& axes);
 
-struct TileBound {
+struct CenteredCone {
   CellCoordinates center;
   TileCone cone;
-  QuadCosines quad_cosines;
+};
+
+struct TileBound {
+  CenteredCone cone;
+  QuadAngles quad_angles;
   float max_norm;
 };
 
@@ -28,5 +32,8 @@ struct TileArrangement {
 };
 
 TileArrangement arrange_tiles(std::span<const CellCoordinates> vectors);
+
+// Returns a narrow cone that contains the vectors, of which there is at least one.
+CenteredCone enclose_vectors(std::span<const CellCoordinates> vectors);
 
 }  // namespace driftless

@@ -3,15 +3,6 @@
 #include "index/multiversioned.h"
 
 namespace driftless {
-namespace {
-
-// word must have the tile.
-[[gnu::always_inline]] inline LaneMask get_lanes(PostingWord word, size_t tile) {
-  const uint8_t code = word.codes[count_bits_below(word.tiles, tile)];
-  return decode_lanes(code, locate_lanes(code, word.codes, std::popcount(word.tiles)));
-}
-
-}  // namespace
 
 [[DRIFTLESS_MULTIVERSIONED]] bool PostingList::contains(Slot slot) const {
   if (bytes == nullptr) {
@@ -29,8 +20,10 @@ namespace {
     return false;
   }
   const size_t tile = slot / kTileRowCount % kWordTileCount;
-  const PostingWord word = get_word(count_bits_below(get_words(), word_index), std::popcount(get_words()));
-  return (word.tiles >> tile & 1) != 0 && (get_lanes(word, tile) >> slot % kTileRowCount & 1) != 0;
+  const size_t rank = count_bits_below(get_words(), word_index);
+  return (get_tiles(rank) >> tile & 1) != 0 &&
+         (PostingWord(get_tiles(rank), get_body(rank).data()).get_lanes(tile) >> slot % kTileRowCount & 1) !=
+             0;
 }
 
 [[DRIFTLESS_MULTIVERSIONED]] size_t PostingList::select_slots(const SlotSet& selection, Slot* output) const {
@@ -45,16 +38,15 @@ namespace {
     }
     return count;
   }
-  const size_t word_count = std::popcount(get_words());
-  size_t rank = 0;
-  visit_bits(get_words(), [&](size_t word_index) {
-    const PostingWord word = get_word(rank++, word_count);
-    visit_bits(word.tiles & selection.tiles[word_index], [&](size_t word_tile) {
-      const size_t tile = word_index * kWordTileCount + word_tile;
-      visit_bits(get_lanes(word, word_tile) & selection.lanes[tile],
+  for (size_t words = get_words(), rank = 0; words != 0; words &= words - 1, ++rank) {
+    const size_t word_index = std::countr_zero(words);
+    const PostingWord word(get_tiles(rank), get_body(rank).data());
+    for (uint64_t tiles = get_tiles(rank) & selection.tiles[word_index]; tiles != 0; tiles &= tiles - 1) {
+      const size_t tile = word_index * kWordTileCount + std::countr_zero(tiles);
+      visit_bits(word.get_lanes(tile % kWordTileCount) & selection.lanes[tile],
                  [&](size_t lane) { output[count++] = static_cast<Slot>(tile * kTileRowCount + lane); });
-    });
-  });
+    }
+  }
   return count;
 }
 

@@ -2,16 +2,15 @@
 //
 // A row is addressed by its slot: 64 times its tile, plus its lane. All fields are unaligned.
 //   Slot list:  u16 count; u16 slots[count], ascending.
-//   Tile map:   u16 words, with a bit for each 64 tiles that have the term; u64 tiles[n] and u16
-//   code_offsets[n]
-//               for those n words; then their bodies. A body is packed lanes, one code byte for each tile
-//               with the term, and u64 lane masks. A code's high two bits select what its low bits are:
-//                 0      the only lane;
-//                 1      the index of a lane mask;
-//                 2, 3   with the lower of those bits, how many u16 before the first code the packed lanes
-//                 begin, less 1.
-//               Packed lanes are a flag bit and then six bits a lane: two in a u16, or if the flag is set
-//               five in a u32, which may repeat.
+//   Tile map:   u16 words, with a bit for each 64 tiles that have the term; u64 tiles[n] for those n words;
+//               u16 offsets[n + 1] of their bodies, and of the end; and the bodies.
+//   Body:       A bit stream for the m tiles of a word: m bits `multiple`, m bits `wide`, and the lanes of
+//   each
+//               tile. Those two bits select the form of the lanes:
+//                 neither     one lane of 6 bits
+//                 multiple    two lanes
+//                 both        four lanes, of which the last may repeat
+//                 wide        a mask of 64 bits
 // So a tile map yields any tile's rows in constant time, and reading it never costs more than its tiles do,
 // however frequent the term is.
 #pragma once
@@ -68,59 +67,72 @@ template <typename Visitor>
   return std::popcount(bits & ((uint64_t{1} << index) - 1));
 }
 
+// Returns 64 bits. It reads the 16 bytes from the first of them on.
+[[gnu::always_inline]] inline uint64_t load_bits(const uint8_t* bytes, size_t first_bit) {
+  return load_unaligned<unsigned __int128>(bytes + first_bit / 8) >> first_bit % 8;
+}
+
 inline constexpr size_t kLaneBits = 6;
-inline constexpr size_t kMaxPackedLaneCount = 5;
-inline constexpr uint8_t kFirstMaskCode = 64;
-inline constexpr uint8_t kFirstPackedCode = 128;
+inline constexpr size_t kMaxPackedLaneCount = 4;
+
+// Returns the bits that the lanes of tile_count tiles take, given how many have each flag and both.
+constexpr size_t count_lane_bits(size_t tile_count, size_t multiple_count, size_t wide_count,
+                                 size_t both_count) {
+  return kLaneBits * (tile_count + multiple_count + 2 * both_count) +
+         (kTileRowCount - kLaneBits) * (wide_count - both_count);
+}
 
 // The part of a tile map for 64 tiles.
-struct PostingWord {
-  uint64_t tiles;
-  const uint8_t* codes;
-};
+class PostingWord {
+ public:
+  [[gnu::always_inline]] PostingWord(uint64_t tiles, const uint8_t* body)
+      : tiles_(tiles),
+        body_(body),
+        tile_count_(std::popcount(tiles)),
+        multiple_(load_unaligned<uint64_t>(body)),
+        wide_(load_bits(body, tile_count_)) {}
 
-inline constexpr auto kSingleLaneMasks = [] {
-  std::array<LaneMask, kTileRowCount> masks{};
-  for (size_t lane = 0; lane < masks.size(); ++lane) {
-    masks[lane] = LaneMask{1} << lane;
+  // The word must have the tile. It has no branch, since the forms are unpredictable.
+  [[gnu::always_inline]] LaneMask get_lanes(size_t tile) const {
+    const size_t rank = count_bits_below(tiles_, tile);
+    const uint64_t bits =
+        load_bits(body_, 2 * tile_count_ + count_lane_bits(rank, count_bits_below(multiple_, rank),
+                                                           count_bits_below(wide_, rank),
+                                                           count_bits_below(multiple_ & wide_, rank)));
+    const auto move_to_lane = [bits](uint64_t bit, size_t index) {
+      return bit << (bits >> kLaneBits * index) % kTileRowCount;
+    };
+    const uint64_t is_multiple = multiple_ >> rank & 1;
+    const uint64_t is_wide = wide_ >> rank & 1;
+    const LaneMask lanes = move_to_lane(1, 0) | move_to_lane(is_multiple, 1) | move_to_lane(is_wide, 2) |
+                           move_to_lane(is_wide, 3);
+    return lanes ^ ((lanes ^ bits) & -(is_wide & ~is_multiple));
   }
-  return masks;
-}();
 
-// Returns the address of the eight bytes that decode_lanes() takes. Neither function has a branch, since
-// codes are unpredictable.
-[[gnu::always_inline]] inline const uint8_t* locate_lanes(uint8_t code, const uint8_t* codes,
-                                                          size_t code_count) {
-  const size_t mask_offset = code % kTileRowCount * sizeof(LaneMask);
-  const uint8_t* packed =
-      codes - sizeof(uint16_t) * (code % kFirstPackedCode + 1) * (code / kFirstPackedCode);
-  const std::array<const uint8_t*, 4> addresses = {
-      reinterpret_cast<const uint8_t*>(kSingleLaneMasks.data()) + mask_offset,
-      codes + code_count + mask_offset, packed, packed};
-  return addresses[code / kTileRowCount];
-}
-
-[[gnu::always_inline]] inline LaneMask decode_lanes(uint8_t code, const uint8_t* address) {
-  const auto bits = load_unaligned<uint64_t>(address);
-  const auto get_lane = [bits](size_t index) {
-    return LaneMask{1} << (bits >> (1 + kLaneBits * index)) % kTileRowCount;
-  };
-  const LaneMask unpacked =
-      get_lane(0) | get_lane(1) | ((get_lane(2) | get_lane(3) | get_lane(4)) & -(bits & 1));
-  return bits ^ ((bits ^ unpacked) & -(uint64_t{code} / kFirstPackedCode));
-}
+ private:
+  uint64_t tiles_;
+  const uint8_t* body_;
+  size_t tile_count_;
+  uint64_t multiple_;  // By rank, like the next. The bits from tile_count_ on are arbitrary.
+  uint64_t wide_;
+};
 
 // A view of encoded postings. It has no slots if bytes is null.
 struct PostingList {
-  size_t get_slot_count() const { return load_unaligned<uint16_t>(bytes); }
+  size_t get_slot_count() const { return bytes == nullptr ? 0 : load_unaligned<uint16_t>(bytes); }
   Slot get_slot(size_t index) const { return load_unaligned<Slot>(bytes, 1 + index); }
 
   uint16_t get_words() const { return load_unaligned<uint16_t>(bytes); }
-  // rank counts the words with the term, of which there are word_count.
-  uint64_t get_tiles(size_t rank) const { return load_unaligned<uint64_t>(bytes + sizeof(uint16_t), rank); }
-  PostingWord get_word(size_t rank, size_t word_count) const {
-    return {get_tiles(rank),
-            bytes + load_unaligned<uint16_t>(bytes + sizeof(uint16_t) + word_count * sizeof(uint64_t), rank)};
+  const uint8_t* get_tile_words() const { return bytes + sizeof(uint16_t); }
+  // rank counts the words with the term.
+  uint64_t get_tiles(size_t rank) const { return load_unaligned<uint64_t>(get_tile_words(), rank); }
+  [[gnu::always_inline]] std::span<const uint8_t> get_body(size_t rank) const {
+    const uint8_t* const offsets = get_tile_words() + std::popcount(get_words()) * sizeof(uint64_t);
+    return {bytes + load_unaligned<uint16_t>(offsets, rank),
+            bytes + load_unaligned<uint16_t>(offsets, rank + 1)};
+  }
+  static constexpr size_t count_header_bytes(size_t word_count) {
+    return 2 * sizeof(uint16_t) + word_count * (sizeof(uint64_t) + sizeof(uint16_t));
   }
 
   // These two work for both forms.

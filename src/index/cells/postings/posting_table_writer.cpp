@@ -11,19 +11,30 @@ using Bucket = PostingTable::Bucket;
 constexpr size_t kMaxListedSlotCount = 96;
 // At this mean occupancy, about a third of the buckets are full.
 constexpr size_t kEntriesPerBucket = 6;
-constexpr size_t kWordHeaderBytes = sizeof(uint64_t) + sizeof(uint16_t);
-constexpr size_t kMaxTileMapBytes = sizeof(uint16_t) + kMaxPartitionWordCount * kWordHeaderBytes +
-                                    kMaxPartitionTileCount * (1 + sizeof(LaneMask));
+// A list of so few slots is never larger than a tile map by more than a few bytes.
+constexpr size_t kMaxShortListSlotCount = 10;
+constexpr size_t kFlagBits = 2;
+constexpr size_t kMaxTileMapBytes = PostingList::count_header_bytes(kMaxPartitionWordCount) +
+                                    kMaxPartitionTileCount * (kFlagBits + kTileRowCount) / 8;
 static_assert(kMaxTileMapBytes <= UINT16_MAX);
 
-// The bytes that a tile takes in a tile map, by its lane count.
-constexpr auto kTileBytes = [] {
-  std::array<uint8_t, kTileRowCount + 1> sizes{};
-  for (size_t lane_count = 1; lane_count < sizes.size(); ++lane_count) {
-    sizes[lane_count] =
-        1 + (lane_count > 1 ? 2 : 0) + (lane_count > 2 ? 2 : 0) + (lane_count > kMaxPackedLaneCount ? 4 : 0);
+struct LaneForm {
+  uint8_t is_multiple;
+  uint8_t is_wide;
+  uint8_t bit_count;
+};
+
+// By the lane count.
+constexpr auto kLaneForms = [] {
+  std::array<LaneForm, kTileRowCount + 1> forms{};
+  for (size_t lane_count = 1; lane_count < forms.size(); ++lane_count) {
+    const uint8_t is_multiple = lane_count > 1 && lane_count <= kMaxPackedLaneCount;
+    const uint8_t is_wide = lane_count > 2;
+    forms[lane_count] = {
+        is_multiple, is_wide,
+        static_cast<uint8_t>(count_lane_bits(1, is_multiple, is_wide, is_multiple & is_wide))};
   }
-  return sizes;
+  return forms;
 }();
 
 template <typename Value>
@@ -31,83 +42,65 @@ template <typename Value>
   std::memcpy(bytes + index * sizeof(Value), &value, sizeof(Value));
 }
 
-// Takes two to five lanes.
-[[gnu::always_inline]] inline uint32_t pack_lanes(LaneMask lanes) {
+[[gnu::always_inline]] inline uint64_t pack_lanes(LaneMask lanes) {
   const LaneMask last_lane = std::bit_floor(lanes);
-  uint32_t packed = std::popcount(lanes) > 2 ? 1 : 0;
+  uint64_t packed = 0;
   for (size_t index = 0; index < kMaxPackedLaneCount; ++index, lanes &= lanes - 1) {
-    packed |= std::countr_zero(lanes | last_lane) << (1 + kLaneBits * index);
+    packed |= std::countr_zero(lanes | last_lane) << kLaneBits * index;
   }
   return packed;
 }
 
-struct PackedTile {
-  LaneMask lanes;
-  size_t unit_count;  // Of u16, from its lanes to the first code.
-};
-
-struct EncodedWord {
-  uint64_t tiles;
-  uint8_t* first_code;
-  uint8_t* end;
-};
-
-// Encodes the body of the first word of `tiles`, and removes its tiles. It may overwrite kWordTileCount bytes
-// beyond the end.
-[[gnu::always_inline]] inline EncodedWord encode_word(std::span<const TileLanes>& tiles, uint8_t* output) {
-  // The tiles are first sorted by the form of their lanes, so that no branch depends on that.
-  std::array<uint8_t, kWordTileCount> codes;
-  std::array<LaneMask, kWordTileCount> masks;
-  std::array<PackedTile, kWordTileCount> packed_tiles;
-  uint64_t tile_bits = 0;
-  size_t code_count = 0;
-  size_t mask_count = 0;
-  size_t packed_count = 0;
-  size_t packed_unit_count = 0;
-  const size_t last_tile = tiles.front().tile | (kWordTileCount - 1);
-  do {
-    const LaneMask lanes = tiles[code_count].lanes;
-    tile_bits |= uint64_t{1} << tiles[code_count].tile % kWordTileCount;
-    const size_t lane_count = std::popcount(lanes);
-    const size_t is_mask = lane_count > kMaxPackedLaneCount;
-    const size_t is_packed = size_t{lane_count > 1} - is_mask;
-    packed_unit_count += is_packed + (is_packed & size_t{lane_count > 2});
-    codes[code_count++] = (std::countr_zero(lanes) & -size_t{lane_count == 1}) |
-                          ((kFirstMaskCode + mask_count) & -is_mask) |
-                          ((kFirstPackedCode + packed_unit_count - 1) & -is_packed);
-    masks[mask_count] = lanes;
-    mask_count += is_mask;
-    packed_tiles[packed_count] = {lanes, packed_unit_count};
-    packed_count += is_packed;
-  } while (code_count < tiles.size() && tiles[code_count].tile <= last_tile);
-  tiles = tiles.subspan(code_count);
-  uint8_t* const first_code = output + packed_unit_count * sizeof(uint16_t);
-  // In the order of their addresses, so that the next one overwrites the unused half of a short one.
-  for (size_t index = packed_count; index-- > 0;) {
-    const auto [lanes, unit_count] = packed_tiles[index];
-    store_unaligned(pack_lanes(lanes), first_code - unit_count * sizeof(uint16_t));
-  }
-  std::memcpy(first_code, codes.data(), codes.size());
-  uint8_t* const first_mask = first_code + code_count;
-  if (mask_count > 0) {
-    std::memcpy(first_mask, masks.data(), mask_count * sizeof(LaneMask));
-  }
-  return {tile_bits, first_code, first_mask + mask_count * sizeof(LaneMask)};
+// Overwrites the stream from first_bit on, and up to 16 bytes in all.
+[[gnu::always_inline]] inline void store_bits(uint64_t bits, uint8_t* stream, size_t first_bit) {
+  uint8_t* const bytes = stream + first_bit / 8;
+  const size_t shift = first_bit % 8;
+  store_unaligned((*bytes & ((uint64_t{1} << shift) - 1)) | bits << shift, bytes);
+  store_unaligned(bits >> 1 >> (63 - shift), bytes, 1);
 }
 
-[[gnu::always_inline]] inline void encode_tile_map(std::span<const TileLanes> tiles, uint16_t words,
-                                                   uint8_t* output) {
+// Encodes the body of the first word of `tiles`, and removes its tiles. Returns those, and advances body.
+[[gnu::always_inline]] inline uint64_t encode_word(std::span<const TileLanes>& tiles, uint8_t*& body) {
+  uint64_t tile_bits = 0;
+  uint64_t multiple = 0;
+  uint64_t wide = 0;
+  size_t count = 0;
+  const size_t last_tile = tiles.front().tile | (kWordTileCount - 1);
+  do {
+    const LaneForm form = kLaneForms[std::popcount(tiles[count].lanes)];
+    tile_bits |= uint64_t{1} << tiles[count].tile % kWordTileCount;
+    multiple |= uint64_t{form.is_multiple} << count;
+    wide |= uint64_t{form.is_wide} << count;
+  } while (++count < tiles.size() && tiles[count].tile <= last_tile);
+  store_unaligned(multiple, body);
+  store_bits(wide, body, count);
+  size_t bit_count = kFlagBits * count;
+  for (const TileLanes tile : tiles.first(count)) {
+    const size_t lane_count = std::popcount(tile.lanes);
+    const uint64_t packed = pack_lanes(tile.lanes);
+    store_bits(packed ^ ((packed ^ tile.lanes) & -uint64_t{lane_count > kMaxPackedLaneCount}), body,
+               bit_count);
+    bit_count += kLaneForms[lane_count].bit_count;
+  }
+  tiles = tiles.subspan(count);
+  body += (bit_count + 7) / 8;
+  return tile_bits;
+}
+
+// Returns the size. It may overwrite 16 bytes beyond that.
+[[gnu::always_inline]] inline size_t encode_tile_map(std::span<const TileLanes> tiles, uint16_t words,
+                                                     uint8_t* output) {
   store_unaligned(words, output);
   const size_t word_count = std::popcount(words);
   uint8_t* const tile_words = output + sizeof(words);
-  uint8_t* body = tile_words + word_count * kWordHeaderBytes;
+  uint8_t* const offsets = tile_words + word_count * sizeof(uint64_t);
+  uint8_t* body = output + PostingList::count_header_bytes(word_count);
   for (size_t rank = 0; rank < word_count; ++rank) {
-    const EncodedWord word = encode_word(tiles, body);
-    store_unaligned(word.tiles, tile_words, rank);
-    store_unaligned(static_cast<uint16_t>(word.first_code - output),
-                    tile_words + word_count * sizeof(word.tiles), rank);
-    body = word.end;
+    store_unaligned(static_cast<uint16_t>(body - output), offsets, rank);
+    store_unaligned(encode_word(tiles, body), tile_words, rank);
   }
+  store_unaligned(static_cast<uint16_t>(body - output), offsets, word_count);
+  return body - output;
 }
 
 [[gnu::always_inline]] inline void encode_slot_list(std::span<const TileLanes> tiles, uint8_t* output) {
@@ -131,18 +124,17 @@ struct ListForm {
 [[DRIFTLESS_MULTIVERSIONED]] ListForm encode_list(std::span<const TileLanes> tiles, uint8_t* output) {
   unsigned words = 0;
   size_t slot_count = 0;
-  size_t map_bytes = sizeof(uint16_t);
+  size_t body_bits = 0;
   for (const TileLanes tile : tiles) {
     words |= 1U << tile.tile / kWordTileCount;
     slot_count += std::popcount(tile.lanes);
-    map_bytes += kTileBytes[std::popcount(tile.lanes)];
+    body_bits += kFlagBits + kLaneForms[std::popcount(tile.lanes)].bit_count;
   }
-  map_bytes += std::popcount(words) * kWordHeaderBytes;
   const size_t list_bytes = sizeof(uint16_t) + slot_count * sizeof(Slot);
-  if (list_bytes > sizeof(uint16_t) + 2 * kWordHeaderBytes &&
-      (map_bytes <= list_bytes || slot_count > kMaxListedSlotCount)) {
-    encode_tile_map(tiles, words, output);
-    return {map_bytes, true};
+  if (slot_count > kMaxListedSlotCount ||
+      (slot_count > kMaxShortListSlotCount &&
+       PostingList::count_header_bytes(std::popcount(words)) + body_bits / 8 < list_bytes)) {
+    return {encode_tile_map(tiles, words, output), true};
   }
   encode_slot_list(tiles, output);
   return {list_bytes, false};
@@ -164,7 +156,7 @@ void PostingTableWriter::add_bytes(TermKey key, std::span<const std::byte> bytes
 }
 
 void PostingTableWriter::add_list(TermKey key, std::span<const TileLanes> tiles) {
-  const ListForm form = encode_list(tiles, reserve_list(kMaxTileMapBytes + kWordTileCount));
+  const ListForm form = encode_list(tiles, reserve_list(kMaxTileMapBytes + 2 * sizeof(uint64_t)));
   entries_.push_back({key, static_cast<uint32_t>(2 * list_bytes_ + (form.is_tile_map ? 1 : 0))});
   list_bytes_ += form.size_bytes;
 }

@@ -9,8 +9,8 @@ namespace driftless {
 namespace {
 
 constexpr WorkCost kAxisCost{2};
-constexpr WorkCost kRankingCost{50};  // Of one partition, like the next.
-constexpr WorkCost kTileWeightCost{300};
+constexpr WorkCost kRankingCost{10};  // Of one range.
+constexpr WorkCost kWordCost{30};
 constexpr WorkCost kGroupCost{30};
 constexpr WorkCost kTileCost{25};
 constexpr WorkCost kQuadCost{12};
@@ -22,13 +22,23 @@ constexpr WorkCost kTermLookupCost{20};
 // best match on, so few are tested before the limit rules out the rest.
 constexpr double kMatchesPerNeededMatch = 4;
 constexpr size_t kMinScoredQuadCount = 16;
-// The cache misses of this many partitions' lookups overlap.
-constexpr size_t kLookupBatchSize = 32;
 // A search of fewer rows is not seeded.
 constexpr size_t kMinSeededRowCount = 4096;
+// Seeding bounds the tiles of some words, reads the terms of the best tiles, and scores rows of the best of
+// those. Each count also grows with k. journal/word-cones.md compares other sizes.
+constexpr size_t kSeedWordCount = 8;
+constexpr size_t kSeedTileCount = 20;
+constexpr size_t kScoredSeedTileCount = 6;
+constexpr size_t kFirstBatchWordCount = 16;
+constexpr size_t kReservedCandidateCount = 128;
 
 int32_t multiply_coordinates(const CellCoordinates& coordinates, const ProjectedQuery& query, size_t cell) {
   return std::inner_product(coordinates.begin(), coordinates.end(), query.coordinates[cell].begin(), 0);
+}
+
+WorkCost estimate_batch_cost(const CellWorkspace& workspace) {
+  return kWordCost * workspace.weighed_tile_count / kWordTileCount +
+         kGroupCost * workspace.bounded_group_count + kTileCost * workspace.tile_count;
 }
 
 }  // namespace
@@ -59,7 +69,7 @@ void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& work
     } else if (phase_ == Phase::kDecoding) {
       phase_ = score_unflushed_rows(step);
     } else if (!drain_candidates(step)) {
-      phase_ = phase_ == Phase::kSeeding ? finish_seeding() : scan_next_batch(step);
+      phase_ = phase_ == Phase::kSeeding ? start_batches(step) : scan_next_batch(step);
     }
   }
 }
@@ -78,12 +88,10 @@ CellSearch::Phase CellSearch::plan_search(Step& step) {
   projected_ = std::make_unique_for_overwrite<ProjectedQuery>();
   projected_->query = std::move(*decoded);
   std::ranges::sort(projected_->query.terms, std::greater(), &QueryTerm::weight);
-  for (const QueryTerm& term : projected_->query.terms) {
-    max_term_score_ += kTermWeightUnit * term.weight;
-  }
   step.workspace.kernels.project_query(axes_, *projected_);
   step.cost += kAxisCost * kAxisGroupSize * axes_.nonzero_groups.size();
   word_weights_.emplace(layouts, projected_->query, step.workspace.kernels);
+  candidates_.reserve(kReservedCandidateCount);
   unflushed_scan_.emplace(*this, axes_, *projected_);
   if (filter) {
     filter_plan_.emplace(*this);
@@ -98,13 +106,10 @@ CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
     return phase_;
   }
   collector.clear_rows();
-  unread_partitions_.clear();
-  scans_.clear();
   direct_scan_.reset();
   candidates_.clear();
   matches_.clear();
-  next_scan_ = next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
-  batch_size_ = 1;
+  next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
   return Phase::kRanking;
 }
 
@@ -126,6 +131,7 @@ Status CellSearch::check_partition_is_vacated(size_t layout_index, const Partiti
 }
 
 Status CellSearch::list_partitions(WorkCost& cost) {
+  const int32_t min_score = get_min_score();
   for (uint32_t index = 0; index < layouts.size(); ++index) {
     const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
     const std::vector<RowRun>* const runs = filter_plan_ ? filter_plan_->find_direct_runs(index) : nullptr;
@@ -142,12 +148,10 @@ Status CellSearch::list_partitions(WorkCost& cost) {
         DRIFTLESS_RETURN_IF_ERROR(check_partition_is_vacated(index, partition));
         continue;
       }
-      __builtin_prefetch(partition.ranges.data());
       if (runs != nullptr) {
         direct_partitions[partition_index] = &partition;
       } else {
-        unread_partitions_.push_back(
-            {&partition, index, partition_index, word_weights_->get_weights(index, partition_index)});
+        order_->add_partition(partition, index, partition_index, min_score);
       }
     }
     if (runs != nullptr) {
@@ -164,130 +168,89 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
   if (filter_plan_) {
     filter_plan_->select_runs(step.cost);
   }
+  order_.emplace(*projected_, *word_weights_, step.workspace.kernels, filter_plan_.has_value());
   if (const Status status = list_partitions(step.cost); !status) {
     error = status.error();
     return Phase::kFinished;
   }
-  step.cost += kRankingCost * unread_partitions_.size();
-  rank_partitions(unread_partitions_, *projected_);
-  scans_.reserve(unread_partitions_.size());
+  step.cost += kRankingCost * order_->get_range_count();
   for (const SearchLayout& layout : layouts) {
     step.statistics.covered_pair_count += layout.view->layout->row_count;
   }
   const double searched_share = filter_plan_ ? filter_plan_->get_accepted_share() : 1;
-  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || unread_partitions_.empty() ||
-      has_max_distance()) {
-    return Phase::kScanning;
+  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount ||
+      order_->get_range_count() == 0 || has_max_distance()) {
+    return start_batches(step);
   }
-  prepare_scans(CellWorkspace::kMaxBatchSize, step);
-  const std::span<const PartitionScan> seed_scans = select_seed_scans(scans_, query.get_likely_hit_count());
-  if (filter_plan_) {
-    filter_plan_->restrict_partitions(seed_scans, /*is_seeding=*/true, step.workspace, step.cost);
-  }
-  candidates_ = select_seed_rows(seed_scans, *projected_, get_min_score(), query.get_likely_hit_count(),
-                                 step.workspace);
-  step.cost += kGroupCost * step.workspace.group_count + kTileCost * step.workspace.tile_count;
+  select_seed_rows(step);
   return Phase::kSeeding;
 }
 
-PartitionScan CellSearch::create_scan(const UnreadPartition& unread, int32_t min_score) const {
-  uint32_t words = 0;
-  for (size_t word = 0; word < kMaxPartitionWordCount; ++word) {
-    words |= uint32_t{unread.max_dense_score + kTermWeightUnit * unread.word_weights[word] >= min_score}
-             << word;
+void CellSearch::prepare_scans(std::span<PartitionScan> scans, WorkCost& cost) const {
+  order_->find_posting_lists(scans);
+  cost += kTermLookupCost * scans.size() * projected_->query.terms.size();
+  if (filter_plan_) {
+    filter_plan_->prefetch_partitions(scans);
   }
-  uint32_t terms = 0;
-  for (size_t term = 0; term < projected_->query.terms.size(); ++term) {
-    const WordMask term_words =
-        word_weights_->get_term_words(term, unread.layout_index, unread.partition_index);
-    terms |= uint32_t{(term_words & words) != 0} << term;
-  }
-  return {.partition = unread.partition,
-          .layout_index = unread.layout_index,
-          .max_score = unread.max_score,
-          .max_dense_score = unread.max_dense_score,
-          .term_score = max_term_score_,
-          .priority = unread.priority,
-          .word_weights = unread.word_weights,
-          .partition_index = static_cast<uint16_t>(unread.partition_index),
-          .possible_terms = static_cast<uint16_t>(terms),
-          .is_masked = filter_plan_.has_value()};
 }
 
-void CellSearch::prepare_scans(size_t scan_count, Step& step) {
+void CellSearch::select_seed_rows(Step& step) {
+  const size_t hit_count = query.get_likely_hit_count();
   const int32_t min_score = get_min_score();
-  while (scans_.size() < next_scan_ + scan_count && !unread_partitions_.empty()) {
-    const size_t first_index = scans_.size();
-    for (; !unread_partitions_.empty() && scans_.size() < first_index + kLookupBatchSize;
-         unread_partitions_.pop_back()) {
-      if (unread_partitions_.back().max_score >= min_score) {
-        scans_.push_back(create_scan(unread_partitions_.back(), min_score));
-      }
-    }
-    step.cost += kTermLookupCost * (scans_.size() - first_index) * projected_->query.terms.size();
-    scans_.resize(first_index +
-                  find_posting_lists(std::span(scans_).subspan(first_index), projected_->query, min_score));
+  CellWorkspace& workspace = step.workspace;
+  batch_ = order_->create_seed_scans(kSeedWordCount + hit_count / 2, min_score, step.cost);
+  prepare_scans(batch_, step.cost);
+  if (filter_plan_) {
+    filter_plan_->restrict_partitions(batch_, /*is_seeding=*/true, workspace, step.cost);
   }
+  workspace.kernels.select_tiles(batch_, *projected_, min_score, workspace);
+  workspace.kernels.retain_best_tiles(kSeedTileCount + 3 * hit_count / 2, workspace);
+  workspace.kernels.select_rows(*projected_, min_score, workspace, candidates_);
+  workspace.kernels.retain_best_rows(kScoredSeedTileCount + hit_count, candidates_);
+  step.cost += estimate_batch_cost(workspace);
 }
 
-CellSearch::Phase CellSearch::finish_seeding() {
+// The seeds are found again, but their limit stays.
+CellSearch::Phase CellSearch::start_batches(Step& step) {
   collector.clear_rows();
+  order_->rank_partitions(get_min_score(), step.cost);
+  batch_word_count_ = kFirstBatchWordCount;
+  order_->take_batch(batch_word_count_, get_min_score(), next_batch_);
+  prepare_scans(next_batch_, step.cost);
   return Phase::kScanning;
 }
 
-// Batches grow, because the limit tightens most in the first partitions.
+// Batches grow, because the limit tightens most in the first partitions. The next one is loaded meanwhile.
 CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
-  const int32_t min_score = get_min_score();
-  // No candidate refers to a scan now, so those that have become useless can be removed.
-  const auto is_useless = [&](const PartitionScan& scan) { return scan.max_score < min_score; };
-  scans_.erase(std::remove_if(scans_.begin() + static_cast<ptrdiff_t>(next_scan_), scans_.end(), is_useless),
-               scans_.end());
-  prepare_scans(2 * batch_size_, step);
-  const auto take_scans = [&](size_t first, size_t count) {
-    return std::span(scans_).subspan(first, std::min(count, scans_.size() - first));
-  };
-  const std::span<const PartitionScan> batch = take_scans(next_scan_, batch_size_);
-  if (batch.empty()) {
+  if (next_batch_.empty()) {
     return direct_scan_ ? Phase::kScoringRuns : Phase::kDecoding;
   }
-  if (next_scan_ == 0) {
-    prefetch_batch(batch);
-  }
-  next_scan_ += batch.size();
-  batch_size_ = std::min(2 * batch_size_, CellWorkspace::kMaxBatchSize);
+  const int32_t min_score = get_min_score();
+  batch_.swap(next_batch_);
+  batch_word_count_ = std::min(3 * batch_word_count_, CellWorkspace::kMaxWordCount);
+  order_->take_batch(batch_word_count_, min_score, next_batch_);
   CellWorkspace& workspace = step.workspace;
   if (filter_plan_) {
-    filter_plan_->restrict_partitions(batch, /*is_seeding=*/false, workspace, step.cost);
+    filter_plan_->restrict_partitions(batch_, /*is_seeding=*/false, workspace, step.cost);
   }
-  workspace.kernels.select_tiles(batch, *projected_, min_score, std::nullopt, workspace);
-  prefetch_batch(take_scans(next_scan_, batch_size_));
+  workspace.kernels.select_tiles(batch_, *projected_, min_score, workspace);
+  prepare_scans(next_batch_, step.cost);
   if (filter_plan_) {
-    filter_plan_->restrict_tiles(batch, workspace, step.cost);
+    filter_plan_->restrict_tiles(workspace, step.cost);
   }
   candidates_.clear();
   next_candidate_ = 0;
-  workspace.kernels.select_rows({workspace.tiles.data(), workspace.tile_count}, *projected_, min_score,
-                                workspace, candidates_);
+  workspace.kernels.select_rows(*projected_, min_score, workspace, candidates_);
   if (filter_plan_) {
-    filter_plan_->restrict_rows(batch, workspace, candidates_, step.cost);
+    filter_plan_->restrict_rows(batch_, workspace, candidates_, step.cost);
   }
 
-  step.cost +=
-      kTileWeightCost * batch.size() + kGroupCost * workspace.group_count + kTileCost * workspace.tile_count;
+  step.cost += estimate_batch_cost(workspace);
   auto& stage_counts = step.statistics.stage_pair_counts;
-  for (const PartitionScan& scan : batch) {
-    stage_counts[0] += scan.partition->tile_count * kTileRowCount;
-  }
-  stage_counts[1] += workspace.group_count * kGroupTileCount * kTileRowCount;
+  stage_counts[0] += workspace.weighed_tile_count * kTileRowCount;
+  stage_counts[1] += workspace.bounded_group_count * kGroupTileCount * kTileRowCount;
   stage_counts[2] += workspace.tile_count * kTileRowCount;
   return Phase::kScanning;
-}
-
-void CellSearch::prefetch_batch(std::span<const PartitionScan> batch) const {
-  prefetch_scans(batch, *projected_);
-  if (filter_plan_) {
-    filter_plan_->prefetch_partitions(batch);
-  }
 }
 
 void CellSearch::erase_rejected_matches() {

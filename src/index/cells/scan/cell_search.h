@@ -3,7 +3,7 @@
 
 #include "index/cells/scan/direct_scan.h"
 #include "index/cells/scan/filter_plan.h"
-#include "index/cells/scan/partition_ranking.h"
+#include "index/cells/scan/scan_order.h"
 #include "index/cells/scan/unflushed_scan.h"
 #include "index/cells/scan/word_weights.h"
 
@@ -31,20 +31,19 @@ class CellSearch final : public Search {
   Phase plan_search(Step& step);
   Phase advance_filter_plan(Step& step);
   Phase start_scan(Step& step);
-  Phase finish_seeding();
+  Phase start_batches(Step& step);
   Phase scan_next_batch(Step& step);
   Phase score_runs(Step& step);
   Phase score_unflushed_rows(Step& step);
 
   // Fails unless the damaged partition has lost all its rows.
   Status check_partition_is_vacated(size_t layout_index, const Partition& partition) const;
-  // Gives each layout's rows to direct_scan_, or its partitions to unread_partitions_.
+  // Gives each layout's rows to direct_scan_, or its partitions to order_.
   Status list_partitions(WorkCost& cost);
-  // Looks up the terms of further partitions, until scan_count are ready to be scanned or none is left.
-  void prepare_scans(size_t scan_count, Step& step);
-  PartitionScan create_scan(const UnreadPartition& unread, int32_t min_score) const;
+  void select_seed_rows(Step& step);
   bool needs_filter_step() const { return filter_plan_ && filter_plan_->needs_step(); }
-  void prefetch_batch(std::span<const PartitionScan> batch) const;
+  // Completes scans, and starts to load what their first stage reads.
+  void prepare_scans(std::span<PartitionScan> scans, WorkCost& cost) const;
   // Scores the selected rows and offers the matches. Returns false if none was left.
   bool drain_candidates(Step& step);
   // Cheaper than ordering them first. Requires that the filter has all its bitmaps.
@@ -59,14 +58,13 @@ class CellSearch final : public Search {
   const CellAxes& axes_;
   Phase phase_ = Phase::kPlanning;
   std::unique_ptr<ProjectedQuery> projected_;
-  int32_t max_term_score_ = 0;
   std::optional<WordWeights> word_weights_;
   std::optional<FilterPlan> filter_plan_;
 
-  std::vector<UnreadPartition> unread_partitions_;
-  std::vector<PartitionScan> scans_;  // Candidates point to these, so it never reallocates.
-  size_t next_scan_ = 0;
-  size_t batch_size_ = 1;
+  std::optional<ScanOrder> order_;
+  std::vector<PartitionScan> batch_;  // Candidates and matches point to these.
+  std::vector<PartitionScan> next_batch_;
+  size_t batch_word_count_ = 0;
   // The candidates of the current batch.
   std::vector<RowCandidates> candidates_;
   size_t next_candidate_ = 0;

@@ -56,6 +56,10 @@ double estimate_condition_ns(const IndexedCondition& condition, size_t block_til
          kBitmapLineNs * static_cast<double>(bitmap_count) * std::min(tiles, block_tiles / kLineTileCount);
 }
 
+size_t count_scanned_tiles(const PartitionScan& scan) {
+  return std::min<size_t>(scan.partition->tile_count, kWordTileCount * std::popcount(scan.word_mask));
+}
+
 // Calls visit with each sequence of elements that have one key.
 template <typename Element, typename GetKey, typename Visitor>
 void visit_groups(std::span<Element> elements, const GetKey& get_key, const Visitor& visit) {
@@ -221,10 +225,11 @@ bool FilterPlan::may_have_rows(size_t layout_index, size_t partition_index) cons
 }
 
 // A group is bounded once for each of its cells, so in a small layout about once for each tile.
-FilterPlan::Savings FilterPlan::estimate_initial_savings(const Partition& partition) {
-  return {.group_ns = kUnboundedTileNs * partition.tile_count,
-          .tile_ns = kListedTileNs * partition.tile_count +
-                     kRangeGroupNs * static_cast<double>(partition.ranges.size())};
+FilterPlan::Savings FilterPlan::estimate_initial_savings(const PartitionScan& scan) {
+  const auto tile_count = static_cast<double>(count_scanned_tiles(scan));
+  return {.group_ns = kUnboundedTileNs * tile_count,
+          .tile_ns = kListedTileNs * tile_count +
+                     kRangeGroupNs * static_cast<double>(scan.partition->ranges.size())};
 }
 
 size_t FilterPlan::choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
@@ -278,10 +283,10 @@ void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const
     if (layout.slot_filter) {
       continue;
     }
-    Savings savings = estimate_initial_savings(*scan.partition);
-    savings.tile_ns += kPrefetchTileNs * scan.partition->tile_count;
+    Savings savings = estimate_initial_savings(scan);
+    savings.tile_ns += kPrefetchTileNs * static_cast<double>(count_scanned_tiles(scan));
     const size_t count =
-        choose_condition_count(layout, scan.partition_index, 0, scan.partition->tile_count, savings);
+        choose_condition_count(layout, scan.partition_index, 0, count_scanned_tiles(scan), savings);
     for (const PlannedCondition& planned : std::span(layout.conditions).first(count)) {
       layout.index->prefetch_condition(planned.condition, scan.partition_index);
     }
@@ -292,8 +297,9 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
                                      CellWorkspace& workspace, WorkCost& cost) const {
   for (size_t index = 0; const PartitionScan& scan : scans) {
     const LayoutPlan& layout = layouts_[scan.layout_index];
-    BlockMask& mask = workspace.partitions[index++].mask;
+    BlockMask& mask = workspace.masks[index++];
     mask.reset_tiles(scan.partition->tile_count);
+    mask.retain_words(scan.word_mask);
     if (layout.slot_filter) {
       const std::span<const Slot> slots = layout.slot_filter->get_slots(scan.partition_index);
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
@@ -301,34 +307,40 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
       mask.applied_count = layout.conditions.size();
       continue;
     }
-    Savings savings = estimate_initial_savings(*scan.partition);
-    savings.row_ns = is_seeding ? kSeedTileRowsNs * scan.partition->tile_count : 0;
+    Savings savings = estimate_initial_savings(scan);
+    savings.row_ns = is_seeding ? kSeedTileRowsNs * static_cast<double>(count_scanned_tiles(scan)) : 0;
     restrict_block(layout, scan.partition_index, savings, mask, cost);
   }
 }
 
-void FilterPlan::restrict_tiles(std::span<const PartitionScan> scans, CellWorkspace& workspace,
-                                WorkCost& cost) const {
-  size_t kept_count = 0;
-  visit_groups(std::span(workspace.tiles.data(), workspace.tile_count), &TileCandidate::batch_index,
-               [&](std::span<const TileCandidate> tiles) {
-                 const PartitionScan& scan = scans[tiles.front().batch_index];
-                 const LayoutPlan& layout = layouts_[scan.layout_index];
-                 BlockMask& mask = workspace.partitions[tiles.front().batch_index].mask;
-                 if (mask.applied_count < layout.conditions.size()) {
-                   mask.assign_tiles(tiles);
-                   const auto tile_count = static_cast<double>(tiles.size());
-                   restrict_block(
-                       layout, scan.partition_index,
+void FilterPlan::restrict_tiles(CellWorkspace& workspace, WorkCost& cost) const {
+  using GroupCandidate = CellWorkspace::GroupCandidate;
+  const auto get_word = [&](const GroupCandidate& group) -> auto& {
+    return workspace.words[group.word_index];
+  };
+  const auto restrict_groups = [&](std::span<GroupCandidate> groups) {
+    const PartitionScan& scan = *get_word(groups.front()).scan;
+    const LayoutPlan& layout = layouts_[scan.layout_index];
+    BlockMask& mask = workspace.masks[get_word(groups.front()).batch_index];
+    if (mask.applied_count == layout.conditions.size()) {
+      return;
+    }
+    mask.tiles = {};
+    for (const GroupCandidate& group : groups) {
+      mask.tiles[get_word(group).word] |= uint64_t{group.lanes} << group.first_tile;
+    }
+    const auto tile_count = static_cast<double>(mask.count_tiles());
+    if (restrict_block(layout, scan.partition_index,
                        {.tile_ns = kSelectedTileNs * tile_count, .row_ns = kSelectedTileRowsNs * tile_count},
-                       mask, cost);
-                 }
-                 for (const TileCandidate tile : tiles) {
-                   workspace.tiles[kept_count] = tile;
-                   kept_count += mask.has_tile(tile.tile) ? 1 : 0;
-                 }
-               });
-  workspace.tile_count = kept_count;
+                       mask, cost)) {
+      for (GroupCandidate& group : groups) {
+        group.lanes &= mask.tiles[get_word(group).word] >> group.first_tile;
+      }
+    }
+  };
+  visit_groups(
+      std::span(workspace.groups.data(), workspace.group_count),
+      [&](const GroupCandidate& group) { return get_word(group).scan; }, restrict_groups);
 }
 
 void FilterPlan::restrict_rows(std::span<const PartitionScan> scans, CellWorkspace& workspace,
@@ -336,7 +348,7 @@ void FilterPlan::restrict_rows(std::span<const PartitionScan> scans, CellWorkspa
   visit_groups(std::span(rows), &RowCandidates::scan, [&](std::span<RowCandidates> tiles) {
     const PartitionScan& scan = *tiles.front().scan;
     const LayoutPlan& layout = layouts_[scan.layout_index];
-    BlockMask& mask = workspace.partitions[&scan - scans.data()].mask;
+    BlockMask& mask = workspace.masks[&scan - scans.data()];
     if (mask.applied_count == layout.conditions.size()) {
       return;
     }

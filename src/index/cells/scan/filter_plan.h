@@ -42,7 +42,7 @@ class FilterPlan {
   void restrict_partitions(std::span<const PartitionScan> scans, bool is_seeding, CellWorkspace& workspace,
                            WorkCost& cost) const;
   // These two remove candidates from the results of stages 2 and 3 on those scans.
-  void restrict_tiles(std::span<const PartitionScan> scans, CellWorkspace& workspace, WorkCost& cost) const;
+  void restrict_tiles(CellWorkspace& workspace, WorkCost& cost) const;
   void restrict_rows(std::span<const PartitionScan> scans, CellWorkspace& workspace,
                      std::vector<RowCandidates>& rows, WorkCost& cost) const;
 
@@ -77,7 +77,7 @@ class FilterPlan {
   void look_up_next_condition(WorkCost& cost);
   void finish_bitmaps(WorkCost& cost);
   void schedule_next_step();
-  static Savings estimate_initial_savings(const Partition& partition);
+  static Savings estimate_initial_savings(const PartitionScan& scan);
   // Returns how many of the layout's conditions are worth their cost, including the applied ones.
   static size_t choose_condition_count(const LayoutPlan& layout, size_t block, size_t applied_count,
                                        size_t tile_count, Savings savings);

@@ -25,31 +25,49 @@ WordWeights::WordWeights(std::span<const SearchLayout> layouts, const CellQuery&
 
 // Each loop starts the cache misses of the next one.
 void WordWeights::decode_terms(std::span<const SearchLayout> layouts, const CellQuery& query) {
-  struct Lookup {
+  struct DirectoryLookup {
     const TermDirectory* directory;
     TermKey key;
     WordMask* partition_words;
     const uint8_t* entry = nullptr;
   };
-  std::vector<Lookup> lookups;
-  lookups.reserve(layouts.size() * query.terms.size());
+  struct PartitionLookup {
+    const PostingTable* table;
+    TermKey key;
+    WordMask* words;
+  };
+  absl::InlinedVector<DirectoryLookup, 2 * kMaxQueryTermCount> directory_lookups;
+  absl::InlinedVector<PartitionLookup, 8 * kMaxQueryTermCount> partition_lookups;
   for (size_t index = 0; index < layouts.size(); ++index) {
-    const TermDirectory& directory = get_cell_layout(layouts[index].view->layout).term_directory;
-    const bool is_usable = directory.is_usable();
-    for (size_t term = 0; term < query.terms.size(); ++term) {
-      WordMask* const words = &term_words_[term * partition_count_ + first_partitions_[index]];
-      if (is_usable) {
-        directory.prefetch_term(query.terms[term].key);
-        lookups.push_back({&directory, query.terms[term].key, words});
-      } else {
-        std::fill_n(words, first_partitions_[index + 1] - first_partitions_[index], UINT16_MAX);
+    const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
+    const auto get_words = [&](size_t term) {
+      return &term_words_[term * partition_count_ + first_partitions_[index]];
+    };
+    if (layout.term_directory.is_usable()) {
+      for (size_t term = 0; term < query.terms.size(); ++term) {
+        layout.term_directory.prefetch_term(query.terms[term].key);
+        directory_lookups.push_back({&layout.term_directory, query.terms[term].key, get_words(term)});
       }
+      continue;
+    }
+    for (size_t partition_index = 0; const Partition& partition : layout.partitions) {
+      // A search reads nothing else of a damaged partition either.
+      for (size_t term = 0;
+           term < query.terms.size() && !partition.is_damaged.load(std::memory_order_relaxed); ++term) {
+        partition.postings.prefetch_entry(query.terms[term].key);
+        partition_lookups.push_back(
+            {&partition.postings, query.terms[term].key, get_words(term) + partition_index});
+      }
+      ++partition_index;
     }
   }
-  for (Lookup& lookup : lookups) {
+  for (DirectoryLookup& lookup : directory_lookups) {
     lookup.entry = lookup.directory->find_entry(lookup.key);
   }
-  for (const Lookup& lookup : lookups) {
+  for (const PartitionLookup& lookup : partition_lookups) {
+    *lookup.words = lookup.table->find_reference(lookup.key) != 0 ? UINT16_MAX : 0;
+  }
+  for (const DirectoryLookup& lookup : directory_lookups) {
     if (lookup.entry != nullptr) {
       lookup.directory->decode_entry(lookup.entry, lookup.partition_words);
     }

@@ -7,7 +7,7 @@
 
 namespace driftless {
 
-// In a layout without a usable TermDirectory, every word may have every term.
+// In a layout without a usable TermDirectory, every word may have every term of its partition.
 class WordWeights {
  public:
   WordWeights(std::span<const SearchLayout> layouts, const CellQuery& query, const CellKernels& kernels);
