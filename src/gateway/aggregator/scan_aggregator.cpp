@@ -46,21 +46,8 @@ ScanAggregator::ScanAggregator(const GatewayContext& context, EventLoop& loop,
                                const RpcCredentials& credentials, const SearchOptions& options,
                                size_t io_thread_count)
     : context_(context),
-      driver_(loop, start_io_threads(credentials, io_thread_count), options),
+      driver_(loop, credentials, io_thread_count, options),
       memory_budget_(std::make_shared<MemoryBudget>("aggregated scans", kMemoryBudgetBytes)) {}
-
-std::vector<RpcClient*> ScanAggregator::start_io_threads(const RpcCredentials& credentials,
-                                                         size_t thread_count) {
-  std::vector<RpcClient*> clients(thread_count);
-  std::ranges::generate(clients, [&] { return &io_threads_.emplace_back(credentials).client; });
-  return clients;
-}
-
-void ScanAggregator::stop() {
-  for (IoThread& thread : io_threads_) {
-    thread.loop.stop();
-  }
-}
 
 void ScanAggregator::register_methods(RpcServer& server) {
   server.register_streamed<proto::ScanRequest>(

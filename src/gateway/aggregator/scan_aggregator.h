@@ -2,7 +2,6 @@
 // when.
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "gateway/gateway_context.h"
@@ -19,23 +18,15 @@ class ScanAggregator {
 
   // Serves ScanRequest as a node does, for any shards. It gives up on a shard whose replicas refuse or stall.
   void register_methods(RpcServer& server);
-  void stop();
+  void stop() { driver_.stop(); }
 
  private:
   struct Scan;
-  struct IoThread {
-    explicit IoThread(RpcCredentials credentials) : client(loop, std::move(credentials)) {}
 
-    EventLoop loop{"gateway-fan-out"};
-    RpcClient client;
-  };
-
-  std::vector<RpcClient*> start_io_threads(const RpcCredentials& credentials, size_t thread_count);
   [[nodiscard]] Status start_scan(const proto::ScanRequest& request, const ReplyStream& stream);
   void finish_query(const std::shared_ptr<Scan>& scan, uint32_t query_index, Result<UnverifiedAnswer> result);
 
   const GatewayContext& context_;
-  std::deque<IoThread> io_threads_;
   SearchDriver driver_;
   const std::shared_ptr<MemoryBudget> memory_budget_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Scan>> scans_;  // By scan ID.

@@ -50,9 +50,10 @@ void count_floor_check(std::optional<FloorVerdict> verdict) {
 
 }  // namespace
 
-SearchDriver::SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, const SearchOptions& options)
+SearchDriver::SearchDriver(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count,
+                           const SearchOptions& options)
     : loop_(loop),
-      clients_(std::move(clients)),
+      connections_(loop, credentials, thread_count),
       objective_(options.objective),
       first_scan_id_(generate_random_id()),
       coordinator_(options),
@@ -60,6 +61,7 @@ SearchDriver::SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, con
 
 void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
   const TimePoint now = Clock::now();
+  node_count_ = job.routes->nodes.size();
   // An aggregator checks the floors of the searches that are forwarded to it.
   if (job.routes->slices.empty() || job.slice || job.is_direct) {
     job.epoch_floors = floor_check_.select_floors(now, job);
@@ -73,10 +75,6 @@ void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
   }
   searches_.emplace(id, std::move(search));
   schedule_poll();
-}
-
-RpcClient& SearchDriver::select_client(const std::string& address) const {
-  return *clients_[hash_bytes(address) % clients_.size()];
 }
 
 void SearchDriver::schedule_poll() {

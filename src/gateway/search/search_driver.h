@@ -1,9 +1,9 @@
-// Connects a SearchCoordinator and a FloorCheck to an event loop, an RPC client and the clock.
+// Connects a SearchCoordinator and a FloorCheck to an event loop, the nodes and the clock.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "rpc/client.h"
+#include "gateway/search/node_connections.h"
 #include "search/coordinator.h"
 #include "search/floor_check.h"
 
@@ -14,10 +14,13 @@ using SearchCallback = Callback<void(Result<UnverifiedAnswer>)>;
 // Use it on the loop's thread only. Callbacks run there too.
 class SearchDriver {
  public:
-  // The peers are divided among the clients. A reply is decoded on the thread of its client.
-  SearchDriver(EventLoop& loop, std::vector<RpcClient*> clients, const SearchOptions& options);
+  // For thread_count, see NodeConnections.
+  SearchDriver(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count,
+               const SearchOptions& options);
 
   void submit(SearchJob job, SearchCallback on_finished);
+  // Call it from any thread, after the loop has stopped.
+  void stop() { connections_.stop(); }
 
  private:
   struct Search {
@@ -27,7 +30,9 @@ class SearchDriver {
     std::optional<Result<UnverifiedAnswer>> result;
   };
 
-  RpcClient& select_client(const std::string& address) const;
+  RpcClient& select_client(const std::string& address) {
+    return connections_.select_client(address, node_count_);
+  }
   // The events of one loop iteration share a poll, and so their requests share messages.
   void schedule_poll();
   void poll_coordinator();
@@ -39,7 +44,8 @@ class SearchDriver {
   void apply_verdict(SearchId id, FloorVerdict verdict);
 
   EventLoop& loop_;
-  const std::vector<RpcClient*> clients_;
+  NodeConnections connections_;
+  size_t node_count_ = 0;  // In the routes of the last job.
   const LatencyObjective objective_;
   const uint64_t first_scan_id_;
   SearchCoordinator coordinator_;

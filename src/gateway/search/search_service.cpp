@@ -106,15 +106,14 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
 }  // namespace
 
 SearchService::SearchService(const GatewayContext& context, const RpcCredentials& credentials,
-                             const SearchOptions& options, size_t verifier_count)
+                             const SearchOptions& options, size_t thread_count)
     : context_(context),
       objective_(options.objective),
-      batch_client_(context.search_loop, credentials),
-      driver_(context.search_loop, {&context.search_client}, options),
-      batch_driver_(context.search_loop, {&batch_client_}, derive_batch_options(options)),
+      driver_(context.search_loop, credentials, thread_count, options),
+      batch_driver_(context.search_loop, credentials, thread_count, derive_batch_options(options)),
       admission_(context.search_loop, options),
-      verifiers_("search-verifier", verifier_count),
-      batch_verifiers_("batch-verifier", verifier_count, set_background_priority) {}
+      verifiers_("search-verifier", thread_count),
+      batch_verifiers_("batch-verifier", thread_count, set_background_priority) {}
 
 Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   const TimePoint start_time = Clock::now();

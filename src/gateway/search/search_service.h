@@ -11,13 +11,15 @@ namespace driftless {
 class SearchService {
  public:
   SearchService(const GatewayContext& context, const RpcCredentials& credentials,
-                const SearchOptions& options, size_t verifier_count);
+                const SearchOptions& options, size_t thread_count);
 
   // Runs on any loop. Fails with kOverloaded, kTimeout, or kUnavailable, which is also the result of a
   // partial answer unless the request allows one, and with kConflict for a cursor from another space.
   Task<Result<SearchAnswer>> search(SearchRequest request);
   // Call it after the loops have stopped.
   void stop() {
+    driver_.stop();
+    batch_driver_.stop();
     verifiers_.stop();
     batch_verifiers_.stop();
   }
@@ -37,8 +39,7 @@ class SearchService {
   const GatewayContext& context_;
   const LatencyObjective objective_;
   // Batch searches share no connection, batch, retry budget or latency estimate with interactive ones.
-  RpcClient batch_client_;
-  // These run on the search loop.
+  // Both run on the search loop.
   SearchDriver driver_;
   SearchDriver batch_driver_;
   SearchAdmission admission_;

@@ -101,7 +101,7 @@ void FakeCluster::start_gateway(size_t index) {
                      .rpc_address = "127.0.0.1:0",
                      .data_directory = directory_ / name,
                      .controller_addresses = {controller_address_},
-                     .loop_count = 2,
+                     .loop_count = node_addresses_.size() < 24 ? 2U : 3U,
                      .worker_count = 2,
                      .search = {.aggregation = {.min_node_count = 1, .nodes_per_slice = 2}}});
   Gateway& gateway = *gateways_[index];

@@ -249,6 +249,19 @@ TEST_P(SearchTest, names_the_field_of_a_bad_request) {
 
 INSTANTIATE_TEST_SUITE_P(GatewayCounts, SearchTest, testing::Values(1, 3));
 
+TEST(WideSearchTest, answers_are_exact_when_several_threads_call_the_nodes_and_one_node_is_paused) {
+  FakeCluster cluster(24, 24);
+  ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(300)).status, 200);
+  cluster.update([](ClusterState& state) { state.behaviors[5].is_paused = true; });
+  for (const char* priority : {"interactive", "batch"}) {
+    for (const size_t k : {10, 200}) {
+      const JsonResponse response =
+          cluster.search({{"query", kQuery}, {"k", k}, {"priority", priority}, {"timeout_ms", kTimeoutMs}});
+      EXPECT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, k));
+    }
+  }
+}
+
 TEST(AggregationTest, answers_in_full_while_the_other_gateways_are_cut_off_from_the_nodes) {
   FakeCluster cluster(kShardCount, kNodeCount, 3, {"gateway-1", "gateway-2"});
   ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(100)).status, 200);

@@ -1,0 +1,26 @@
+#include "gateway/search/node_connections.h"
+
+#include "common/hash.h"
+
+namespace driftless {
+
+NodeConnections::NodeConnections(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count)
+    : local_client_(loop, credentials) {
+  while (thread_count >= kMinThreadCount && threads_.size() < thread_count) {
+    threads_.emplace_back(credentials);
+  }
+}
+
+RpcClient& NodeConnections::select_client(const std::string& address, size_t node_count) {
+  return threads_.empty() || node_count < kMinWideNodeCount
+             ? local_client_
+             : threads_[hash_bytes(address) % threads_.size()].client;
+}
+
+void NodeConnections::stop() {
+  for (IoThread& thread : threads_) {
+    thread.loop.stop();
+  }
+}
+
+}  // namespace driftless
