@@ -20,14 +20,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-KINDS_BY_DIRECTORY = {"texts": "texts", "vectors": "vectors", "words": "words"}
+KIND_DIRECTORIES = ("texts", "vectors", "words")
 KINDS_BY_SUFFIX = {".sst": "tables", ".log": "logs"}
 
 
 class Node:
-    def __init__(self, binary: Path, directory: Path, port: int) -> None:
+    def __init__(self, binary: Path, directory: Path, port: int, idle_seconds: int) -> None:
         self.binary = binary
         self.directory = directory
+        self.idle_seconds = idle_seconds
         self.url = f"http://127.0.0.1:{port}"
 
     def make_command(self, *arguments: object) -> list[str]:
@@ -44,15 +45,27 @@ class Node:
         fields = Path(f"/proc/{self.get_process()['pid']}/stat").read_text().rpartition(")")[2].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
+    def read_anonymous_bytes(self) -> int:
+        with contextlib.suppress(OSError):
+            for line in Path(f"/proc/{self.get_process()['pid']}/status").read_text().splitlines():
+                if line.startswith("RssAnon:"):
+                    return int(line.split()[1]) * 1024
+        return 0
+
     def measure_files(self) -> collections.Counter[str]:
         process = self.get_process()
         database = Path(process["data_directory"]) / "database"
         sizes: collections.Counter[str] = collections.Counter()
         for parent, _, names in os.walk(database):
-            kind = KINDS_BY_DIRECTORY.get(Path(parent).parent.name)
+            directory_name = Path(parent).parent.name
             for path in (Path(parent, name) for name in names):
                 with contextlib.suppress(FileNotFoundError):
-                    sizes[kind or KINDS_BY_SUFFIX.get(path.suffix, "other")] += path.stat().st_blocks * 512
+                    kind = (
+                        directory_name
+                        if directory_name in KIND_DIRECTORIES
+                        else KINDS_BY_SUFFIX.get(path.suffix, "other")
+                    )
+                    sizes[kind] += path.stat().st_blocks * 512
         with contextlib.suppress(OSError):
             for path in Path(f"/proc/{process['pid']}/fd").iterdir():
                 with contextlib.suppress(OSError):
@@ -61,9 +74,8 @@ class Node:
         return sizes
 
     def wait_until_idle(self) -> None:
-        """The delay before a purge is 20 s at most."""
         idle_seconds = 0
-        while idle_seconds < 22:
+        while idle_seconds < self.idle_seconds:
             start_seconds = self.read_processor_seconds()
             time.sleep(2)
             idle_seconds = idle_seconds + 2 if self.read_processor_seconds() - start_seconds < 1 else 0
@@ -74,12 +86,15 @@ class Node:
             load = self.make_command("load", "--documents", "--url", self.url, "-")
             subprocess.run(load, stdin=generator.stdout, stdout=subprocess.DEVNULL, check=True)
 
-    def restart(self) -> None:
+    def restart(self, cores: str | None) -> None:
         process = self.get_process()
         os.kill(process["pid"], signal.SIGKILL)
         while any(Path(f"/proc/{process['pid']}/fd").glob("*")):
             time.sleep(0.01)
-        self.run_command("cluster", "start", "--directory", self.directory, process["name"])
+        start = self.make_command("cluster", "start", "--directory", self.directory, process["name"])
+        subprocess.run(
+            ["taskset", "-c", cores, *start] if cores else start, check=True, stdout=subprocess.DEVNULL
+        )
         body = json.dumps({"query": "termination", "allow_partial": False}).encode()
         request = urllib.request.Request(f"{self.url}/v1/search", body, {"Content-Type": "application/json"})
         deadline = time.monotonic() + 600
@@ -94,11 +109,13 @@ class Node:
 def measure_step(node: Node, passage_count: int, name: str, run_step: Callable[[], None]) -> None:
     """The processor time and the peak include the background work after the step."""
     samples = [node.measure_files()]
+    memory_samples = [0]
     is_finished = threading.Event()
 
     def sample_files() -> None:
         while not is_finished.wait(1):
             samples.append(node.measure_files())
+            memory_samples.append(node.read_anonymous_bytes())
 
     sampler = threading.Thread(target=sample_files, daemon=True)
     sampler.start()
@@ -116,6 +133,8 @@ def measure_step(node: Node, passage_count: int, name: str, run_step: Callable[[
         "seconds": seconds,
         "node_seconds": step_processor_seconds,
         "node_seconds_until_idle": node.read_processor_seconds() - start_processor_seconds,
+        "peak_memory_bytes": max(memory_samples) / passage_count,
+        "memory_bytes": node.read_anonymous_bytes() / passage_count,
         "peak_bytes": max(sample.total() for sample in [*samples, sizes]) / passage_count,
         "bytes": sizes.total() / passage_count,
     } | {kind: size / passage_count for kind, size in sorted(sizes.items())}
@@ -130,11 +149,17 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path("build/driftless"))
     parser.add_argument("--model", type=Path, required=True)
     parser.add_argument("--replacement-stride", type=int, default=667, help="0 skips the erasure")
+    parser.add_argument("--idle-seconds", type=int, default=22, help="end a step; a purge may wait for 20")
+    parser.add_argument("--restart-cores", help="a list for taskset, on which the node restarts")
+    parser.add_argument("--node-threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument(
+        "--command", help="a shell command to run after the restart, such as another benchmark"
+    )
     parser.add_argument("--base-port", type=int, default=7700)
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as directory:
-        node = Node(options.binary, Path(directory) / "cluster", options.base_port)
+        node = Node(options.binary, Path(directory) / "cluster", options.base_port, options.idle_seconds)
         layout = [
             f"--shards={options.shards}",
             "--replicas=1",
@@ -143,7 +168,7 @@ def main() -> None:
             "--etcd-members=1",
         ]
         settings = ["--model", options.model, "--base-port", options.base_port]
-        threads = f"--node-threads={len(os.sched_getaffinity(0))}"
+        threads = f"--node-threads={options.node_threads}"
         corpus = [*options.files, "--profile=mixed", f"--count={options.count}"]
 
         def replace_and_erase() -> None:
@@ -155,7 +180,9 @@ def main() -> None:
         try:
             node.run_command("cluster", "up", "--directory", node.directory, *layout, *settings, threads)
             measure_step(node, options.count, "load", lambda: node.load_documents(*corpus))
-            measure_step(node, options.count, "restart", node.restart)
+            measure_step(node, options.count, "restart", lambda: node.restart(options.restart_cores))
+            if options.command:
+                subprocess.run(options.command, shell=True, check=True)
             if options.replacement_stride:
                 measure_step(node, options.count, "erasure", replace_and_erase)
         finally:
