@@ -2,12 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace driftless {
 
 std::string format_passage_id(PassageLocation location) {
-  return fmt::format("{}#{}", location.document_id, location.index);
+  const fmt::format_int digits(location.index);
+  std::string passage_id(location.document_id.size() + 1 + digits.size(), '#');
+  std::copy_n(digits.data(), digits.size(),
+              std::ranges::copy(location.document_id, passage_id.data()).out + 1);
+  return passage_id;
 }
 
 std::optional<PassageLocation> parse_passage_id(std::string_view passage_id) {
@@ -17,8 +22,9 @@ std::optional<PassageLocation> parse_passage_id(std::string_view passage_id) {
   }
   const std::string_view digits = passage_id.substr(separator + 1);
   PassageLocation location{passage_id.substr(0, separator)};
-  std::from_chars(digits.begin(), digits.end(), location.index);
-  const bool is_valid = location.index < kMaxDocumentPassageCount && digits == std::to_string(location.index);
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), location.index);
+  const bool is_valid = error == std::errc() && end == digits.end() &&
+                        (digits[0] != '0' || digits.size() == 1) && location.index < kMaxDocumentPassageCount;
   return is_valid ? std::optional(location) : std::nullopt;
 }
 

@@ -40,13 +40,15 @@ bool SourceComparison::run_build_step() {
   if (!step_lock || !initial_view_) {
     return false;
   }
-  std::vector<PassageRecord> records;
-  Status status = initial_view_->visit_records({.begin = next_version_}, [&](PassageRecord& record) {
-    records.push_back(std::move(record));
-    return records.size() < kBuildStepRecordCount;
+  SourceTree::LeafSums records;
+  size_t record_count = 0;
+  Status status = initial_view_->visit_records({.begin = next_version_}, [&](const PassageRecord& record) {
+    records.add_record(record);
+    next_version_ = record.version + 1;
+    return ++record_count < kBuildStepRecordCount;
   });
-  initial_record_count_ += records.size();
-  const bool is_complete = records.size() < kBuildStepRecordCount;
+  initial_record_count_ += record_count;
+  const bool is_complete = record_count < kBuildStepRecordCount;
   const uint64_t passage_count = initial_view_->get_state().passage_count();
   if (status && is_complete && initial_record_count_ != passage_count) {
     status = make_error(ErrorCode::kCorruption, "passage record count mismatch: expected={}, actual={}",
@@ -59,15 +61,11 @@ bool SourceComparison::run_build_step() {
   }
   {
     const MutexLock lock(tree_mutex_);
-    for (const PassageRecord& record : records) {
-      tree_.add_initial_record(record);
-    }
+    tree_.add_initial_records(records);
     is_tree_complete_ = is_complete;
   }
   if (is_complete) {
     initial_view_.reset();
-  } else {
-    next_version_ = records.back().version + 1;
   }
   return true;
 }

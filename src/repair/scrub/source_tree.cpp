@@ -21,8 +21,17 @@ uint64_t hash_record(const PassageRecord& record) {
 
 }  // namespace
 
-void SourceTree::add_initial_record(const PassageRecord& record) {
-  add_to_path(record.version >> kLeafBits, hash_record(record));
+void SourceTree::LeafSums::add_record(const PassageRecord& record) {
+  if (sums_.empty() || sums_.back().first != record.version >> kLeafBits) {
+    sums_.emplace_back(record.version >> kLeafBits, 0);
+  }
+  sums_.back().second += hash_record(record);
+}
+
+void SourceTree::add_initial_records(const LeafSums& records) {
+  for (const auto& [leaf, addend] : records.sums_) {
+    add_to_path(leaf, addend);
+  }
 }
 
 void SourceTree::apply(const AppliedEntry& entry) {

@@ -28,8 +28,18 @@ class SourceTree {
 
   explicit SourceTree(LogPosition position) : position_(position), oldest_position_(position) {}
 
-  // Adds a record that was live at the constructor's position.
-  void add_initial_record(const PassageRecord& record);
+  // Sums the hashes of records by leaf, which needs no tree.
+  class LeafSums {
+   public:
+    void add_record(const PassageRecord& record);
+
+   private:
+    friend class SourceTree;
+    std::vector<std::pair<uint64_t, uint64_t>> sums_;  // A leaf, and its addend.
+  };
+
+  // Adds records that were live at the constructor's position.
+  void add_initial_records(const LeafSums& records);
   // Takes the entries after that position, in order.
   void apply(const AppliedEntry& entry);
   LogPosition get_position() const { return position_; }

@@ -72,6 +72,7 @@ class SnapshotWriter {
       return make_error(ErrorCode::kInvalidArgument, "a snapshot has no table {}", chunk.table());
     }
     RowBatch batch(tables_);
+    PassageRecord record;
     for (int index = 0; index < chunk.keys_size(); ++index) {
       const Key key = std::move(Key(shard_).append(chunk.keys(index)));
       batch.insert(table, key, chunk.values(index));
@@ -84,14 +85,14 @@ class SnapshotWriter {
       } else if (table == Table::kRecords) {
         const Version version = decode_trailing_number(key.view());
         // Its run has arrived before it.
-        const auto record =
-            StoreReader(tables_, shard_).try_decode_record(version, chunk.values(index), last_run_);
-        DRIFTLESS_RETURN_IF_ERROR(record);
-        if (!*record || !get_text_flag(version)) {
+        const Result<bool> is_valid =
+            StoreReader(tables_, shard_).try_decode_record(version, chunk.values(index), last_run_, record);
+        DRIFTLESS_RETURN_IF_ERROR(is_valid);
+        if (!*is_valid || !get_text_flag(version)) {
           return make_error(ErrorCode::kCorruption, "the snapshot lacks the record or the text of version {}",
                             version);
         }
-        batch.insert(Table::kIds, Key(shard_).append((*record)->id), Key().append(version).view());
+        batch.insert(Table::kIds, Key(shard_).append(record.id), Key().append(version).view());
       }
     }
     return batch.write();

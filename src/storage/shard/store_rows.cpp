@@ -6,21 +6,22 @@
 namespace driftless {
 namespace {
 
-std::optional<PassageRecord> decode_record_row(Version version, std::string_view value) {
+bool decode_record_row(std::string_view value, PassageRecord& record) {
   thread_local proto::RecordRow row;
   if (!row.ParseFromArray(value.data(), static_cast<int>(value.size())) ||
       row.spaces_size() != row.code_digests_size()) {
-    return std::nullopt;
+    return false;
   }
-  PassageRecord record{.version = version,
-                       .id = row.id(),
-                       .metadata = row.metadata(),
-                       .text_hash = row.text_hash(),
-                       .text_digest = decode_value_digest(row.text_digest())};
+  record.id = row.id();
+  record.metadata = row.metadata();
+  record.text_hash = row.text_hash();
+  record.text_digest = decode_value_digest(row.text_digest());
+  record.run_version = 0;
+  record.digests.clear();
   for (int index = 0; index < row.spaces_size(); ++index) {
     record.digests.push_back({SpaceId{row.spaces(index)}, row.code_digests(index)});
   }
-  return record;
+  return true;
 }
 
 }  // namespace
@@ -112,9 +113,7 @@ Result<std::vector<std::optional<PassageRecord>>> StoreReader::find_records(
   std::vector<std::optional<PassageRecord>> records(versions.size());
   LastRun last_run;
   DRIFTLESS_RETURN_IF_ERROR(look_up_rows(Table::kRecords, keys, [&](size_t index, std::string_view value) {
-    return decode_record(versions[index], value, last_run).map([&](PassageRecord record) {
-      records[index] = std::move(record);
-    });
+    return decode_record(versions[index], value, last_run, records[index].emplace());
   }));
   return records;
 }
@@ -172,28 +171,31 @@ Result<std::optional<PassageRecord>> StoreReader::find_record(Version version) c
     return std::nullopt;
   }
   LastRun last_run;
-  return decode_record(version, value.ToStringView(), last_run);
+  std::optional<PassageRecord> record(std::in_place);
+  return decode_record(version, value.ToStringView(), last_run, *record).map([&] {
+    return std::move(record);
+  });
 }
 
-Result<PassageRecord> StoreReader::decode_record(Version version, std::string_view value,
-                                                 LastRun& last_run) const {
-  Result<std::optional<PassageRecord>> record = try_decode_record(version, value, last_run);
-  DRIFTLESS_RETURN_IF_ERROR(record);
-  if (!*record) {
+Status StoreReader::decode_record(Version version, std::string_view value, LastRun& last_run,
+                                  PassageRecord& record) const {
+  const Result<bool> is_valid = try_decode_record(version, value, last_run, record);
+  DRIFTLESS_RETURN_IF_ERROR(is_valid);
+  if (!*is_valid) {
     return tables_.report_corruption(
         fmt::format("the record of version {} is invalid or lacks its run", version));
   }
-  return std::move(**record);
+  return {};
 }
 
-Result<std::optional<PassageRecord>> StoreReader::try_decode_record(Version version, std::string_view value,
-                                                                    LastRun& last_run) const {
+Result<bool> StoreReader::try_decode_record(Version version, std::string_view value, LastRun& last_run,
+                                            PassageRecord& record) const {
+  record.version = version;
   if (!is_run_record(value)) {
-    return decode_record_row(version, value);
+    return decode_record_row(value, record);
   }
-  PassageRecord record{.version = version};
   if (!decode_run_record(value, record)) {
-    return std::nullopt;
+    return false;
   }
   if (record.run_version != last_run.version) {
     auto run = tables_.read_message<proto::RecordRun>(
@@ -204,11 +206,11 @@ Result<std::optional<PassageRecord>> StoreReader::try_decode_record(Version vers
   const proto::RecordRun& run = last_run.run;
   const Version offset = version - record.run_version;
   if (offset >= run.version_count()) {
-    return std::nullopt;
+    return false;
   }
   record.id = format_passage_id({run.document_id(), run.first_passage_index() + offset});
   record.metadata = run.metadata();
-  return record;
+  return true;
 }
 
 }  // namespace driftless

@@ -43,12 +43,12 @@ class StoreReader {
   [[nodiscard]] Result<std::optional<PassageRecord>> find_record(Version version) const;
   [[nodiscard]] Result<std::vector<std::optional<PassageRecord>>> find_records(
       std::span<const Version> versions) const;
-  [[nodiscard]] Result<PassageRecord> decode_record(Version version, std::string_view value,
-                                                    LastRun& last_run) const;
-  // Returns nothing if value is invalid or lacks its run, and reports no corruption for that.
-  [[nodiscard]] Result<std::optional<PassageRecord>> try_decode_record(Version version,
-                                                                       std::string_view value,
-                                                                       LastRun& last_run) const;
+  // Overwrites record, and reuses its memory.
+  [[nodiscard]] Status decode_record(Version version, std::string_view value, LastRun& last_run,
+                                     PassageRecord& record) const;
+  // Returns false if value is invalid or lacks its run, and reports no corruption for that.
+  [[nodiscard]] Result<bool> try_decode_record(Version version, std::string_view value, LastRun& last_run,
+                                               PassageRecord& record) const;
 
  private:
   using ValueVisitor = absl::FunctionRef<Status(size_t key_index, std::string_view value)>;

@@ -16,7 +16,8 @@ namespace {
 // The rows of one group of records, which have matched its summary.
 struct RecordGroup {
   Version first_version = 0;
-  std::vector<std::pair<Version, std::string>> rows;
+  std::string values;
+  std::vector<std::pair<Version, size_t>> value_ends;
 };
 using RecordGroupPointer = std::shared_ptr<const RecordGroup>;
 
@@ -58,16 +59,18 @@ class StoreView final : public ShardView {
   Status visit_records(VersionRange range, Callback<bool(PassageRecord&)> visitor) const override {
     const Version end = std::min(range.end, get_state().last_version() + 1);
     StoreReader::LastRun last_run;
+    PassageRecord record;
     for (Version begin = range.begin; begin < end; begin += kGroupVersionCount - begin % kGroupVersionCount) {
       const Result<RecordGroupPointer> group = read_record_group(begin - begin % kGroupVersionCount);
       DRIFTLESS_RETURN_IF_ERROR(group);
-      for (const auto& [version, value] : (*group)->rows) {
+      for (size_t offset = 0; const auto& [version, value_end] : (*group)->value_ends) {
+        const auto value =
+            std::string_view((*group)->values).substr(0, value_end).substr(std::exchange(offset, value_end));
         if (version < begin || version >= end) {
           continue;
         }
-        Result<PassageRecord> record = reader_.decode_record(version, value, last_run);
-        DRIFTLESS_RETURN_IF_ERROR(record);
-        if (!visitor(*record)) {
+        DRIFTLESS_RETURN_IF_ERROR(reader_.decode_record(version, value, last_run, record));
+        if (!visitor(record)) {
           return {};
         }
       }
@@ -77,19 +80,19 @@ class StoreView final : public ShardView {
 
   Status visit_vectors(SpaceId space, VersionRange range,
                        Callback<bool(PassageRecord&, const StoredVector*)> visitor) const override {
-    std::vector<StoredVector> vectors;  // Of loaded_range. The version of a missing one is zero.
+    std::vector<StoredVector> vectors;  // Of loaded_range. A missing one has an earlier version.
     VersionRange loaded_range{0, 0};
     Status status;
     DRIFTLESS_RETURN_IF_ERROR(visit_records(range, [&](PassageRecord& record) {
       if (record.version >= loaded_range.end) {
         loaded_range = {record.version, std::min(range.end, record.version + kGroupVersionCount)};
-        vectors.assign(loaded_range.end - loaded_range.begin, {});
+        vectors.resize(loaded_range.end - loaded_range.begin);
         status = visit_stored_vectors(space, loaded_range, [&](const StoredVector& vector) {
           vectors[vector.version - loaded_range.begin] = vector;
         });
       }
       const StoredVector& vector = vectors[record.version - loaded_range.begin];
-      return status && visitor(record, vector.version == 0 ? nullptr : &vector);
+      return status && visitor(record, vector.version == record.version ? &vector : nullptr);
     }));
     return status;
   }
@@ -155,12 +158,12 @@ class StoreView final : public ShardView {
       return last_group_;
     }
     auto group = std::make_shared<RecordGroup>(RecordGroup{.first_version = first_version});
-    DRIFTLESS_RETURN_IF_ERROR(
-        visit_rows({tables_, Table::kRecords, make_version_group_prefix(shard_, first_version), snapshot_},
-                   [&](std::string_view key, std::string_view value) {
-                     group->rows.emplace_back(decode_trailing_number(key), value);
-                     return Status();
-                   }));
+    DRIFTLESS_RETURN_IF_ERROR(visit_rows(
+        {tables_, Table::kRecords, make_version_group_prefix(shard_, first_version), snapshot_},
+        [&](std::string_view key, std::string_view value) {
+          group->value_ends.emplace_back(decode_trailing_number(key), group->values.append(value).size());
+          return Status();
+        }));
     const MutexLock lock(mutex_);
     return last_group_ = std::move(group);
   }

@@ -17,15 +17,21 @@ AppliedEntry make_edit(uint64_t position, Version previous, Version current) {
   return {.position = LogPosition{position}, .changes = {{make_record(previous), make_record(current)}}};
 }
 
+SourceTree::LeafSums sum_record(Version version) {
+  SourceTree::LeafSums sums;
+  sums.add_record(make_record(version));
+  return sums;
+}
+
 TEST(SourceTree, updated_tree_equals_one_built_from_the_final_records) {
   SourceTree updated(LogPosition{5});
   updated.apply(make_edit(6, 1, 9000));
-  updated.add_initial_record(make_record(1));
-  updated.add_initial_record(make_record(2));
+  updated.add_initial_records(sum_record(1));
+  updated.add_initial_records(sum_record(2));
   SourceTree built(LogPosition{6});
-  built.add_initial_record(make_record(2));
+  built.add_initial_records(sum_record(2));
   EXPECT_NE(updated.get_hashes(LogPosition{6}, kTopLevel, 0), built.get_hashes(LogPosition{6}, kTopLevel, 0));
-  built.add_initial_record(make_record(9000));
+  built.add_initial_records(sum_record(9000));
   for (uint32_t level = 0; level <= kTopLevel; ++level) {
     EXPECT_EQ(updated.get_hashes(LogPosition{6}, level, 0), built.get_hashes(LogPosition{6}, level, 0));
   }
@@ -33,7 +39,7 @@ TEST(SourceTree, updated_tree_equals_one_built_from_the_final_records) {
 
 TEST(SourceTree, reproduces_recent_positions_only) {
   SourceTree tree(LogPosition{5});
-  tree.add_initial_record(make_record(1));
+  tree.add_initial_records(sum_record(1));
   const auto initial_hashes = tree.get_hashes(LogPosition{5}, 1, 0);
   tree.apply(make_edit(6, 1, 2));
   EXPECT_EQ(tree.get_hashes(LogPosition{5}, 1, 0), initial_hashes);
