@@ -59,7 +59,9 @@ void check_text_pack(FuzzedDataProvider& provider) {
   static const TemporaryDirectory directory;
   static const auto tables = Tables::open(directory.get_path() / "database", {}).value();
   static const std::string valid_pack = [] {
-    const auto dictionary = acquire_shared_dictionary({{1, "row 0"}});
+    const auto dictionary = acquire_shared_dictionary(0, 1, [](Version) {
+                              return TextRows{{1, "row 0"}};
+                            }).value();
     const auto compressor = dictionary->acquire_compressor();
     const auto writer = TextPackWriter::create(*tables, kShard, 0, dictionary).value();
     DRIFTLESS_CHECK(writer->append_stored_row(1, compressor->compress_row("row 1")) &&

@@ -31,21 +31,20 @@ struct DictionarySample {
   std::vector<std::string> probes;
 };
 
-void add_rows(TextRows rows, bool has_runs, DictionarySample& sample) {
+void add_rows(TextRows rows, DictionarySample& sample) {
   std::vector<uint64_t> sources;
   for (const auto& [version, row] : rows) {
     sources.push_back(hash_bytes(get_routing_key(find_row_id(row)), version / kMaxSourceVersionCount));
   }
-  if (has_runs) {
-    PassageRuns::extract_runs(rows);
-  }
+  PassageRuns::extract_runs(rows);
   for (size_t index = 0; index < rows.size(); ++index) {
-    if (auto& [version, row] = rows[index]; version % kProbeStride == 0) {
-      sample.probes.push_back(std::move(row));
+    const auto& [version, row] = rows[index];
+    // The end of a row outside a run has its metadata.
+    std::string text = row.substr(row.size() - std::min(row.size(), kMaxSampleBytes));
+    if (version % kProbeStride == 0) {
+      sample.probes.push_back(std::move(text));
     } else {
-      // The end of a row has its metadata.
-      sample.texts.push_back(
-          {row.substr(row.size() - std::min(row.size(), kMaxSampleBytes)), sources[index]});
+      sample.texts.push_back({std::move(text), sources[index]});
     }
   }
 }
@@ -55,7 +54,7 @@ Result<DictionarySample> read_sample(VersionRange range, RowGroupSource read_gro
   for (Version version = range.begin; version < range.end; version += kGroupVersionCount) {
     Result<TextRows> rows = read_group(version);
     DRIFTLESS_RETURN_IF_ERROR(rows);
-    add_rows(std::move(*rows), /*has_runs=*/true, sample);
+    add_rows(std::move(*rows), sample);
   }
   return sample;
 }
@@ -108,17 +107,21 @@ Result<TextDictionaryPointer> choose_pack_dictionary(uint64_t pack_index, uint64
   return is_better ? TextDictionary::load(message) : incumbent;
 }
 
-TextDictionaryPointer acquire_shared_dictionary(const TextRows& rows) {
+Result<TextDictionaryPointer> acquire_shared_dictionary(Version begin, Version end,
+                                                        RowGroupSource read_group) {
   static Mutex mutex;
   static std::weak_ptr<const TextDictionary> shared;
+  static Version sampled_count = 0;
   const MutexLock lock(mutex);
-  TextDictionaryPointer dictionary = shared.lock();
-  if (!dictionary || rows.size() >= size_t{2} * dictionary->get_message().sample_count()) {
-    DictionarySample sample;
-    add_rows(rows, /*has_runs=*/false, sample);
-    shared = dictionary = TextDictionary::load(train_message(sample.texts));
+  if (TextDictionaryPointer dictionary = shared.lock(); dictionary && end - begin < 2 * sampled_count) {
+    return dictionary;
   }
-  return dictionary;
+  return read_sample({begin, end}, read_group).map([&](const DictionarySample& sample) {
+    TextDictionaryPointer dictionary = TextDictionary::load(train_message(sample.texts));
+    shared = dictionary;
+    sampled_count = end - begin;
+    return dictionary;
+  });
 }
 
 Result<bool> has_only_live_symbols(const TextDictionary& dictionary, RowGroupSource read_group) {

@@ -19,8 +19,9 @@ using RowGroupSource = absl::FunctionRef<Result<TextRows>(Version)>;
                                                                    RowGroupSource read_group);
 
 // Returns a dictionary that all shards of the process share, so that it stays in the processor's caches. It
-// may have words of any shard's deleted texts, and so must never be stored. rows are whole.
-TextDictionaryPointer acquire_shared_dictionary(const TextRows& rows);
+// may have words of any shard's deleted texts, and so must never be stored. begin starts a group.
+[[nodiscard]] Result<TextDictionaryPointer> acquire_shared_dictionary(Version begin, Version end,
+                                                                      RowGroupSource read_group);
 
 // Whether each symbol still occurs in a row of the range that it was trained on. Otherwise the dictionary
 // holds a word or a phrase that may be left only from deleted texts.

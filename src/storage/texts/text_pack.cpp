@@ -214,11 +214,12 @@ Result<std::shared_ptr<const TextPack>> TextPack::open_file(const Tables* tables
 
 std::shared_ptr<const TextPack> TextPack::create_temporary(const Tables& tables, ShardId shard,
                                                            uint64_t pack_index,
-                                                           TextDictionaryPointer dictionary,
+                                                           TextDictionaryPointer dictionary, PassageRuns runs,
                                                            const TextRows& frames) {
   std::shared_ptr<TextPack> pack(
       new TextPack(&tables, shard, pack_index, get_pack_path(tables, shard, pack_index)));
   pack->dictionary_ = std::move(dictionary);
+  pack->runs_ = std::move(runs);
   pack->offsets_.reserve(frames.size());
   pack->relative_versions_.reserve(frames.size());
   std::string blocks;

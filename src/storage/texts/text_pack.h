@@ -67,7 +67,7 @@ class TextPack {
   // dictionary, and ascend. Returns null if the file cannot be written.
   static std::shared_ptr<const TextPack> create_temporary(const Tables& tables, ShardId shard,
                                                           uint64_t pack_index,
-                                                          TextDictionaryPointer dictionary,
+                                                          TextDictionaryPointer dictionary, PassageRuns runs,
                                                           const TextRows& frames);
   TextPack(const TextPack&) = delete;
   TextPack& operator=(const TextPack&) = delete;

@@ -28,16 +28,12 @@ struct CompressedGroup {
   PassageRuns runs;
 };
 
-void compress_rows(const TextCompressor& compressor, TextRows& rows) {
+CompressedGroup compress_group(const TextCompressor& compressor, TextRows rows) {
+  PassageRuns runs = PassageRuns::extract_runs(rows);
   for (auto& [version, row] : rows) {
     row = std::string(compressor.compress_row(row));
     row.shrink_to_fit();
   }
-}
-
-CompressedGroup compress_group(const TextCompressor& compressor, TextRows rows) {
-  PassageRuns runs = PassageRuns::extract_runs(rows);
-  compress_rows(compressor, rows);
   return {std::move(rows), std::move(runs)};
 }
 
@@ -358,19 +354,26 @@ Result<bool> TextStore::update_tail_pack(Version last_version) {
       end >= begin + kPackVersionCount || !get_blocks()->empty() || tables_.find_scarce_free_bytes()) {
     return false;
   }
-  TextRows rows;
+  const Result<TextDictionaryPointer> dictionary =
+      acquire_shared_dictionary(begin, end, std::bind_front(&TextStore::read_unpacked_group, this));
+  DRIFTLESS_RETURN_IF_ERROR(dictionary);
+  compressor_ = (*dictionary)->acquire_compressor();
+  is_compressor_idle_ = false;
+  TextRows frames;
+  PassageRuns runs;
   for (Version version = begin; version < end; version += kGroupVersionCount) {
-    Result<TextRows> group = read_unpacked_group(version);
-    DRIFTLESS_RETURN_IF_ERROR(group);
-    std::ranges::move(*group, std::back_inserter(rows));
+    Result<TextRows> rows = read_unpacked_group(version);
+    DRIFTLESS_RETURN_IF_ERROR(rows);
+    // Later versions have been applied meanwhile.
+    std::erase_if(*rows, [&](const auto& row) { return row.first >= end; });
+    CompressedGroup group = compress_group(*compressor_, std::move(*rows));
+    runs.add_runs(group.runs);
+    std::ranges::move(group.frames, std::back_inserter(frames));
   }
-  // Later versions have been applied meanwhile.
-  std::erase_if(rows, [&](const auto& row) { return row.first >= end; });
-  const TextDictionaryPointer dictionary = acquire_shared_dictionary(rows);
-  compress_rows(*dictionary->acquire_compressor(), rows);
-  set_tail_pack(
-      rows.empty() ? nullptr : TextPack::create_temporary(tables_, shard_, pack_index, dictionary, rows),
-      end);
+  set_tail_pack(frames.empty() ? nullptr
+                               : TextPack::create_temporary(tables_, shard_, pack_index, *dictionary,
+                                                            std::move(runs), frames),
+                end);
   return true;
 }
 

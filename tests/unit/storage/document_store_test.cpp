@@ -325,6 +325,12 @@ TEST_F(DocumentPackTest, stores_the_metadata_of_a_document_once) {
   check_rows(*store);
 }
 
+TEST_F(DocumentPackTest, tail_pack_restores_the_ids_and_the_metadata) {
+  ASSERT_TRUE(store->purge_superseded_versions() && store->purge_superseded_versions());
+  ASSERT_TRUE(store->update_tail_pack().value());
+  check_rows(*store);
+}
+
 TEST_F(DocumentPackTest, rewrite_drops_the_metadata_with_the_last_passage_of_its_document) {
   Edits deletes;
   for (int number = 1; number < 10; ++number) {
