@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times backups and restores on a local cluster with three replicas, and prints one line of JSON for each.
+"""Times backups and restores on a local cluster, and prints one line of JSON for each.
 
 Ten amendments and some searches a second run beside each backup. The documents consist of the texts of the passage files.
 """
@@ -37,6 +37,8 @@ class Cluster:
             arguments.shards,
             "--nodes",
             arguments.nodes,
+            "--replicas",
+            arguments.replicas,
             "--base-port",
             arguments.base_port,
         ]
@@ -238,6 +240,7 @@ def main() -> None:
     parser.add_argument("--search-rate", type=float, default=100)
     parser.add_argument("--shards", type=int, default=4)
     parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--base-port", type=int, default=7700)
     with tempfile.TemporaryDirectory() as directory:
         Measurement(parser.parse_args(), Path(directory)).measure_all()

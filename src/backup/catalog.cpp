@@ -226,16 +226,23 @@ Result<proto::BackupManifestObject> commit_backup(ObjectStore& store, const std:
   manifest.set_start_time_s(progress.start.start_time_s());
   manifest.set_cluster_id(progress.start.cluster_id());
   for (const auto& [shard, index_name] : progress.index_names) {
-    const Result<proto::BackupShardIndex> index = read_shard_index(store, index_name);
-    if (!index) {
-      DRIFTLESS_RETURN_IF_ERROR(read_start(store, backup_id));
-      return tl::unexpected(index.error());
-    }
     proto::BackupManifestObject::Shard& entry = *manifest.add_shards();
     entry.set_shard(to_underlying(shard));
     entry.set_index_name(index_name);
-    entry.set_pack_count(index->packs_size());
-    const proto::BackupTotals& totals = index->totals();
+  }
+  std::vector<proto::BackupTotals> shard_totals(manifest.shards_size());
+  const Status status = store.run_tasks(shard_totals.size(), [&](size_t position) {
+    proto::BackupManifestObject::Shard& entry = *manifest.mutable_shards(static_cast<int>(position));
+    return read_shard_index(store, entry.index_name()).map([&](const proto::BackupShardIndex& index) {
+      entry.set_pack_count(index.packs_size());
+      shard_totals[position] = index.totals();
+    });
+  });
+  if (!status) {
+    DRIFTLESS_RETURN_IF_ERROR(read_start(store, backup_id));
+    return tl::unexpected(status.error());
+  }
+  for (const proto::BackupTotals& totals : shard_totals) {
     add_totals(*manifest.mutable_totals(), totals.passage_count(), totals.size_bytes(),
                totals.uploaded_bytes());
   }

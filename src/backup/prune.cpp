@@ -4,9 +4,12 @@
 #include <set>
 
 #include "backup/packs/pack_reader.h"
+#include "common/concurrency/mutex.h"
 
 namespace driftless {
 namespace {
+
+constexpr size_t kDeletionBatchSize = 4096;
 
 using Names = std::vector<std::string>;
 
@@ -92,26 +95,31 @@ class Prune {
 
   Status add_references(const proto::BackupManifestObject& manifest, std::set<std::string>& names) {
     names.insert(manifest.model_name());
-    for (const proto::BackupManifestObject::Shard& shard : manifest.shards()) {
-      const Result<proto::BackupShardIndex> index = read_shard_index(store_, shard.index_name());
-      DRIFTLESS_RETURN_IF_ERROR(index);
-      for (const proto::PackReference& pack : index->packs()) {
-        names.insert(pack.name());
-      }
-    }
-    return {};
+    Mutex mutex;
+    return store_.run_tasks(manifest.shards_size(), [&](size_t position) {
+      return read_shard_index(store_, manifest.shards(static_cast<int>(position)).index_name())
+          .map([&](const proto::BackupShardIndex& index) {
+            const MutexLock lock(mutex);
+            for (const proto::PackReference& pack : index.packs()) {
+              names.insert(pack.name());
+            }
+          });
+    });
   }
 
   // Leaves other programs' files alone.
   template <typename Predicate>
-  Status delete_objects(const Names& names, const Predicate& is_garbage) {
-    for (const std::string& name : names) {
-      if (const auto owner = parse_object_owner(name);
-          result_.is_finished && owner && is_garbage(name, *owner)) {
-        DRIFTLESS_RETURN_IF_ERROR(store_.delete_object(name));
-        ++result_.deleted_object_count;
-        result_.is_finished = !should_stop_();
-      }
+  Status delete_objects(Names names, const Predicate& is_garbage) {
+    std::erase_if(names, [&](const std::string& name) {
+      const std::optional<std::string> owner = parse_object_owner(name);
+      return !owner || !is_garbage(name, *owner);
+    });
+    for (size_t offset = 0; offset < names.size() && result_.is_finished; offset += kDeletionBatchSize) {
+      const size_t count = std::min(kDeletionBatchSize, names.size() - offset);
+      DRIFTLESS_RETURN_IF_ERROR(
+          store_.run_tasks(count, [&](size_t index) { return store_.delete_object(names[offset + index]); }));
+      result_.deleted_object_count += count;
+      result_.is_finished = !should_stop_();
     }
     return {};
   }

@@ -34,7 +34,7 @@ struct PruneResult {
 std::vector<const BackupEntry*> select_expired_backups(std::span<const BackupEntry> entries,
                                                        const RetentionPolicy& policy);
 
-// should_stop is asked after each deleted object.
+// should_stop is asked after each batch of deletions.
 [[nodiscard]] Result<PruneResult> prune_repository(ObjectStore& store, const RetentionPolicy& policy,
                                                    const std::function<bool()>& should_stop);
 

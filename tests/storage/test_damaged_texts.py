@@ -10,6 +10,7 @@ import pytest
 from support.corpus import generate_passages, make_queries
 from support.database_files import flip_bit, get_database
 from support.oracle import Oracle
+from support.repositories import DirectoryRepository
 from support.waiting import wait_until
 
 NODE_NAMES = ["node-0", "node-1", "node-2"]
@@ -138,6 +139,15 @@ def test_backup_is_complete(cluster, passages, tmp_path):
     damage_one_shard_per_node(cluster, damage_most_texts)
     cluster.run_command("backup", tmp_path / "backup")
     assert json.loads((tmp_path / "backup/manifest.json").read_text())["line_count"] == len(passages)
+    check_no_node_has_failed(cluster)
+
+
+def test_backup_to_a_repository_has_no_damaged_text(cluster, passages, start_cluster, tmp_path):
+    repository, target = DirectoryRepository(tmp_path / "repository"), start_cluster(nodes=1, replicas=1)
+    damage_one_shard_per_node(cluster, damage_most_texts)
+    repository.create_backup(cluster)
+    repository.run_command(target, "restore")
+    check_listing(target, passages)
     check_no_node_has_failed(cluster)
 
 

@@ -96,6 +96,8 @@ class DirectoryStore final : public ObjectStore {
   }
 
  private:
+  size_t get_concurrency() const override { return 8; }
+
   const fs::path root_;
 };
 

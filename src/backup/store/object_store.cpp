@@ -3,10 +3,32 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <atomic>
+#include <thread>
 
 #include "common/text.h"
 
 namespace driftless {
+
+Status ObjectStore::run_tasks(size_t task_count, absl::FunctionRef<Status(size_t)> run_task) {
+  std::atomic<size_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
+  Status first_failure;
+  const auto run_next_tasks = [&] {
+    for (size_t index = next_index++; index < task_count && !has_failed; index = next_index++) {
+      if (Status status = run_task(index); !status && !has_failed.exchange(true)) {
+        first_failure = std::move(status);
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(task_count, get_concurrency())) {
+    threads.emplace_back(run_next_tasks);
+  }
+  run_next_tasks();
+  threads.clear();
+  return first_failure;
+}
 
 Status check_object_name(std::string_view name) {
   const auto is_valid_component = [](std::string_view component) {

@@ -1,6 +1,8 @@
 // Immutable named objects in a directory or an S3 bucket.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -29,6 +31,13 @@ class ObjectStore {
   [[nodiscard]] virtual Result<std::vector<std::string>> list_objects(const std::string& prefix) = 0;
   // Succeeds for a missing object too.
   [[nodiscard]] virtual Status delete_object(const std::string& name) = 0;
+
+  // Calls run_task for each index below task_count, on as many threads as hide the store's latency. After an
+  // error it starts no more.
+  [[nodiscard]] Status run_tasks(size_t task_count, absl::FunctionRef<Status(size_t)> run_task);
+
+ private:
+  virtual size_t get_concurrency() const { return 1; }
 };
 
 inline bool is_s3_url(std::string_view url) {

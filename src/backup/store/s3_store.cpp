@@ -15,7 +15,7 @@
 namespace driftless {
 namespace {
 
-constexpr int kMaxAttemptCount = 5;
+constexpr int kMaxAttemptCount = 7;
 constexpr std::chrono::milliseconds kFirstRetryDelay{100};
 constexpr long kConnectTimeoutSeconds = 5;
 constexpr long kStallTimeoutSeconds = 20;
@@ -109,6 +109,8 @@ class S3Store final : public ObjectStore {
   }
 
  private:
+  size_t get_concurrency() const override { return 32; }
+
   Result<S3Response> send_object_request(const std::string& name, S3Request request, long accepted_status) {
     DRIFTLESS_RETURN_IF_ERROR(check_object_name(name));
     request.target = "/" + prefix_ + name;

@@ -44,14 +44,17 @@ std::map<ShardId, std::vector<std::string>> assign_uploads(const ClusterView& vi
       }
     }
     std::ranges::sort(replicas, {}, [&](const proto::ReplicaRoute* replica) {
-      return std::tuple(!replica->is_serving(), upload_counts[replica->node()],
-                        std::string_view(replica->node()));
+      return std::pair(upload_counts[replica->node()], std::string_view(replica->node()));
     });
-    std::vector<std::string>& sources = addresses[shard];
-    for (const proto::ReplicaRoute* replica : replicas) {
-      upload_counts[replica->node()] += sources.empty() ? 1 : 0;
-      sources.push_back(get_peer_address(*view.find_member(replica->node())));
+    // The count ignores failures, so that one does not move the running uploads of other shards.
+    if (!replicas.empty()) {
+      ++upload_counts[replicas.front()->node()];
     }
+    std::ranges::stable_partition(replicas, &proto::ReplicaRoute::is_serving);
+    std::ranges::transform(replicas, std::back_inserter(addresses[shard]),
+                           [&](const proto::ReplicaRoute* replica) {
+                             return get_peer_address(*view.find_member(replica->node()));
+                           });
   }
   return addresses;
 }

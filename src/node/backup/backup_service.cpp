@@ -16,7 +16,10 @@ namespace {
 constexpr std::chrono::seconds kReplyDelay{1};
 // An erasure waits for the view of an upload, so an upload ends when nobody has asked for it for this long.
 constexpr std::chrono::seconds kAbandonmentTimeout{30};
-constexpr std::chrono::seconds kResultLifetime{5};
+// Each step of a backup asks the replicas in the same order. One that keeps failing late must stop trying, or
+// the upload of the next one would be abandoned each time.
+constexpr std::chrono::seconds kLateFailureDuration{5};
+constexpr int kMaxLateFailureCount = 2;
 constexpr size_t kMaxQueuedPackCount = 64;
 // The threads also wait for the repository.
 constexpr size_t kMinThreadCount = 2;
@@ -27,10 +30,14 @@ struct BackupService::Upload {
   proto::BackupShardRequest request;
   std::atomic<TimePoint> last_request_time;
   // Used on the loop's thread.
-  std::optional<Result<std::string>> index_name;
+  std::optional<Result<std::string>> index_name;  // Unset while it runs.
+  TimePoint start_time;
+  int late_failure_count = 0;
+  bool is_result_sent = false;
   std::vector<Responder<proto::BackupShardResponse>> responders;
 
   void send_replies() {
+    is_result_sent |= index_name && !responders.empty();
     proto::BackupShardResponse response;
     for (auto& respond : std::exchange(responders, {})) {
       respond(index_name.value_or("").map([&](const std::string& name) {
@@ -113,18 +120,37 @@ void BackupService::handle_shard_request(const proto::BackupShardRequest& reques
   const UploadPointer upload = entry->second;
   upload->last_request_time = Clock::now();
   upload->responders.push_back(std::move(respond));
-  if (upload->index_name) {
+  const std::optional<Result<std::string>>& result = upload->index_name;
+  if (result && (result->has_value() || upload->late_failure_count == kMaxLateFailureCount ||
+                 !upload->is_result_sent)) {
     upload->send_replies();
     return;
   }
   loop_.post_after(kReplyDelay, [upload] { upload->send_replies(); });
-  if (is_new) {
+  if (is_new || result) {
     upload->request = request;
     start_upload(upload);
   }
+  if (is_new) {
+    schedule_expiry(entry->first);
+  }
+}
+
+void BackupService::schedule_expiry(const UploadKey& key) {
+  loop_.post_after(kAbandonmentTimeout, [this, key] {
+    const Upload& upload = *uploads_.at(key);
+    if (upload.index_name && Clock::now() > upload.last_request_time.load() + kAbandonmentTimeout) {
+      uploads_.erase(key);
+    } else {
+      schedule_expiry(key);
+    }
+  });
 }
 
 void BackupService::start_upload(const UploadPointer& upload) {
+  upload->index_name.reset();
+  upload->is_result_sent = false;
+  upload->start_time = Clock::now();
   const uint32_t shard = upload->request.shard();
   ReplicaDriver* driver = host_.find_replica(ShardId{shard});
   if (driver == nullptr) {
@@ -155,13 +181,12 @@ void BackupService::start_upload(const UploadPointer& upload) {
 void BackupService::finish_upload(const UploadPointer& upload, Result<std::string> index_name) {
   const proto::BackupShardRequest& request = upload->request;
   if (!index_name) {
+    upload->late_failure_count += Clock::now() > upload->start_time + kLateFailureDuration ? 1 : 0;
     spdlog::warn("cannot upload shard {} for the backup {}: {}", request.shard(), request.backup_id(),
                  index_name.error().message);
   }
   upload->index_name = std::move(index_name);
   upload->send_replies();
-  loop_.post_after(kResultLifetime,
-                   [this, key = std::pair(request.backup_id(), request.shard())] { uploads_.erase(key); });
 }
 
 }  // namespace driftless

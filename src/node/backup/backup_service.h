@@ -26,16 +26,18 @@ class BackupService {
  private:
   struct Upload;
   using UploadPointer = std::shared_ptr<Upload>;
+  using UploadKey = std::pair<std::string, uint32_t>;  // The backup and the shard.
 
   void handle_shard_request(const proto::BackupShardRequest& request,
                             Responder<proto::BackupShardResponse> respond);
+  void schedule_expiry(const UploadKey& key);
   void start_upload(const UploadPointer& upload);
   void finish_upload(const UploadPointer& upload, Result<std::string> index_name);
 
   ReplicaHost& host_;
   EventLoop& loop_;
-  // By backup ID and shard. A finished one stays for a while, to answer retries.
-  std::map<std::pair<std::string, uint32_t>, UploadPointer> uploads_;
+  // A finished one stays while it is asked for.
+  std::map<UploadKey, UploadPointer> uploads_;
   std::stop_source stop_source_;
   ThreadPool upload_pool_;
   // For short tasks, which must not wait for an upload.
