@@ -64,7 +64,7 @@ class SimulatedProcess final : public ObjectStore {
 
 class RepositorySimulation {
  public:
-  explicit RepositorySimulation(uint64_t seed) : random_(seed) {}
+  explicit RepositorySimulation(uint64_t seed) : random_(seed), policy_{seed % 2 == 0 ? 1U : 2U} {}
 
   void run_steps(int step_count) {
     for (int step = 0; step < step_count || !processes_.empty(); ++step) {
@@ -93,7 +93,8 @@ class RepositorySimulation {
   void check_that_a_quiet_prune_leaves_only_the_last_backup() {
     const std::string id = begin_backup(store_, {}).value();
     ASSERT_TRUE(continue_backup(store_, id));
-    ASSERT_EQ(prune_repository(store_, {}, [] { return false; }).value().blocking_id, "");
+    policy_ = {};
+    ASSERT_EQ(prune_repository(store_, policy_, [] { return false; }).value().blocking_id, "");
     const proto::BackupManifestObject manifest = find_complete_backup(store_, id).value().manifest;
     std::set<std::string> expected{kStartPrefix + id, kManifestPrefix + id, manifest.model_name()};
     for (const auto& shard : manifest.shards()) {
@@ -115,7 +116,7 @@ class RepositorySimulation {
     processes_.emplace_back(store_, [this, kind](ObjectStore& store) {
       Status status;
       if (kind < 4) {
-        status = prune_repository(store, {}, [] { return false; }).map([](const PruneResult&) {});
+        status = prune_repository(store, policy_, [] { return false; }).map([](const PruneResult&) {});
       } else {
         // A retry runs beside the request that it repeats.
         const Result<std::string> id = kind == 4 && !last_id_.empty() ? last_id_ : begin_backup(store, {});
@@ -157,14 +158,13 @@ class RepositorySimulation {
   }
 
   void check_complete_backups() {
-    std::string latest_id;
     const std::vector<BackupEntry> entries = list_backups(store_).value();
     for (const BackupEntry& entry : entries) {
       if (entry.stage != BackupStage::kComplete) {
         EXPECT_FALSE(acknowledged_ids_.contains(entry.id));
         continue;
       }
-      latest_id = entry.id;
+      completed_ids_.insert(entry.id);
       EXPECT_EQ(read_backup_model(store_, entry.manifest).value_or(""), kModel);
       EXPECT_EQ(entry.manifest.shards_size(), kShardCount);
       for (const auto& shard : entry.manifest.shards()) {
@@ -173,14 +173,21 @@ class RepositorySimulation {
         EXPECT_EQ(*contents, expected_contents_.at(shard.index_name()));
       }
     }
-    EXPECT_GE(latest_id, acknowledged_ids_.empty() ? "" : *acknowledged_ids_.rbegin());
+    for (const std::string& id : acknowledged_ids_) {
+      EXPECT_TRUE(store_.objects.contains(kStartPrefix + id) ||
+                  std::distance(completed_ids_.upper_bound(id), completed_ids_.end()) >=
+                      policy_.keep_last_count)
+          << id << " is removed too early";
+    }
   }
 
   std::mt19937_64 random_;
+  RetentionPolicy policy_;
   MemoryStore store_;
   std::array<ModelShard, kShardCount> shards_;
   std::map<std::string, Contents> expected_contents_;  // By the name of an index.
   std::set<std::string> acknowledged_ids_;
+  std::set<std::string> completed_ids_;
   std::string last_id_;
   std::list<SimulatedProcess> processes_;
 };
