@@ -173,9 +173,11 @@ Result<std::string> read_backup_model(ObjectStore& store, const proto::BackupMan
 Result<std::string> begin_backup(ObjectStore& store, const proto::BackupStart& start) {
   const Result<std::vector<std::string>> ids = list_backup_ids(store);
   DRIFTLESS_RETURN_IF_ERROR(ids);
-  const std::string id = fmt::format("{:0{}}-{}", ids->empty() ? 1 : parse_leading_number(ids->back()) + 1,
-                                     kSequenceDigitCount, encode_hex(generate_random_bytes(4)));
-  return store.create_object(kStartPrefix + id, encode_stored_message(start)).map([&] { return id; });
+  std::string id = fmt::format("{:0{}}-{}", ids->empty() ? 1 : parse_leading_number(ids->back()) + 1,
+                               kSequenceDigitCount, encode_hex(generate_random_bytes(4)));
+  return store.create_object(kStartPrefix + id, encode_stored_message(start)).map([&] {
+    return std::move(id);
+  });
 }
 
 Result<BackupProgress> read_backup_progress(ObjectStore& store, const std::string& backup_id) {
@@ -214,9 +216,9 @@ Result<BackupProgress> read_backup_progress(ObjectStore& store, const std::strin
 Result<std::string> write_shard_index(ObjectStore& store, const std::string& backup_id, ShardId shard,
                                       const proto::BackupShardIndex& index) {
   // Two replicas may upload the same shard.
-  const std::string name = fmt::format("{}{}-{}-{}", kIndexPrefix, backup_id, to_underlying(shard),
-                                       encode_hex(generate_random_bytes(8)));
-  return store.create_object(name, encode_stored_message(index)).map([&] { return name; });
+  std::string name = fmt::format("{}{}-{}-{}", kIndexPrefix, backup_id, to_underlying(shard),
+                                 encode_hex(generate_random_bytes(8)));
+  return store.create_object(name, encode_stored_message(index)).map([&] { return std::move(name); });
 }
 
 Result<proto::BackupManifestObject> commit_backup(ObjectStore& store, const std::string& backup_id,

@@ -34,7 +34,9 @@ class BatchBuilder {
   Status add_block(proto::BackupBlock& block, SpaceId space) {
     DRIFTLESS_RETURN_IF_ERROR(inspect_passages(block));
     for (int begin = 0, end = 0; begin < block.ids_size(); begin = end) {
-      while (++end < block.ids_size() && have_same_routing_key(block.ids(begin), block.ids(end))) {
+      end = begin + 1;
+      while (end < block.ids_size() && have_same_routing_key(block.ids(begin), block.ids(end))) {
+        ++end;
       }
       const auto match_count = std::count(matches_.begin() + begin, matches_.begin() + end, true);
       response_.set_matched_count(response_.matched_count() + match_count);

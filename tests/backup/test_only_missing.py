@@ -1,7 +1,13 @@
 """`restore --only-missing` undoes a delete in a live cluster, and changes nothing else."""
 
+import json
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
-from support.documents import make_clauses, make_document, write_documents
+from support.binary import REPOSITORY
+from support.documents import check_document, make_clauses, make_document, write_documents
 from support.keys import connect, create_admin_key
 from support.repositories import DirectoryRepository, read_contents
 
@@ -108,3 +114,44 @@ def test_passage_that_was_walled_after_the_backup_does_not_return_without_its_wa
     assert {passage["id"].split("#")[0] for passage in reader.list_passages()} == {"open"}
     restore_missing(cluster, directory_repository, "acme", "--api-key", secret, "--allow-wall-removal")
     assert reader.count_passages() == 601
+
+
+def test_cluster_with_walls_needs_consent_for_the_backup_of_another(start_cluster, backup, client_name):
+    target = start_cluster(shards=1, nodes=1, replicas=1)
+    assert (
+        "10 passages restored"
+        in backup.run_command(
+            target, "restore", "--only-missing", "--filter", f"document={client_name}-0"
+        ).stdout
+    )
+    secret = create_admin_key(target.client, "root")
+    definition = {"name": "reader", "role": "read", "deny": {"client": ["acme"]}}
+    connect(target, secret).send_request("POST", "/v1/keys", definition).expect_json()
+    assert (
+        "another cluster"
+        in restore_missing(target, backup, client_name, "--api-key", secret, check=False).stderr
+    )
+    assert (
+        "34 passages restored"
+        in restore_missing(target, backup, client_name, "--api-key", secret, "--allow-wall-removal").stdout
+    )
+
+
+def test_never_mixes_with_a_concurrent_amendment(cluster, backup, client_name):
+    amended = make_clauses(3, "Buyer")
+    for delay_ms in range(0, 200, 10):
+        write_documents(cluster, {"id": f"{client_name}-0", "delete": True})
+        with ThreadPoolExecutor() as executor:
+            restore = executor.submit(restore_missing, cluster, backup, client_name)
+            time.sleep(delay_ms / 1000)
+            write_documents(cluster, make_document(f"{client_name}-0", amended, client=client_name))
+        restore.result()
+        check_document(cluster, f"{client_name}-0", amended, client=client_name)
+
+
+def test_repository_of_format_1_stays_readable(start_cluster, tmp_path):
+    """The archive has the second of two backups, which share a pack. It lacks the model."""
+    shutil.unpack_archive(REPOSITORY / "tests/compatibility/repository-1.tar.xz", tmp_path)
+    cluster = start_cluster(shards=3, nodes=1, replicas=1)
+    DirectoryRepository(tmp_path / "repository").run_command(cluster, "restore", "--only-missing")
+    assert read_contents(cluster) == json.loads((tmp_path / "contents.json").read_text())

@@ -260,3 +260,29 @@ def test_python_client_creates_verifies_restores_and_prunes(source, repository, 
         )
         assert client.prune_backups(repository.url, keep_last=1) == [first.backup]
     assert read_contents(source) == expected
+
+
+def test_s3_repository_with_several_pages_of_objects_is_pruned(start_cluster, s3_repository):
+    cluster = start_cluster(shards=110, nodes=1, replicas=1)
+    cluster.client.load_passages([{"id": str(index), "text": f"clause {index}"} for index in range(1500)])
+    for _ in range(10):
+        s3_repository.create_backup(cluster, "--full")
+    output = s3_repository.run_command(None, "backups", "prune", "--keep-last", 1).stdout
+    # Each has a manifest and a model, and for each shard an index and a pack.
+    assert f"{9 * (2 + 2 * 110)} objects deleted" in output
+    assert "1500 passages" in s3_repository.run_command(cluster, "backups", "verify").stdout
+
+
+@pytest.mark.long
+def test_document_beyond_the_size_of_a_block_is_restored_whole(start_cluster, directory_repository):
+    source, target = (start_cluster(shards=1, nodes=1, replicas=1) for _ in range(2))
+    metadata = {"note": "x" * 16000}
+    source.client.load_passages(
+        [{"id": f"large#{index}", "text": "a", "metadata": metadata} for index in range(12000)]
+    )
+    for _ in range(2):
+        directory_repository.create_backup(source)
+    result = directory_repository.run_command(target, "restore", "--only-missing", check=False)
+    assert "12000 passages are not restored" in result.stderr and target.client.count_passages() == 0
+    directory_repository.run_command(target, "restore")
+    assert target.client.count_passages({"document": "large"}) == 12000

@@ -60,8 +60,9 @@ Result<proto::KeyList> read_keys(const OpenedBackup& backup) {
     key.set_is_revoked(key.is_revoked() || revoked_hashes.contains(key.secret_sha256()));
   }
   // The walls of the latest backup hold too, like its revocations.
-  const BackupEntry& latest =
-      entries->empty() ? backup.entry : *std::ranges::max_element(*entries, {}, &BackupEntry::id);
+  const auto found =
+      std::ranges::find(entries->rbegin(), entries->rend(), BackupStage::kComplete, &BackupEntry::stage);
+  const BackupEntry& latest = found == entries->rend() ? backup.entry : *found;
   ParsedKeys latest_keys = parse_key_lines(latest.manifest.settings().key_lines());
   for (const std::string& warning : add_lacking_walls(latest_keys.list, keys.list)) {
     print_diagnostic("{}\n", warning);

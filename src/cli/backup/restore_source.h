@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <optional>
 
 #include "cli/client/client_options.h"
 #include "proto/access.pb.h"

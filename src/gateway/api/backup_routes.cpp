@@ -1,9 +1,11 @@
 // The requests that create, list, verify, restore and prune the backups of a repository.
 #include <fmt/ranges.h>
 
+#include "access/wall_guard.h"
 #include "backup/prune.h"
 #include "backup/repository_json.h"
 #include "common/json.h"
+#include "gateway/access/key_cache.h"
 #include "gateway/api/json_fields.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
@@ -149,7 +151,7 @@ Task<Result<json::object>> serve_verify(const RepositoryAccess& access, KeyCache
   return run_pack_step(access, request, parsed.step);
 }
 
-Task<Result<json::object>> serve_restore(const RepositoryAccess& access, KeyCache& /*keys*/,
+Task<Result<json::object>> serve_restore(const RepositoryAccess& access, KeyCache& keys,
                                          const ApiRequest& request, BackupRequest& parsed) {
   PackStep& step = parsed.step;
   if (parsed.is_only_missing == (step.attempt_id != 0)) {
@@ -158,6 +160,10 @@ Task<Result<json::object>> serve_restore(const RepositoryAccess& access, KeyCach
   }
   step.purpose = parsed.is_only_missing ? proto::BackupPackRequest::RESTORE_MISSING
                                         : proto::BackupPackRequest::RESTORE_ALL;
+  if (keys.check_lease()) {
+    const WallFields fields = WallGuard(keys.get_walls(), WallRemoval::kStrict).get_wall_fields();
+    step.has_walls = !fields || !fields->empty();
+  }
   if (!parsed.filter.is_null()) {
     const auto bind = [&](FilterBinder& binder) { return binder.bind_filter(parsed.filter); };
     Result<std::string> filter = co_await parse_with_schema(access.context, request.http.body.size(), bind);

@@ -119,6 +119,7 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
                                                      ClientConnection connection) {
   const BatchContents contents = group_passages(restore.batch());
   std::vector<std::string> document_ids;
+  document_ids.reserve(contents.documents.size());
   for (const auto& [id, indexes] : contents.documents) {
     document_ids.push_back(id);
   }

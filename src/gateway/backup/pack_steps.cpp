@@ -189,6 +189,16 @@ Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const A
   if (request.caller.audit) {
     request.caller.audit->add_string("backup", backup->id);
   }
+  // Only the cluster that has deleted a passage knows its last metadata.
+  if (step.purpose == proto::BackupPackRequest::RESTORE_MISSING && step.has_walls && !step.may_remove_walls &&
+      backup->manifest.cluster_id() !=
+          access.context.topology_source.get_topology().value()->view->settings.cluster_id()) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "the backup {} is of another cluster, which may have put its passages behind a wall since: "
+        "to restore them anyway, add --allow-wall-removal",
+        backup->id);
+  }
   Result<uint64_t> first_pack = step.cursor.value_or(0);
   if (!step.cursor && step.purpose == proto::BackupPackRequest::RESTORE_ALL) {
     first_pack = co_await read_restore_progress(access.context);

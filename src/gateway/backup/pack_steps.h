@@ -16,8 +16,10 @@ struct PackStep {
   // Counts the packs in the order of list_pack_positions(). Without it, the step begins with the first pack,
   // or where a full restore was interrupted.
   std::optional<uint32_t> cursor;
-  uint64_t attempt_id = 0;        // For RESTORE_ALL. See replication/restore_state.h.
-  bool may_remove_walls = false;  // For RESTORE_MISSING.
+  uint64_t attempt_id = 0;  // For RESTORE_ALL. See replication/restore_state.h.
+  // For RESTORE_MISSING.
+  bool may_remove_walls = false;
+  bool has_walls = true;
 };
 
 // Returns the reply of POST /v1/backups/verify or /v1/backups/restore.
