@@ -84,7 +84,8 @@ void WallIndex::update_entries(const IndexedWall& indexed, int change) {
     return;
   }
   for (const WallField& field : wall->get_fields()) {
-    if ((field_counts_[field] += change) == 0) {
+    field_counts_[field] += change;
+    if (field_counts_[field] == 0) {
       field_counts_.erase(field);
     }
   }
@@ -131,7 +132,8 @@ void WallIndex::update_anchor(const Anchor& anchor, int change) {
       }
     }
   }
-  if ((field->wall_count += change) == 0) {
+  field->wall_count += change;
+  if (field->wall_count == 0) {
     anchor_fields_.erase(field);
   }
 }

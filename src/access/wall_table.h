@@ -15,6 +15,7 @@ namespace driftless {
 class WallTable {
  public:
   const WallIndexPointer& get_index() const { return index_; }
+  bool is_empty() const { return digest_history_.empty() && key_walls_.empty(); }
 
   // Whether record is later than the one of its name here.
   bool lacks_record(const proto::WallRecord& record) const;

@@ -126,7 +126,7 @@ Result<std::shared_ptr<const KeyGrant>> IdentityProvider::authenticate_token(std
   lock.unlock();
   const Result<TokenClaims> claims = keys->verify_token(token, options_.rules, now);
   DRIFTLESS_RETURN_IF_ERROR(claims);
-  const std::shared_ptr<const KeyGrant> grant = make_user_grant(*claims, options_);
+  std::shared_ptr<const KeyGrant> grant = make_user_grant(*claims, options_);
   lock.lock();
   if (verified_tokens_.size() >= kMaxVerifiedTokenCount) {
     verified_tokens_.clear();

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <condition_variable>
+#include <optional>
 #include <thread>
 
 #include "common/concurrency/mutex.h"

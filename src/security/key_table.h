@@ -61,6 +61,8 @@ class KeyTable {
   // Whether some key has needs_wall_conversion().
   bool has_legacy_walls() const { return legacy_wall_count_ != 0; }
   const proto::KeyVoters& get_voters() const { return voters_; }
+  // Whether it has ever had a wall of either kind.
+  bool has_walls() const { return !wall_table_.is_empty(); }
   const WallTable& get_wall_table() const { return wall_table_; }
 
   // Returns null for an unknown or revoked secret.

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.client import CONNECTION_ERRORS, encode_json_lines
 from support.keys import connect
-from support.recovery import copy_disks, kill_all_processes, restore_disks
+from support.proxy import TcpProxy
+from support.recovery import copy_disks, kill_all_processes, restore_disks, set_argument
 from support.waiting import wait_until
 from support.walls import create_admin_and_lawyer, create_key, list_found_ids, put_wall
 
@@ -74,6 +75,30 @@ def test_node_that_missed_a_wall_does_not_answer_without_it(start_cluster):
     cluster.start_processes("node-0")
     for _ in range(20):
         wait_until_served_behind_wall(admin, lawyer)
+
+
+def test_node_that_no_controller_reaches_learns_a_missed_wall_from_a_gateway(start_cluster):
+    cluster = start_cluster(shards=6, replicas=1, controllers=1)
+    admin, lawyer = create_admin_and_lawyer(cluster)
+    put_wall(admin, "w", CLOSED, deny=["key:ann"])
+    put_wall(admin, "other", {"matter": "open"}, deny=["key:ann"])
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        cluster.kill_processes("node-0")
+        set_argument(cluster, "node-0", "--controllers", proxy.address)
+        cluster.start_processes("node-0")
+        wait_until(
+            lambda: f"controller is {proxy.address}" in cluster.read_current_log("node-0"),
+            "node-0 uses the proxy",
+        )
+        proxy.is_disconnected = True
+        wait_until(lambda: "only through" in cluster.read_current_log("node-0"), "node-0 uses a relay")
+        cluster.pause_processes("node-0")
+        wait_until(
+            lambda: admin.send_request("DELETE", "/v1/walls/other").status == 200, "the wall is deleted"
+        )
+        cluster.resume_processes("node-0")
+        wait_until(lambda: lawyer.send_request("POST", "/v1/count", {}).status == 200, "every shard answers")
+        assert list_found_ids(lawyer) == {"open"}
 
 
 def test_change_without_a_majority_of_nodes_is_not_acknowledged(start_cluster):

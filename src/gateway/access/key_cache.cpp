@@ -108,6 +108,8 @@ void KeyCache::start_renewal() {
   }
   if (get_lease_age() > kNodePollDelay) {
     spawn_task(loop_, renew_with_nodes());
+  } else if (keys_.read_table(std::mem_fn(&KeyTable::has_walls))) {
+    spawn_task(loop_, poller_.update_next_node());
   }
 }
 

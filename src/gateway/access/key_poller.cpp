@@ -74,6 +74,19 @@ Task<std::vector<std::string>> KeyPoller::update_gateways(std::map<uint64_t, pro
   co_return std::vector(unconfirmed_names.begin(), unconfirmed_names.end());
 }
 
+Task<> KeyPoller::update_next_node() {
+  const auto addresses = control_client_.get_view()->list_member_addresses(proto::ROLE_NODE);
+  if (addresses.empty() || std::exchange(is_updating_node_, true)) {
+    co_return;
+  }
+  const auto node =
+      std::next(addresses.begin(), static_cast<ptrdiff_t>(next_node_index_++ % addresses.size()));
+  std::map<std::string, MemberCall> calls;
+  calls[node->first].address = format_peer_address(node->first, node->second);
+  std::ignore = co_await poll_members(std::move(calls), KeyPollPurpose::kStoreChange);
+  is_updating_node_ = false;
+}
+
 Task<KeyPoll> KeyPoller::poll_members(std::map<std::string, MemberCall> calls, KeyPollPurpose purpose) {
   if (calls.empty()) {
     co_return KeyPoll();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/concurrency/coroutine.h"
+#include "common/random_id.h"
 #include "membership/control_client.h"
 #include "rpc/client.h"
 
@@ -19,7 +20,8 @@ enum class KeyPollPurpose {
   kStoreChange,
 };
 
-// Every call registers the gateway as a lease holder. Use it on the loop's thread, once there is a view.
+// Every call but update_next_node registers the gateway as a lease holder. Use it on the loop's thread, once
+// there is a view.
 class KeyPoller {
  public:
   KeyPoller(std::string own_name, EventLoop& loop, ControlClient& control_client, RpcCredentials credentials)
@@ -32,6 +34,8 @@ class KeyPoller {
   Task<KeyPoll> poll_nodes(KeyPollPurpose purpose);
   // Returns the names of the holders that may lack a record of this gateway. holders is by period_id.
   Task<std::vector<std::string>> update_gateways(std::map<uint64_t, proto::KeyLeaseHolder> holders);
+  // Exchanges the table with each node in turn, for one that has missed a wall and reaches no controller.
+  Task<> update_next_node();
 
   // Later calls tell the process that the table of this period has every acknowledged change.
   void mark_controller_verified(uint64_t period_id) { verified_controller_period_id_ = period_id; }
@@ -53,6 +57,8 @@ class KeyPoller {
   const std::string own_name_;
   ControlClient& control_client_;
   RpcClient rpc_;
+  size_t next_node_index_ = generate_random_id();
+  bool is_updating_node_ = false;
   uint64_t verified_controller_period_id_ = 0;
   std::map<std::string, uint64_t> verified_node_period_ids_;
   // The address of the one node with which a renewal runs a large transfer, while it does.
