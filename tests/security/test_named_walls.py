@@ -125,6 +125,26 @@ def test_every_read_omits_hidden_passages(firm):
     assert ann.send_request("POST", "/v1/count", undecided).expect_json()["count"] == 0
 
 
+@pytest.mark.parametrize("order", [1, -1], ids=["adjacent_rows", "distant_rows"])
+def test_phrase_does_not_continue_into_a_hidden_passage(firm, order):
+    passages = [
+        {"id": "deal#0", "text": "The buyer is", "metadata": {"matter": "open"}},
+        {"id": "deal#1", "text": "Falcon Holdings.", "metadata": CLOSED},
+    ]
+    for passage in passages[::order]:
+        firm.admin.load_passages([passage])
+    put_wall(firm.admin, "w", CLOSED, deny=["key:ann"])
+    for expression in ['"is falcon"', '"buyer is falcon"', "buyer /3 falcon"]:
+        for search_filter in (None, {"matter": "open"}):
+            counts = [
+                client.count_passages(search_filter, match=expression) for client in (firm.bob, firm.ann)
+            ]
+            assert counts == [1, 0]
+        assert list_found_ids(firm.ann, match=f"buyer AND NOT ({expression})") == {"deal#0"}
+    undecided = {"filter": {"matter": {"gte": 5}}, "match": "falcon"}
+    assert b"closed" not in firm.ann.send_request("POST", "/v1/count", undecided).body
+
+
 def test_no_write_changes_a_hidden_passage(firm):
     firm.admin.send_request(
         "POST", "/v1/documents", {"id": "deal", "text": TEXT, "metadata": CLOSED}
@@ -150,6 +170,16 @@ def test_no_write_changes_a_hidden_passage(firm):
     }
     assert ann.send_request("POST", "/v1/delete", both).expect_json() == {"deleted_count": 1}
     assert firm.admin.list_passages() == hidden
+
+
+def test_common_phrase_omits_hidden_passages(firm):
+    passages = [
+        {"id": f"p{index}", "text": TEXT, "metadata": {"matter": ["open", "closed"][index % 2]}}
+        for index in range(6000)
+    ]
+    firm.admin.load_passages(passages)
+    put_wall(firm.admin, "w", CLOSED, deny=["key:ann"])
+    assert firm.ann.count_passages(contains="merger terms") == 3001
 
 
 def test_lines_of_one_id_keep_their_order(firm):
@@ -260,6 +290,7 @@ def test_many_walls_agree_with_a_model(firm):
         expected_ids |= {"open", "closed"} if client is firm.ann else set()
         assert 200 < len(expected_ids) < 800
         assert list_found_ids(client) == {passage["id"] for passage in client.list_passages()} == expected_ids
+        assert client.count_passages(match="merger") == len(expected_ids)
         ranking = [
             hit["id"] for hit in firm.admin.search("terms 7", k=1000)["hits"] if hit["id"] in expected_ids
         ]

@@ -6,15 +6,56 @@
 
 namespace driftless {
 
+void TextRequest::defer_restriction() {
+  // The error for an undecided value would name a hidden passage.
+  if (!std::ranges::all_of(filter.conditions, [](const Condition& condition) {
+        return condition.undecided_intervals.empty();
+      })) {
+    return;
+  }
+  const auto is_restriction = [](const Condition& condition) { return condition.restriction != nullptr; };
+  std::ranges::copy_if(filter.conditions, std::back_inserter(deferred_wall.conditions), is_restriction);
+  std::erase_if(filter.conditions, is_restriction);
+  if (wall) {
+    std::erase_if(wall->conditions, is_restriction);
+  }
+}
+
 Result<MatchBounds> TextMatcher::compute_bounds() {
   const Result<RowBitmap> selected_rows = select_shard_rows(request_.filter);
   DRIFTLESS_RETURN_IF_ERROR(selected_rows);
   Result<RowBitmap> permitted_rows = request_.wall ? select_shard_rows(*request_.wall) : selected_rows;
   DRIFTLESS_RETURN_IF_ERROR(permitted_rows);
-  links_ = std::make_unique<PassageLinks>(rows_, std::move(*permitted_rows));
-  return compute_match_bounds(request_.conditions.expression(), rows_, *selected_rows,
-                              *data_->store->acquire_word_segments(), *links_,
-                              [&] { return request_.budget.check_deadline(); });
+  const bool has_deferred_wall = !request_.deferred_wall.conditions.empty();
+  links_ = std::make_unique<PassageLinks>(
+      rows_, std::move(*permitted_rows),
+      has_deferred_wall ? std::bind_front(&TextMatcher::is_admitted, this) : std::function<bool(ShardRow)>());
+  Result<MatchBounds> bounds = compute_match_bounds(request_.conditions.expression(), rows_, *selected_rows,
+                                                    *data_->store->acquire_word_segments(), *links_,
+                                                    [&] { return request_.budget.check_deadline(); });
+  DRIFTLESS_RETURN_IF_ERROR(bounds && has_deferred_wall ? apply_deferred_wall(*bounds) : Status());
+  return bounds;
+}
+
+bool TextMatcher::is_admitted(ShardRow row) const {
+  WorkCost cost{};
+  return rows_.get_view(row).attributes->matches_filter(request_.deferred_wall,
+                                                        ShardRows::get_segment_row(row), cost);
+}
+
+Status TextMatcher::apply_deferred_wall(MatchBounds& bounds) const {
+  // Beyond this many rows in a segment, evaluating its tables is faster.
+  constexpr size_t kMaxTestedRowCount = 512;
+  if (bounds.matches.count_rows() + bounds.candidates.count_rows() <=
+      kMaxTestedRowCount * rows_.get_views().size()) {
+    bounds.matches.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
+    bounds.candidates.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
+    return {};
+  }
+  return select_shard_rows(request_.deferred_wall).map([&](const RowBitmap& admitted_rows) {
+    bounds.matches.intersect(admitted_rows, /*is_negated=*/false);
+    bounds.candidates.intersect(admitted_rows, /*is_negated=*/false);
+  });
 }
 
 Result<RowBitmap> TextMatcher::select_shard_rows(const Filter& filter) const {

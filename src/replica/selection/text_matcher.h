@@ -11,9 +11,14 @@ namespace driftless {
 
 struct TextRequest {
   TextConditions conditions;
-  Filter filter;               // It includes the wall.
+  Filter filter;               // It includes the wall, apart from deferred_wall.
   std::optional<Filter> wall;  // Absent if it equals filter.
   TextBudget budget;
+  // Tested only on the rows that the word index leaves, because it is slow on all.
+  Filter deferred_wall;
+
+  // Moves the restriction from filter and wall to deferred_wall.
+  void defer_restriction();
 };
 
 // request and snapshot must outlive it. Its methods block on the disk.
@@ -31,6 +36,8 @@ class TextMatcher {
 
  private:
   Result<RowBitmap> select_shard_rows(const Filter& filter) const;
+  bool is_admitted(ShardRow row) const;
+  [[nodiscard]] Status apply_deferred_wall(MatchBounds& bounds) const;
   Result<bool> evaluate_with_successors(ShardRow row, std::string_view stored_text) const;
 
   const TextRequest& request_;

@@ -28,8 +28,9 @@ Result<std::shared_ptr<const TextRequest>> parse_request(std::string_view filter
     DRIFTLESS_RETURN_IF_ERROR(parsed_wall);
     wall = std::move(*parsed_wall);
   }
-  return std::make_shared<const TextRequest>(
-      TextRequest{std::move(*conditions), std::move(*filter), std::move(wall), std::move(budget)});
+  TextRequest request{std::move(*conditions), std::move(*filter), std::move(wall), std::move(budget)};
+  request.defer_restriction();
+  return std::make_shared<const TextRequest>(std::move(request));
 }
 
 }  // namespace

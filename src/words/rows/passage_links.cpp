@@ -36,7 +36,7 @@ void PassageLinks::visit_links(const RowBitmap& predecessors, const RowBitmap& s
       return;
     }
     if (ShardRows::get_segment_row(row) > 0 && is_followed_by_next_row(row - 1)) {
-      if (predecessors.contains(row - 1)) {
+      if (predecessors.contains(row - 1) && is_admitted(row)) {
         visitor(row - 1, row);
       }
     } else if (rows_.is_visible(row)) {
@@ -53,8 +53,10 @@ void PassageLinks::visit_links(const RowBitmap& predecessors, const RowBitmap& s
     }
   });
   const auto add_link = [&](ShardRow predecessor, ShardRow successor) {
-    distant_successors_.emplace(predecessor, successor);
-    visitor(predecessor, successor);
+    if (is_admitted(successor)) {
+      distant_successors_.emplace(predecessor, successor);
+      visitor(predecessor, successor);
+    }
   };
   if (unlinked_predecessors.size() <= unlinked_successors.size()) {
     join_rows(rows_, unlinked_predecessors, unlinked_successors, 1, add_link);
@@ -66,7 +68,7 @@ void PassageLinks::visit_links(const RowBitmap& predecessors, const RowBitmap& s
 
 std::optional<ShardRow> PassageLinks::find_successor(ShardRow row) const {
   if (is_followed_by_next_row(row)) {
-    return permitted_rows_.contains(row + 1) ? std::optional(row + 1) : std::nullopt;
+    return permitted_rows_.contains(row + 1) && is_admitted(row + 1) ? std::optional(row + 1) : std::nullopt;
   }
   const auto link = distant_successors_.find(row);
   return link == distant_successors_.end() ? std::nullopt : std::optional(link->second);

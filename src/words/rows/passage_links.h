@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <optional>
 
 #include "words/rows/shard_rows.h"
@@ -15,9 +16,10 @@ namespace driftless {
 
 class PassageLinks {
  public:
-  // A link leads only to one of permitted_rows.
-  PassageLinks(ShardRows rows, RowBitmap permitted_rows)
-      : rows_(rows), permitted_rows_(std::move(permitted_rows)) {}
+  // A link leads only to one of permitted_rows, and only if is_admitted is null or accepts it. That is for a
+  // test which is too slow for all rows. It must be thread-safe.
+  PassageLinks(ShardRows rows, RowBitmap permitted_rows, std::function<bool(ShardRow)> is_admitted = nullptr)
+      : rows_(rows), permitted_rows_(std::move(permitted_rows)), is_admitted_(std::move(is_admitted)) {}
 
   const RowBitmap& get_permitted_rows() const { return permitted_rows_; }
 
@@ -31,9 +33,11 @@ class PassageLinks {
  private:
   // True if row is visible, and the next row is its visible successor.
   bool is_followed_by_next_row(ShardRow row) const;
+  bool is_admitted(ShardRow row) const { return !is_admitted_ || is_admitted_(row); }
 
   ShardRows rows_;
   RowBitmap permitted_rows_;
+  std::function<bool(ShardRow)> is_admitted_;
   absl::flat_hash_map<ShardRow, ShardRow> distant_successors_;
 };
 
