@@ -143,6 +143,14 @@ void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter
   for (const auto [table, row] : rows) {
     table->dictionary_.prefetch_fields();
     table->run_ordinals_.prefetch_columns();
+    if (!table->is_damaged() && !table->runs_.is_identity()) {
+      table->runs_.prefetch_sample(row);
+    }
+  }
+  for (const auto [table, row] : rows) {
+    if (!table->is_damaged() && !table->runs_.is_identity()) {
+      table->runs_.prefetch_offsets(row);
+    }
   }
   absl::InlinedVector<Test, 64> tests;
   absl::InlinedVector<const AttributeInterval*, 2 * kMaxConditionCount> tested_fields;

@@ -20,6 +20,11 @@ class RowRuns {
   // Returns the row count for the run after the last.
   uint32_t get_first_row(uint32_t run) const { return is_identity() ? run : offsets_[run]; }
   uint32_t find_run(uint32_t row) const;
+  // These start the two successive cache misses of find_run(). Both require !is_identity().
+  void prefetch_sample(uint32_t row) const { sampled_runs_.prefetch_element(row / kRowsPerSample); }
+  void prefetch_offsets(uint32_t row) const {
+    offsets_.prefetch_element(sampled_runs_[row / kRowsPerSample] + 1);
+  }
   // Inserts the rows of runs, offset by first_row, and returns their count. Requires !is_identity().
   size_t expand_runs(const RowBitmap& runs, uint32_t first_row, RowBitmap& rows) const;
   // True if each row is a run. Both arrays are then empty.

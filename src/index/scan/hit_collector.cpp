@@ -1,5 +1,7 @@
 #include "index/scan/hit_collector.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "index/scan/hit_sets.h"
@@ -64,18 +66,27 @@ Result<IndexHits> HitCollector::make_hits() {
   const MutexLock lock(mutex_);
   Result<std::vector<HitEntry>> entries = hits_->list_entries();
   DRIFTLESS_RETURN_IF_ERROR(entries);
-  IndexHits hits;
-  hits.reserve(entries->size());
-  for (const auto& [distance, row, segment, group_key, copy_count] : *entries) {
-    hits.push_back({static_cast<uint32_t>(distance),
-                    segment->get_id(row).format(),
-                    segment->get_version(row),
-                    segment->get_text_digest(row),
-                    copy_count,
-                    group_key,
-                    {segment, row}});
+  std::ranges::sort(*entries, std::less());
+  // The loops are short, so that the cache misses of different hits overlap.
+  IndexHits hits(entries->size());
+  for (size_t index = 0; const auto& [distance, row, segment, group_key, copy_count] : *entries) {
+    IndexHit& hit = hits[index++];
+    hit.distance = distance;
+    hit.text_digest = segment->get_text_digest(row);
+    hit.copy_count = copy_count;
+    hit.group_key = group_key;
+    hit.location = {segment, row};
   }
-  std::ranges::sort(hits, {}, [](const IndexHit& hit) { return std::tie(hit.distance, hit.id); });
+  for (size_t index = 0; const HitEntry& entry : *entries) {
+    hits[index++].version = entry.segment->get_version(entry.row);
+  }
+  absl::InlinedVector<RowId, 16> ids(hits.size());
+  for (size_t index = 0; const HitEntry& entry : *entries) {
+    ids[index++] = entry.get_id();
+  }
+  for (size_t index = 0; const RowId id : ids) {
+    hits[index++].id = id.format();
+  }
   return hits;
 }
 

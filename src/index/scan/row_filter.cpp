@@ -85,6 +85,9 @@ void RowFilter::prefetch_rows(std::span<const SearchRow> rows) const {
   }
   rows = rows.first(std::min(rows.size(), kMaxPrefetchedRowCount));
   for (const SearchRow row : rows) {
+    __builtin_prefetch(segments_[row.segment]->attributes.get());
+  }
+  for (const SearchRow row : rows) {
     __builtin_prefetch(segments_[row.segment]->attributes->get_parts().data());
   }
   absl::InlinedVector<AttributeTable::TableRow, kMaxPrefetchedRowCount> table_rows;

@@ -56,18 +56,21 @@ struct WordBound {
 
 // The words that a batch reads in one partition.
 struct PartitionScan {
+  PostingList get_list(size_t term) const { return partition->postings.get_list(references[term]); }
+
   const Partition* partition;
   std::span<const WordBound> words;  // Ascending.
   uint32_t layout_index;
   uint16_t partition_index;
   uint16_t word_mask;  // A bit for each of those words that can reach the limit.
   bool is_masked;      // Only the slots of its element of CellWorkspace::masks are searched.
-  std::array<PostingList, kMaxQueryTermCount>
-      lists;  // By term. Empty unless a word of word_mask may have it.
+  std::array<uint32_t, kMaxQueryTermCount> references;  // By term. Zero unless those words may have it.
 };
 
 // Some rows of one tile.
 struct RowCandidates {
+  RowCandidates() {}  // NOLINT(modernize-use-equals-default): a vector would then zero each new element.
+
   std::array<uint8_t, kTileRowCount> weights;  // Of each row's terms.
   LaneMask lanes;
   const int8_t* coordinates;
@@ -77,6 +80,7 @@ struct RowCandidates {
   uint8_t axis_count;
   uint16_t tile;
   int32_t center_score;
+  int32_t max_dense_score;
 };
 
 struct SlotMatch {

@@ -14,7 +14,7 @@ constexpr auto kFullTiles = [] {
 
 // Prefetches the flags of the term's body in the word, and about where the lanes of its live tiles are.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_term(const WordState& word, size_t term) {
-  const PostingList& list = word.scan->lists[term];
+  const PostingList list = word.scan->get_list(term);
   if (const uint64_t tiles = word.live_tiles & word.term_tiles[term]; (tiles != 0) & list.is_tile_map) {
     const std::span<const uint8_t> body = list.get_body(count_bits_below(list.get_words(), word.word));
     prefetch_line(body.data());
@@ -171,7 +171,7 @@ template <typename Postings>
   size_t count = 0;
   for (WordState* const word : std::span(workspace.live_words.data(), word_count)) {
     if (const uint64_t tiles = word->live_tiles & word->term_tiles[term]; tiles != 0) {
-      if (const PostingList list = word->scan->lists[term]; list.is_tile_map) {
+      if (const PostingList list = word->scan->get_list(term); list.is_tile_map) {
         const PostingWord postings(word->term_tiles[term],
                                    list.get_body(count_bits_below(list.get_words(), word->word)).data());
         word->live_tiles ^= add_losses(postings, tiles, weight, *word, workspace);
@@ -211,7 +211,9 @@ template <typename Postings>
       candidates.cell = range.cell;
       candidates.axis_count = range.axis_count;
       candidates.tile = tile;
-      candidates.center_score = workspace.group_scores[group_index].center_scores[word_tile % kGroupTileCount];
+      const ConeScores& scores = workspace.group_scores[group_index];
+      candidates.center_score = scores.center_scores[word_tile % kGroupTileCount];
+      candidates.max_dense_score = scores.max_scores[word_tile % kGroupTileCount];
     }
   }
 }
@@ -244,7 +246,10 @@ constexpr LaneMask get_first_quad_lanes(LaneMask lanes) {
   size_t tile_count = 0;
   size_t count = 0;
   for (; tile_count < rows.size() && count < max_quad_count; ++tile_count) {
-    for (LaneMask quads = get_first_quad_lanes(rows[tile_count].lanes); quads != 0; quads &= quads - 1) {
+    // The limit may have risen since stage 3.
+    const LaneMask lanes = rows[tile_count].lanes &
+                           select_weights(rows[tile_count].weights.data(), min_score - rows[tile_count].max_dense_score);
+    for (LaneMask quads = get_first_quad_lanes(lanes); quads != 0; quads &= quads - 1) {
       const size_t lane = std::countr_zero(quads);
       workspace.quads[count++] = {rows[tile_count].coordinates + lane * rows[tile_count].axis_count,
                                   static_cast<uint32_t>(tile_count), static_cast<uint32_t>(lane)};

@@ -13,7 +13,10 @@ struct TermTiles {
   if (list.is_tile_map) {
     return {list.get_tile_words(), list.get_words(), weight};
   }
-  listed_tiles = {};
+#pragma GCC unroll 8
+  for (size_t index = 0; index < sizeof(listed_tiles) / sizeof(Ints); ++index) {
+    store(Ints{}, &listed_tiles, index);
+  }
   for (size_t index = 0, count = list.get_slot_count(); index < count; ++index) {
     const size_t tile = list.get_slot(index) / kTileRowCount;
     listed_tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
@@ -126,7 +129,7 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
   std::array<TermTiles, kMaxQueryTermCount> terms;
   const std::span<const QueryTerm> query_terms = query.query.terms;
   for (size_t term = 0; term < query_terms.size(); ++term) {
-    terms[term] = read_term_tiles(scan.lists[term], query_terms[term].weight, listed_tiles[term]);
+    terms[term] = read_term_tiles(scan.get_list(term), query_terms[term].weight, listed_tiles[term]);
   }
   const bool is_mixed = scan.partition->is_mixed();
   size_t word_count = workspace.word_count;

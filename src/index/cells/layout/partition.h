@@ -70,10 +70,22 @@ struct TileCell {
 // Immutable once built, except for its flags. The other arrays lie within `bytes`, which the layout owns.
 struct Partition {
   // Returns null for a slot that does not exist.
-  const CellRange* find_range(uint32_t slot) const;
+  [[gnu::always_inline]] const CellRange* find_range(uint32_t slot) const {
+    if (slot / kTileRowCount >= tile_count) {
+      return nullptr;
+    }
+    // Unlike tile_cells, word_ranges stays in the cache.
+    const CellRange* range = &ranges[is_mixed() ? tile_cells[slot / kTileRowCount].range_index
+                                                : word_ranges[slot / kWordSlotCount]];
+    while (range != &ranges.back() && range[1].get_first_slot() <= slot) {
+      ++range;
+    }
+    return slot - range->get_first_slot() < range->slot_count ? range : nullptr;
+  }
   // True in a small layout, where most cells have only a tile or a few. A search then goes by tiles, because
   // a loop over the ranges would cost more than all its other work there.
   bool is_mixed() const { return ranges.size() > kMaxUnmixedRangeCount; }
+  size_t count_words() const { return (tile_count + kWordTileCount - 1) / kWordTileCount; }
   size_t get_block_line_count() const { return axis_count / kLineAxisCount + 1; }
   const CacheLine* get_group(size_t group) const { return groups + group * get_block_line_count(); }
   // Requires !is_mixed().
@@ -112,6 +124,7 @@ struct Partition {
   mutable std::atomic<bool> is_damaged = false;
   mutable std::atomic<bool> is_vacated = false;  // It is damaged, and a search has seen all its rows deleted.
 
+  std::array<uint8_t, kMaxPartitionWordCount> word_ranges{};  // The index of each word's first range.
   const CacheLine* groups = nullptr;
   const TileCell* tile_cells = nullptr;     // By tile, and padded with zeros to whole words.
   const QuadAngles* quad_angles = nullptr;  // By tile.

@@ -149,6 +149,9 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
         std::exchange(next, next + get_padded_size(array)));
   };
   partition.ranges = arrays.ranges;
+  for (size_t word = 0; word < partition.count_words(); ++word) {
+    partition.word_ranges[word] = arrays.tile_cells[word * kWordTileCount].range_index;
+  }
   partition.postings = PostingTable(store(table.buckets), table.buckets.size(), table.home_bucket_count);
   store(table.lists);
   partition.word_cones = store(arrays.word_cones);

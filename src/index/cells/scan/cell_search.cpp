@@ -107,6 +107,7 @@ CellSearch::Phase CellSearch::advance_filter_plan(Step& step) {
   }
   collector.clear_rows();
   direct_scan_.reset();
+  seed_lanes_.clear();
   candidates_.clear();
   matches_.clear();
   next_candidate_ = sorted_match_count_ = next_duplicate_ = 0;
@@ -140,10 +141,10 @@ Status CellSearch::list_partitions(WorkCost& cost) {
     }
     std::vector<const Partition*> direct_partitions(runs != nullptr ? layout.partitions.size() : 0);
     for (uint32_t partition_index = 0; partition_index < layout.partitions.size(); ++partition_index) {
-      if (filter_plan_ && !filter_plan_->may_have_rows(index, partition_index)) {
+      const Partition& partition = layout.partitions[partition_index];
+      if (filter_plan_ && !filter_plan_->may_have_rows(index, partition)) {
         continue;
       }
-      const Partition& partition = layout.partitions[partition_index];
       if (partition.is_damaged.load(std::memory_order_relaxed)) [[unlikely]] {
         DRIFTLESS_RETURN_IF_ERROR(check_partition_is_vacated(index, partition));
         continue;
@@ -208,11 +209,13 @@ void CellSearch::select_seed_rows(Step& step) {
   workspace.kernels.select_rows(*projected_, min_score, workspace, candidates_);
   workspace.kernels.retain_best_rows(kScoredSeedTileCount + hit_count, candidates_);
   step.cost += estimate_batch_cost(workspace);
+  seed_lanes_.reserve(candidates_.size());
+  for (const RowCandidates& tile : candidates_) {
+    seed_lanes_.emplace(tile.coordinates, tile.lanes);
+  }
 }
 
-// The seeds are found again, but their limit stays.
 CellSearch::Phase CellSearch::start_batches(Step& step) {
-  collector.clear_rows();
   order_->rank_partitions(get_min_score(), step.cost);
   batch_word_count_ = kFirstBatchWordCount;
   order_->take_batch(batch_word_count_, get_min_score(), next_batch_);
@@ -241,6 +244,11 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   candidates_.clear();
   next_candidate_ = 0;
   workspace.kernels.select_rows(*projected_, min_score, workspace, candidates_);
+  for (RowCandidates& tile : candidates_) {
+    if (const auto seed = seed_lanes_.find(tile.coordinates); seed != seed_lanes_.end()) {
+      tile.lanes &= ~seed->second;
+    }
+  }
   if (filter_plan_) {
     filter_plan_->restrict_rows(batch_, workspace, candidates_, step.cost);
   }

@@ -62,6 +62,8 @@ class CellSearch final : public Search {
   std::optional<FilterPlan> filter_plan_;
 
   std::optional<ScanOrder> order_;
+  // The rows that seeding has scored, by the coordinates of their tile.
+  absl::flat_hash_map<const int8_t*, LaneMask> seed_lanes_;
   std::vector<PartitionScan> batch_;  // Candidates and matches point to these.
   std::vector<PartitionScan> next_batch_;
   size_t batch_word_count_ = 0;

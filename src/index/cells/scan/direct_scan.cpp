@@ -1,7 +1,5 @@
 #include "index/cells/scan/direct_scan.h"
 
-#include <numeric>
-
 #include "index/multiversioned.h"
 
 namespace driftless {
@@ -33,24 +31,6 @@ struct RowCoordinates {
   return sum;
 }
 
-// A counting sort by falling max_score, which does not order scores that are nearly equal.
-template <typename Candidate>
-void sort_by_score(std::vector<Candidate>& candidates) {
-  constexpr int32_t kBucketCount = 256;
-  constexpr int32_t kBucketWidth = 256;
-  const auto get_bucket = [](const Candidate& candidate) {
-    return kBucketCount - 1 - std::clamp(candidate.max_score / kBucketWidth, 0, kBucketCount - 1);
-  };
-  std::array<uint32_t, kBucketCount> offsets{};
-  for (const Candidate& candidate : candidates) {
-    ++offsets[get_bucket(candidate)];
-  }
-  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
-  for (const Candidate& candidate : std::vector(candidates)) {
-    candidates[offsets[get_bucket(candidate)]++] = candidate;
-  }
-}
-
 }  // namespace
 
 [[DRIFTLESS_MULTIVERSIONED]] void DirectScan::add_runs(uint32_t layout_index, std::span<const RowRun> runs,
@@ -61,6 +41,7 @@ void sort_by_score(std::vector<Candidate>& candidates) {
   const int32_t min_score = get_min_score();
   std::vector<RowCoordinates> coordinates;
   coordinates.reserve(count_run_rows(runs));
+  candidates_.reserve(coordinates.capacity());
   cost += kLocatedRowCost * coordinates.capacity();
   layout.visit_slots(runs, [&](LayoutEntry row, uint32_t layout_slot) {
     const uint32_t partition_index = layout.word_partitions[layout_slot / kWordSlotCount];
@@ -75,13 +56,16 @@ void sort_by_score(std::vector<Candidate>& candidates) {
         kTermWeightUnit * word_weights_.get_weights(layout_index, partition_index)[slot / kWordSlotCount];
     if (bound_cell_score(query_, *partition, range->cell) + term_score >= min_score) {
       coordinates.push_back({partition->locate_coordinates(*range, slot), range});
-      __builtin_prefetch(coordinates.back().values);
+      __builtin_prefetch(coordinates.back().values, 0, 2);
       candidates_.push_back(
           {partition, row, term_score, layout_index, static_cast<uint16_t>(partition_index), slot});
     }
   });
+  ranking_.resize(candidates_.size());
   for (size_t index = 0; index < coordinates.size(); ++index) {
-    candidates_[first_index + index].max_score += multiply_coordinates(coordinates[index], query_);
+    const int32_t score = candidates_[first_index + index].max_score +=
+        multiply_coordinates(coordinates[index], query_);
+    ranking_[first_index + index] = {score, static_cast<uint32_t>(first_index + index)};
   }
 }
 
@@ -118,14 +102,14 @@ void sort_by_score(std::vector<Candidate>& candidates) {
 }
 
 void DirectScan::score_next_chunk(WorkCost& cost) {
-  const size_t row_count =
-      std::min(candidates_.size() - next_candidate_,
-               std::clamp<size_t>(next_candidate_, kMinChunkRowCount, kMaxChunkRowCount));
-  const std::span<const Candidate> rows = std::span(candidates_).subspan(next_candidate_, row_count);
-  next_candidate_ += row_count;
-  chunk_.assign(rows.begin(), rows.end());
-  tests_.resize(row_count);
   const int32_t min_score = get_min_score();
+  const size_t row_count = std::clamp<size_t>(next_candidate_, kMinChunkRowCount, kMaxChunkRowCount);
+  for (; next_candidate_ < ranking_.size() && chunk_.size() < row_count; ++next_candidate_) {
+    if (ranking_[next_candidate_].estimate >= min_score) {
+      chunk_.push_back(candidates_[ranking_[next_candidate_].index]);
+    }
+  }
+  tests_.resize(chunk_.size());
   for (size_t term = 0; term < query_.query.terms.size(); ++term) {
     cost += kTermTestCost * test_term(term, min_score);
   }
@@ -170,7 +154,7 @@ bool DirectScan::run_step(WorkCost& cost, WorkCost max_cost, ScanStatistics& sta
     }
     if (next_candidate_ == 0) {
       statistics.stage_pair_counts.back() += candidates_.size();
-      sort_by_score(candidates_);
+      sort_by_estimate(ranking_);
     }
     score_next_chunk(cost);
     statistics.candidate_count += chunk_.size();

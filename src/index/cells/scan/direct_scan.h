@@ -6,6 +6,7 @@
 #pragma once
 
 #include "index/cells/scan/filter_plan.h"
+#include "index/cells/scan/ranked_index.h"
 #include "index/cells/scan/word_weights.h"
 #include "index/scan_engine.h"
 
@@ -53,7 +54,8 @@ class DirectScan {
   const WordWeights& word_weights_;
   FilterPlan& plan_;
 
-  std::vector<Candidate> candidates_;  // The first next_candidate_ have been moved to a chunk.
+  std::vector<Candidate> candidates_;
+  std::vector<RankedIndex> ranking_;  // Of those. The first next_candidate_ have been taken for a chunk.
   size_t next_candidate_ = 0;
   std::vector<Candidate> chunk_;  // A heap by score between steps.
   std::vector<TermTest> tests_;

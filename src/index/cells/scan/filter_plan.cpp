@@ -19,7 +19,7 @@ constexpr double kRangeGroupNs = 15;
 constexpr double kListedTileNs = 2;
 // A condition that saves this much more is probably applied after stage 2, and so is prefetched too.
 constexpr double kPrefetchTileNs = 4;
-constexpr double kSeedTileRowsNs = 30;
+constexpr double kSeedTileRowsNs = 120;
 // After stage 2, for a tile and for its rows; after stage 3, for a row; and after stage 4.
 constexpr double kSelectedTileNs = 50;
 constexpr double kSelectedTileRowsNs = 30;
@@ -37,9 +37,9 @@ constexpr size_t kMaxPlannedConditionCount = 8;
 constexpr double kLocatedRowNs = 8;
 // A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount. Up to
 // the second share, the slots of a conjunction's runs make masks faster than its conditions do.
-// journal/filters-by-document.md has the measurements.
-constexpr double kMaxDirectShare = 0.0003;
-constexpr double kMaxSlotFilterShare = 0.006;
+// journal/word-cones.md has the measurements.
+constexpr double kMaxDirectShare = 0.00025;
+constexpr double kMaxSlotFilterShare = 0.003;
 constexpr double kMinDirectRowCount = 100;
 
 WorkCost round_cost(double nanoseconds) {
@@ -219,9 +219,10 @@ const std::vector<RowRun>* FilterPlan::find_direct_runs(size_t layout_index) con
   return runs ? &*runs : nullptr;
 }
 
-bool FilterPlan::may_have_rows(size_t layout_index, size_t partition_index) const {
+bool FilterPlan::may_have_rows(size_t layout_index, const Partition& partition) const {
   const LayoutPlan& layout = layouts_[layout_index];
-  return !layout.is_empty && (!layout.slot_filter || !layout.slot_filter->get_slots(partition_index).empty());
+  return !layout.is_empty && (!layout.slot_filter ||
+                              !layout.slot_filter->get_slots(partition, 0, partition.count_words()).empty());
 }
 
 // A group is bounded once for each of its cells, so in a small layout about once for each tile.
@@ -301,7 +302,8 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
     mask.reset_tiles(scan.partition->tile_count);
     mask.retain_words(scan.word_mask);
     if (layout.slot_filter) {
-      const std::span<const Slot> slots = layout.slot_filter->get_slots(scan.partition_index);
+      const std::span<const Slot> slots = layout.slot_filter->get_slots(
+          *scan.partition, std::countr_zero(scan.word_mask), std::bit_width(scan.word_mask));
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
       mask.retain_positions({&slots, 1});
       mask.applied_count = layout.conditions.size();

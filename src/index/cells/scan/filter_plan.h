@@ -33,7 +33,7 @@ class FilterPlan {
   // An estimate from the conditions that have been looked up.
   double get_accepted_share() const { return accepted_share_; }
   // Returns false if the partition certainly has no accepted row.
-  bool may_have_rows(size_t layout_index, size_t partition_index) const;
+  bool may_have_rows(size_t layout_index, const Partition& partition) const;
 
   // Starts to load what restrict_partitions() reads.
   void prefetch_partitions(std::span<const PartitionScan> scans) const;

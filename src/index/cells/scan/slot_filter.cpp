@@ -30,21 +30,18 @@ std::vector<RowRun> list_accepted_runs(const SearchLayout& layout, const RowFilt
 
 // Each count is first kept two elements after its offset.
 SlotFilter::SlotFilter(const CellLayout& layout, std::span<const RowRun> runs)
-    : offsets_(layout.partitions.size() + 2) {
-  const size_t row_count = count_run_rows(runs);
-  const auto layout_slots = std::make_unique_for_overwrite<uint32_t[]>(row_count);
-  uint32_t* next_slot = layout_slots.get();
-  layout.visit_slots(runs, [&](LayoutEntry /*row*/, uint32_t slot) {
-    *next_slot++ = slot;
-    ++offsets_[layout.word_partitions[slot / kWordSlotCount] + 2];
-  });
+    : offsets_(layout.word_partitions.size() + 2),
+      slots_(std::make_unique_for_overwrite<Slot[]>(count_run_rows(runs) + 1)) {
+  std::vector<uint32_t> first_slots(layout.word_partitions.size());  // Of each word's partition.
+  std::ranges::transform(layout.word_partitions, first_slots.begin(),
+                         [&](uint32_t partition) { return layout.first_tiles[partition] * kTileRowCount; });
+  layout.visit_slots(
+      runs, [counts = &offsets_[2]](LayoutEntry /*row*/, uint32_t slot) { ++counts[slot / kWordSlotCount]; });
   std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
-  slots_ = std::make_unique_for_overwrite<Slot[]>(row_count + 1);
-  for (const uint32_t slot : std::span(layout_slots.get(), row_count)) {
-    const uint32_t partition = layout.word_partitions[slot / kWordSlotCount];
-    slots_[offsets_[partition + 1]++] =
-        static_cast<Slot>(slot - layout.first_tiles[partition] * kTileRowCount);
-  }
+  layout.visit_slots(runs, [ends = &offsets_[1], slots = slots_.get(), firsts = first_slots.data()](
+                               LayoutEntry /*row*/, uint32_t slot) {
+    slots[ends[slot / kWordSlotCount]++] = static_cast<Slot>(slot - firsts[slot / kWordSlotCount]);
+  });
 }
 
 }  // namespace driftless

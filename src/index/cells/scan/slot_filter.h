@@ -1,4 +1,4 @@
-// The slots of the few rows that a filter leaves in one layout, grouped by their partitions. It lets the
+// The slots of the few rows that a filter leaves in one layout, grouped by their words. It lets the
 // kernels skip all others.
 #pragma once
 
@@ -15,13 +15,14 @@ class SlotFilter {
  public:
   SlotFilter(const CellLayout& layout, std::span<const RowRun> runs);
 
-  // Rows with one vector repeat a slot.
-  std::span<const Slot> get_slots(size_t partition_index) const {
-    return {&slots_[offsets_[partition_index]], &slots_[offsets_[partition_index + 1]]};
+  // Returns the slots in some words of the partition. Rows with one vector repeat a slot.
+  std::span<const Slot> get_slots(const Partition& partition, size_t first_word, size_t end_word) const {
+    const uint32_t* const offsets = &offsets_[partition.first_tile / kWordTileCount];
+    return {&slots_[offsets[first_word]], &slots_[offsets[end_word]]};
   }
 
  private:
-  std::vector<uint32_t> offsets_;  // By partition, and one more.
+  std::vector<uint32_t> offsets_;  // By word of the layout, and one more.
   std::unique_ptr<Slot[]> slots_;
 };
 
