@@ -7,6 +7,14 @@
 #include "replica/replica_driver.h"
 
 namespace driftless {
+namespace {
+
+// Nobody reads during a restore, whose next batches would outdate the pack.
+Result<bool> update_tail_pack(const ReplicaData& data) {
+  return data.check_restore_finished() ? data.store->update_tail_pack() : false;
+}
+
+}  // namespace
 
 void ReplicaDriver::load_state(Callback<void(const StoredReplicaState&)> on_loaded) {
   Database& database = *environment_.storage->database;
@@ -221,7 +229,7 @@ void ReplicaDriver::purge_superseded_versions() {
   }
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
     DRIFTLESS_RETURN_IF_ERROR(data->store->purge_superseded_versions());
-    DRIFTLESS_RETURN_IF_ERROR(data->store->update_tail_pack());
+    DRIFTLESS_RETURN_IF_ERROR(update_tail_pack(*data));
     return [this] { is_purging_ = false; };
   });
 }
@@ -235,7 +243,7 @@ void ReplicaDriver::pack_tail_after_last_write() {
     return;
   }
   run_storage_action(environment_.text_pool, [this, data = data_]() -> Result<Callback<void()>> {
-    DRIFTLESS_RETURN_IF_ERROR(data->store->update_tail_pack());
+    DRIFTLESS_RETURN_IF_ERROR(update_tail_pack(*data));
     return [this] { is_writing_pack_ = false; };
   });
 }
@@ -263,7 +271,8 @@ void ReplicaDriver::write_next_pack() {
 
 void ReplicaDriver::poll_word_index() {
   if (data_ && !is_building_word_index_ &&
-      data_->store->poll_word_index(environment_.apply_queue.has_recent_backlog())) {
+      data_->store->poll_word_index(environment_.apply_queue.has_recent_backlog() ||
+                                    !data_->check_restore_finished())) {
     build_word_segment();
   }
 }
