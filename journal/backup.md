@@ -1,5 +1,7 @@
 # How a backup reads a live shard
 
+[backup-repository.md](backup-repository.md) covers the backups that the nodes write. This page is about exports.
+
 A backup must hold every write that was acknowledged before it began, survive failovers, and restore into any
 shard count.
 
