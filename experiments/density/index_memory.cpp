@@ -56,7 +56,7 @@ int main(int argc, char** argv) {
       };
       const uint8_t* first_list = PostingTable::Cursor(partition.postings).get_list().bytes;
       add_array("bucket bytes", partition.bytes.data(), first_list);
-      add_array("tile bound bytes", partition.groups, partition.coordinates);
+      add_array("tile bound bytes", partition.word_cones, partition.coordinates);
       add_array("coordinate bytes", partition.coordinates, partition.entries);
       add_array("entry bytes", partition.entries, partition.fingerprints.whole_values);
       add_array("fingerprint bytes", partition.fingerprints.whole_values, partition.duplicate_offsets);
@@ -71,10 +71,8 @@ int main(int argc, char** argv) {
         const PostingList list = cursor.get_list();
         const double count = list.select_slots(all_slots, slots.data());
         cursor.advance();
-        const auto* end =
-            cursor.has_term() ? cursor.get_list().bytes : reinterpret_cast<const uint8_t*>(partition.groups);
-        const std::string kind = list.is_tile_map ? "tile map" : count == 1 ? "single slot" : "slot list";
-        totals[kind + " bytes"] += end - list.bytes;
+        const std::string kind = list.is_tile_map() ? "tile map" : count == 1 ? "single slot" : "slot list";
+        totals[kind + " bytes"] += list.form / 2;
         totals[kind + " terms"] += 1;
         totals[kind + " postings"] += count;
         for (size_t index = 0; index < count; ++index) {

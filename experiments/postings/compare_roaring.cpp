@@ -47,7 +47,7 @@ void load_index(const std::string& path, ShardIndex& index) {
 uint64_t read_own_list(const ComparedList& compared) {
   const PostingList list = compared.list;
   uint64_t sum = 0;
-  if (!list.is_tile_map) {
+  if (!list.is_tile_map()) {
     std::array<uint64_t, kMaxPartitionWordCount> words{};
     for (size_t index = 0; index < list.get_slot_count(); ++index) {
       const size_t tile = list.get_slot(index) / kTileRowCount;
@@ -61,10 +61,8 @@ uint64_t read_own_list(const ComparedList& compared) {
     sum += list.get_tiles(rank);
   }
   for (const size_t tile : compared.tiles) {
-    const PostingWord word =
-        list.get_word(count_bits_below(list.get_words(), tile / kWordTileCount), word_count);
-    const uint8_t code = word.codes[count_bits_below(word.tiles, tile % kWordTileCount)];
-    sum += decode_lanes(code, locate_lanes(code, word.codes, std::popcount(word.tiles)));
+    const size_t rank = count_bits_below(list.get_words(), tile / kWordTileCount);
+    sum += PostingWord(list.get_tiles(rank), list.get_body(rank).data()).get_lanes(tile % kWordTileCount);
   }
   return sum;
 }

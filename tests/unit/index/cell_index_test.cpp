@@ -131,6 +131,25 @@ TEST_P(CellPruningTest, keeps_a_row_at_exactly_the_maximum_distance) {
   }
 }
 
+// The same with full tiles, so that the cones of words and of quads differ from those of tiles. Without
+// terms, the cones alone decide.
+TEST_P(CellPruningTest, keeps_a_row_of_a_full_word_at_exactly_the_maximum_distance) {
+  CellIndex cells(get_distribution(), get_axis_count(), {.defers_layouts_during_load = false}, 2);
+  cells.load_rows(10'000);
+  for (int count = 0; count < 16; ++count) {
+    CellQuery vector = decode_cell_query(cells.corpus.generate_query()).value();
+    vector.terms.resize(std::min<size_t>(vector.terms.size(), count % 4));
+    IndexQuery query{encode_cell_query(vector), 300};
+    const IndexHits hits = cells.search_expected(query);
+    for (size_t rank = 0; rank < hits.size(); rank += 1 + rank / 8) {
+      query.max_distance = hits[rank].distance;
+      const auto end = std::ranges::upper_bound(hits, query.max_distance, {}, &IndexHit::distance);
+      ASSERT_EQ(engine_.search({cells.index.get_snapshot()}, {query}).value()[0],
+                IndexHits(hits.begin(), end));
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AllDistributions, CellPruningTest,
                          testing::Combine(testing::ValuesIn(get_supported_instruction_sets()),
                                           testing::Range(0, to_underlying(CellDistribution::kCount))));
@@ -257,7 +276,7 @@ TEST(CellIndexTest, groups_by_a_field_with_fewer_values_than_k) {
 
 void remove_posting(const Partition& partition) {
   const PostingList list = partition.postings.find_list(0);
-  ASSERT_TRUE(list.is_tile_map);
+  ASSERT_TRUE(list.is_tile_map());
   // The term is in many rows of the first tile, whose lane mask follows two flags for each tile of the word.
   const uint8_t* const body = list.get_body(0).data();
   const size_t first_bit = 2 * std::popcount(list.get_tiles(0));

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -76,6 +77,35 @@ TEST(Postings, inverted_table_has_exactly_the_terms_of_its_rows) {
   }
 }
 
+// Term n has n rows in each tile, so its words have up to 64 tiles of one form. The last term mixes all
+// forms.
+TEST(Postings, tile_maps_keep_every_lane_count_in_full_and_partial_words) {
+  std::mt19937 random(3);
+  Rows rows((2 * kWordTileCount + 61) * kTileRowCount);
+  std::array<size_t, kTileRowCount> lanes{};
+  std::iota(lanes.begin(), lanes.end(), 0);
+  for (size_t first_slot = 0; first_slot < rows.size(); first_slot += kTileRowCount) {
+    for (TermKey key = 1; key <= kTileRowCount + 1; ++key) {
+      std::ranges::shuffle(lanes, random);
+      for (const size_t lane : std::span(lanes).first(key <= kTileRowCount ? key : random() % 7)) {
+        rows[first_slot + lane].insert(key);
+      }
+    }
+  }
+  expect_rows(invert_rows(rows).get_table(), rows);
+}
+
+TEST(Postings, finds_no_absent_key) {
+  Rows rows(1);
+  for (TermKey key = 1; key < 4000; key += 2) {
+    rows[0].insert(key);
+  }
+  const StoredTable stored = invert_rows(rows);
+  for (TermKey key = 0; key < 4000; ++key) {
+    EXPECT_EQ(stored.get_table().find_list(key).contains(0), key % 2 == 1) << key;
+  }
+}
+
 TEST(Postings, merged_table_has_exactly_the_terms_of_the_mapped_slots) {
   std::mt19937 random(2);
   const std::array old_rows = {generate_rows(9000, random), generate_rows(70, random), Rows(1)};
@@ -113,7 +143,7 @@ TEST(Postings, finds_keys_that_overflow_the_last_home_bucket) {
   while (PostingTable::hash_key(key) < kMinHash) {
     ++key;
   }
-  EXPECT_EQ(stored.get_table().find_reference(key), 0);
+  EXPECT_EQ(stored.get_table().find_list(key).bytes, nullptr);
 }
 
 }  // namespace

@@ -56,7 +56,7 @@ struct WordBound {
 
 // The words that a batch reads in one partition.
 struct PartitionScan {
-  PostingList get_list(size_t term) const { return partition->postings.get_list(references[term]); }
+  PartitionScan() {}  // NOLINT(modernize-use-equals-default): a vector would then zero each new element.
 
   const Partition* partition;
   std::span<const WordBound> words;  // Ascending.
@@ -64,7 +64,7 @@ struct PartitionScan {
   uint16_t partition_index;
   uint16_t word_mask;  // A bit for each of those words that can reach the limit.
   bool is_masked;      // Only the slots of its element of CellWorkspace::masks are searched.
-  std::array<uint32_t, kMaxQueryTermCount> references;  // By term. Zero unless those words may have it.
+  std::array<PostingList, kMaxQueryTermCount> lists;  // By term. Empty unless those words may have it.
 };
 
 // Some rows of one tile.

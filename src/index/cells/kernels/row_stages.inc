@@ -14,8 +14,8 @@ constexpr auto kFullTiles = [] {
 
 // Prefetches the flags of the term's body in the word, and about where the lanes of its live tiles are.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_term(const WordState& word, size_t term) {
-  const PostingList list = word.scan->get_list(term);
-  if (const uint64_t tiles = word.live_tiles & word.term_tiles[term]; (tiles != 0) & list.is_tile_map) {
+  const PostingList list = word.scan->lists[term];
+  if (const uint64_t tiles = word.live_tiles & word.term_tiles[term]; (tiles != 0) & list.is_tile_map()) {
     const std::span<const uint8_t> body = list.get_body(count_bits_below(list.get_words(), word.word));
     prefetch_line(body.data());
     prefetch_line(body.data() + body.size() * (std::countr_zero(tiles) + 1) / kWordTileCount);
@@ -171,7 +171,7 @@ template <typename Postings>
   size_t count = 0;
   for (WordState* const word : std::span(workspace.live_words.data(), word_count)) {
     if (const uint64_t tiles = word->live_tiles & word->term_tiles[term]; tiles != 0) {
-      if (const PostingList list = word->scan->get_list(term); list.is_tile_map) {
+      if (const PostingList list = word->scan->lists[term]; list.is_tile_map()) {
         const PostingWord postings(word->term_tiles[term],
                                    list.get_body(count_bits_below(list.get_words(), word->word)).data());
         word->live_tiles ^= add_losses(postings, tiles, weight, *word, workspace);

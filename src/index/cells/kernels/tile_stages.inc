@@ -10,7 +10,7 @@ struct TermTiles {
 // Gives a slot list the same form as a tile map, in listed_tiles.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline TermTiles read_term_tiles(
     PostingList list, uint8_t weight, std::array<uint64_t, kMaxPartitionWordCount>& listed_tiles) {
-  if (list.is_tile_map) {
+  if (list.is_tile_map()) {
     return {list.get_tile_words(), list.get_words(), weight};
   }
 #pragma GCC unroll 8
@@ -129,7 +129,7 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
   std::array<TermTiles, kMaxQueryTermCount> terms;
   const std::span<const QueryTerm> query_terms = query.query.terms;
   for (size_t term = 0; term < query_terms.size(); ++term) {
-    terms[term] = read_term_tiles(scan.get_list(term), query_terms[term].weight, listed_tiles[term]);
+    terms[term] = read_term_tiles(scan.lists[term], query_terms[term].weight, listed_tiles[term]);
   }
   const bool is_mixed = scan.partition->is_mixed();
   size_t word_count = workspace.word_count;

@@ -10,6 +10,8 @@ namespace driftless {
 namespace {
 
 constexpr size_t kUnitBits = 8 * sizeof(uint16_t);
+// An entry then fits a list of a PostingTable.
+constexpr size_t kMaxPartitionCount = PostingTable::kMaxListBytes / sizeof(WordMask) / 2;
 // The tables are merged in slices of the hash range that have about this many terms of each partition.
 constexpr size_t kSliceTermCount = 128;
 
@@ -21,7 +23,7 @@ struct TermOccurrence {
 };
 
 WordMask compute_word_mask(PostingList list) {
-  if (list.is_tile_map) {
+  if (list.is_tile_map()) {
     return list.get_words();
   }
   WordMask words = 0;
@@ -101,7 +103,7 @@ void write_entries(const CellLayout& layout, size_t bitmap_length, PostingTableW
 }  // namespace
 
 void TermDirectory::build(CellLayout& layout) {
-  if (layout.partitions.size() < kMinPartitionCount || layout.partitions.size() > UINT16_MAX) {
+  if (layout.partitions.size() < kMinPartitionCount || layout.partitions.size() > kMaxPartitionCount) {
     return;
   }
   bitmap_length_ = (layout.partitions.size() + kUnitBits - 1) / kUnitBits;

@@ -8,7 +8,7 @@ namespace driftless {
   if (bytes == nullptr) {
     return false;
   }
-  if (!is_tile_map) {
+  if (!is_tile_map()) {
     uint16_t match_count = 0;
     for (size_t index = 0, count = get_slot_count(); index < count; ++index) {
       match_count += get_slot(index) == slot ? 1 : 0;
@@ -31,7 +31,7 @@ namespace driftless {
   if (bytes == nullptr) {
     return count;
   }
-  if (!is_tile_map) {
+  if (!is_tile_map()) {
     for (size_t index = 0, slot_count = get_slot_count(); index < slot_count; ++index) {
       output[count] = get_slot(index);
       count += selection.contains(get_slot(index)) ? 1 : 0;

@@ -1,7 +1,7 @@
 // The rows of one partition that have one term, in the form that takes the least memory.
 //
 // A row is addressed by its slot: 64 times its tile, plus its lane. All fields are unaligned.
-//   Slot list:  u16 count; u16 slots[count], ascending.
+//   Slot list:  u16 slots[], ascending.
 //   Tile map:   u16 words, with a bit for each 64 tiles that have the term; u64 tiles[n] for those n words;
 //               u16 offsets[n + 1] of their bodies, and of the end; and the bodies.
 //   Body:       A bit stream for the m tiles of a word: m bits `multiple`, m bits `wide`, and the lanes of
@@ -119,8 +119,9 @@ class PostingWord {
 
 // A view of encoded postings. It has no slots if bytes is null.
 struct PostingList {
-  size_t get_slot_count() const { return bytes == nullptr ? 0 : load_unaligned<uint16_t>(bytes); }
-  Slot get_slot(size_t index) const { return load_unaligned<Slot>(bytes, 1 + index); }
+  bool is_tile_map() const { return form % 2 != 0; }
+  size_t get_slot_count() const { return form / 2 / sizeof(Slot); }
+  Slot get_slot(size_t index) const { return load_unaligned<Slot>(bytes, index); }
 
   uint16_t get_words() const { return load_unaligned<uint16_t>(bytes); }
   const uint8_t* get_tile_words() const { return bytes + sizeof(uint16_t); }
@@ -141,8 +142,8 @@ struct PostingList {
   // all of selection, plus one.
   size_t select_slots(const SlotSet& selection, Slot* output) const;
 
-  const uint8_t* bytes = nullptr;
-  bool is_tile_map = false;
+  const uint8_t* bytes;
+  uint16_t form;  // As in PostingTable::Bucket.
 };
 
 }  // namespace driftless

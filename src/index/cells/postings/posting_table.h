@@ -15,36 +15,45 @@ class PostingTable {
   // One cache line. Entries fill it from the start, and a full one overflows into the next. The last one is
   // never full.
   struct Bucket {
-    static constexpr size_t kEntryCount = 8;
+    static constexpr size_t kEntryCount = 10;
 
     std::array<TermKey, kEntryCount> keys;
-    // Twice the list's offset in the table, plus 1 for a tile map. Zero marks a free entry.
-    std::array<uint32_t, kEntryCount> references;
+    // Twice the list's size, plus 1 for a tile map. Zero marks a free entry.
+    std::array<uint16_t, kEntryCount> forms;
+    uint32_t first_offset;  // Of the first list in the table. The others follow it.
   };
+  static_assert(sizeof(Bucket) == 64);
+  static constexpr size_t kMaxListBytes = UINT16_MAX / 2;
 
   // Visits the terms by ascending hash.
   class Cursor {
    public:
-    explicit Cursor(const PostingTable& table) : table_(&table) { skip_free_entries(); }
+    explicit Cursor(const PostingTable& table)
+        : table_(&table), offset_(table.bucket_count_ * sizeof(Bucket)) {
+      skip_free_entries();
+    }
 
     bool has_term() const { return bucket_index_ < table_->bucket_count_; }
     TermKey get_key() const { return table_->get_bucket(bucket_index_).keys[entry_]; }
-    PostingList get_list() const { return table_->get_list(get_reference()); }
+    PostingList get_list() const { return {table_->bytes_ + offset_, get_form()}; }
     void advance() {
-      bucket_index_ += ++entry_ / Bucket::kEntryCount;
-      entry_ %= Bucket::kEntryCount;
+      offset_ += get_form() / 2;
+      const bool is_last = ++entry_ == Bucket::kEntryCount;
+      bucket_index_ += is_last ? 1 : 0;
+      entry_ = is_last ? 0 : entry_;
       skip_free_entries();
     }
 
    private:
-    uint32_t get_reference() const { return table_->get_bucket(bucket_index_).references[entry_]; }
+    uint16_t get_form() const { return table_->get_bucket(bucket_index_).forms[entry_]; }
     void skip_free_entries() {
-      for (; has_term() && get_reference() == 0; entry_ = 0) {
+      for (; has_term() && get_form() == 0; entry_ = 0) {
         ++bucket_index_;
       }
     }
 
     const PostingTable* table_;
+    size_t offset_;
     size_t bucket_index_ = 0;
     size_t entry_ = 0;
   };
@@ -68,39 +77,21 @@ class PostingTable {
   // Returns an upper bound on the number of terms.
   size_t get_capacity() const { return bucket_count_ * Bucket::kEntryCount; }
 
-  void prefetch_entry(TermKey key) const {
-    __builtin_prefetch(&get_bucket(get_home_bucket(key, home_bucket_count_)));
+  // A fifth of the entries are in the bucket after their home.
+  [[gnu::always_inline]] void prefetch_entry(TermKey key) const {
+    const Bucket* const home = &get_bucket(get_home_bucket(key, home_bucket_count_));
+    __builtin_prefetch(home, 0, 2);
+    __builtin_prefetch(home + 1, 0, 2);
   }
 
-  // Returns zero if no row has the term.
-  uint32_t find_reference(TermKey key) const {
-    for (size_t index = get_home_bucket(key, home_bucket_count_);; ++index) {
-      const Bucket& bucket = get_bucket(index);
-      uint32_t reference = 0;
-#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
-      for (size_t entry = 0; entry < Bucket::kEntryCount; ++entry) {
-        reference |= bucket.references[entry] & -uint32_t{bucket.keys[entry] == key};
-      }
-      if ((reference != 0) | (bucket.references.back() == 0)) {
-        return reference;
-      }
-    }
-  }
-  PostingList get_list(uint32_t reference) const {
-    return {reference == 0 ? nullptr : bytes_ + reference / 2, reference % 2 != 0};
-  }
-  PostingList find_list(TermKey key) const {
-    return get_list(find_reference(key));
-  }
+  PostingList find_list(TermKey key) const;
 
   // Calls visit for each term that some slots of selection have, with those slots.
   void visit_postings(const SlotSet& selection,
                       absl::FunctionRef<void(TermKey, std::span<const Slot>)> visit) const;
 
  private:
-  const Bucket& get_bucket(size_t index) const {
-    return reinterpret_cast<const Bucket*>(bytes_)[index];
-  }
+  const Bucket& get_bucket(size_t index) const { return reinterpret_cast<const Bucket*>(bytes_)[index]; }
 
   const uint8_t* bytes_ = nullptr;
   uint32_t bucket_count_ = 0;

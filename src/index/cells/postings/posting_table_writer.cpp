@@ -9,14 +9,14 @@ using Bucket = PostingTable::Bucket;
 
 // A search reads a slot list whole, so a longer one is not used even if it is smaller.
 constexpr size_t kMaxListedSlotCount = 96;
-// At this mean occupancy, about a third of the buckets are full.
-constexpr size_t kEntriesPerBucket = 6;
+// At this mean occupancy, few entries are more than one bucket after their home.
+constexpr size_t kEntriesPerTwoBuckets = 17;
 // A list of so few slots is never larger than a tile map by more than a few bytes.
 constexpr size_t kMaxShortListSlotCount = 10;
 constexpr size_t kFlagBits = 2;
 constexpr size_t kMaxTileMapBytes = PostingList::count_header_bytes(kMaxPartitionWordCount) +
                                     kMaxPartitionTileCount * (kFlagBits + kTileRowCount) / 8;
-static_assert(kMaxTileMapBytes <= UINT16_MAX);
+static_assert(kMaxTileMapBytes <= PostingTable::kMaxListBytes);
 
 struct LaneForm {
   uint8_t is_multiple;
@@ -109,11 +109,10 @@ template <typename Value>
     LaneMask lanes = tile.lanes;
     do {
       store_unaligned(static_cast<Slot>(tile.tile * kTileRowCount + std::countr_zero(lanes)), output,
-                      ++slot_count);
+                      slot_count++);
       lanes &= lanes - 1;
     } while (lanes != 0);
   }
-  store_unaligned(static_cast<uint16_t>(slot_count), output);
 }
 
 struct ListForm {
@@ -130,7 +129,7 @@ struct ListForm {
     slot_count += std::popcount(tile.lanes);
     body_bits += kFlagBits + kLaneForms[std::popcount(tile.lanes)].bit_count;
   }
-  const size_t list_bytes = sizeof(uint16_t) + slot_count * sizeof(Slot);
+  const size_t list_bytes = slot_count * sizeof(Slot);
   if (slot_count > kMaxListedSlotCount ||
       (slot_count > kMaxShortListSlotCount &&
        PostingList::count_header_bytes(std::popcount(words)) + body_bits / 8 < list_bytes)) {
@@ -151,18 +150,19 @@ uint8_t* PostingTableWriter::reserve_list(size_t size_bytes) {
 
 void PostingTableWriter::add_bytes(TermKey key, std::span<const std::byte> bytes) {
   std::memcpy(reserve_list(bytes.size()), bytes.data(), bytes.size());
-  entries_.push_back({key, static_cast<uint32_t>(2 * list_bytes_)});
+  DRIFTLESS_CHECK(!bytes.empty() && bytes.size() <= PostingTable::kMaxListBytes);
+  entries_.push_back({key, static_cast<uint16_t>(2 * bytes.size())});
   list_bytes_ += bytes.size();
 }
 
 void PostingTableWriter::add_list(TermKey key, std::span<const TileLanes> tiles) {
   const ListForm form = encode_list(tiles, reserve_list(kMaxTileMapBytes + 2 * sizeof(uint64_t)));
-  entries_.push_back({key, static_cast<uint32_t>(2 * list_bytes_ + (form.is_tile_map ? 1 : 0))});
+  entries_.push_back({key, static_cast<uint16_t>(2 * form.size_bytes + (form.is_tile_map ? 1 : 0))});
   list_bytes_ += form.size_bytes;
 }
 
 EncodedTable PostingTableWriter::finish_table() {
-  const size_t home_bucket_count = entries_.size() / kEntriesPerBucket + 1;
+  const size_t home_bucket_count = 2 * entries_.size() / kEntriesPerTwoBuckets + 1;
   const auto find_position = [&](size_t free_position, TermKey key) {
     return std::max(free_position,
                     PostingTable::get_home_bucket(key, home_bucket_count) * Bucket::kEntryCount);
@@ -173,12 +173,15 @@ EncodedTable PostingTableWriter::finish_table() {
   }
   buckets_.assign(std::max(home_bucket_count, end_position / Bucket::kEntryCount + 1), {});
   const size_t bucket_bytes = std::span(buckets_).size_bytes();
-  DRIFTLESS_CHECK(bucket_bytes + list_bytes_ <= UINT32_MAX / 2);
-  for (size_t position = 0; const auto [key, reference] : entries_) {
+  DRIFTLESS_CHECK(bucket_bytes + list_bytes_ <= UINT32_MAX);
+  for (size_t position = 0, offset = bucket_bytes; const auto [key, form] : entries_) {
     position = find_position(position, key);
     Bucket& bucket = buckets_[position / Bucket::kEntryCount];
-    bucket.keys[position % Bucket::kEntryCount] = key;
-    bucket.references[position++ % Bucket::kEntryCount] = reference + 2 * bucket_bytes;
+    const size_t entry = position++ % Bucket::kEntryCount;
+    bucket.keys[entry] = key;
+    bucket.forms[entry] = form;
+    bucket.first_offset = entry == 0 ? offset : bucket.first_offset;
+    offset += form / 2;
   }
   entries_.clear();
   return {buckets_, std::span(lists_).first(std::exchange(list_bytes_, 0)), home_bucket_count};

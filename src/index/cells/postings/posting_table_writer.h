@@ -26,7 +26,7 @@ class PostingTableWriter {
  public:
   // Terms must ascend by PostingTable::hash_key(). tiles is ascending and not empty.
   void add_list(TermKey key, std::span<const TileLanes> tiles);
-  // The same for a list in a format of the caller's.
+  // The same for a list in a format of the caller's, of 1 to PostingTable::kMaxListBytes bytes.
   void add_bytes(TermKey key, std::span<const std::byte> bytes);
   // Begins the next table. The result is valid until the next call of any method.
   EncodedTable finish_table();
@@ -34,7 +34,7 @@ class PostingTableWriter {
  private:
   struct Entry {
     TermKey key;
-    uint32_t reference;  // Relative to lists_.
+    uint16_t form;
   };
 
   // Returns the end of the used part of lists_, after which size_bytes may be written.

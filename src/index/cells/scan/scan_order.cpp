@@ -92,9 +92,13 @@ size_t ScanOrder::add_scan(std::span<const WordBound> words, int32_t min_score,
     return 0;
   }
   const RangeBound& range = *words.front().range;
-  const PartitionScan& scan =
-      scans.emplace_back(PartitionScan{range.partition, words, range.layout_index, range.partition_index,
-                                       static_cast<uint16_t>(word_mask), is_masked_});
+  PartitionScan& scan = scans.emplace_back();
+  scan.partition = range.partition;
+  scan.words = words;
+  scan.layout_index = range.layout_index;
+  scan.partition_index = range.partition_index;
+  scan.word_mask = word_mask;
+  scan.is_masked = is_masked_;
   __builtin_prefetch(&scan.partition->groups);
   for (size_t term = 0; term < query_.query.terms.size(); ++term) {
     if (may_have_term(scan, term)) {
@@ -168,14 +172,15 @@ void ScanOrder::find_posting_lists(std::span<PartitionScan> scans) const {
       prefetch_bytes(scan.partition->tile_cells, scan.partition->tile_count * sizeof(TileCell));
     }
     for (size_t term = 0; term < query_.query.terms.size(); ++term) {
-      if (!may_have_term(scan, term)) {
-        continue;
-      }
-      scan.references[term] = scan.partition->postings.find_reference(query_.query.terms[term].key);
-      if (const PostingList list = scan.get_list(term); list.bytes != nullptr) {
+      const PostingList list = scan.lists[term] =
+          may_have_term(scan, term) ? scan.partition->postings.find_list(query_.query.terms[term].key)
+                                    : PostingList{};
+      if (list.bytes != nullptr) {
+        const size_t last_byte =
+            std::min<size_t>(list.form / 2, PostingList::count_header_bytes(kMaxPartitionWordCount)) - 1;
         __builtin_prefetch(list.bytes, 0, 2);
-        __builtin_prefetch(list.bytes + sizeof(CacheLine) - 1, 0, 2);
-        __builtin_prefetch(list.bytes + (list.is_tile_map ? 2 * sizeof(CacheLine) : 0), 0, 2);
+        __builtin_prefetch(list.bytes + std::min(sizeof(CacheLine), last_byte), 0, 2);
+        __builtin_prefetch(list.bytes + std::min(2 * sizeof(CacheLine), last_byte), 0, 2);
       }
     }
   }

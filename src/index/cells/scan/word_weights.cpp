@@ -65,7 +65,7 @@ void WordWeights::decode_terms(std::span<const SearchLayout> layouts, const Cell
     lookup.entry = lookup.directory->find_entry(lookup.key);
   }
   for (const PartitionLookup& lookup : partition_lookups) {
-    *lookup.words = lookup.table->find_reference(lookup.key) != 0 ? UINT16_MAX : 0;
+    *lookup.words = lookup.table->find_list(lookup.key).bytes != nullptr ? UINT16_MAX : 0;
   }
   for (const DirectoryLookup& lookup : directory_lookups) {
     if (lookup.entry != nullptr) {
