@@ -41,3 +41,19 @@ vectors leaves the file nearly twice as large. That was so before, and is not fi
 The file keeps one bit for each version that it has erased, and skips writes to those. No view is older than the file object, so the bits need
 no storage. Looking up each vector's record before the write would have cost a read for every row of a load. The migration from version 1 copies
 only live vectors, which removes what earlier releases had left.
+
+## Sixteen vectors in a record
+
+A vector took 147 bytes of disk: 117 of terms, 17 for the cell and the coordinates, of which 8 are nearly always zero, and 12 for its slot.
+
+| Option | Saves | Verdict |
+|---|---|---|
+| Omit the zero coordinates | 8 | Built |
+| A slot of 8 bytes, with a checksum of 16 bits | 4 | After a power loss, a torn vector would now and then pass, and count as drift. |
+| One slot for 16 versions, and a header of 2 bytes for each | 9 | Built |
+| A better code for the terms | 6, by [an earlier estimate](text-compression.md#room-for-format-3s-vectors) | Each start would have to encode them again for their digest. |
+| Omit the words that a pair implies | Perhaps 25 | The same, and a learned table that erasure must cover |
+
+Together they gave 129.4 bytes on the mixed corpus, and 120.6 instead of 137.9 on real contracts. Damage now costs 16 vectors, which are recomputed. Appending a changed record
+would make single puts leave mostly zeros, so the file's last record grows in place. A purge also rewrites in place, so that it needs no free space. Both happen only after the checksum has
+confirmed the slot, which answers the objection above.

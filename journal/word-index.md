@@ -100,3 +100,18 @@ slowest pair from 263 to 209 ms, the median pair from 53 to 30, and a search for
 
 With 203,000 passages on 400 shards, a search for an order number took 10 ms against 3 for a plain one, and its count 16 ms. A count of `as is` took
 156 ms, because segments of 128 passages list few pairs.
+
+## A smaller index, built faster
+
+One segment of 65,536 passages, thread time of three runs on the same busy machine:
+
+| Change | Mixed corpus, bytes | Real, bytes | µs a passage |
+|---|---|---|---|
+| Before | 93.1 | 78.8 | 21.7 to 22.5 |
+| A Golomb code where it is shorter, and bitmaps only from 85% of their size | -3.7 | -1.6 | Not timed alone |
+| An entry's four numbers in two bytes | -1.8 | -1.3 | |
+| Words of up to 12 bytes in one hash slot, and lists by a counting sort | | | Adding: 11.5 to 12.4 became 5.4 to 6.2 |
+| Pairs by two counting sorts instead of a hash table | | | Serializing, with both codes: 9.8 to 10.2 became 7.3 to 9.0 |
+| After | 87.6 | 75.9 | 12.9 to 15.2 |
+
+Interpolative coding loses about 0.3 bits a posting where a word does not cluster. Real contracts cluster, so they gain less. At 2 million passages, all 58 counts of `measure_phrases.py --check` equaled a plain scan.
