@@ -19,14 +19,24 @@ void FloorService::read_floors(const proto::ReadFloorsRequest& request,
                        to_underlying(kFloorShard)));
     return;
   }
+  const auto answer_request = [driver, request] {
+    return answer_floor_read(request, driver->get_data()->store->share_state()->epoch_floors(),
+                             driver->get_replica()->get_configuration(),
+                             driver->get_replica()->get_incarnation());
+  };
+  if (const auto suffix = driver->get_unstable_suffix(Epoch{}, host_.find_unconfirmed_pause());
+      suffix && std::ranges::none_of(suffix->entries, is_floor_update)) {
+    respond(answer_request());
+    return;
+  }
   // An unstable floor needs no write-back, because it can only cause fences.
-  driver->fence_scan(
-      [driver, request, respond = std::move(respond)](const Result<ValidState>& state) mutable {
-        respond(state.map([&](ValidState /*state*/) {
-          return answer_floor_read(request, driver->get_data()->store->share_state()->epoch_floors(),
-                                   get_history(driver->get_replica()->get_configuration()));
-        }));
-      });
+  driver->fence_scan([answer_request, respond = std::move(respond)](const Result<ValidState>& state) mutable {
+    respond(state.map([&](ValidState /*state*/) {
+      proto::ReadFloorsResponse response = answer_request();
+      response.set_required_count(1);
+      return response;
+    }));
+  });
 }
 
 void FloorService::refresh_floors() {

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "proto/storage.pb.h"
+#include "replication/configuration.h"
+
 namespace driftless {
 
 Epoch get_history(const proto::ShardConfiguration& configuration) {
@@ -45,14 +48,28 @@ bool covers_floors(const proto::EpochFloors& floors, const proto::EpochFloors& r
   return true;
 }
 
+bool is_floor_update(const LogEntryPointer& entry) {
+  // The tag of the record's only field, which is length-delimited.
+  static_assert(proto::LogRecord::kEpochFloorsFieldNumber < 16);
+  return entry->payload().starts_with(static_cast<char>(proto::LogRecord::kEpochFloorsFieldNumber << 3 | 2));
+}
+
 proto::ReadFloorsResponse answer_floor_read(const proto::ReadFloorsRequest& request,
-                                            const proto::EpochFloorTable& table, Epoch history) {
+                                            const proto::EpochFloorTable& table,
+                                            const proto::ShardConfiguration& configuration,
+                                            Incarnation incarnation) {
+  const uint64_t activated_epoch = configuration.activated().epoch();
   proto::ReadFloorsResponse response;
-  response.mutable_version()->set_history(to_underlying(history));
+  response.mutable_version()->set_activated_epoch(activated_epoch);
   response.mutable_version()->set_position(table.position());
-  if (Epoch{request.known_version().history()} != history ||
+  response.set_incarnation(incarnation);
+  response.set_required_count(compute_majority(configuration.activated().members()));
+  if (request.known_version().activated_epoch() != activated_epoch ||
       request.known_version().position() != table.position()) {
-    *response.mutable_epochs() = select_known_floors(table, history).epochs();
+    const auto own_index = static_cast<int>(configuration.shard());
+    *response.mutable_epochs() = select_known_floors(table, get_history(configuration)).epochs();
+    response.mutable_epochs()->Resize(std::max(response.epochs_size(), own_index + 1), 0);
+    response.set_epochs(own_index, activated_epoch);
   }
   return response;
 }

@@ -22,8 +22,13 @@ proto::EpochFloors select_known_floors(const proto::EpochFloorTable& table, Epoc
 // Whether no floor of request is above the one in floors.
 bool covers_floors(const proto::EpochFloors& floors, const proto::EpochFloors& request);
 
-// Call it after a scan's fence, with the replica's newest applied table.
+// Whether the log entry has a LogRecord.epoch_floors. It parses nothing.
+bool is_floor_update(const LogEntryPointer& entry);
+
+// For an in-sync replica of the floor shard whose table has all updates in its log, or that has run a fence.
 proto::ReadFloorsResponse answer_floor_read(const proto::ReadFloorsRequest& request,
-                                            const proto::EpochFloorTable& table, Epoch history);
+                                            const proto::EpochFloorTable& table,
+                                            const proto::ShardConfiguration& configuration,
+                                            Incarnation incarnation);
 
 }  // namespace driftless

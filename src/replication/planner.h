@@ -69,7 +69,7 @@ struct ShardEvidence {
   LogPoint dropped_commit;
   // By node: the logs of the replicas that cannot run, because their stores are damaged.
   std::map<std::string, ClosedLog> closed_logs;
-  // Unset if every scan of the shard has a fence.
+  // Unset if a majority of the shard confirms every scan, as for the floor shard.
   std::optional<FloorEvidence> floor;
 };
 

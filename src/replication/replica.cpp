@@ -270,6 +270,7 @@ class Replica::State {
             .retained_position = get_retained_position()};
   }
 
+  Incarnation get_incarnation() const { return incarnation_; }
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
 
  private:
@@ -583,6 +584,10 @@ proto::ReplicaReport Replica::get_report() const {
 
 ReplicaStatus Replica::get_status() const {
   return state_->get_status();
+}
+
+Incarnation Replica::get_incarnation() const {
+  return state_->get_incarnation();
 }
 
 const proto::ShardConfiguration& Replica::get_configuration() const {

@@ -97,6 +97,7 @@ class Replica {
   // Send it to the controller with every heartbeat in which it differs from the last one delivered.
   proto::ReplicaReport get_report() const;
   ReplicaStatus get_status() const;
+  Incarnation get_incarnation() const;
   // The newest known configuration, which may have come from a peer. Its epoch is 0 if there is none.
   const proto::ShardConfiguration& get_configuration() const;
 

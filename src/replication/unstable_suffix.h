@@ -7,10 +7,9 @@
 
 namespace driftless {
 
-// Why a scan has a read fence. Of a request's shards, metrics name the reason that comes last here.
+// Why a scan has a read fence. Of a request's reasons, metrics name the reason that comes last here.
 enum class FenceReason : uint8_t {
   kNone,
-  kFloorShard,    // Its own scans always have one.
   kNoFloor,       // The request has none for the shard.
   kOldEpoch,      // The activated epoch is below the floor, or a later epoch excludes the replica.
   kPause,         // See ReadQuorum::set_unconfirmed_pause.

@@ -1,12 +1,11 @@
 // A gateway's side of the scans without a fence. See docs/internals/unfenced-scans.md.
 //
-// A search sends the last known floors with its scans. Its answer is valid once a read of the floor shard,
-// sent after the search has arrived, shows that they have not changed.
+// A search sends the last known floors with its scans. Its answer is valid once a majority of the floor
+// shard, asked after the search has arrived, has shown that they have not changed.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
+#include <set>
 
 #include "proto/epoch_floor.pb.h"
 #include "search/search_messages.h"
@@ -16,10 +15,10 @@ namespace driftless {
 
 enum class FloorReadId : uint64_t {};
 
-// Pass the result to receive_floors.
+// Send it to each address, and pass each result to receive_floors.
 struct SendFloorRead {
   FloorReadId read{};
-  std::string address;
+  std::vector<std::string> addresses;
   proto::ReadFloorsRequest request;
   Duration timeout{};
 };
@@ -55,21 +54,15 @@ class FloorCheck {
     TimePoint deadline;
   };
   struct Read {
-    std::string node;
     TimePoint send_time;
-    EpochFloorsPointer known_floors;
-  };
-  struct ReplicaState {
-    size_t open_read_count = 0;
-    TimePoint retry_time;  // After a failure.
-    FloorReadId last_read{};
+    std::set<std::pair<uint64_t, uint64_t>> responders;  // Their activated epochs and incarnations.
+    size_t open_count = 0;
   };
 
   Duration get_timeout(TimePoint now, const SearchJob& job) const;
-  // Returns null if every replica of the floor shard has just failed.
-  const NodeRoute* select_replica(TimePoint now);
+  void finish_read(TimePoint now, FloorReadId read_id, const Read& read, proto::ReadFloorsResponse response);
   void send_read(TimePoint now, FloorActions& actions);
-  void expire_searches(TimePoint deadline);
+  void expire_searches(TimePoint now);
 
   const LatencyObjective objective_;
   RouteTablePointer routes_;  // Of the last job.
@@ -77,13 +70,11 @@ class FloorCheck {
   // Of the last read. Unset after a failure to confirm the floors.
   std::optional<Duration> read_latency_;
   std::map<SearchId, Search> searches_;  // By ascending first_read too.
-  std::map<FloorReadId, Read> reads_;
-  absl::flat_hash_map<std::string, ReplicaState> replicas_;
+  std::map<FloorReadId, Read> reads_;    // Those after the last one that a majority has answered.
   uint64_t read_count_ = 0;
-  FloorReadId last_answered_read_{};
   bool needs_probe_ = false;
   TimePoint last_send_time_;
-  TimePoint hedge_time_ = TimePoint::max();
+  TimePoint retry_time_ = TimePoint::max();
   TimePoint expiry_time_ = TimePoint::max();  // At most the earliest deadline.
   std::vector<std::pair<SearchId, FloorVerdict>> verdicts_;
 };

@@ -35,18 +35,21 @@ check_removal() {
   restore_sources
 }
 
-# The same for the simulations of document writes and of changes by filter.
-check_document_removal() {
-  cmake --build build --target gateway_test >build.log || { cat build.log >&2; exit 2; }
+# The same for the tests of module $2 that match $3.
+check_unit_removal() {
+  cmake --build build --target "$2_test" >build.log || { cat build.log >&2; exit 2; }
   local status=0
-  build/tests/gateway_test --gtest_filter='DocumentSimulation*:FilterChangeSimulation*' >tests.log 2>&1 || status=1
+  "build/tests/$2_test" --gtest_filter="$3" >tests.log 2>&1 || status=1
   echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
   missed_count=$((missed_count + 1 - status))
   restore_sources
 }
 
+check_document_removal() { check_unit_removal "$1" gateway 'DocumentSimulation*:FilterChangeSimulation*'; }
+check_conflict_removal() { check_unit_removal "$1" repair 'WriteConflicts*:EntryFootprint*'; }
+
 restore_sources() {
-  for file in src/{schema,replication,replica/vectors,controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes}}/*.cpp; do
+  for file in src/{schema,replication,search,replica/{scan,vectors},controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes}}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -219,5 +222,108 @@ check_removal "ignoring an old copy of the schema"
 
 replace_text schema/declaration_driver.cpp 'now - change_time_.value_or(now) >= kSchemaAbandonmentTimeout' 'false'
 check_removal "ending an abandoned declaration"
+
+# Scans without a fence.
+replace_text replication/planner.cpp '!evidence_.floor || evidence_.floor->stored_floor >= Epoch{current_.epoch()}' 'true'
+check_removal "floor before an activation" --unfenced-scans
+
+replace_text replication/planner.cpp 'readers.empty() && evidence_.history == ActivationHistory::kComplete' 'readers.empty()'
+replace_text replication/readers.cpp '*next.add_readers() = member;' ''
+check_removal "floor for the readers of an activation that etcd has lost" --unfenced-scans --restore-etcd
+
+replace_text replication/readers.cpp '*next.add_readers() = member;' ''
+check_removal "list of those readers, while the floor shard is down" --unfenced-scans --restore-etcd
+
+replace_text replication/readers.cpp 'return reader.is_in_sync() &&' \
+  'return reader.is_in_sync() && find_member(current.members(), reader.node()) != nullptr &&'
+check_removal "floor for a voter that has moved" --unfenced-scans
+
+replace_text replication/readers.cpp 'report->second.epoch() == current.epoch()' 'true'
+check_removal "report of the epoch by a reader that needs no floor" --unfenced-scans
+
+replace_text replication/replica.cpp ' || activated_epoch <= excluding_epoch_' ''
+check_removal "fence of a reader that has reported its eviction" --unfenced-scans
+
+replace_text replication/planner.cpp '!survey_.has_stopped(reader)' 'false'
+check_removal "waiting for a silent reader while the floor shard is down" --unfenced-scans
+
+replace_text replication/planner.cpp 'is_prepared && evidence_.floor->is_floor_shard_down' 'false'
+check_removal "restart of a shard while the floor shard is down" --unfenced-scans
+
+replace_text replication/epoch_floors.cpp 'Epoch{table.histories(shard)} >= history' 'true'
+check_removal "unknown floors after a recovery of the floor shard" --unfenced-scans
+
+replace_text replication/epoch_floors.cpp 'std::max(table.histories(shard), update.history())' 'UINT64_MAX'
+check_removal "history that a request for a floor has named" --unfenced-scans
+
+replace_text replication/epoch_floors.cpp 'std::max(table.epochs(shard), update.epochs(shard))' 'update.epochs(shard)'
+check_removal "maximum of a floor and a delayed request" --unfenced-scans
+
+replace_text controller/planning/shard_planning.cpp 'return {.reason = std::move(reason)};' \
+  'return {.reason = std::move(reason), .issued_epoch = Epoch{shard.record->configuration().epoch()}};'
+check_removal "reports of a shard before its floor is requested" --unfenced-scans --restore-etcd
+
+replace_text replication/replica.cpp ' || activated_epoch < floor' ' || floor == Epoch{}'
+check_removal "comparison of the activated epoch with the floor" --unfenced-scans
+
+replace_text search/floor_check.cpp 'FloorReadId{read_count_ + 1}' 'FloorReadId{read_count_}'
+check_unit_removal "read of the floors after the search has arrived" search 'FloorCheck*'
+
+replace_text search/floor_check.cpp ' || known.position() < current.position()' ''
+check_removal "repeating a search whose floors have risen" --unfenced-scans
+
+replace_text search/floor_check.cpp 'known.activated_epoch() != current.activated_epoch() || ' ''
+check_removal "repeating a search whose floors are of another epoch of the floor shard" --unfenced-scans
+
+replace_text search/floor_check.cpp 'response->required_count())' '1)'
+check_removal "majority for a read of the floors" --unfenced-scans
+
+replace_text search/floor_check.cpp '(responder_count,' '(std::max<size_t>(responder_count, read.responders.size()),'
+check_unit_removal "one epoch in that majority" search 'FloorCheck*'
+
+replace_text replication/replica.cpp 'return tl::unexpected(FenceReason::kPause);' ''
+check_removal "fence after a pause" --unfenced-scans
+
+replace_text replication/replica.cpp 'UnstableSuffix{base_position, stable_position,' 'UnstableSuffix{base_position, kMaxLogPosition,'
+replace_text replication/replica.cpp 'base_position <= stable_position ?' 'true ?'
+check_removal "stable snapshot for a scan without a fence" --unfenced-scans
+
+replace_text replication/replica_log.cpp 'entries.push_back(slots_[index].entry);
+    }
+  }
+  return entries;' '}
+  }
+  return entries;'
+check_removal "test of the unstable entries" --unfenced-scans
+
+replace_text replica/scan/write_conflicts.cpp 'footprint.has_key(get_routing_key(hit.id))' 'footprint.has_key(hit.id)'
+check_conflict_removal "conflict with the document of a hit"
+
+replace_text replica/scan/write_conflicts.cpp 'hit.copy_count > 1' 'false'
+check_conflict_removal "conflict with the copies of a hit"
+
+replace_text replica/scan/write_conflicts.cpp 'query.collapse && query.after' 'false'
+check_conflict_removal "conflict with a collapsed page"
+
+replace_text replica/scan/write_conflicts.cpp '<= cutoff' '< cutoff'
+check_conflict_removal "conflict with a candidate that ties with the last hit"
+
+replace_text replica/scan/write_conflicts.cpp 'is_full ? hits.back().distance' '!hits.empty() ? hits.back().distance'
+check_conflict_removal "infinite cutoff of a reply with fewer than k hits"
+
+replace_text replica/scan/write_conflicts.cpp ' || filter->may_be_undecided(candidates[index])' ''
+check_conflict_removal "conflict with a value that the filter cannot compare"
+
+replace_text replica/scan/write_conflicts.cpp 'code == ErrorCode::kInvalidArgument' 'false'
+check_conflict_removal "conflict with a rejection"
+
+replace_text replica/scan/write_conflicts.cpp 'footprint.has_partial_document()' 'false'
+check_conflict_removal "conflict of a phrase with a part of a document"
+
+replace_text replica/scan/entry_footprint.cpp 'compute_vector_digest(vector) == candidate.vector_digests[space_index]' '!vector.empty()'
+check_conflict_removal "logged digest of a candidate's vector"
+
+replace_text replica/scan/entry_footprint.cpp 'std::ranges::count(kKnownNumbers, field->number()) != 0' 'field != nullptr && !kKnownNumbers.empty()'
+check_conflict_removal "global footprint of a write with other fields"
 
 exit $((missed_count > 0))

@@ -94,7 +94,9 @@ class Cluster {
   ControlPlane& get_control_plane() { return *control_plane_; }
   // These two require OptionalFaults::has_unfenced_scans.
   FloorShard& get_floor_shard() { return floor_shard_; }
-  SearchGateway& get_search_gateway() { return search_gateway_; }
+  SearchGateway& get_search_gateway(FloorSource source) {
+    return source == FloorSource::kFloorShard ? search_gateway_ : majority_gateway_;
+  }
 
   // The configuration in etcd.
   const proto::ShardConfiguration& get_configuration() const { return configuration_; }
@@ -149,7 +151,8 @@ class Cluster {
   std::map<std::string, Node> nodes_;
   std::vector<std::string> controller_names_;
   FloorShard floor_shard_;
-  SearchGateway search_gateway_{*this};
+  SearchGateway search_gateway_{*this, FloorSource::kFloorShard};
+  SearchGateway majority_gateway_{*this, FloorSource::kSimulatedShard};
   std::unique_ptr<ControlPlane> control_plane_;
 
   proto::ShardConfiguration configuration_;

@@ -19,9 +19,23 @@ proto::EpochFloors FloorShard::store_floors(const proto::EpochFloors& request) {
   return select_known_floors(get_table(), history_);
 }
 
-SearchGateway::SearchGateway(Cluster& cluster) : cluster_(cluster) {
-  routes_ = std::make_shared<const RouteTable>(
-      RouteTable{.nodes = {{"x", "x"}, {"y", "y"}, {"z", "z"}}, .shards = {{.replica_nodes = {0, 1, 2}}}});
+proto::ReadFloorsResponse FloorShard::answer_read(const proto::ReadFloorsRequest& request) const {
+  proto::ShardConfiguration configuration;
+  configuration.set_shard(1);
+  configuration.mutable_activated()->set_epoch(to_underlying(history_));
+  configuration.add_recoveries()->set_epoch(to_underlying(history_));
+  return answer_floor_read(request, get_table(), configuration, 1);
+}
+
+RouteTablePointer SearchGateway::create_routes() const {
+  RouteTable routes{.shards = {{}}};
+  for (const std::string& name : source_ == FloorSource::kFloorShard
+                                     ? std::vector<std::string>(3, kFloorShardName)
+                                     : cluster_.get_node_names()) {
+    routes.shards[0].replica_nodes.push_back(routes.nodes.size());
+    routes.nodes.push_back({name, name});
+  }
+  return std::make_shared<const RouteTable>(std::move(routes));
 }
 
 TimePoint SearchGateway::get_time_point() const {
@@ -30,7 +44,7 @@ TimePoint SearchGateway::get_time_point() const {
 
 void SearchGateway::submit_search(const std::string& node, size_t key,
                                   std::function<void(SearchOutcome)> on_finished) {
-  SearchJob job{.deadline = get_time_point() + std::chrono::seconds(1), .routes = routes_};
+  SearchJob job{.deadline = get_time_point() + std::chrono::seconds(1), .routes = create_routes()};
   job.epoch_floors = floor_check_.select_floors(get_time_point(), job);
   if (!job.epoch_floors || job.epoch_floors->epochs(0) == 0) {
     // In a cluster, the other shards' floors would keep the gateway reading.
@@ -57,8 +71,8 @@ void SearchGateway::submit_search(const std::string& node, size_t key,
 
 void SearchGateway::poll_floor_check(bool has_sent_scans) {
   const FloorActions actions = floor_check_.poll(get_time_point(), has_sent_scans);
-  if (actions.read) {
-    send_read(*actions.read);
+  for (const std::string& address : actions.read ? actions.read->addresses : std::vector<std::string>()) {
+    send_read(*actions.read, address);
   }
   for (const auto& [id, verdict] : actions.verdicts) {
     if (const auto search = searches_.find(id);
@@ -78,7 +92,7 @@ void SearchGateway::poll_floor_check(bool has_sent_scans) {
   }
 }
 
-void SearchGateway::send_read(const SendFloorRead& read) {
+void SearchGateway::send_read(const SendFloorRead& read, const std::string& address) {
   const auto finish = [this, id = read.read,
                        is_finished = std::make_shared<bool>()](Result<proto::ReadFloorsResponse> response) {
     if (!std::exchange(*is_finished, true)) {
@@ -88,16 +102,16 @@ void SearchGateway::send_read(const SendFloorRead& read) {
   };
   cluster_.get_scheduler().schedule_task(std::chrono::ceil<SimulatedTime>(read.timeout),
                                          [finish] { finish(make_error(ErrorCode::kTimeout, "no reply")); });
-  cluster_.get_network().send_packet(
-      kSearchGatewayName, kFloorShardName, [this, finish, request = read.request] {
-        if (const FloorShard& shard = cluster_.get_floor_shard(); !shard.is_down()) {
-          cluster_.get_network().send_packet(
-              kFloorShardName, kSearchGatewayName,
-              [finish, response = answer_floor_read(request, shard.get_table(), shard.get_history())] {
-                finish(response);
-              });
-        }
-      });
+  const auto respond = [this, address, finish](const proto::ReadFloorsResponse& response) {
+    cluster_.get_network().send_packet(address, kSearchGatewayName, [finish, response] { finish(response); });
+  };
+  cluster_.get_network().send_packet(kSearchGatewayName, address, [=, this, request = read.request] {
+    if (source_ == FloorSource::kSimulatedShard) {
+      cluster_.get_node(address).submit_floor_read(request, respond);
+    } else if (!cluster_.get_floor_shard().is_down()) {
+      respond(cluster_.get_floor_shard().answer_read(request));
+    }
+  });
 }
 
 void SearchGateway::receive_reply(SearchId id, const std::optional<UnfencedReply>& reply) {

@@ -1,7 +1,8 @@
 // The floor shard, and a gateway whose searches skip their fences.
 //
 // The simulated shard already covers replication, so the floor shard is a register with the production
-// functions of replication/epoch_floors.h. It can be down, and can recover with an earlier table.
+// functions of replication/epoch_floors.h. It can be down, and can recover with an earlier table. A second
+// gateway treats the simulated shard as the floor shard, which covers the read of a majority.
 #pragma once
 
 #include <functional>
@@ -28,6 +29,7 @@ class FloorShard {
   // Logs a controller's request, however old. Returns the report of the primary.
   proto::EpochFloors store_floors(const proto::EpochFloors& request);
   const proto::EpochFloorTable& get_table() const { return tables_.back(); }
+  proto::ReadFloorsResponse answer_read(const proto::ReadFloorsRequest& request) const;
   // Of the simulated shard, in any history.
   Epoch get_max_stored_floor() const { return max_stored_floor_; }
 
@@ -45,10 +47,12 @@ enum class SearchOutcome : uint8_t {
   kDiscarded,  // After a verdict other than kValid.
 };
 
+enum class FloorSource : uint8_t { kFloorShard, kSimulatedShard };
+
 // Drives the production FloorCheck. A search reads one passage from one node, whatever the routes say.
 class SearchGateway {
  public:
-  explicit SearchGateway(Cluster& cluster);
+  SearchGateway(Cluster& cluster, FloorSource source) : cluster_(cluster), source_(source) {}
 
   // on_finished is not called if a message is lost.
   void submit_search(const std::string& node, size_t key, std::function<void(SearchOutcome)> on_finished);
@@ -64,13 +68,14 @@ class SearchGateway {
   };
 
   void poll_floor_check(bool has_sent_scans);
-  void send_read(const SendFloorRead& read);
+  RouteTablePointer create_routes() const;
+  void send_read(const SendFloorRead& read, const std::string& address);
   void receive_reply(SearchId id, const std::optional<UnfencedReply>& reply);
   void finish_if_ready(SearchId id);
   TimePoint get_time_point() const;
 
   Cluster& cluster_;
-  RouteTablePointer routes_;
+  const FloorSource source_;
   FloorCheck floor_check_{LatencyObjective()};
   std::map<SearchId, Search> searches_;
   uint64_t search_count_ = 0;

@@ -336,6 +336,19 @@ void Node::submit_unfenced_scan(Epoch floor, size_t key,
   });
 }
 
+void Node::submit_floor_read(const proto::ReadFloorsRequest& request,
+                             std::function<void(const proto::ReadFloorsResponse&)> callback) {
+  run_task([=, this] {
+    if (!process_->replica) {
+      return;
+    }
+    process_->replica->set_unconfirmed_pause(process_->pauses.find_unconfirmed_pause(get_time_point()));
+    if (process_->replica->get_unstable_suffix(Epoch{})) {
+      callback(answer_floor_read(request, {}, process_->replica->get_configuration(), process_->incarnation));
+    }
+  });
+}
+
 LogPosition Node::get_scanned_position() const {
   return process_->vectors->get_snapshot_position(process_->replica->get_status().visible_position);
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/epoch_floors.h"
 #include "replication/pending_reads.h"
 #include "replication/pending_writes.h"
 #include "simulator/disk.h"
@@ -63,6 +64,9 @@ class Node {
   // Reads one passage. The callback gets nothing if the scan would need a fence.
   void submit_unfenced_scan(Epoch floor, size_t key,
                             std::function<void(const std::optional<UnfencedReply>&)> callback);
+  // As a replica of the floor shard. The callback does not run if the read would need a fence.
+  void submit_floor_read(const proto::ReadFloorsRequest& request,
+                         std::function<void(const proto::ReadFloorsResponse&)> callback);
   void receive_configuration(const proto::ShardConfiguration& configuration);
   void send_report();
   void record_current_view(SimulatedTime heartbeat_time);

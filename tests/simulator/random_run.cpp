@@ -126,9 +126,11 @@ class RandomRun {
     (random_.draw_percent(50) ? node : draw_node()).submit_read([](bool) {});
     if (cluster_.get_options().optional_faults.has_unfenced_scans) {
       // A replica that has moved or was evicted is the likeliest to be stale.
+      const auto source =
+          random_.draw_element<FloorSource>({FloorSource::kFloorShard, FloorSource::kSimulatedShard});
       for (const std::string& name : cluster_.get_node_names()) {
-        cluster_.get_search_gateway().submit_search(name, random_.draw_below(LiveVersions().size()),
-                                                    [](SearchOutcome) {});
+        cluster_.get_search_gateway(source).submit_search(name, random_.draw_below(LiveVersions().size()),
+                                                          [](SearchOutcome) {});
       }
     }
   }
@@ -554,7 +556,7 @@ class RandomRun {
       const uint64_t read_count = cluster_.get_statistics().unfenced_read_count;
       for (int attempt = 0; cluster_.get_statistics().unfenced_read_count == read_count; ++attempt) {
         require(attempt < 4, "no progress: the searches on {} keep their fences after healing", name);
-        cluster_.get_search_gateway().submit_search(name, 0, [](SearchOutcome) {});
+        cluster_.get_search_gateway(FloorSource::kFloorShard).submit_search(name, 0, [](SearchOutcome) {});
         cluster_.run_for(milliseconds(110));
       }
     }

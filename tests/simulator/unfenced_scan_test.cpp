@@ -18,8 +18,8 @@ class UnfencedScan : public Scenario {
   // Searches for the passage that the request changes.
   std::optional<SearchOutcome> search_on(const std::string& node, const std::string& request_id = "x") {
     const auto outcome = std::make_shared<std::optional<SearchOutcome>>();
-    cluster->get_search_gateway().submit_search(node, compute_passage_key(request_id),
-                                                [outcome](SearchOutcome result) { *outcome = result; });
+    cluster->get_search_gateway(source).submit_search(node, compute_passage_key(request_id),
+                                                      [outcome](SearchOutcome result) { *outcome = result; });
     cluster->run_until([&] { return outcome->has_value(); }, seconds(1));
     return *outcome;
   }
@@ -47,6 +47,8 @@ class UnfencedScan : public Scenario {
     }
     return request_id;
   }
+
+  FloorSource source = FloorSource::kFloorShard;
 };
 
 TEST_F(UnfencedScan, needs_no_message_between_replicas) {
@@ -71,34 +73,22 @@ TEST_F(UnfencedScan, evicted_replica_that_is_cut_off_does_not_answer) {
   EXPECT_EQ(search_on("b"), SearchOutcome::kUnfenced);
 }
 
-TEST_F(UnfencedScan, earlier_read_of_the_floors_does_not_confirm_a_search) {
+TEST_F(UnfencedScan, evicted_replica_of_the_floor_shard_does_not_confirm_itself) {
+  source = FloorSource::kSimulatedShard;
   start_with_floors();
   cluster->isolate_nodes({"c"});
-  wait_until([&] { return is_eviction_pending(get_configuration()); });
-  FloorCheck check{LatencyObjective()};
-  SearchJob job{
-      .deadline = TimePoint(seconds(1)),
-      .routes = std::make_shared<const RouteTable>(RouteTable{.nodes = {{"x", "x"}, {"y", "y"}, {"z", "z"}},
-                                                              .shards = {{.replica_nodes = {0, 1, 2}}}})};
-  const auto read_floors = [&](const SendFloorRead& read) {
-    const FloorShard& shard = cluster->get_floor_shard();
-    return answer_floor_read(read.request, shard.get_table(), shard.get_history());
-  };
-  const TimePoint now(milliseconds(200));
-  ASSERT_EQ(check.select_floors(now, job), nullptr);
-  const SendFloorRead probe = check.poll(now, true).read.value();
-  check.receive_floors(now, probe.read, read_floors(probe));
-  job.epoch_floors = check.select_floors(now, job);
-  check.add_search(now, SearchId{1}, job);
-  const SendFloorRead first_read = check.poll(now, true).read.value();
-  const proto::ReadFloorsResponse delayed_response = read_floors(first_read);
   evict_all_but({"a", "b"});
-  check.add_search(now, SearchId{2}, job);
-  check.receive_floors(now, first_read.read, delayed_response);
-  const FloorActions actions = check.poll(now, true);
-  EXPECT_EQ(actions.verdicts, std::vector({std::pair(SearchId{1}, FloorVerdict::kValid)}));
-  check.receive_floors(now, actions.read.value().read, read_floors(*actions.read));
-  EXPECT_EQ(check.poll(now, false).verdicts, std::vector({std::pair(SearchId{2}, FloorVerdict::kChanged)}));
+  ASSERT_TRUE(write_to_primary("x"));
+  cut_links_between(kSearchGatewayName, {"a", "b"});
+  EXPECT_FALSE(can_search_unfenced("c"));
+  cluster->get_network().restore_links();
+  cluster->isolate_nodes({"c"});
+  cut_links_between(kSearchGatewayName, {"a"});
+  EXPECT_FALSE(can_search_unfenced("c")) << "b and c answer in different epochs";
+  cluster->get_network().restore_links();
+  cluster->isolate_nodes({"c"});
+  EXPECT_FALSE(can_search_unfenced("c"));
+  EXPECT_TRUE(can_search_unfenced("b"));
 }
 
 TEST_F(UnfencedScan, voter_that_has_not_heard_of_its_removal_does_not_answer) {
@@ -118,6 +108,19 @@ TEST_F(UnfencedScan, replica_that_a_recovery_has_left_out_does_not_answer) {
   restart_node("b");
   wait_for_serving_nodes({"a", "b"});
   ASSERT_TRUE(write_to_primary("x"));
+  EXPECT_FALSE(can_search_unfenced("c"));
+}
+
+TEST_F(UnfencedScan, delayed_request_does_not_lower_a_floor) {
+  start_with_floors();
+  FloorShard& floor_shard = cluster->get_floor_shard();
+  proto::EpochFloors delayed_request =
+      select_known_floors(floor_shard.get_table(), floor_shard.get_history());
+  delayed_request.add_epochs(1);  // Of another shard, so that the primary logs the request.
+  cluster->isolate_nodes({"c"});
+  evict_all_but({"a", "b"});
+  ASSERT_TRUE(write_to_primary("x"));
+  floor_shard.store_floors(delayed_request);
   EXPECT_FALSE(can_search_unfenced("c"));
 }
 

@@ -90,7 +90,6 @@ void SearchDriver::poll_coordinator() {
   const FloorActions floor_actions = floor_check_.poll(
       now, std::ranges::any_of(actions,
                                [](const auto& action) { return std::holds_alternative<SendScan>(action); }));
-  // It takes two round trips, so it leaves first.
   if (floor_actions.read) {
     execute_action(*floor_actions.read);
   }
@@ -209,15 +208,16 @@ void SearchDriver::execute_action(FinishSearch action) {
 }
 
 void SearchDriver::execute_action(const SendFloorRead& action) {
-  select_client(action.address)
-      .call<proto::ReadFloorsResponse>(
-          action.address, action.request, action.timeout,
-          [this, read = action.read](Result<proto::ReadFloorsResponse> response) {
-            loop_.dispatch([this, read, response = std::move(response)]() mutable {
-              floor_check_.receive_floors(Clock::now(), read, std::move(response));
-              schedule_poll();
-            });
-          });
+  const auto on_response = [this, read = action.read](Result<proto::ReadFloorsResponse> response) {
+    loop_.dispatch([this, read, response = std::move(response)]() mutable {
+      floor_check_.receive_floors(Clock::now(), read, std::move(response));
+      schedule_poll();
+    });
+  };
+  for (const std::string& address : action.addresses) {
+    select_client(address).call<proto::ReadFloorsResponse>(address, action.request, action.timeout,
+                                                           on_response);
+  }
 }
 
 void SearchDriver::apply_verdict(SearchId id, FloorVerdict verdict) {

@@ -4,7 +4,6 @@
 
 #include "common/metrics.h"
 #include "index/scan/filter_parser.h"
-#include "placement/floor_shard.h"
 #include "search/search_options.h"
 
 namespace driftless {
@@ -12,7 +11,7 @@ namespace {
 
 void count_queries(FenceReason reason, size_t query_count) {
   static const auto kCounters = [] {
-    constexpr std::array kNames{"none",     "floor_shard",  "no_floor",      "old_epoch", "pause",
+    constexpr std::array kNames{"none",     "no_floor",     "old_epoch",     "pause",
                                 "unstable", "global_entry", "large_entries", "conflict"};
     static_assert(kNames.size() == to_underlying(FenceReason::kConflict) + 1);
     std::array<prometheus::Counter*, kNames.size()> counters{};
@@ -60,7 +59,17 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     const PauseId pause = environment_.host.find_unconfirmed_pause();
     FenceReason reason = FenceReason::kNone;
     for (size_t index = 0; index < shards_.size(); ++index) {
-      reason = std::max(reason, skip_fence(shards_[index], Epoch{floors[index]}, pause, collector));
+      reason = std::max(reason, skip_fence(shards_[index], Epoch{floors[index]}, pause,
+                                           reason == FenceReason::kNone ? &collector : nullptr));
+    }
+    // The replies wait for a fence anyway, so testing any entries would only add work and repeat queries.
+    if (reason != FenceReason::kNone) {
+      for (FencedShard& shard : shards_) {
+        if (shard.has_unstable_entries) {
+          shard = {{.shard = shard.shard}};
+        }
+      }
+      return reason;
     }
     std::vector<FootprintPointer> footprints = collector.take_footprints();
     const auto scanned =
@@ -88,6 +97,7 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
  private:
   struct FencedShard : ScannedShard {
     bool needs_fence = true;
+    bool has_unstable_entries = false;
     size_t pending_count = 0;  // Its fence, and the stability of what it scans.
   };
 
@@ -101,9 +111,10 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
     });
   }
 
-  FenceReason skip_fence(FencedShard& shard, Epoch floor, PauseId pause, FootprintCollector& collector) {
+  // collector is null once another shard needs a fence.
+  FenceReason skip_fence(FencedShard& shard, Epoch floor, PauseId pause, FootprintCollector* collector) {
     if (floor == Epoch{}) {
-      return shard.shard == kFloorShard ? FenceReason::kFloorShard : FenceReason::kNoFloor;
+      return FenceReason::kNoFloor;
     }
     ReplicaDriver* driver = environment_.host.find_replica(shard.shard);
     const auto suffix = driver == nullptr ? tl::unexpected(FenceReason::kOldEpoch)
@@ -112,7 +123,11 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
       return suffix.error();
     }
     if (!suffix->entries.empty()) {
-      if (const FenceReason reason = collector.add_entries(suffix->entries); reason != FenceReason::kNone) {
+      shard.has_unstable_entries = true;
+      if (collector == nullptr) {
+        return FenceReason::kNone;
+      }
+      if (const FenceReason reason = collector->add_entries(suffix->entries); reason != FenceReason::kNone) {
         return reason;
       }
     }
