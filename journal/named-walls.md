@@ -45,8 +45,11 @@ for each request, alternated. No checked answer was wrong.
 |---|---|---|---|
 | 400 mixed searches a second | 2,215, 2,236, 2,340 | 2,476, 2,408, 2,550 | 1.12, 1.08, 1.09 |
 | 200 writes a second, a tenth of them deletes | 3,090, 2,928, 2,909 | 3,455, 3,314, 3,482 | 1.12, 1.13, 1.20 |
+| 150 searches a second, 200,000 passages in 400 shards | 6,971, 7,513, 7,622 | 7,433, 8,957, 8,757 | 1.07, 1.19, 1.15 |
 
-A change took 18 to 32 ms in the median. The walls added 19 MB to the gateway, and 55 MB to the node. Single requests, one after another on the same clusters without changes, in milliseconds of processor time:
+In the first walled run with 400 shards, 9 of 1,499 searches were refused as overloaded. A test suite shared the cores, and the cause was not isolated. A change took 62 to 79 ms there.
+
+With 4 shards, a change took 18 to 32 ms in the median. The walls added 19 MB to the gateway, and 55 MB to the node. Single requests, one after another on the same clusters without changes, in milliseconds of processor time:
 
 | Request | Without walls | With walls |
 |---|---|---|
@@ -56,6 +59,9 @@ A change took 18 to 32 ms in the median. The walls added 19 MB to the gateway, a
 | Delete | 2.96, 2.72, 2.49 | 4.92, 4.54, 3.97 |
 | Count of one matter | 1.54, 1.60, 1.53 | 1.82, 1.55, 1.55 |
 | Count of everything | 1.74, 1.65, 1.63 | 4.30, 3.87, 4.31 |
+| Search with a rare phrase, walls evaluated on all tables | 4.64, 4.42, 3.70 | 6.05, 6.04, 6.18 |
+| The same, walls tested on the phrase's rows | 4.18, 4.02, 4.96 | 4.32, 4.28, 4.34 |
+| Search with a common phrase | 7.55, 6.86, 7.02 | 9.85, 9.47, 9.68 |
 | Update by filter | 20.7, 17.3, 18.2 | 97.0, 82.5, 85.9 |
 
 ## What failed
