@@ -1,7 +1,7 @@
 # Scans without a fence
 
-**This is a design. None of it is built: every scan still runs [its fence](scan-fence.md).** The evidence is a proof and three Spin models.
-The only latencies that were measured are the prototype's two. All other figures are counts or estimates.
+[docs/internals/unfenced-scans.md](../docs/internals/unfenced-scans.md) has the rules that are built, and their proof. This entry has the options, the changes from the
+modelled design, and the evidence. The tables of options are counts and estimates; only the section on measurements is measured.
 
 ## Problem
 
@@ -12,12 +12,6 @@ waits for the slowest of twice as many machines, over two nested round trips. Th
 2. Has a read elsewhere returned an entry that this replica has logged, but does not show yet?
 
 A replacement must answer both without a clock, keep P4, and need no controller for a search.
-
-## The design in three sentences
-
-Before a shard activates an epoch, the controller logs that epoch as the shard's **floor** in the first shard, the **floor shard**. A gateway
-reads all floors with one fence for each batch, beside the scans, and accepts an unfenced reply whose epoch is not below its floor. A replica
-replies unfenced only if no entry after its stable position could change the reply, and otherwise fences as today.
 
 ## Options for question 1
 
@@ -35,10 +29,8 @@ for each reply, no hedge and no shared fence, and leave out threshold updates, w
 | Three controllers are witnesses: read all, write one | 70 | 56,000 | 1, in 35 calls | The earlier proposal. See below. |
 | The same with majorities | 70 | 56,000 | 1, in 34 calls | With two controllers, one failure stops every failover. |
 | Two floor shards: read both, write one | 76 | 60,800 | 1, and 2 in 4 calls | The remaining outage gets rarer, but the loss of either shard makes all scans fence. Not needed yet. |
-| **One floor shard** | 70 | 56,000 | 1 in 31 calls, 2 in 2 | Chosen |
-
-The 70 are 64 for the scans, 4 for the floors and their fence, and 2 for the fence of the floor shard's own scan. If the fence's cost is
-proportional to the calls that have one, about 1 ms of the 17 remains. That is an extrapolation, and the first thing to measure.
+| One floor shard, read after a fence | 70 | 56,000 | 1 in 31 calls, 2 in 2 | Built first. It did not lower the median. |
+| **One floor shard, of which the gateway asks all replicas** | 70 | 56,000 | 1, in 32 calls and 2 of 3 | Chosen |
 
 The controllers as witnesses passed a Spin model of their own, but are a second replicated store. They need rules for seeding a restarted
 witness, for a witness's identity, for the handover to new witnesses, and for finding the last witness set after a restore of etcd, which stayed
@@ -55,7 +47,7 @@ and write. Every option that asks less than a majority of each shard therefore b
 
 Here the writes of shard s wait if the floor shard cannot commit **and** an in-sync replica of s is silent. Reads of s continue with fences. The
 floor shard then has lost its majority or cannot recover, so answers are already partial and an operator is needed. One zone cannot cause
-it, provided that no zone has a majority of the floor shard. Declaring the silent replica lost ends it (R3).
+it, provided that no zone has a majority of the floor shard. Declaring the silent replica lost ends it.
 
 ## Options for question 2
 
@@ -75,74 +67,55 @@ are independent of writes. A client that searches for what it has just written c
 [scan-fence.md](scan-fence.md) rejected the stable snapshot, because a replica hears of stability after the client may have its acknowledgement.
 The test removes that objection. In return, an unfenced scan needs no `wait_until_stable`, and the test looks in one direction only.
 
-## Rules
+## Changes from the modelled design
 
-The floor shard's **history** is the epoch of the last element of its `recoveries`, or zero. It changes whenever entries may have been dropped.
+| The models | Built | Why |
+|---|---|---|
+| The floors are read after a fence, and the floor shard's scans always fence. | The gateway asks all replicas of the floor shard, and needs a majority in one activated epoch. That epoch is the floor shard's own floor. | One nested round trip in a search costs the median as much as 32. With the first version, it was 16.9 to 19.4 ms against 17.9 to 19.2 with fences. The second also needs no rotation or hedging. |
+| Replies carry epochs, and the gateway compares each shard's. | Requests carry the floors, the replica compares, and the gateway confirms one version number. | No work for each query and shard, and no change to coverage or retries. A stale replica fences instead of answering in vain. The price: a changed floor repeats the searches in progress. |
+| Every dropped reader needs a floor. | A reader that has reported the epoch needs none, and fences. | Moves would otherwise repeat all searches in progress, and would stop their shard's writes while the floor shard is down. |
+| The controller calls the primary. | Requests travel in the assignment, and results in the report. | The controller gets no new I/O, and a primary behind a relay works. |
+| A row for each floor | Two packed arrays in `ShardState` | Snapshots copy them without new code. They take at most 6.4 KB for 400 shards. |
+| Each tenure seeds all floors. | It requests only unknown ones. | A seed is a write, which activates a pending eviction, and would make every shard with a pending eviction fence. |
+| The floor shard is down while the planner can issue no epoch. | Also after 3 s without progress | Full disks and disputed replicas block no epoch. |
+| Footprints are computed when an entry is logged, and dropped by truncations. | They are computed by the first scan, and cached under the entry's address. | Loads without searches pay nothing, and a truncation needs no rule. |
+| A step of a delete by filter has keys. | Every change by filter is global. | It is rare, and its applier is the most intricate. |
+| Phrases count as matching. | They are evaluated on the candidate. | A rare phrase has no cutoff, so every pending put would repeat the most expensive searches. |
 
-- **R1. Readers.** A configuration lists its `readers`: the in-sync incarnations of the last activated epoch, and of every epoch issued since.
-  Issuing an epoch adds to the list, and only an activation resets it.
-- **R2. Raise before activating.** If a reader is not in sync in epoch E, E is activated only after the floor shard has acknowledged a floor of
-  at least E. This includes moves and recoveries. The request leaves when the activation is needed, beside the preparation. A pending
-  eviction therefore raises nothing until a write waits. A halt for a fork raises the floor too, but does not wait for it.
-- **R3. Exemptions.** The floor shard needs no floor, because its own scans always fence. Clusters of fewer than three replicas always fence.
-  While the planner can issue no epoch for the floor shard, R2 ignores the readers that have stopped, by the evidence of
-  `can_old_quorum_survive`, or are declared lost. Otherwise one lost shard would keep all others from restarting.
-- **R4. Floors belong to a history.** A request has a shard's last *issued* epoch, and the history that the controller knew when it chose that
-  epoch. It is sent only after the tenure has the reports that allow it to change that shard. Applying it takes the maximum of each number. A
-  floor that is absent, or of another history than the answering replica's, is unknown. The controller sends a request for each unknown floor.
-- **R5. Read the floors after the search has arrived.** The floor shard answers after a scan's fence, from its newest applied state. Retries of
-  a search may reuse the answer. Later searches may not.
-- **R6. Compare epochs.** The gateway accepts a shard's unfenced reply only if its floor is known, and at most the reply's epoch.
-- **R7. Test the pending entries.** After the request has arrived, the replica reads in one step its activated epoch, a snapshot at a stable
-  position, and the footprints of all entries from there to the end of its log, committed or not. That epoch must have its incarnation in sync.
-  It replies unfenced to a query only if no footprint conflicts with the reply. A missing footprint conflicts, and a truncation deletes footprints.
-- **R8. Otherwise fence.** No search waits for a floor, an activation or a commit. Fenced scans and all other reads stay as they are.
+The design had one hole, which reading the word index showed. A phrase may cross into the next passage of its document. So a put or delete of `X#1`, however far from the
+query, can make `X#0` a hit. A query with phrases now conflicts with every entry that changes a part of a document.
 
-### Footprints
+Piggybacking the floors on the floor shard's scan was rejected. It saves six messages a batch, but a drifted floor shard would make all scans fence, and an unreachable one
+would be noticed only near the deadline.
 
-An entry's **footprint** is computed from its payload alone. It is either **global**, or has the routing keys that the entry may change and the
-**candidates** that it may add, each a vector with metadata. Conditions, walls and retries only skip mutations, so they are ignored.
+## Measurements
 
-| Entry | Footprint |
-|---|---|
-| A no-op, a barrier, or a filter change's start without a step, cancellation or `document_field_use` | Empty |
-| A put, or a `DocumentMutation.Replacement`, which includes amendments | Its key, and a candidate for each passage, whose vector must match its logged digest |
-| A delete, a `Removal`, or a filter change's step or `first_step` without texts | Its keys |
-| A step with texts, which is an update: it has neither the resulting metadata nor digests | Global |
-| A schema change, a migration step, a migration's copies, a restore's entries, a redacted line, a legacy write, a space's opening or retirement, a digest update, any future kind | Global |
+[The internals page](../docs/internals/unfenced-scans.md#measurements) has the final table and its method. The machine's load average was 50 to 130, so p99 is noisy. What each step gained:
 
-A reply's **cutoff** is the distance of its last hit if it has k hits. Otherwise it is the threshold that the scan used, or infinite. A footprint
-conflicts with the reply if one of these holds:
+| Step | Case | p50 before | After |
+|---|---|---|---|
+| Floors, read after a fence | 3 groups, 35 writes/s | 17.9, 18.7, 19.2 ms | 16.9, 18.4, 19.4 ms |
+| The gateway counts the majority | The same | 16.9, 18.4, 19.4 ms | 10.4, 10.5, 10.7 ms |
+| No test of entries in a request that has a fence anyway | 1 group, 3,500 writes/s, saturated | 37.9, 43.4, 47.8 ms | 28.7, 28.8, 29.5 ms |
 
-1. It is global, or lacks a vector in the query's space.
-2. It has the routing key of a hit.
-3. A candidate matches the filter, with its wall, and its distance is at most the cutoff. Phrases and `after` count as matching.
-4. The filter cannot compare a value of a candidate, at any distance, because that makes the search a 400.
-5. It has any key, and the reply depends on rows that are not hits: a hit has a `copy_count` above 1, or the query has `after` and collapses.
+In the saturated case, fences from the start take 25 ms, so skipping them still loses 4 ms there. That was not profiled. A likely cause is that the node parses entries on its loop until it
+reaches the limit of candidates. Before the last step, shards within the limit stayed unfenced beside fenced ones, and about a fifth of the queries ran twice.
 
-A rejection is always fenced. So are the scans of a shard during an update by filter, a declaration, a migration or a backfill. Searches with
-phrases or `collapse` will conflict more often than the table says. Count the conflicts by reason before refining any of them.
+The estimate of 0.02% of the batches is for 62.5 million passages a node, and was not checked. With 20,000 to 100,000, 0.4% to 1.2% of the nodes' queries conflicted. The mixed profile also edits popular
+passages and asks for up to 100 hits. The gain at 32 groups on separate machines is not measured either.
 
-## Proof
+The floor adds little to a failover, which the failure timeout of 1.5 s dominates. The shards of a killed node took writes after 1.40 to 1.65 s if the floor shard was intact, and after 1.55 to
+1.68 s if it had lost a replica too. The controller survived in those runs.
 
-Let a write be acknowledged or read before the search began, and committed in epoch W. Let replica m send an accepted reply in epoch F.
+## Simulator
 
-1. **Every activation after F has m as a reader, until one drops m.** F was prepared on a majority before its activation, so every later tenure
-   adopts F or a successor, even after a restore of etcd. By R1, those list m, whether or not they record F's activation.
-2. **No epoch D with F < D ≤ W has dropped m.** Otherwise take the first. It was activated before the search began. m was running later, so R3
-   does not apply, and a floor of at least D was acknowledged. If the floor shard has kept that entry, the read of R5 sees it, by P4 for that shard.
-   If a recovery has dropped it, the floor is of a later history. Its request was made after D was issued, so it is at least D too. R6 rejects the reply.
-3. **So m has logged the write.** If W ≥ F, its commit waited for m. If W < F, F's preparation did. No truncation removes a committed entry.
-4. **The reply has the write.** It is in the snapshot, or has a footprint. Without a conflict, no hit is changed or removed and no row enters
-   the hits, so by induction the reply is the same at every position from the snapshot to the log's end.
-5. **No later read sees less.** The snapshot is stable, so the existing proof covers later fenced reads, and steps 1 to 4 later unfenced ones.
+The simulator has one replicated shard. It plays the data shard beside a floor shard that is a register, and for a second gateway it plays the floor shard.
+Only the tests with real processes have two replicated shards at once. 450 seeds pass, a third each with lost disks, restores of etcd and declared losses, with 341,000 checked
+answers without a fence. A quarter of those came from a replica with unstable writes.
 
-A floor that is too high only causes fences. So delayed requests, duplicates and deposed controllers are harmless, and R2 need not wait for the
-preparation. The proof assumes what replication assumes today: a later activation has a greater epoch, also after a restore.
-
-The [limits of the fault model](../docs/guarantees.md) change in two ways. A majority of the floor shard that is declared lost but keeps running
-serves old floors, so answers that already have its outdated passages may also have those of another evicted replica. And under R3, one wrong
-declaration or block-device clone suffices where today it takes a majority. That is why R3 applies only while the floor shard is down.
+Each of the 31 removals in `check_removals.sh` is caught. They were applied to a development build, with 24 seeds or fewer. At that count, random runs catch only five: the floor itself, its comparison, the
+repeat after a change, the wait for a silent reader, and the test of unstable entries. The others need the scripted executions or the unit tests. Two were missed at
+first, and got a test each: the maximum of a floor and a delayed request, and the conflict with a collapsed page.
 
 ## Counterexamples
 
@@ -191,64 +164,9 @@ Not modelled: the floor shard's own replication, which is a register here; the e
 running; halts; `collapse` by field, `after` and `max_document_count`; documents of several passages; and shard splits. A restarted replica's
 report does not count after a restore in the model, although it can in the product. The simulator must cover these.
 
-## Implementation plan
+## Next steps
 
-Each step can land alone. Scans change only in step 4.
-
-**1. The floors.**
-
-| File | Change |
-|---|---|
-| New `proto/epoch_floor.proto` | `EpochFloor {shard, epoch, history}`. `EpochFloorUpdate {floors}`. `ReadFloorsRequest {known_position, known_history}`. `ReadFloorsResponse {position, history, floors}` has only known floors, and omits them if both numbers are unchanged. The position is that of the last update. |
-| `proto/storage.proto` | `LogRecord.epoch_floor_update`, and `ShardState.floor_position`. This raises the database and RPC formats. |
-| New `storage/shard/epoch_floor_rows` | Applies an update, with one row for each shard. Snapshots copy the rows, and backups do not. |
-| New `node/floor_service` | `RaiseFloors` proposes on the primary. It needs no ticket, and bypasses the proposal window, the 429, and the refusals of a migration or restore. `ReadFloors` uses `fence_scan`, and works on an unverified replica. |
-
-**2. The controller.**
-
-| File | Change |
-|---|---|
-| `proto/replication.proto`, `replication/configuration` | `ShardConfiguration.readers`, as nodes and incarnations. An older record's are the in-sync members of both its epochs. Above 16, a flag replaces the list and always requires a floor. |
-| `replication/planner` | `compare_with_current` adds readers, and `activate_epoch` resets them. `ShardEvidence` gains `acknowledged_floor` and `is_floor_shard_down`. `ShardPlan.required_floor` is set while R2 holds up an activation, and by `halt_shard`. |
-| New `controller/planning/floor_writer` | A state machine without I/O. It puts the required floors of all shards in one request, retries, and seeds all shards at each tenure's start and each new history. It sends only epochs that etcd has committed. |
-| `controller/active_tenure`, `status` | Sends the requests. A shard that waits names the floor shard and the silent node. |
-
-The floor request is the write that activates the floor shard's own pending eviction. After a zone's loss, the other shards therefore wait for one
-more activation and one write. Measure that against the 3 s within which writes must resume. A hung disk in the floor shard delays other
-failovers until its eviction, by up to 5 s.
-
-**3. The footprints.**
-
-| File | Change |
-|---|---|
-| New `replication/pending_footprints` | No I/O. It has one shared, immutable slot for each position after the stable snapshot. `ReplicaLog`'s appends, truncations and resets drive it in the same step, before any `AppendResponse`. Entries that were read from disk are global. |
-| New `replica/scan/entry_footprint` | The table above, as a `switch` without `default`. It embeds on a worker when the entry is logged, and puts the vectors in `VectorCache` for the apply. Above 4,096 pending candidates on a node, further entries are global. |
-| New `replica/scan/conflict_test` | The five conditions, as a pure function. It costs about 3 distances for each query and node at 3,500 writes/s. |
-| `replica/vectors/published_vectors` | Retains the snapshots from the stable position on. The visibility timeout still releases them, and scans then fence. |
-| `storage/shard/entry_applier` | Checks with `DRIFTLESS_CHECK` that each changed passage has a key of its entry's footprint, unless that is global. |
-
-**4. The scans.**
-
-| File | Change |
-|---|---|
-| `proto/search.proto` | `ScanRequest.unfenced_shards`, so that a fence is the default. `ScanResponse.shard_epochs` has the activated epoch of each shard that was scanned unfenced, in every message of the stream. |
-| `replica/scan/fenced_scan` | `start_fence` skips the fence and the stability wait of such a shard, unless a footprint is already global, the snapshot is gone, or the node has an unconfirmed pause. |
-| `replica/scan/scan_attempt` | Tests each query's reply before sending it, against the slots that it took at the start. It gives the queries that conflict to a fenced scan. |
-| New `search/floor_check`, `search/coordinator` | One hedged `ReadFloors` for each batch, which leaves with it. A reply counts for coverage once R6 holds. Otherwise, or after the step timeout, its shards are retried with a fence, which costs the replica no health. An unchecked reply's thresholds count as guesses. |
-| `search/scan_plan` | Requests a fence for the floor shard, for a shard whose last floor was unknown or above its route's epoch, for all shards while the last `ReadFloors` has failed, and in a cluster of one group. An aggregator applies R5 and R6 itself. |
-| `docs/guarantees.md` | P3 allows a provably current answer from a replica without a majority. P4 is unchanged. |
-
-Never split the floor shard without a further rule: it must answer "unknown" for all floors before its successor accepts one.
-
-**Simulator checks.** Give `tests/simulator` a floor shard beside its data shard, and entries with keys and distances. `checker` compares each accepted
-reply with the model's answer at every position from the last revealed one to the last stable one, and needs one match. Add each mutation of
-`epochs.pml` and `conflicts.pml` to `check_removals.sh`, and run with `--restore-etcd` and `--declare-lost`. Script these cases:
-
-- Each counterexample above.
-- A zone is lost with the active controller and both primaries. Every answer is full, and writes resume within 3 s.
-- All controllers stop, and then one replica of each shard. Searches continue, and those without a conflict stay unfenced.
-- The floor shard loses its majority, and all other nodes restart. The other shards recover.
-- At 3,500 writes/s, under 1% of the searches fence on a data shard.
-
-A property test should apply random entries of every kind to a real store and index, and compare the replies before and after whenever
-`conflict_test` finds no conflict. It is the only check of the footprint table against the appliers.
+- A split must leave the floors in shard 0. A new shard's floor is unknown until the controller requests it, so it fences meanwhile. A split's entries are global.
+- A change of any floor repeats all searches in progress. If that shows in the tail, let replies name their lowest margin over the floors.
+- Conflicts are tested after the scan, so a query pays for two. Where most queries conflict, as on small shards under heavy writes, a node could fence from the start.
+- A floor that an activation did not wait for is remembered only by its tenure. Storing it in the shard's record would narrow the limit in `guarantees.md`.
