@@ -9,7 +9,7 @@ ready.
 gets each view, and an upgrade waits for it. It probes the controllers meanwhile, and returns to the direct link when the active one
 answers.
 
-**What stays open.** A restarted node does not serve until a controller has issued a new epoch. The frozen promises disagree here (Z9): G17 lets a
+**What cannot be fixed.** A restarted node does not serve until a controller has issued a new epoch. The frozen promises disagree here (Z9): G17 lets a
 node start and serve without a controller, and G18 requires one after a restart of a shard's replicas.
 
 While a voter is absent, no fix is safe. Take replicas A, B and C, and two runs. In the first, C and the controllers die, and A restarts. In the
@@ -17,10 +17,18 @@ second, B is cut off, a new epoch of A and C acknowledges a delete, C and the co
 before that epoch. One outdated disk is within the fault model (G2). A and B have the same state in both runs, so an answer in the first is a
 deleted passage in the second. If B and C still run, the shard serves without A anyway.
 
-That leaves the case in which every voter is reachable and a majority has restarted. Their logs can end in entries that an earlier read may or may
-not have returned, and only a new epoch decides those. Reads would be safe if all logs were equal and fully applied. That case is not shown to be
-impossible. It needs a second read protocol, without incarnations, and was not built: it would help only a shard that was idle, and a mistake in it
-would turn a wait into wrong answers.
+That left the case in which every voter is reachable and a majority has restarted. **It is unsafe too**, because the voters that a disk names may
+no longer be the shard's. Take five nodes, a shard on A, B and C, and a gateway G. Stop A, B, C and G, and take snapshots of A and B.
+
+| Run 1 | Run 2 |
+|---|---|
+| Nothing happens. | A and B start. C stays down and is rebuilt on D. B stops and is rebuilt on E. A, D and E acknowledge a delete through another gateway. A stops, and A and B are restored from the snapshots. |
+
+In both runs, A, B, C and G now start, and reach nobody else. Run 2 is within the fault model: of the shard's disks, only A's is outdated, and no
+operator has declared anything. The four processes have the same bytes in both runs, with equal and fully applied logs, and clocks may be
+wrong. So they act alike, and an answer in run 1 is a deleted passage in run 2. That rules out any protocol, a unanimous epoch change included.
+A cluster of exactly three nodes is no exception, since D and E may have joined after the snapshots. Nor does asking the floor shard help: A, B
+and C may be its former voters too.
 
 A second review considered two designs, and built neither:
 
@@ -35,4 +43,4 @@ Both trade a wait, which needs the loss of all controllers or of most of etcd, f
 Operators' commands are not relayed.
 
 **Tests.** `test_gateway_without_controller_link_follows_upgrade_and_failover` in `tests/drift/test_upgrade_faults.py`.
-`test_restarted_node_serves_without_a_controller` there is expected to fail.
+`tests/cluster/test_restart_without_controller.py` stages both runs, and expects a 503 until the controller returns.

@@ -18,6 +18,8 @@ less likely that two dead nodes share a shard.
 
 ## Moves
 
+The greedy moves below were replaced by [moves toward a target](zones-and-groups.md).
+
 A move changes only a shard's desired nodes. The replication planner does the rest, so moves add no safety argument.
 
 The test kills one node of two groups of three (20 shards), lets its replicas be rebuilt, and starts it again.

@@ -26,6 +26,13 @@ groups:
         annotations:
           summary: "No controller is active, so a failed primary is not replaced."
           action: "Check etcd's quorum and the controllers' logs. For 'database space exceeded', run `etcdctl compact` with the current revision, `etcdctl defrag` and `etcdctl alarm disarm`."
+      - alert: DriftlessZoneLossUnsurvivable
+        expr: max by (lost_zone) (driftless_cluster_zone_loss_unsurvivable) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of {{ $labels.lost_zone }} would stop searches, writes or failovers."
+          action: "Run `driftless status`, which says what the other zones lack. Start their stopped processes, or add some."
       - alert: DriftlessEtcdCompactionFailing
         expr: increase(driftless_controller_compaction_failures_total[30m]) > 2
         labels: {severity: warning}

@@ -28,6 +28,15 @@ tl::unexpected<Error> make_inactive_error() {
   return make_error(ErrorCode::kNotPrimary, "the controller is taking over or stepping down");
 }
 
+std::vector<EtcdMemberState> list_etcd_members(const ControllerOptions& options,
+                                               const std::vector<bool>& is_alive) {
+  std::vector<EtcdMemberState> members(is_alive.size());
+  for (size_t index = 0; index < members.size(); ++index) {
+    members[index] = {options.etcd_zones.empty() ? "" : options.etcd_zones[index], is_alive[index]};
+  }
+  return members;
+}
+
 }  // namespace
 
 Status check_stored_cluster_id(const std::filesystem::path& data_directory,
@@ -45,10 +54,13 @@ Status check_stored_cluster_id(const std::filesystem::path& data_directory,
 }
 
 ActiveTenure::ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model,
-                           EtcdClient& etcd, const ElectionResult& election, RpcClient& rpc)
+                           EtcdClient& etcd, const ElectionResult& election, RpcClient& rpc,
+                           std::string failed_zone)
     : options_(options),
       initial_model_(initial_model),
       rpc_(rpc),
+      address_(election.leader.address()),
+      failed_zone_(std::move(failed_zone)),
       migration_(std::make_shared<MigrationDriver>(rpc)),
       store_(etcd, election) {
   thread_ = std::thread([this] {
@@ -89,6 +101,7 @@ Status ActiveTenure::load_records() {
       options_.data_directory, records->empty() ? "" : records->front().cluster().cluster_id()));
   CoordinatorOptions coordinator_options = options_.coordinator;
   coordinator_options.is_cluster_inherited = !records->empty();
+  coordinator_options.failed_zone = failed_zone_;
   if (records->empty()) {
     auto record = create_cluster();
     DRIFTLESS_RETURN_IF_ERROR(record);
@@ -101,6 +114,7 @@ Status ActiveTenure::load_records() {
                format_space_id(SpaceId{cluster.spaces().active().space()}));
   const MutexLock lock(mutex_);
   coordinator_.emplace(coordinator_options, generate_random_id(), *records);
+  coordinator_->set_etcd_members(list_etcd_members(options_, std::vector(options_.etcd_urls.size(), true)));
   has_loaded_records_ = true;
   get_counter("controller_terms_total", "Tenures that this controller has begun").Increment();
   get_gauge("controller_activation_timestamp_seconds", "When this controller last became active")
@@ -263,7 +277,14 @@ void ActiveTenure::advance_time(Duration elapsed) {
   }
   if (Clock::now() >= next_metrics_time_ && !coordinator_->is_warming_up()) {
     next_metrics_time_ = Clock::now() + kMetricsInterval;
-    publish_cluster_metrics(&coordinator_->get_model());
+    publish_cluster_metrics(&coordinator_->get_model(), coordinator_->get_etcd_members());
+  }
+}
+
+void ActiveTenure::set_etcd_liveness(const std::vector<bool>& is_alive) {
+  const MutexLock lock(mutex_);
+  if (coordinator_) {
+    coordinator_->set_etcd_members(list_etcd_members(options_, is_alive));
   }
 }
 
@@ -271,6 +292,7 @@ void ActiveTenure::handle_coordinator_change() {
   advance_round();
   proto::HeartbeatPrompt prompt;
   prompt.set_round(coordinator_->get_round());
+  prompt.set_controller_address(address_);
   for (const std::string& address : coordinator_->take_prompt_addresses()) {
     rpc_.send(address, prompt);
   }

@@ -33,8 +33,9 @@ using Command = Callback<Result<Decision>(const ClusterModel&)>;
 class ActiveTenure {
  public:
   // initial_model becomes the reference if etcd holds no cluster yet. The references must outlive stop().
+  // See CoordinatorOptions for failed_zone.
   ActiveTenure(const ControllerOptions& options, const proto::ModelReference& initial_model, EtcdClient& etcd,
-               const ElectionResult& election, RpcClient& rpc);
+               const ElectionResult& election, RpcClient& rpc, std::string failed_zone);
   ~ActiveTenure() { stop(); }
 
   [[nodiscard]] Result<proto::HeartbeatResponse> handle_heartbeat(const proto::HeartbeatRequest& request);
@@ -55,6 +56,9 @@ class ActiveTenure {
 
   // Call it periodically on the thread that handles heartbeats. See Coordinator::advance_time.
   void advance_time(Duration elapsed);
+
+  // Has one element for each of ControllerOptions::etcd_urls.
+  void set_etcd_liveness(const std::vector<bool>& is_alive);
 
   // Whether etcd has failed or refused a transaction, which ends the tenure.
   bool has_failed() const { return has_failed_; }
@@ -93,6 +97,8 @@ class ActiveTenure {
   const ControllerOptions& options_;
   const proto::ModelReference& initial_model_;
   RpcClient& rpc_;
+  const std::string address_;
+  const std::string failed_zone_;
   const std::shared_ptr<MigrationDriver> migration_;
   RecordStore store_;  // Used by thread_ only.
   std::atomic<bool> has_failed_ = false;

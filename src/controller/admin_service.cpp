@@ -1,7 +1,7 @@
 #include "controller/admin_service.h"
 
 #include "controller/planning/lost_nodes.h"
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "controller/planning/upgrade_plan.h"
 #include "embedding/drift/example_texts.h"
 

@@ -37,6 +37,7 @@ constexpr Duration kRenewalTimeout = 3s;
 constexpr Duration kViewConfirmationDuration = 1s;
 // A tenure that makes no progress during this many renewals ends. A pause of the process counts as one.
 constexpr size_t kMaxStalledRenewalCount = 50;
+constexpr Duration kEtcdProbeInterval = 1s;
 
 // Returns false if a stop is requested.
 bool sleep_unless_stopped(const std::stop_token& stop, Duration duration) {
@@ -60,6 +61,7 @@ class Controller::State {
 
   ~State() {
     election_thread_ = {};
+    etcd_probe_thread_ = {};
     control_.stop();
     loop_.stop();
     bundle_worker_.stop();
@@ -94,6 +96,9 @@ class Controller::State {
       }
     });
     election_thread_ = std::jthread([this](const std::stop_token& stop) { run_elections(stop); });
+    if (!options_.etcd_zones.empty()) {
+      etcd_probe_thread_ = std::jthread([this](const std::stop_token& stop) { probe_etcd_members(stop); });
+    }
     return {};
   }
 
@@ -166,27 +171,50 @@ class Controller::State {
     return takeover_monitor_.should_take_over(voter_count, now);
   }
 
+  // Returns the zone of the leader if that zone seems to be lost, and otherwise an empty string.
+  std::string find_failed_zone(const std::string& leader_name) const {
+    const ClusterViewPointer view = control_.get_view();
+    const proto::Member* leader =
+        view && leader_name != options_.name ? view->find_member(leader_name) : nullptr;
+    return leader != nullptr && takeover_monitor_.has_zone_failed(*view, leader->zone(), Clock::now())
+               ? leader->zone()
+               : "";
+  }
+
+  void probe_etcd_members(const std::stop_token& stop) {
+    set_thread_name("etcd-probes");
+    while (sleep_unless_stopped(stop, kEtcdProbeInterval)) {
+      if (find_tenure()) {
+        const std::vector<bool> is_alive = etcd_->probe_members();
+        if (const auto tenure = find_tenure()) {
+          (*tenure)->set_etcd_liveness(is_alive);
+        }
+      }
+    }
+  }
+
   // As a member, a controller receives the spaces and so keeps a copy of every model in use.
   ControlClientOptions make_member_options() {
-    return {.name = options_.name,
-            .role = proto::ROLE_CONTROLLER,
-            .data_directory = options_.data_directory,
-            .credentials = options_.credentials,
-            .collect_report =
-                [this] {
-                  proto::MemberReport report;
-                  drift_.add_to_report(report);
-                  return report;
-                },
-            .on_view =
-                [this](const ClusterViewPointer& view, std::span<const ShardId> /*changed_shards*/) {
-                  drift_.set_peers(list_model_sources(*view, options_.name));
-                  drift_.set_spaces(view->settings.spaces());
-                },
-            .on_incident_stored =
-                [this](const std::string& id, uint32_t revision) {
-                  drift_.get_incidents().acknowledge(id, revision);
-                }};
+    return {
+        .name = options_.name,
+        .zone = options_.zone,
+        .role = proto::ROLE_CONTROLLER,
+        .data_directory = options_.data_directory,
+        .credentials = options_.credentials,
+        .collect_report =
+            [this] {
+              proto::MemberReport report;
+              drift_.add_to_report(report);
+              return report;
+            },
+        .on_view =
+            [this](const ClusterViewPointer& view, std::span<const ShardId> /*changed_shards*/) {
+              drift_.set_peers(list_model_sources(*view, options_.name));
+              drift_.set_spaces(view->settings.spaces());
+            },
+        .on_incident_stored = [this](const std::string& id,
+                                     uint32_t revision) { drift_.get_incidents().acknowledge(id, revision); },
+        .on_current_view = [this](TimePoint time) { takeover_monitor_.record_leader_contact(time); }};
   }
 
   Result<std::shared_ptr<ActiveTenure>> find_tenure() const {
@@ -210,16 +238,20 @@ class Controller::State {
     Election election(*etcd_, candidate, std::bind_front(check_stored_cluster_id, options_.data_directory));
     TimePoint next_log_time = Clock::now() + 3s;
     EtcdRevision leader_revision = 0;
+    std::string leader_name;
     do {
-      const auto result = election.run_campaign(is_leader_partitioned() ? leader_revision : 0);
-      if (const EtcdRevision revision = result ? result->revision : 0;
-          std::exchange(leader_revision, revision) != revision) {
-        takeover_monitor_.clear_refusals();
-      }
+      const std::string failed_zone = find_failed_zone(leader_name);
+      const auto result =
+          election.run_campaign(is_leader_partitioned() || !failed_zone.empty() ? leader_revision : 0);
       if (result) {
+        if (std::exchange(leader_revision, result->revision) != result->revision) {
+          takeover_monitor_.clear_refusals();
+          takeover_monitor_.record_leader_contact(Clock::now());
+        }
+        leader_name = result->leader.name();
         follow_leader(result->leader.address());
         if (result->has_won) {
-          serve_tenure(stop, election, *result);
+          serve_tenure(stop, election, *result, failed_zone);
         }
       } else if (Clock::now() >= next_log_time) {
         spdlog::warn("cannot campaign: {}", result.error().message);
@@ -228,10 +260,11 @@ class Controller::State {
     } while (sleep_unless_stopped(stop, kCampaignInterval));
   }
 
-  void serve_tenure(const std::stop_token& stop, Election& election, const ElectionResult& result) {
+  void serve_tenure(const std::stop_token& stop, Election& election, const ElectionResult& result,
+                    const std::string& failed_zone) {
     std::shared_ptr<ActiveTenure> tenure;
     try {
-      tenure = std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, result, rpc_);
+      tenure = std::make_shared<ActiveTenure>(options_, initial_model_, *etcd_, result, rpc_, failed_zone);
     } catch (const std::system_error& error) {
       spdlog::error("cannot start the tenure's thread: {}", error.what());
       std::ignore = election.resign_tenure();
@@ -304,6 +337,7 @@ class Controller::State {
   std::shared_ptr<ActiveTenure> tenure_ GUARDED_BY(tenure_mutex_);  // Null on a standby.
   std::string leader_address_ GUARDED_BY(tenure_mutex_);
   std::jthread election_thread_;
+  std::jthread etcd_probe_thread_;
 };
 
 Result<std::unique_ptr<Controller>> Controller::start(ControllerOptions options) {

@@ -1,6 +1,7 @@
 #include "controller/controller_metrics.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "common/metrics.h"
 #include "controller/planning/replica_moves.h"
@@ -46,9 +47,25 @@ void publish_shard_metrics(const ClusterModel& model) {
   set_gauge("repair_grants", "Replicas that may repair now", grant_count);
 }
 
+void publish_zone_metrics(const ClusterModel& model, std::span<const EtcdMemberState> etcd_members) {
+  // A zone that is no longer declared keeps its gauge, at zero. Tests run several controllers in one process.
+  static std::mutex mutex;
+  static std::set<std::string> published_zones;
+  const std::scoped_lock lock(mutex);
+  const std::map<std::string, ZoneRisk> risks = assess_zone_risks(model, etcd_members);
+  for (const auto& [zone, risk] : risks) {
+    published_zones.insert(zone);
+  }
+  for (const std::string& zone : published_zones) {
+    set_gauge("zone_loss_unsurvivable", "1 if losing the zone now would stop searches, writes or failovers",
+              risks.contains(zone) && !risks.at(zone).list_problems().empty(), {{"lost_zone", zone}});
+  }
+}
+
 }  // namespace
 
-void publish_cluster_metrics(const ClusterModel* active_model) {
+void publish_cluster_metrics(const ClusterModel* active_model,
+                             std::span<const EtcdMemberState> etcd_members) {
   // It is 1 only while the other gauges describe the cluster.
   prometheus::Gauge& active_gauge = get_gauge("controller_active", "1 on the active controller");
   if (active_model == nullptr) {
@@ -57,6 +74,7 @@ void publish_cluster_metrics(const ClusterModel* active_model) {
   const ClusterModel empty_model;
   const ClusterModel& model = active_model == nullptr ? empty_model : *active_model;
   publish_shard_metrics(model);
+  publish_zone_metrics(model, etcd_members);
   for (const auto& [role, role_name] :
        {std::pair(proto::ROLE_NODE, "node"), std::pair(proto::ROLE_GATEWAY, "gateway"),
         std::pair(proto::ROLE_CONTROLLER, "controller")}) {

@@ -16,11 +16,13 @@ inline constexpr uint32_t kMaxReplicaCount = 7;
 
 struct ControllerOptions {
   std::string name;
+  std::string zone;  // May be empty.
   std::string listen_address;
   // Empty means the bound address.
   std::string advertised_address;
   std::filesystem::path data_directory;
   std::vector<std::string> etcd_urls;
+  std::vector<std::string> etcd_zones;  // Empty, or one for each URL.
   EtcdUser etcd_user;
   RpcCredentials credentials;
 

@@ -116,6 +116,7 @@ Gateway::~Gateway() {
 ControlClientOptions Gateway::make_control_options() {
   return {
       .name = options_.name,
+      .zone = options_.zone,
       .role = proto::ROLE_GATEWAY,
       .controller_addresses = options_.controller_addresses,
       .data_directory = options_.data_directory,

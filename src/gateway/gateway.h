@@ -18,6 +18,7 @@ namespace driftless {
 
 struct GatewayOptions {
   std::string name;
+  std::string zone;  // May be empty.
   std::string http_address;
   std::string rpc_address;
   std::string advertised_address;  // For RPC. Empty means the bound address.

@@ -23,7 +23,10 @@ json::array format_members(const ClusterView& view, proto::MemberRole role) {
   for (const auto& [name, member] : view.members) {
     if (member.role() == role) {
       members.push_back(
-          json::object{{"name", name}, {"address", member.address()}, {"alive", member.is_alive()}});
+          json::object{{"name", name},
+                       {"address", member.address()},
+                       {"zone", member.zone().empty() ? json::value() : json::value(member.zone())},
+                       {"alive", member.is_alive()}});
     }
   }
   return members;

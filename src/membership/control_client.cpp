@@ -64,6 +64,7 @@ class ControlClient::State {
     loop_.post([this, advertised_address] {
       member_.set_name(options_.name);
       member_.set_role(options_.role);
+      member_.set_zone(options_.zone);
       member_.set_address(advertised_address);
       member_.set_is_alive(true);
       start_key_announcements();
@@ -98,6 +99,7 @@ class ControlClient::State {
 
   void handle_prompt(const proto::HeartbeatPrompt& prompt) {
     round_ = prompt.round();
+    loop_.post([this, address = prompt.controller_address()] { switch_to_prompting_controller(address); });
     request_heartbeat();
   }
 
@@ -183,6 +185,20 @@ class ControlClient::State {
     active_address_ = address;
   }
 
+  // A new controller's first prompt ends the wait for a heartbeat to its silent predecessor. A member
+  // whose last heartbeat has succeeded ignores it, since the sender may belong to a copy of the cluster.
+  void switch_to_prompting_controller(const std::string& address) {
+    const std::vector<std::string> addresses = list_controller_addresses();
+    if (std::exchange(last_prompt_address_, address) != address && has_last_heartbeat_failed_ &&
+        relay_address_.empty() && std::ranges::count(addresses, address) != 0 &&
+        addresses[failure_count_ % addresses.size()] != address) {
+      ++call_count_;
+      consecutive_failure_count_ = 0;
+      select_controller(address);
+      schedule_heartbeat(Duration::zero());
+    }
+  }
+
   // Replaces the timer that is pending. interval counts from the start of the last heartbeat.
   void schedule_heartbeat(Duration interval) {
     loop_.post_after(std::max(Duration::zero(), last_heartbeat_time_ + interval - Clock::now()),
@@ -226,7 +242,11 @@ class ControlClient::State {
     const Duration timeout =
         is_relayed && address != last_success_address_ ? kFirstRelayTimeout : kHeartbeatTimeout;
     rpc_.call<proto::HeartbeatResponse>(
-        address, request, timeout, [this, address, is_relayed](Result<proto::HeartbeatResponse> response) {
+        address, request, timeout,
+        [this, address, is_relayed, call = ++call_count_](Result<proto::HeartbeatResponse> response) {
+          if (call != call_count_) {
+            return;
+          }
           const Status status =
               response.and_then([this](const auto& reply) { return apply_response(reply); });
           if (status) {
@@ -386,6 +406,7 @@ class ControlClient::State {
       last_direct_success_time_ = Clock::now();
     }
     last_success_time_ = Clock::now();
+    has_last_heartbeat_failed_ = false;
     consecutive_failure_count_ = 0;
     set_connected(true);
     if (view_ && !is_relayed) {
@@ -397,6 +418,7 @@ class ControlClient::State {
 
   void handle_failure(const std::string& address, bool is_relayed, const Error& error) {
     const TimePoint now = Clock::now();
+    has_last_heartbeat_failed_ = true;
     known_addresses_.record_failure(address, error);
     discover_controllers();
     if (now - last_success_time_ > kDisconnectionTimeout) {
@@ -461,6 +483,9 @@ class ControlClient::State {
   size_t failure_count_ = 0;                     // Selects the controller to call.
   size_t consecutive_failure_count_ = 0;
   uint64_t timer_count_ = 0;
+  uint64_t call_count_ = 0;  // The reply to any but the last heartbeat is ignored.
+  std::string last_prompt_address_;
+  bool has_last_heartbeat_failed_ = false;
   bool is_idle_ = false;  // True between a successful heartbeat and the next.
   TimePoint last_heartbeat_time_;
   TimePoint last_success_time_ = Clock::now();

@@ -17,6 +17,7 @@ namespace driftless {
 // stop for about a second is considered dead. Any of them may be null.
 struct ControlClientOptions {
   std::string name;
+  std::string zone;  // May be empty.
   proto::MemberRole role = proto::ROLE_NODE;
   std::vector<std::string> controller_addresses;
   // Holds the files "cluster-id", "view" and "keys". A member never accepts a view of another cluster than

@@ -12,10 +12,8 @@ namespace {
 namespace json = boost::json;
 using namespace std::chrono_literals;
 
-// Short, so that a paused member is left before the controller's lease expires.
-constexpr Duration kReadTimeout = 700ms;
-// A write waits for fsync on a majority.
-constexpr Duration kWriteTimeout = 3s;
+// For this long, other endpoints are preferred to one that has not responded.
+constexpr Duration kSilenceRetention = 5s;
 // With values of up to 16 KiB, a page stays below 4 MiB.
 constexpr int64_t kPageEntryCount = 200;
 
@@ -94,7 +92,9 @@ Result<std::unique_ptr<EtcdClient>> EtcdClient::create(EventLoop& loop, const st
     // With this header, a member without a leader refuses at once instead of waiting for one.
     auto client = HttpClient::create(loop, url, tls, {{"Grpc-Metadata-hasleader", "true"}});
     DRIFTLESS_RETURN_IF_ERROR(client);
-    etcd->endpoints_.push_back({url, std::move(*client)});
+    Endpoint& endpoint = etcd->endpoints_.emplace_back();
+    endpoint.url = url;
+    endpoint.client = std::move(*client);
   }
   return etcd;
 }
@@ -103,7 +103,32 @@ Result<json::value> EtcdClient::post_to(const Endpoint& endpoint, HttpRequest re
   if (const MutexLock lock(token_mutex_); !token_.empty()) {
     request.headers.emplace_back("Authorization", token_);
   }
-  return endpoint.client->send_blocking(std::move(request), timeout).and_then(parse_reply);
+  const Result<HttpResponse> response = endpoint.client->send_blocking(std::move(request), timeout);
+  endpoint.last_silence_time = response ? TimePoint() : Clock::now();
+  return response.and_then(parse_reply);
+}
+
+// During an election, the running members refuse at once, whereas each call to a lost one costs a timeout.
+size_t EtcdClient::choose_next_endpoint(size_t failed_index) const {
+  const size_t next_index = (failed_index + 1) % endpoints_.size();
+  for (size_t offset = 0; offset + 1 < endpoints_.size(); ++offset) {
+    const size_t index = (next_index + offset) % endpoints_.size();
+    if (Clock::now() - endpoints_[index].last_silence_time.load() > kSilenceRetention) {
+      return index;
+    }
+  }
+  return next_index;
+}
+
+std::vector<bool> EtcdClient::probe_members() {
+  const HttpRequest request{"POST", "/v3/kv/range",
+                            json::serialize(json::object{{"key", encode_bytes("/")}})};
+  std::vector<bool> is_alive;
+  for (const Endpoint& endpoint : endpoints_) {
+    const auto reply = post_to(endpoint, request, kReadTimeout);
+    is_alive.push_back(reply || reply.error().code == ErrorCode::kUnauthenticated);
+  }
+  return is_alive;
 }
 
 Status EtcdClient::renew_token(const Endpoint& endpoint) {
@@ -129,7 +154,7 @@ Result<json::value> EtcdClient::post(const std::string& path, const json::value&
     reply = renew_token(endpoint).and_then([&] { return post_to(endpoint, request, timeout); });
   }
   if (!reply) {
-    endpoint_index_.compare_exchange_strong(index, (index + 1) % endpoints_.size());
+    endpoint_index_.compare_exchange_strong(index, choose_next_endpoint(index));
     // A token ends in a Raft index, and a restored etcd holds each request until it has reached that index.
     const MutexLock lock(token_mutex_);
     token_.clear();
@@ -165,7 +190,7 @@ Result<std::vector<EtcdEntry>> EtcdClient::list_entries(std::string_view prefix)
   }
 }
 
-Result<EtcdRevision> EtcdClient::commit(const EtcdTransaction& transaction) {
+Result<EtcdRevision> EtcdClient::commit(const EtcdTransaction& transaction, Duration timeout) {
   json::array conditions;
   for (const auto& [key, expected_revision, expected_lease] : transaction.conditions) {
     conditions.push_back(json::object{{"key", encode_bytes(key)},
@@ -190,7 +215,7 @@ Result<EtcdRevision> EtcdClient::commit(const EtcdTransaction& transaction) {
   }
   const auto reply =
       post("/v3/kv/txn", json::object{{"compare", std::move(conditions)}, {"success", std::move(writes)}},
-           kWriteTimeout);
+           timeout);
   DRIFTLESS_RETURN_IF_ERROR(reply);
   if (!read_flag(*reply, "/succeeded")) {
     return make_error(ErrorCode::kConflict, "one of {} compared etcd keys has changed",

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/json/fwd.hpp>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -48,9 +49,15 @@ struct EtcdUser {
 };
 
 // Thread-safe. Every call blocks, and reads are linearizable. A call that etcd refuses for its token is
-// repeated after a login. Nothing else is retried: a failure makes the next call use the next endpoint.
+// repeated after a login. Nothing else is retried: a failure makes the next call use the next endpoint, and
+// endpoints that have recently failed to respond come last.
 class EtcdClient {
  public:
+  // Short, so that a paused member is left before the controller's lease expires.
+  static constexpr Duration kReadTimeout = std::chrono::milliseconds(700);
+  // A write waits for fsync on a majority.
+  static constexpr Duration kWriteTimeout = std::chrono::seconds(3);
+
   // urls are the members' client URLs. The client must not be used on the loop's thread.
   [[nodiscard]] static Result<std::unique_ptr<EtcdClient>> create(EventLoop& loop,
                                                                   const std::vector<std::string>& urls,
@@ -65,7 +72,8 @@ class EtcdClient {
 
   // Returns the revision of the written keys. kConflict means that a condition was false and nothing was
   // written. After any other error the transaction may have been applied, or may yet be.
-  [[nodiscard]] Result<EtcdRevision> commit(const EtcdTransaction& transaction);
+  [[nodiscard]] Result<EtcdRevision> commit(const EtcdTransaction& transaction,
+                                            Duration timeout = kWriteTimeout);
 
   [[nodiscard]] Result<EtcdLease> grant_lease(std::chrono::seconds time_to_live);
   // Fails with kNotFound if the lease has expired.
@@ -76,21 +84,26 @@ class EtcdClient {
   // Discards the history before revision. Succeeds if that has been done already.
   [[nodiscard]] Status compact_history(EtcdRevision revision);
 
+  // Returns, for each URL, whether its member responds and has a leader.
+  std::vector<bool> probe_members();
+
  private:
   struct Endpoint {
     std::string url;
     std::unique_ptr<HttpClient> client;
+    mutable std::atomic<TimePoint> last_silence_time{TimePoint()};
   };
 
   EtcdClient() = default;
   Result<boost::json::value> post(const std::string& path, const boost::json::value& body, Duration timeout);
   Result<boost::json::value> post_to(const Endpoint& endpoint, HttpRequest request, Duration timeout);
+  size_t choose_next_endpoint(size_t failed_index) const;
   Status renew_token(const Endpoint& endpoint);
 
   EtcdUser user_;
   Mutex token_mutex_;
   std::string token_ GUARDED_BY(token_mutex_);
-  std::vector<Endpoint> endpoints_;
+  std::deque<Endpoint> endpoints_;
   std::atomic<size_t> endpoint_index_ = 0;
 };
 

@@ -125,6 +125,7 @@ Result<std::string> NodeInstance::start() {
 ControlClientOptions NodeInstance::make_control_options() {
   return {
       .name = options_.name,
+      .zone = options_.zone,
       .role = proto::ROLE_NODE,
       .controller_addresses = options_.controller_addresses,
       .data_directory = options_.data_directory,

@@ -13,6 +13,7 @@ namespace driftless {
 
 struct NodeOptions {
   std::string name;
+  std::string zone;  // May be empty.
   std::string listen_address;
   std::string advertised_address;  // Empty means the bound address.
   std::vector<std::string> controller_addresses;

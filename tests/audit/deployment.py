@@ -24,6 +24,7 @@ class Deployment:
     def __init__(self, binary, directory, scenario):
         run_script(LOOPBACK_SETUP + "echo 1 > /proc/sys/net/ipv4/ip_forward")
         self._scenario = scenario
+        self.has_zones = scenario.has_zones
         self._process_counts = {"etcd": 3, "controller": 2, "node": scenario.node_count, "gateway": 3}
         self.names = [name for role in self._process_counts for name in self.list_names(role)]
         self.directory = directory
@@ -43,6 +44,9 @@ class Deployment:
 
     def get_data_directory(self, name):
         return self.directory / "data" / name
+
+    def get_zone(self, name):
+        return f"zone-{int(name.split('-')[1]) % 3}"
 
     def get_pid(self, name):
         return self._processes[name].pid
@@ -148,6 +152,11 @@ class Deployment:
             "--name=" + name.replace("leftover", "0"),
             f"--data-directory={data_directory}",
         ]
+        if self.has_zones:
+            command.append(f"--zone={self.get_zone(name)}")
+            if role == "controller":
+                etcd_zones = ",".join(map(self.get_zone, self.list_names("etcd")))
+                command += [f"--etcd-zones={etcd_zones}", "--rebuild-timeout-seconds=3"]
         if role == "controller":
             return [
                 *(*command, f"--listen={address}:{RPC_PORT}", "--enable-fault-injection", "--replicas=3"),

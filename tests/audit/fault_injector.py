@@ -48,7 +48,7 @@ class FaultInjector:
             self._partition_network: 3,
             **({self._restore_etcd: 3} if is_restore_round else disk_actions),
             self._copy_disk: 1,
-            self._drain_node: 0.3,
+            self._drain_node: 3 if deployment.has_zones else 0.3,
             lambda: deployment.start_processes(deployment.names): 6,
             lambda: deployment.set_cut_links(set()): 2,
         }
@@ -68,11 +68,18 @@ class FaultInjector:
         if self._drained_node:
             administrator.cancel_drain(self._drained_node)
             self._drained_node = None
-        administrator.wait_until_healthy()
+        state = administrator.wait_until_healthy()
+        for shard in state["shards"] if deployment.has_zones else []:
+            if len({deployment.get_zone(replica["node"]) for replica in shard["replicas"]}) < 3:
+                raise AssertionError(f"a shard is in fewer than three zones: {shard}")
         deployment.require_no_crash()
         self.save_etcd_snapshot()
 
     def _choose_processes(self):
+        deployment = self._deployment
+        if deployment.has_zones and self._generator.random() < 0.5:
+            zone = deployment.get_zone(self._generator.choice(deployment.names))
+            return [name for name in deployment.names if deployment.get_zone(name) == zone]
         names = self._deployment.list_names(
             self._generator.choice(["node", "node", "node", "gateway", "controller", "etcd"])
         )

@@ -29,11 +29,14 @@ class Scenario:
     has_file_damage: bool = False
     # A node, a gateway and a controller of a replaced cluster keep running.
     has_leftovers: bool = False
+    # Puts process I of each role in zone I mod 3, makes faults hit whole zones, and adds drains and rebuilds.
+    has_zones: bool = False
 
 
 SCENARIOS = {
     "direct": Scenario(),
     "restores": Scenario(has_restores=True, export_timeout_s=4),
+    "zones": Scenario(shard_count=12, node_count=9, has_zones=True),
     # Gateways scan for each other, which by default needs 32 nodes.
     "aggregated": Scenario(
         gateway_arguments=("--aggregation-nodes=2",), has_restores=True, export_timeout_s=4

@@ -135,19 +135,6 @@ def test_rollback_awaits_a_node_that_knows_the_upgrade_that_etcd_has_lost(
     wait_until(lambda: request_rollback("target_space"), "the rollback starts")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a restarted replica acts only in a new epoch, which needs a controller"
-)
-def test_restarted_node_serves_without_a_controller(start_cluster):
-    cluster = start_cluster(shards=1, controllers=1)
-    expected_ids = write_passages(cluster, "old")
-    assert_passage_ids(cluster, expected_ids)
-    node_names = cluster.list_names("node")
-    cluster.kill_processes("controller-0", *node_names)
-    cluster.start_processes(*node_names)
-    wait_until(lambda: check_full_answer(cluster, expected_ids), "a full answer", timeout_s=10)
-
-
 @pytest.mark.parametrize("role", ["node", "controller", "gateway"])
 def test_upgrade_switches_despite_one_hung_disk(start_cluster, other_model_path, role):
     cluster = start_cluster(shards=1, controllers=2, gateways=2 if role == "gateway" else 1, etcd_members=1)

@@ -1,6 +1,6 @@
 #include "latency_simulator/fleet.h"
 
-#include "controller/planning/placement.h"
+#include "placement/target_placement.h"
 
 namespace driftless::latency {
 namespace {
@@ -34,16 +34,16 @@ ScanServer& Fleet::get_server(const std::string& address) {
 }
 
 void Fleet::place_replicas() {
-  std::vector<std::string> names;
+  std::vector<NodeIndex> indexes;
   for (size_t index = 0; index < nodes_.size(); ++index) {
-    const std::string& name = names.emplace_back(std::to_string(index));
+    const std::string name = std::to_string(indexes.emplace_back(index));
     routes_.nodes.push_back({name, name});
   }
-  for (const std::vector<std::string>& replicas : place_shards(scenario_.shard_count, kReplicaCount, names)) {
+  const ZoneRule rule(std::vector<ZonedNode>(indexes.size()), kReplicaCount);
+  const Placement placement = plan_target_placement(rule, indexes, Placement(scenario_.shard_count)).value();
+  for (const ReplicaSet& replicas : placement) {
     ShardRoute& route = routes_.shards.emplace_back();
-    for (const std::string& name : replicas) {
-      route.replica_nodes.push_back(std::stoul(name));
-    }
+    route.replica_nodes = replicas;
     route.primary_node = route.replica_nodes.front();
     route.verified_replicas = (1U << kReplicaCount) - 1;
     std::ranges::sort(route.replica_nodes);

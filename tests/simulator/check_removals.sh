@@ -184,7 +184,7 @@ check_removal "assignment of a quarantined shard that has moved"
 replace_text controller/coordinator/coordinator_heartbeats.cpp 'may_grant_rebuild(model_, sender)' 'true'
 check_removal "conditions of a rebuild grant"
 
-replace_text controller/planning/replica_moves.cpp 'std::max(counts[name], needed_count)' 'counts[name]'
+replace_text controller/planning/node_removal.cpp 'std::max(counts[name], needed_count)' 'counts[name]'
 check_removal "counting the replicas that a node still stores after their moves"
 
 replace_text storage/shard/write_applier.cpp '!has_expected_state(document, *row)' '!has_expected_state(document, *row) && false'

@@ -1,5 +1,5 @@
 // Nodes that keep damaged or moved data, while nodes and controllers restart.
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "simulator/scenario.h"
 
 namespace driftless::simulator {

@@ -77,6 +77,21 @@ void print_members(std::string_view role, const json::array& members) {
   fmt::print("{:<14}{}{}\n", role, members.size(), notes);
 }
 
+void print_zones(const json::array& zones) {
+  std::vector<std::string> names;
+  std::string warnings;
+  for (const json::value& zone : zones) {
+    names.push_back(
+        fmt::format("{} ({} nodes)", format_text(zone.at("name")), zone.at("node_count").as_int64()));
+    for (const json::value& problem : zone.at("problems").as_array()) {
+      warnings += fmt::format("              would not survive the loss of {}: {}\n",
+                              format_text(zone.at("name")), format_text(problem));
+    }
+  }
+  fmt::print("zones         {}\n{}", fmt::join(names, ", "),
+             warnings.empty() ? "              would survive the loss of any one zone\n" : warnings);
+}
+
 void print_state(const json::object& state) {
   fmt::print("space         {}\n", format_text(state.at("space")));
   if (!state.at("target_space").is_null()) {
@@ -95,6 +110,9 @@ void print_state(const json::object& state) {
              format_count(state.at("drift_alarm_count")));
   for (const char* role : {"nodes", "gateways", "controllers"}) {
     print_members(role, state.at(role).as_array());
+  }
+  if (const json::value* zones = state.if_contains("zones"); zones != nullptr && !zones->as_array().empty()) {
+    print_zones(zones->as_array());
   }
   if (state.at("active_controller").is_null()) {
     fmt::print("              no controller answers, so this is the gateway's last known state\n");

@@ -75,6 +75,10 @@ void add_up_command(CLI::App& cluster) {
   overrides.add_count(command, "--gateways", &Options::gateway_count, "Gateway processes", 100);
   overrides.add_count(command, "--controllers", &Options::controller_count, "Controller processes", 7);
   overrides.add_count(command, "--etcd-members", &Options::etcd_member_count, "etcd processes", 7);
+  overrides
+      .add_option(command, "--zones", &Options::zone_count,
+                  "Zones: process I of each role is in zone-(I mod N) (default: none)")
+      ->check(CLI::Range(0, 1000));
   command.add_option("--model", arguments->request.model_path,
                      "Model bundle (default: a seeded, unfitted one)");
   overrides.add_count(command, "--base-port", &Options::base_port, "First port; each process uses two",

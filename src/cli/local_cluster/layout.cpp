@@ -27,6 +27,33 @@ void append_arguments(Arguments& argv, const Arguments& arguments) {
   argv.insert(argv.end(), arguments.begin(), arguments.end());
 }
 
+// Returns the zone of the process with this index among those of its role. options must have zones.
+std::string make_zone_name(const LocalClusterOptions& options, size_t index) {
+  return fmt::format("zone-{}", index % options.zone_count);
+}
+
+Arguments make_zone_arguments(const Manifest& manifest, const ProcessEntry& process) {
+  const LocalClusterOptions& options = manifest.options;
+  if (options.zone_count == 0) {
+    return {};
+  }
+  if (process.role == "etcd") {
+    // Writes can resume only after etcd has replaced a leader in the lost zone.
+    return {"--heartbeat-interval=50", "--election-timeout=500"};
+  }
+  const std::vector<std::string> addresses = manifest.list_addresses(process.role);
+  Arguments argv{"--zone",
+                 make_zone_name(options, std::ranges::find(addresses, process.address) - addresses.begin())};
+  if (process.role == "controller") {
+    std::vector<std::string> etcd_zones;
+    while (etcd_zones.size() < options.etcd_member_count) {
+      etcd_zones.push_back(make_zone_name(options, etcd_zones.size()));
+    }
+    append_arguments(argv, {"--etcd-zones", join_list(etcd_zones)});
+  }
+  return argv;
+}
+
 Status check_options(const LocalClusterOptions& options, const std::optional<Manifest>& previous) {
   if (options.replica_count > options.node_count) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -151,6 +178,7 @@ Arguments make_etcd_arguments(const Manifest& manifest, const ProcessEntry& proc
                  "--snapshot-count=1000",  // etcd keeps this many log entries in memory.
                  "--logger=zap"};
   append_arguments(argv, make_tls_arguments(manifest.options, process));
+  append_arguments(argv, make_zone_arguments(manifest, process));
   return argv;
 }
 
@@ -161,6 +189,7 @@ Arguments make_role_arguments(const Manifest& manifest, const ProcessEntry& proc
   Arguments argv{process.role, "--name", process.name, "--listen", process.address};
   append_arguments(argv, {"--data-directory", process.data_directory, "--model", get_model_path(options)});
   append_arguments(argv, make_tls_arguments(options, process));
+  append_arguments(argv, make_zone_arguments(manifest, process));
   if (process.role == "gateway") {
     append_arguments(argv, {"--rpc-listen", second_address, "--controllers", controllers});
     append_arguments(argv, options.gateway_arguments);

@@ -9,8 +9,9 @@ namespace driftless {
 
 BOOST_DESCRIBE_STRUCT(LocalClusterOptions, (),
                       (directory, shard_count, replica_count, node_count, gateway_count, controller_count,
-                       etcd_member_count, base_port, node_thread_count, is_fault_injection_enabled, uses_tls,
-                       is_insecure, node_arguments, gateway_arguments, controller_arguments))
+                       etcd_member_count, zone_count, base_port, node_thread_count,
+                       is_fault_injection_enabled, uses_tls, is_insecure, node_arguments, gateway_arguments,
+                       controller_arguments))
 BOOST_DESCRIBE_STRUCT(ProcessEntry, (),
                       (name, role, pid, start_token, argv, address, ports, data_directory, log_file))
 
@@ -41,6 +42,7 @@ Result<Manifest> convert_manifest(json::value value) {
     if (format_version == 1) {
       migrate_manifest(value.as_object());
     }
+    value.at("options").as_object().emplace("zone_count", 0);  // Releases before 0.3.0 have no zones.
     return Manifest{json::value_to<LocalClusterOptions>(value.at("options")),
                     json::value_to<std::vector<ProcessEntry>>(value.at("processes")),
                     json::value_to<std::set<std::string>>(value.at("plain_etcd_peers")), format_version};

@@ -24,6 +24,7 @@ struct LocalClusterOptions {
   uint32_t gateway_count = 2;
   uint32_t controller_count = 2;
   uint32_t etcd_member_count = 3;
+  uint32_t zone_count = 0;  // Zero declares no zones.
   uint32_t base_port = 7700;
   uint32_t node_thread_count = 0;  // Zero divides the cores among the nodes.
   bool is_fault_injection_enabled = false;

@@ -66,7 +66,15 @@ Status run_controller(ControllerArguments& arguments) {
                         url);
     }
   }
+  if (!options.etcd_zones.empty() && options.etcd_zones.size() != options.etcd_urls.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "--etcd-zones has {} zones, but --etcd has {} URLs",
+                      options.etcd_zones.size(), options.etcd_urls.size());
+  }
+  for (const std::string& zone : options.etcd_zones) {
+    DRIFTLESS_RETURN_IF_ERROR(check_name("--etcd-zones", zone));
+  }
   options.name = server.name;
+  options.zone = server.zone;
   options.listen_address = server.listen_address;
   options.advertised_address = server.advertised_address;
   options.data_directory = server.data_directory;
@@ -102,6 +110,8 @@ void add_controller_command(CLI::App& app) {
   command.add_option("--etcd", options.etcd_urls, "Client URL of each etcd member")
       ->delimiter(',')
       ->required();
+  command.add_option("--etcd-zones", options.etcd_zones, "Zone of each etcd member, in the order of --etcd")
+      ->delimiter(',');
   CLI::Option* etcd_user = command.add_option("--etcd-user", options.etcd_user.name,
                                               "User of an etcd with authentication enabled");
   etcd_user->needs(

@@ -120,6 +120,7 @@ Status run_gateway(GatewayArguments& arguments) {
     server.certificates.add_certificate("http", arguments.http_certificate_file);
   }
   Gateway gateway({.name = server.name,
+                   .zone = server.zone,
                    .http_address = server.listen_address,
                    .rpc_address = arguments.rpc_address,
                    .advertised_address = server.advertised_address,

@@ -25,6 +25,7 @@ Status run_node(NodeCommandOptions& command_options) {
   DRIFTLESS_RETURN_IF_ERROR(prepare_server(server));
   const Result<std::unique_ptr<Node>> node = Node::start({
       .name = server.name,
+      .zone = server.zone,
       .listen_address = server.listen_address,
       .advertised_address = server.advertised_address,
       .controller_addresses = server.controller_addresses,

@@ -25,20 +25,6 @@ Task<HttpResponse> serve_metrics(HttpRequest request) {
   co_return make_error_response({ErrorCode::kNotFound, "this address serves only metrics and health checks"});
 }
 
-// The name becomes part of etcd keys and of URL paths.
-Status check_name(const std::string& name) {
-  constexpr size_t kMaxNameBytes = 128;
-  const auto is_allowed = [](char character) {
-    return absl::ascii_isalnum(character) ||
-           std::string_view("-_.").find(character) != std::string_view::npos;
-  };
-  if (name.empty() || name.size() > kMaxNameBytes || !std::ranges::all_of(name, is_allowed)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--name is \"{}\": expected 1 to {} ASCII letters, digits or -_.", name, kMaxNameBytes);
-  }
-  return {};
-}
-
 Status check_peer_address(std::string_view flag, const std::string& address) {
   if (address.find('/') != std::string::npos || !split_address(address)) {
     return make_error(ErrorCode::kInvalidArgument, "{} has \"{}\": expected HOST:PORT", flag, address);
@@ -65,6 +51,8 @@ Status restrict_directory(const std::filesystem::path& directory) {
 void add_server_options(CLI::App& command, ServerOptions& options) {
   command.add_option("--name", options.name, "Name that is unique in the cluster and kept across restarts")
       ->required();
+  command.add_option("--zone", options.zone,
+                     "Rack or availability zone whose processes may all fail together");
   command.add_option("--listen", options.listen_address, "HOST:PORT to bind")->required();
   command.add_option("--advertise", options.advertised_address,
                      "HOST:PORT at which other processes reach this one (default: the bound RPC address)");
@@ -90,6 +78,20 @@ void add_member_options(CLI::App& command, ServerOptions& options) {
   command.add_option("--controllers", options.controller_addresses, "HOST:PORT of each controller")
       ->delimiter(',')
       ->required();
+}
+
+Status check_name(std::string_view flag, const std::string& name) {
+  constexpr size_t kMaxNameBytes = 128;
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_.").find(character) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > kMaxNameBytes || !std::ranges::all_of(name, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is \"{}\": expected 1 to {} ASCII letters, digits or -_.", flag, name,
+                      kMaxNameBytes);
+  }
+  return {};
 }
 
 Status check_exposure(const ServerOptions& options, std::string_view flag, const std::string& address) {
@@ -120,7 +122,8 @@ Status prepare_server(ServerOptions& options) {
   block_termination_signals();  // Before the first thread starts.
   spdlog::default_logger()->sinks() = {create_log_sink()};
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
-  DRIFTLESS_RETURN_IF_ERROR(check_name(options.name));
+  DRIFTLESS_RETURN_IF_ERROR(check_name("--name", options.name));
+  DRIFTLESS_RETURN_IF_ERROR(options.zone.empty() ? Status() : check_name("--zone", options.zone));
   for (const std::string& address : options.controller_addresses) {
     DRIFTLESS_RETURN_IF_ERROR(check_peer_address("--controllers", address));
   }

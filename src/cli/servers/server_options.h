@@ -18,6 +18,7 @@ namespace driftless {
 
 struct ServerOptions {
   std::string name;                      // --name: unique in the cluster, and constant across restarts.
+  std::string zone;                      // --zone: empty means none.
   std::string listen_address;            // --listen: RPC, except on a gateway, where it is HTTP.
   std::string advertised_address;        // --advertise: the RPC address for peers. Empty means the bound one.
   std::string metrics_address;           // --metrics-listen: empty means no separate metrics endpoint.
@@ -43,6 +44,9 @@ void add_member_options(CLI::App& command, ServerOptions& options);
 // certificates, and creates the data directory, closes it to other users, and locks it until the process
 // exits.
 [[nodiscard]] Status prepare_server(ServerOptions& options);
+
+// Refuses a name of a process or zone that is empty, too long, or unfit for etcd keys and URL paths.
+[[nodiscard]] Status check_name(std::string_view flag, const std::string& name);
 
 // Refuses an address beyond loopback, unless the options have TLS or --insecure.
 [[nodiscard]] Status check_exposure(const ServerOptions& options, std::string_view flag,

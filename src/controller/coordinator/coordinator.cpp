@@ -18,6 +18,8 @@ namespace {
 
 // Extra time for a node to find a new controller: its heartbeat to the old one may first have to time out.
 constexpr Duration kTakeoverGracePeriod = std::chrono::milliseconds(500);
+// Enough for a running node to answer the new controller's prompt.
+constexpr Duration kFailedZoneTimeout = std::chrono::milliseconds(250);
 // A heartbeat that arrives this long after the start of a round counts as an answer, as a prompt can be lost.
 constexpr Duration kMaxHeartbeatLatency = std::chrono::milliseconds(100);
 
@@ -25,17 +27,27 @@ constexpr Duration kMaxHeartbeatLatency = std::chrono::milliseconds(100);
 
 Coordinator::Coordinator(CoordinatorOptions options, uint64_t tenure,
                          std::span<const proto::StoredRecord> records)
-    : options_(options), round_(tenure) {
+    : options_(std::move(options)), round_(tenure) {
   model_.tenure = tenure;
-  model_.floor_shard = options.floor_shard;
+  model_.floor_shard = options_.floor_shard;
   DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
   for (const proto::StoredRecord& record : records) {
     apply_record(record, true);
   }
   for (auto& [name, state] : model_.members) {
-    state.last_heartbeat_time = kTakeoverGracePeriod;
+    const bool is_in_failed_zone =
+        !options_.failed_zone.empty() && state.member.zone() == options_.failed_zone;
+    state.last_heartbeat_time =
+        is_in_failed_zone ? kFailedZoneTimeout - options_.failure_timeout : kTakeoverGracePeriod;
   }
   prompt_members();
+}
+
+bool Coordinator::is_accepting_commands() const {
+  // A node may be declared lost only after a whole failure timeout, by which it can tell that it was paused.
+  return !is_warming_up_ && !recovery_.has_lost_decisions() &&
+         (options_.failed_zone.empty() ||
+          model_.observed_time > kTakeoverGracePeriod + options_.failure_timeout);
 }
 
 proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {

@@ -9,7 +9,9 @@
 #include "controller/coordinator/incident_history.h"
 #include "controller/planning/cluster_model.h"
 #include "controller/planning/decision.h"
+#include "controller/planning/replica_moves.h"
 #include "controller/planning/restore_recovery.h"
+#include "controller/planning/zone_risks.h"
 
 namespace driftless {
 
@@ -28,6 +30,9 @@ struct CoordinatorOptions {
   bool is_cluster_inherited = false;
   // See ClusterModel::floor_shard.
   ShardId floor_shard = kFloorShard;
+  // The zone that fell silent together with the previous controller, or empty. Its nodes get little time to
+  // report, because writes have waited for them since.
+  std::string failed_zone;
 };
 
 // Lives for one tenure. Not thread-safe.
@@ -61,7 +66,8 @@ class Coordinator {
   // True until every registered node has reported or has been declared dead. Until then a missing report
   // means nothing, so no view is sent and no shard is planned.
   bool is_warming_up() const { return is_warming_up_; }
-  bool is_accepting_commands() const { return !is_warming_up_ && !recovery_.has_lost_decisions(); }
+  bool is_accepting_commands() const;
+  bool has_pending_moves() const { return move_planner_.plan_replica_moves(model_).get_record_count() > 0; }
   bool has_unplanned_changes() const { return has_unplanned_changes_; }
   ViewVersion get_view_version() const { return view_version_; }
   proto::ClusterSettings get_settings(proto::MemberRole role) const;
@@ -69,6 +75,9 @@ class Coordinator {
   const ClusterModel& get_model() const { return model_; }
   FloorLedger& get_floors() { return model_.floors; }
   const IncidentHistory& get_incidents() const { return incidents_; }
+  // Only the reports on the zones use these.
+  void set_etcd_members(std::vector<EtcdMemberState> members) { etcd_members_ = std::move(members); }
+  const std::vector<EtcdMemberState>& get_etcd_members() const { return etcd_members_; }
 
  private:
   // In coordinator_heartbeats.cpp.
@@ -93,7 +102,7 @@ class Coordinator {
   bool plan_placement(ShardId shard, Decision& decision);
   void apply_record(const proto::StoredRecord& record, bool is_inherited);
   MemberState& add_unreported_member(const proto::Member& member);
-  MemberState& add_node(const std::string& name, const std::string& address);
+  MemberState& add_node(const std::string& name, const std::string& address, const std::string& zone = {});
 
   // In coordinator_floors.cpp.
   void update_floors();
@@ -109,7 +118,9 @@ class Coordinator {
   ClusterModel model_;
   IncidentHistory incidents_;
   RestoreRecovery recovery_;
-  std::vector<std::vector<std::string>> initial_placement_;  // By shard.
+  std::vector<std::vector<std::string>> initial_placement_;            // By shard.
+  mutable ReplicaMovePlanner move_planner_{options_.rebuild_timeout};  // It caches its target.
+  std::vector<EtcdMemberState> etcd_members_;
 
   ViewVersion view_version_ = 1;
   ViewVersion member_removal_version_ = 1;

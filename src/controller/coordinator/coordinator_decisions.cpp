@@ -5,8 +5,7 @@
 
 #include "controller/coordinator/coordinator.h"
 #include "controller/planning/lost_nodes.h"
-#include "controller/planning/placement.h"
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_table.h"
 #include "controller/planning/shard_planning.h"
 #include "controller/planning/upgrade_plan.h"
 #include "replication/configuration.h"
@@ -77,7 +76,7 @@ Decision Coordinator::plan_periodic_decision() {
   if (decision.get_record_count() == 0) {
     decision = plan_lost_node_cleanup(model_);
   }
-  return decision.get_record_count() > 0 ? decision : plan_replica_moves(model_, options_.rebuild_timeout);
+  return decision.get_record_count() > 0 ? decision : move_planner_.plan_replica_moves(model_);
 }
 
 Decision Coordinator::plan_urgent_decision() {
@@ -101,16 +100,17 @@ Decision Coordinator::plan_urgent_decision() {
 
 void Coordinator::plan_registrations(Decision& decision) const {
   for (const auto& [name, state] : model_.members) {
-    if (state.is_node() && (!state.record || state.record->address() != state.member.address()) &&
-        decision.has_capacity()) {
+    const auto is_outdated = [&member = state.member](const auto& record) {
+      return !record || record->address() != member.address() || record->zone() != member.zone();
+    };
+    if (state.is_node() && is_outdated(state.record) && decision.has_capacity()) {
       proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
       record = state.record.value_or(proto::NodeRecord());
       record.set_name(name);
       record.set_address(state.member.address());
+      record.set_zone(state.member.zone());
     }
-    if (!state.is_node() &&
-        (!state.member_record || state.member_record->address() != state.member.address()) &&
-        decision.has_capacity()) {
+    if (!state.is_node() && is_outdated(state.member_record) && decision.has_capacity()) {
       proto::Member& record = *decision.written.emplace_back().mutable_member() = state.member;
       record.clear_is_alive();
     }
@@ -155,6 +155,9 @@ bool Coordinator::plan_placement(ShardId shard, Decision& decision) {
   set_blocked_reason(state, check_earlier_placement(model_, state));
   if (!state.blocked_reason.empty()) {
     return false;
+  }
+  if (initial_placement_.empty()) {
+    initial_placement_ = plan_initial_placement(model_);
   }
   const std::vector<std::string>& nodes = initial_placement_[to_underlying(shard)];
   proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
@@ -250,10 +253,12 @@ MemberState& Coordinator::add_unreported_member(const proto::Member& member) {
   return state;
 }
 
-MemberState& Coordinator::add_node(const std::string& name, const std::string& address) {
+MemberState& Coordinator::add_node(const std::string& name, const std::string& address,
+                                   const std::string& zone) {
   proto::Member member;
   member.set_name(name);
   member.set_address(address);
+  member.set_zone(zone);
   member.set_is_alive(!address.empty());
   return add_unreported_member(member);
 }
@@ -266,10 +271,6 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
         record.cluster().spaces().SerializeAsString() != model_.cluster.spaces().SerializeAsString();
     model_.cluster = record.cluster();
     model_.shards.resize(model_.cluster.shard_count());
-    if (const auto& nodes = model_.cluster.initial_nodes(); initial_placement_.empty() && !nodes.empty()) {
-      initial_placement_ = place_shards(model_.cluster.shard_count(), model_.cluster.replica_count(),
-                                        std::vector<std::string>(nodes.begin(), nodes.end()));
-    }
     if (have_settings_changed) {
       model_.settings_version = ++view_version_;
       model_.settings_change_time = model_.observed_time;
@@ -279,7 +280,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
       prompt_members();
     }
   } else if (record.has_node()) {
-    MemberState& state = add_node(record.node().name(), record.node().address());
+    MemberState& state = add_node(record.node().name(), record.node().address(), record.node().zone());
     state.record = record.node();
     for (const auto& [shard, version] : state.assignment_versions) {
       handle_shard_change(shard);

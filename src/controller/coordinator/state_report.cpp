@@ -5,7 +5,7 @@
 #include "common/json.h"
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/node_reachability.h"
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_state.h"
 #include "replication/planner.h"
@@ -121,6 +121,19 @@ void add_node_details(const ClusterModel& model, Duration rebuild_timeout, json:
   }
 }
 
+json::array format_zones(const Coordinator& coordinator) {
+  json::array zones;
+  for (const auto& [zone, risk] :
+       assess_zone_risks(coordinator.get_model(), coordinator.get_etcd_members())) {
+    const std::vector<std::string> problems = risk.list_problems();
+    zones.push_back(json::object{{"name", zone},
+                                 {"node_count", risk.node_count},
+                                 {"loss_survivable", problems.empty()},
+                                 {"problems", json::value_from(problems)}});
+  }
+  return zones;
+}
+
 json::value format_upgrade(const ClusterModel& model) {
   const UpgradeProgress upgrade = check_upgrade(model);
   if (upgrade.stage.empty()) {
@@ -175,7 +188,7 @@ std::string find_pending_condition(const Coordinator& coordinator) {
       return fmt::format("shard {} {}", shard.route.shard(), condition);
     }
   }
-  if (plan_replica_moves(model, coordinator.get_options().rebuild_timeout).get_record_count() > 0) {
+  if (coordinator.has_pending_moves()) {
     return "replicas are about to move";
   }
   for (const auto& [name, state] : model.members) {
@@ -202,6 +215,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
     add_shard_details(model, model.shards[shard], state["shards"].at(shard).as_object());
   }
   add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
+  state["zones"] = format_zones(coordinator);
   state["upgrade"] = format_upgrade(model);
   state["last_upgrade"] = format_last_upgrade(model.cluster);
   proto::ClusterStateResponse response;

@@ -12,7 +12,9 @@ namespace driftless {
 // Each version only added fields and keys, so records of an earlier one are read as they are.
 inline constexpr uint32_t kRecordFormatVersion = 4;
 inline constexpr std::string_view kLeaderKey = "/driftless/leader";
-// Of every other key.
+// Every decision writes a new value to it.
+inline constexpr std::string_view kLastDecisionKey = "/driftless/last-decision";
+// Of the keys of the records.
 inline constexpr std::string_view kStatePrefix = "/driftless/state/";
 
 std::string make_record_key(const proto::StoredRecord& record);

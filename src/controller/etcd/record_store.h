@@ -23,7 +23,8 @@ class RecordStore {
   [[nodiscard]] Result<std::vector<proto::StoredRecord>> load_records();
 
   // Succeeds only if neither the leader key nor one of the decision's keys has changed since this store read
-  // or wrote it. After an error the tenure must end: the next one rewrites the leader key before it loads, so
+  // or wrote it. It retries for 3 s, which outlasts an election in etcd, and commits at most once.
+  // After an error the tenure must end: the next one rewrites the leader key before it loads, so
   // a transaction that is still under way either precedes that load or fails.
   [[nodiscard]] Status commit(const Decision& decision);
 
@@ -34,6 +35,9 @@ class RecordStore {
 
  private:
   static constexpr EtcdRevision kInheritedRevisionCount = 1000;
+
+  // The last write of the transaction must be that of kLastDecisionKey.
+  Result<EtcdRevision> commit_with_retries(const EtcdTransaction& transaction);
 
   EtcdClient& etcd_;
   const EtcdRevision leader_revision_;

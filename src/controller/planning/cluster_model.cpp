@@ -4,7 +4,7 @@
 
 #include "common/text.h"
 #include "controller/planning/lost_nodes.h"
-#include "controller/planning/placement.h"
+#include "controller/planning/node_table.h"
 #include "replication/configuration.h"
 
 namespace driftless {

@@ -11,8 +11,9 @@ namespace driftless {
 
 // Becomes one etcd transaction. Nothing in it is revealed to a member before that has committed.
 struct Decision {
-  // Each record is a condition and a write, and the leader key's revision and lease are two conditions.
-  static constexpr size_t kMaxRecordCount = kMaxEtcdOperationCount - 2;
+  // Each record is a condition and a write, as is kLastDecisionKey. The leader key's revision and lease
+  // are two more conditions.
+  static constexpr size_t kMaxRecordCount = kMaxEtcdOperationCount - 3;
   // etcd refuses a request above 1.5 MiB. The rest is left for the records that are added last, and for keys.
   static constexpr size_t kMaxWrittenBytes = size_t{1280} << 10;
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "replication/configuration.h"
 
 namespace driftless {

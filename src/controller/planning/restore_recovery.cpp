@@ -43,6 +43,29 @@ Epoch compute_epoch_jump(const ClusterModel& model, Epoch floor) {
                hash_bytes(std::to_string(model.tenure)) % kEpochJumpRange};
 }
 
+// Abandons a move that was in progress, but not by dropping the only member in a zone.
+std::vector<std::string> choose_desired_nodes(const ClusterModel& model,
+                                              const proto::ShardConfiguration& configuration) {
+  std::vector<proto::ShardMember> members(configuration.members().begin(), configuration.members().end());
+  std::ranges::stable_sort(members, std::greater(), [&](const proto::ShardMember& member) {
+    return std::tuple(member.node() == configuration.primary(), member.is_in_sync(), member.is_voter());
+  });
+  std::vector<std::string> nodes(members.size());
+  std::ranges::transform(members, nodes.begin(), [](const auto& member) { return member.node(); });
+  const auto get_zone = [&](const std::string& node) {
+    const auto state = model.members.find(node);
+    return state == model.members.end() ? std::string_view() : state->second.member.zone();
+  };
+  while (nodes.size() > model.cluster.replica_count()) {
+    const auto dropped_node =
+        std::ranges::max_element(nodes.rbegin(), nodes.rend(), {}, [&](const auto& node) {
+          return get_zone(node).empty() ? 1 : std::ranges::count(nodes, get_zone(node), get_zone);
+        });
+    nodes.erase(std::prev(dropped_node.base()));
+  }
+  return nodes;
+}
+
 }  // namespace
 
 std::vector<proto::Member> list_missing_members(const ClusterModel& model,
@@ -77,7 +100,7 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
   }
   for (const proto::Member& member : list_missing_members(model, request)) {
     if (member.role() == proto::ROLE_NODE) {
-      node_addresses_[member.name()] = member.address();
+      missing_nodes_[member.name()] = member;
     }
   }
   const proto::SpaceSettings& known = request.known_spaces();
@@ -108,11 +131,12 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
         fmt::format("etcd was rolled back: recovered active space {} from the members",
                     format_space_id(SpaceId{spaces_->active().space()})));
   }
-  for (const auto& [name, address] : node_addresses_) {
+  for (const auto& [name, member] : missing_nodes_) {
     if (decision.has_capacity() && !model.members.contains(name)) {
       proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
       record.set_name(name);
-      record.set_address(address);
+      record.set_address(member.address());
+      record.set_zone(member.zone());
       decision.log_lines.push_back(fmt::format("etcd was rolled back: recovered {} from the members", name));
     }
   }
@@ -122,14 +146,8 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
     }
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
     *record.mutable_configuration() = configuration;
-    // A move that was in progress is abandoned.
-    std::vector<proto::ShardMember> members(configuration.members().begin(), configuration.members().end());
-    std::ranges::stable_sort(members, std::greater(), [&](const proto::ShardMember& member) {
-      return std::tuple(member.node() == configuration.primary(), member.is_in_sync(), member.is_voter());
-    });
-    for (size_t index = 0; index < std::min<size_t>(members.size(), model.cluster.replica_count()); ++index) {
-      record.add_desired_nodes(members[index].node());
-    }
+    std::ranges::move(choose_desired_nodes(model, configuration),
+                      google::protobuf::RepeatedFieldBackInserter(record.mutable_desired_nodes()));
     decision.log_lines.push_back(
         fmt::format("etcd was rolled back: recovered epoch {} of shard {} from the members",
                     configuration.epoch(), to_underlying(shard)));
@@ -139,7 +157,7 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
 
 void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   std::erase_if(configurations_, [&](const auto& entry) { return !is_lost(entry.second, model); });
-  std::erase_if(node_addresses_, [&](const auto& entry) { return model.members.contains(entry.first); });
+  std::erase_if(missing_nodes_, [&](const auto& entry) { return model.members.contains(entry.first); });
   if (spaces_ && !is_lost(*spaces_, model)) {
     spaces_.reset();
   }

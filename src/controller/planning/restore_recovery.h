@@ -22,7 +22,7 @@ class RestoreRecovery {
   void collect_lost_decisions(const ClusterModel& model, const proto::HeartbeatRequest& request);
 
   // While this is true, the records are known to be stale, and no member may be sent a view of them.
-  bool has_lost_decisions() const { return spaces_ || !configurations_.empty() || !node_addresses_.empty(); }
+  bool has_lost_decisions() const { return spaces_ || !configurations_.empty() || !missing_nodes_.empty(); }
 
   // Returns the records that restore some of the lost decisions. Requires has_lost_decisions().
   Decision plan_recovery(const ClusterModel& model) const;
@@ -32,7 +32,7 @@ class RestoreRecovery {
 
  private:
   std::map<ShardId, proto::ShardConfiguration> configurations_;
-  std::map<std::string, std::string> node_addresses_;  // By name.
+  std::map<std::string, proto::Member> missing_nodes_;  // By name.
   std::optional<proto::SpaceSettings> spaces_;
   bool is_target_published_ = false;
 };

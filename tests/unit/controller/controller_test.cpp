@@ -184,6 +184,20 @@ TEST(RecordStoreTest, commits_the_largest_decision) {
   EXPECT_EQ(store.load_records().value().size(), Decision::kMaxRecordCount);
 }
 
+TEST(RecordStoreTest, commit_outlasts_an_endpoint_that_has_stopped) {
+  EtcdServer stopped_server;
+  stopped_server.kill_process();
+  EtcdServer server;
+  const EtcdRevision revision =
+      server.create_client()->commit({{}, {{std::string(kLeaderKey), "leader"}}}).value();
+  const auto etcd =
+      EtcdClient::create(server.get_loop(), {stopped_server.get_url(), server.get_url()}).value();
+  RecordStore store(*etcd, {.revision = revision});
+  ASSERT_TRUE(store.commit(make_decision(1)));
+  EXPECT_EQ(etcd->get_entry(kLastDecisionKey).value()->revision, revision + 1);
+  EXPECT_EQ(etcd->probe_members(), (std::vector{false, true}));
+}
+
 TEST(RecordStoreTest, compacts_history_from_before_previous_call) {
   EtcdServer server;
   const auto etcd = server.create_client();

@@ -55,7 +55,8 @@ class CoordinatorHarness {
     members[name] = {.role = role, .incarnation = ++incarnation_count_};
   }
 
-  void start_tenure() {
+  void start_tenure(const std::string& failed_zone = {}) {
+    options_.failed_zone = failed_zone;
     std::vector<proto::StoredRecord> loaded;
     loaded.reserve(records.size());
     for (const auto& [key, record] : records) {
@@ -73,6 +74,7 @@ class CoordinatorHarness {
     proto::HeartbeatRequest request = member.encoder.encode_report(std::move(report));
     request.mutable_member()->set_name(name);
     request.mutable_member()->set_role(member.role);
+    request.mutable_member()->set_zone(zones[name]);
     request.mutable_member()->set_address(name + ":1");
     request.mutable_member()->set_is_alive(true);
     request.set_incarnation(member.incarnation);
@@ -146,6 +148,7 @@ class CoordinatorHarness {
 
   std::map<std::string, proto::StoredRecord> records;
   std::map<std::string, SimulatedMember> members;
+  std::map<std::string, std::string> zones;  // By member name.
   std::optional<Coordinator> coordinator;
   size_t transaction_count = 0;
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {

@@ -41,6 +41,9 @@ inline proto::MemberReport make_ideal_report(const ClusterView& view, const std:
     log.set_last_position(configuration.activated().position());
     log.set_is_activation_published(true);
     if (configuration.primary() == name) {
+      if (assignment.has_requested_floors()) {
+        *status.mutable_floors() = assignment.requested_floors();
+      }
       log.set_has_waiting_write(!is_activated(configuration));
       log.set_prepared_position(configuration.epoch());
       for (const proto::ShardMember& member : configuration.members()) {

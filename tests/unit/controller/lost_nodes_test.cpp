@@ -4,7 +4,7 @@
 
 #include "unit/controller/coordinator_harness.h"
 
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "replication/planner.h"
 
 namespace driftless {

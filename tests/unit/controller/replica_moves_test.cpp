@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/planning/lost_nodes.h"
+#include "controller/planning/node_removal.h"
 #include "unit/controller/coordinator_harness.h"
 
 namespace driftless {

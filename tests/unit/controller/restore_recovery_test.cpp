@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/planning/replica_moves.h"
+#include "controller/planning/node_removal.h"
 #include "controller/planning/upgrade_plan.h"
 #include "unit/controller/coordinator_harness.h"
 

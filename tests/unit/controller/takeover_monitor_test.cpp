@@ -29,5 +29,23 @@ TEST(TakeoverMonitorTest, needs_uninterrupted_calls_from_majority_of_nodes) {
   EXPECT_FALSE(record_calls({"a", "b"}, 1));
 }
 
+TEST(TakeoverMonitorTest, zone_has_failed_once_its_controller_is_silent_and_only_other_zones_call) {
+  ClusterView view;
+  for (const char* name : {"a", "b", "c"}) {
+    view.members[name].set_zone(name);
+  }
+  TakeoverMonitor monitor;
+  const TimePoint start = TimePoint() + 1min;
+  monitor.record_leader_contact(start);
+  monitor.record_refused_heartbeat("b", start + 100ms);
+  EXPECT_FALSE(monitor.has_zone_failed(view, "a", start + 1s));
+  monitor.record_refused_heartbeat("c", start + 200ms);
+  EXPECT_FALSE(monitor.has_zone_failed(view, "a", start + 900ms));
+  EXPECT_TRUE(monitor.has_zone_failed(view, "a", start + 1s));
+  EXPECT_FALSE(monitor.has_zone_failed(view, "", start + 1s));
+  monitor.record_refused_heartbeat("a", start + 1s);
+  EXPECT_FALSE(monitor.has_zone_failed(view, "a", start + 1s));
+}
+
 }  // namespace
 }  // namespace driftless
