@@ -10,7 +10,7 @@
 namespace driftless {
 
 // Without a max_distance, it first scores a few promising rows. Their k-th score is the first limit for the
-// exact scan, which visits the partitions of all snapshots, the most promising first.
+// scan of all others, which visits the partitions of all snapshots, the most promising first.
 class CellSearch final : public Search {
  public:
   // There is a snapshot, and its scorer has cell axes.
