@@ -71,7 +71,8 @@ template <typename Value>
     tile_bits |= uint64_t{1} << tiles[count].tile % kWordTileCount;
     multiple |= uint64_t{form.is_multiple} << count;
     wide |= uint64_t{form.is_wide} << count;
-  } while (++count < tiles.size() && tiles[count].tile <= last_tile);
+    ++count;
+  } while (count < tiles.size() && tiles[count].tile <= last_tile);
   store_unaligned(multiple, body);
   store_bits(wide, body, count);
   size_t bit_count = kFlagBits * count;

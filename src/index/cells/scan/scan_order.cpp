@@ -99,7 +99,7 @@ size_t ScanOrder::add_scan(std::span<const WordBound> words, int32_t min_score,
   scan.partition_index = range.partition_index;
   scan.word_mask = word_mask;
   scan.is_masked = is_masked_;
-  __builtin_prefetch(&scan.partition->groups);
+  __builtin_prefetch(&scan.partition->word_ranges);  // The partition's second cache line.
   for (size_t term = 0; term < query_.query.terms.size(); ++term) {
     if (may_have_term(scan, term)) {
       scan.partition->postings.prefetch_entry(query_.query.terms[term].key);
