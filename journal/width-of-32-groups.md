@@ -8,3 +8,26 @@ aggregators, and which batch delay is stable up to 15,000 searches/s and with a 
 
 The smallest cluster for that has the fleet's width and gateways, but half its node cores: 96 three-core nodes, 8 eight-core gateways, and four
 machines of four cores for the control plane and the clients. It holds 20 million passages on 400 shards × 3.
+
+## First run
+
+Commit `5b1eaa6f`, mixed profile with 35 writes/s, 12 minutes and 72 core-hours. The machines were AMD EPYC virtual machines with tunnels. Each figure is one run of
+10 to 25 s, in ms at the clients. None of 2,550 checked answers was wrong, and no answer was partial.
+
+| Variant at 6,000 searches/s | p50 | p99 | Refused | Requests to nodes/s | MB/s into a gateway |
+|---|---|---|---|---|---|
+| Aggregators | 36 | 114 | 0 | 24,000 | |
+| One tier | 28, 23, 26, 23 | 322, 132, 144, 93 | 0.02 to 0.24% | 39,000 to 44,000 | 111 |
+| One tier, a node paused | 23 | 127 | 0.4% | | |
+| One tier, `--batch-delay-ms 0.25` | 30 | 123 | 0.02% | 25,000 | 113 |
+| One tier, k = 1 | 17 | 80 | 0 | 51,000 | 25 |
+| The bare prototype without scans, for each of three clients | 14 to 27 | 39 to 69 | | | |
+
+At 12,000 searches/s, 82 to 89% of the answers were full, and 99% with k = 1. The clients' p99 was then 0.7 to 2 s, and the gateways' at most 250 ms.
+
+- **One tier wins the median by about 10 ms.** The p99 values are too noisy to rank the two.
+- **The objective is missed by a factor of two before scans cost anything.** A node answered in 2 ms on average, and in at most 10 at p99. A round trip took 7 to 10 ms, and more than 50 at p99.
+- **A gateway receives 146 texts, or 148 KB, for each search.** The simulator has no cost for bytes in a tunnel, and predicted 15 and 29 ms. The prototype's replies had at most 42 KB.
+- **The hosts withheld 0.2 to 4.3 cores from each gateway,** although the gateways used only 2.5 of their 8. So every wake-up of a thread may cost milliseconds. The prototype's gateway has one thread.
+- **Scans without a fence work at this width.** One node query in 200,000 had a conflict, and under 0.04% lacked a floor. Shard 0's group fenced all of its own.
+- The gap between the clients' and the gateways' p99 was not profiled. New TLS connections are the first suspect.

@@ -66,6 +66,7 @@ def parse_machine() -> Machine:
     add("--count", type=int, required=True, help="passages in all shards together")
     add("--shards", type=int, required=True)
     add("--replicas", type=int, default=3)
+    add("--zones", type=int, default=0, help="assigns the nodes to this many zones in turn")
     add("--base-port", type=int, default=7700, help="the first of 11 ports")
     add("--data-directory", type=Path, required=True)
     add("--output-directory", type=Path, required=True, help="for logs and results")

@@ -105,6 +105,11 @@ def start_servers(machine: Machine) -> None:
             f"--advertise={machine.get_address('node')}",
             f"--metrics-listen={machine.get_address('node-metrics', machine.bind_address)}",
             f"--model={machine.model}",
+            *(
+                [f"--zone=zone-{machine.node_hosts.index(machine.host) % machine.zones}"]
+                if machine.zones
+                else []
+            ),
             make_controller_option(machine),
             *machine.node_options,
         )

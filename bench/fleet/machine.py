@@ -91,6 +91,7 @@ class Machine:
     count: int
     shards: int
     replicas: int
+    zones: int
     base_port: int
     data_directory: Path
     output_directory: Path

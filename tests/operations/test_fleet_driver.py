@@ -82,7 +82,7 @@ def test_measures_with_tls_and_api_keys(run_steps, read_result, tmp_path):
     command = [BINARY, "certificates", "create", f"--authority={tmp_path / 'authority'}"]
     subprocess.run([*command, f"--output={tmp_path / 'tls'}", "--host", *ROLES], check=True)
     arguments = ["start", "load", "measure", "check", "--phases", "steady", "storm", "--target-rate=100"]
-    assert run_steps(*arguments, f"--tls-directory={tmp_path / 'tls'}") == [0] * len(ROLES)
+    assert run_steps(*arguments, f"--tls-directory={tmp_path / 'tls'}", "--zones=3") == [0] * len(ROLES)
     check = read_result("check")
     assert check["checked"] > 0 and check["errors"] == []
     assert [(step["error"], step["generator_count"]) for step in read_result("steady")["steps"]] == [
