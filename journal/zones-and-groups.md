@@ -59,6 +59,12 @@ copy, whose address it had discovered. Now only a member whose last heartbeat ha
 | Pause | Controller | 1.61 s | 0 of 1,736 |
 | Pause | etcd | 1.87 s | 0 of 1,738 |
 
+Those runs preceded the restriction of prompts. Six more with pauses followed it, and had no answer that was not full among 10,354. Writes paused for 1.57 and
+2.45 s without the controller, 1.55, 2.19 and 2.40 s without both leaders, and 1.48 s without the leader of etcd.
+
+The audit's scenario `zones` found no violation in one run of 75 s (seed 1, 57,641 operations). The script on growth from 6 to 12 nodes counts 4 replica sets
+and 4.1 requests for each search, as in a new cluster.
+
 ## What remains: four voters
 
 A move adds a voter and then removes one. With three zones, the two are in one zone for a few heartbeats. That is half of the voters and no majority, but
