@@ -58,7 +58,7 @@ ShardCondition get_shard_condition(const ClusterModel& model, const NodeTable& n
 std::string describe_move(const ClusterModel& model, const NodeTable& nodes, const MoveInput& input,
                           const ReplicaMove& move) {
   if (move.source == move.destination) {
-    return fmt::format("preferring {} as the primary", nodes.get_names()[move.destination]);
+    return fmt::format("preferring {} as the primary", nodes.get_names()[move.replicas.front()]);
   }
   const std::string& source = nodes.get_names()[move.source];
   std::string_view reason = "outside its target";
