@@ -17,6 +17,8 @@ from .node_files import find_tags, list_files
 from .reference_store import ReferenceStore
 
 SHARD_COUNT = 2
+# The cell and the coordinates, of which a vector file may omit some.
+POSITION_BYTES = 17
 # On a loaded machine, a write may need a controller to evict a slow replica.
 MAX_HOLD_S = 15
 RELEASED_BINARY = os.environ.get("DRIFTLESS_RELEASED_BINARY")
@@ -75,7 +77,10 @@ def find_vectors(cluster, store, passages):
             with contextlib.suppress(FileNotFoundError):
                 contents.append(path.read_bytes())
     return [
-        [any(vector in content for content in contents) for vector in store.list_vectors(passage["text"])]
+        [
+            any(vector[POSITION_BYTES:] in content for content in contents)
+            for vector in store.list_vectors(passage["text"])
+        ]
         for passage in passages
     ]
 
