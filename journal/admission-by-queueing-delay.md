@@ -14,8 +14,7 @@ The real runs were not repeated.
 ## Design
 
 [scaling.md](../docs/scaling.md#overload) has the rule. The base latency is the lowest smoothed median. It rises only in an interval in which no more searches ran than the
-least limit, because no refusal could have shortened those. The allowance shrinks by the refused share. That cannot sustain itself as the
-[earlier attempt](admission-control.md) did, if a queue shrinks at least in proportion to the load. A refusal is delayed by the latency objective.
+least limit, because no refusal could have shortened those. The allowance shrank by the refused share, until [the ratchet](#the-ratchet) was found. A refusal is delayed by the latency objective.
 
 ## Results
 
@@ -49,10 +48,24 @@ One seed each, with `--warmup 3`. Each cell has p50, p99 and the refused share.
 The last one needs three more averages, and the backlog of a stall inflates its peak. A fixed allowance failed `Slice.refuses_overload_early_and_excludes_no_shard` with a p99 of 140 ms.
 The shrinking allowance fixed that, together with taking the first base latency from the shortest search. The two were not measured apart.
 
+## The ratchet
+
+The median under overload was not only higher: it rose for as long as the overload lasted. The gateways share the nodes' queues, and each held its own target. The one with the highest base latency pushed the
+others down to their least limit. There they took the queue for their base latency, and pushed back. An allowance that shrank with the refused share made that worse, since it punished the loser.
+
+The allowance now grows as a gateway's throughput falls, as in FAST TCP, so unequal base latencies give unequal shares and no winner. The base latency rises only after half a second at the least limit.
+The two changes were not measured apart. Simulator, one tier, in ms:
+
+| Scenario | p50 before | After | p99 before | After | Refused before, % | After |
+|---|---|---|---|---|---|---|
+| `slice`, six gateways, 12,000/s, from the first second | 65, 75, 77, 69 | 44, 46, 48, 43 | 119, 123, 140, 113 | 85, 69, 85, 71 | 46, 42, 42, 44 | 52, 49, 48, 47 |
+| The same, from the fourth second of the overload | 90, 95, 85 | 57, 71, 56 | 176, 217, 163 | 91, 110, 100 | 45, 42, 41 | 49, 43, 45 |
+| `narrow-fleet`, 30,000/s | 66, 34 | 69, 30 | 132, 65 | 115, 59 | 46, 58 | 50, 57 |
+
+At 15,000/s, and with a jitter of 5 ms, `narrow-fleet` refuses nothing before or after. The shorter queue costs about a tenth of the throughput in `slice`, whose modelled scans gain from large batches.
+
 ## Next steps
 
-- **Why the clients see 60 ms when the gateways aim below 50.** In a trace with immediate refusals, some gateways kept a stable queue just below their trigger, while others refused. The queues in front of
-  admission also count only at the clients. Neither share was measured. A queueing delay that the nodes report would give all gateways one signal, and need no base latency.
+- **The median is still 56 to 71 ms in a long overload.** The queues in front of admission count only at the clients, and their share was not measured. A queueing delay that the nodes report would give all
+  gateways one signal, and need no base latency.
 - **A cluster that has become slower by less than the allowance** keeps its old base latency until the load is low. After an overload, it may refuse more than it has to.
-- **Two classes.** Share the base latency and the running count, and keep one limit for each class. Give batch searches triggers and an allowance of a few ms, and no least limit, so that they yield first.
-  Take the median from interactive searches while there are any.

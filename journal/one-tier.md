@@ -30,16 +30,53 @@ in one tier at 6,000 searches/s.
 
 Hedges add only 0.6% at 32 groups, so the budget does not bind. Neither control gains anything here, and neither was changed.
 
-## Recommended design
+## What was built
 
-1. **Use one tier at 32 groups.** It gains 4 to 5 ms at the median, and 2 to 4 ms at p99. Raise the default of `--aggregation-nodes` from 32 to about 128, once a real run at 96 nodes agrees. Widths
-   between 96 and 201 nodes were not simulated.
-2. **Remove the fence.** It is worth 4 ms at the median and 7 at p99, more than the tier.
-3. **Pace by backlog, and not at a fixed rate.** At 67 groups, one tier loses only through the fixed pacing, which allows a batch every 20 ms. Without it, one tier beats aggregators. But the real prototype collapsed with
-   a batch every 5 to 8 ms, which the simulator does not reproduce. So lengthen the interval with the number of a gateway's unanswered batches, and calibrate that on real machines. If it holds, delete the aggregators.
-4. **Give retries after `EXCLUSION_DELAYED` a budget.** Only those after `EXCLUSION_OVERLOADED` have one. With 400 shards on one saturated machine, 826 searches caused 8,861 requests and 6,160 hedges. The simulator does not yet model
-   the partial refusals that cause this. A search without budget must wait, and not fail, because the node may be cut off from its peers.
-5. **Look peers up by index.** In that run, `ReplicaChooser::get_load` spent half of the search thread on comparing names, because `RetryPolicy::should_stop_waiting` visits each replica of each watched shard at every check.
-   Resolve a route table's nodes to `PeerLoad` pointers once.
+| Step | Before | Now |
+|---|---|---|
+| State of a search | 36 bytes and five loops for each of 400 shards | One state for each group of shards with equal routes. A reply that treats them differently splits the group into single shards. A shard that the controller expects to be excluded is its own group, since evidence must not spread. |
+| Peers | Looked up by name for each replica of each watched shard | By index, through a vector for each route table |
+| Batches | At most 3,300 requests/s, and 15 µs of interval for each shard | The next batch waits 0.1 ms for each request without a reply, including its predecessor's. With G groups and a latency L, the interval is about the root of 0.1 ms × G × L. A request stops counting at its first reply, so an expensive query is no backlog. |
+| Hedges, retries, fetches | Paced with the batches | The same rule, by their own backlog |
+| Budget | Not for `EXCLUSION_DELAYED`, retries after a backoff, or hedges after half of the time. One shard cost 1/400 of a token. | All of them. A request costs at least its group's share, since it is a message. |
+| Late thresholds | Sent as soon as half of the shards had answered | Once a request has taken 1.2 times as long. Most earlier ones cross the reply. |
+| Spare texts | Too many in a call made all its searches fetch | Only those with the most |
+| Threads | One sent and decoded everything | From 24 nodes on, `--threads` further ones, as on an aggregator |
 
-A heavy query that holds up its batch was not examined, because the simulator has no model of single expensive searches.
+Latency simulator without fences, 6,000 searches/s, seeds 1 to 3, 2 s each, in ms. It does not model the gateway's work for each shard, so the gain is that of the batching rule and the thresholds.
+They were not run apart, but the earlier row "No pacing" suggests that the rule has nearly all of it.
+
+| Groups | Path | p50 | p99 |
+|---|---|---|---|
+| 32 | Aggregators | 26, 24, 25 | 47, 41, 40 |
+| 32 | One tier, before | 19, 19, 19 | 39, 35, 36 |
+| 32 | **One tier** | 16, 15, 15 | 31, 27, 28 |
+| 32 | With `--batch-delay-ms 0.05` | 14, 13, 14 | 28, 26, 25 |
+| 32 | With 0.2 | 17, 16, 16 | 33, 30, 30 |
+| 67 | Aggregators | 31, 32, 30 | 58, 71, 59 |
+| 67 | One tier, before | 36, 35, 35 | 67, 66, 64 |
+| 67 | **One tier** | 21, 21, 20 | 37, 46, 40 |
+
+The default stays 0.1, because the real prototype collapsed at short intervals, and the simulator does not.
+
+Where aggregators begin to pay, with two seeds of 1 s and one gateway for 25 nodes. The last row is `tenfold-fleet --query-cost-factor 0.1`, whose network is slower, and the others are `full-size`.
+
+| Nodes | Aggregators: p50 | p99 | One tier: p50 | p99 |
+|---|---|---|---|---|
+| 300 | 33, 33 | 71, 68 | 22, 23 | 41, 48 |
+| 399 | 30, 30 | 71, 47 | 24, 25 | 39, 42 |
+| 600 | 41, 43 | 64, 66 | 58, 62 | 260, 309, with 1 to 3% refused |
+
+So `--aggregation-nodes` is now 450. Beyond that, the longest interval of 20 ms no longer bounds a gateway's messages.
+
+## What failed
+
+Charging the hedges of searches that have used half of their time to the common budget raised the refusals in `RandomFaultTest` from at most 35 to 55 of 1,000. They have a bucket of their
+own now, which fills four times as fast.
+
+## Next steps
+
+- **Delete the aggregators,** if no cluster is to have 450 nodes. That removes slices, time slots, reply compression and the optional `PeerIndex`, and the simulator's scenarios of 4,000 nodes and of the measured runs.
+- **Spare texts.** At 32 groups a search reads and sends 96 texts to return 10. Outside the page cache, that is 6,000 reads/s on each node, and each batch waits for the slowest. A node cannot tell its winners
+  from its own four distances. A threshold before the scan would remove most, and `plan_call` already keeps the texts of a plan that has one.
+- A refusal lists each shard on the wire, and `ScanAttempt::send_reply` checks each shard for drift after each query.

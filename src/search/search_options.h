@@ -28,8 +28,9 @@ struct LatencyObjective {
 };
 
 struct AggregationOptions {
-  // From this many nodes on, gateways batch each other's scans. See aggregation_tier.h.
-  size_t min_node_count = 32;
+  // From this many nodes on, gateways batch each other's scans. That saves messages, but costs a round trip,
+  // which pays only from about 150 groups on. See aggregation_tier.h and journal/one-tier.md.
+  size_t min_node_count = 450;
   // The aggregators are the first live gateways by name.
   size_t max_aggregator_count = SIZE_MAX;
   // Smaller slices make shorter bursts of messages, but each slice costs messages and texts.

@@ -97,6 +97,14 @@ TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
   EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
 }
 
+TEST(NarrowFleet, answers_in_full_through_one_tier_with_a_lost_and_a_cut_off_node) {
+  for (const Fault fault : {Fault::kLostNode, Fault::kCutOffNode}) {
+    const Recorder result = run_scenario(create_scenario("narrow-fleet", 6000, 500ms, {fault}));
+    EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
+    EXPECT_LE(result.get_p50_ms(), kObjectiveMs / 2);
+  }
+}
+
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
   Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
   scenario.node_count = 400;
