@@ -150,6 +150,7 @@ Result<RunReport> run_benchmark(const Corpus& corpus, const Embedder& embedder,
   DRIFTLESS_RETURN_IF_ERROR(created);
   LoadGenerator& generator = **created;
 
+  generator.open_connections(std::ranges::max(options.rates));
   std::this_thread::sleep_for(convert_seconds(options.start_unix_s - convert_to_unix_time(Clock::now())));
   RunReport report;
   boost::json::array steps;

@@ -1,16 +1,43 @@
 #include "benchmark/gateway_chooser.h"
 
+#include <cmath>
+
 namespace driftless {
+namespace {
+
+constexpr double kSampleWeight = 0.05;
+// The estimate of an avoided gateway fades, so that it is tried again.
+constexpr std::chrono::duration<double> kHalfLife{1};
+// Smaller differences do not matter.
+constexpr double kLatencyOffsetMs = 5;
+
+}  // namespace
+
+double GatewayChooser::estimate_latency_ms(TimePoint now, size_t gateway_index) const {
+  const RecentLatency& latency = latencies_[gateway_index];
+  return latency.mean_ms * std::exp2((latency.update_time - now) / kHalfLife);
+}
+
+void GatewayChooser::record_latency(TimePoint now, size_t gateway_index, Duration latency) {
+  const MutexLock lock(mutex_);
+  const double latency_ms = std::chrono::duration<double, std::milli>(latency).count();
+  latencies_[gateway_index] = {std::lerp(estimate_latency_ms(now, gateway_index), latency_ms, kSampleWeight),
+                               now};
+}
 
 size_t GatewayChooser::start_request(TimePoint now) {
   const MutexLock lock(mutex_);
   for (; !failures_.empty() && failures_.front().expiry_time <= now; failures_.pop_front()) {
     --open_counts_[failures_.front().gateway_index];
   }
+  const auto compute_cost = [&](size_t index) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return static_cast<double>(open_counts_[index] + 1) *
+           (estimate_latency_ms(now, index) + kLatencyOffsetMs);
+  };
   size_t best_index = next_index_;
   for (size_t offset = 1; !is_round_robin_ && offset < open_counts_.size(); ++offset) {
     const size_t index = (next_index_ + offset) % open_counts_.size();
-    best_index = open_counts_[index] < open_counts_[best_index] ? index : best_index;
+    best_index = compute_cost(index) < compute_cost(best_index) ? index : best_index;
   }
   next_index_ = (best_index + 1) % open_counts_.size();
   ++open_counts_[best_index];

@@ -71,6 +71,21 @@ LoadGenerator::~LoadGenerator() {
   }
 }
 
+void LoadGenerator::open_connections(double searches_per_s) {
+  constexpr double kStallDurationS = 0.25;
+  const size_t connection_count =
+      std::min(options_.max_in_flight, static_cast<size_t>(searches_per_s * kStallDurationS)) /
+      clients_.size();
+  std::vector<std::jthread> threads;
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    if (options_.urls[index % options_.urls.size()].starts_with("https:")) {
+      threads.emplace_back([&client = *clients_[index], connection_count] {
+        client.open_connections({"GET", "/healthz"}, connection_count, seconds(3));
+      });
+    }
+  }
+}
+
 TimePoint LoadGenerator::run_phases(Callback<std::optional<LoadPhase>()> get_next_phase) {
   const TimePoint start_time = Clock::now();
   double phase_end_s = 0;
@@ -100,11 +115,17 @@ HttpClient& LoadGenerator::get_client(size_t gateway_index) {
 
 void LoadGenerator::send_request(HttpRequest request, Duration timeout,
                                  Callback<void(const Result<HttpResponse>&)> on_response) {
-  const size_t index = gateways_.start_request(Clock::now());
+  const TimePoint send_time = Clock::now();
+  const size_t index = gateways_.start_request(send_time);
+  const bool is_search = request.target == "/v1/search";
   get_client(index).send(
       std::move(request), timeout,
-      [this, index, on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
+      [this, index, send_time, is_search,
+       on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
         gateways_.finish_request(Clock::now(), index, /*has_failed=*/!response || response->status >= 500);
+        if (is_search && response && response->status == 200) {
+          gateways_.record_latency(Clock::now(), index, Clock::now() - send_time);
+        }
         on_response(response);
       });
 }

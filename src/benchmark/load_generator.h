@@ -44,6 +44,9 @@ class LoadGenerator {
                                                                      LoadOptions options);
   ~LoadGenerator();
 
+  // Opens the TLS connections that this rate needs during a stall, as a long-running client would have them.
+  void open_connections(double searches_per_s);
+
   // Runs phases back to back until get_next_phase returns none, and waits for all replies. Returns the time
   // at which the first began.
   TimePoint run_phases(Callback<std::optional<LoadPhase>()> get_next_phase);

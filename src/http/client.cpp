@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/url/parse.hpp>
 #include <deque>
+#include <latch>
 #include <optional>
 
 #include "common/concurrency/blocking.h"
@@ -18,6 +19,7 @@ constexpr size_t kMaxResponseBodyBytes = size_t{1} << 30;
 
 // Well below the idle timeouts of servers, so that a request never meets a connection being closed.
 constexpr auto kMaxIdleTime = std::chrono::seconds(30);
+constexpr auto kMaxPreopenedIdleTime = std::chrono::minutes(5);  // Half of a gateway's.
 
 using ResponseCallback = Callback<void(Result<HttpResponse>)>;
 
@@ -44,6 +46,7 @@ struct ConnectionPool {
   std::vector<std::weak_ptr<HttpConnection>> idle_connections;  // Most recently used last.
   std::deque<PendingRequest> pending_requests;
   size_t connecting_count = 0;
+  Duration max_idle_time = kMaxIdleTime;
   std::atomic<bool> is_shut_down = false;
 };
 
@@ -145,7 +148,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     response.content_type = find_header(response.headers, "Content-Type");
     const bool is_reusable = parser_->is_persistent() && !is_writing_ && !pool_->is_shut_down;
     if (is_reusable) {
-      set_deadline(Clock::now() + kMaxIdleTime);
+      set_deadline(Clock::now() + pool_->max_idle_time);
       pool_->idle_connections.push_back(weak_from_this());
     }
     deliver_response(std::move(response));
@@ -241,6 +244,19 @@ void HttpClient::send(HttpRequest request, Duration timeout, ResponseCallback on
     pool->pending_requests.push_back({std::move(request), deadline, std::move(on_response)});
     start_pending_requests(pool);
   });
+}
+
+void HttpClient::open_connections(const HttpRequest& request, size_t connection_count, Duration timeout) {
+  const auto unanswered = std::make_shared<std::latch>(static_cast<ptrdiff_t>(connection_count));
+  pool_->loop.post([pool = pool_, request, connection_count, deadline = Clock::now() + timeout, unanswered] {
+    pool->max_idle_time = kMaxPreopenedIdleTime;
+    for (size_t index = 0; index < connection_count; ++index) {
+      std::make_shared<HttpConnection>(pool)->start_request(
+          request, deadline,
+          [unanswered](const Result<HttpResponse>& /*response*/) { unanswered->count_down(); });
+    }
+  });
+  unanswered->wait();
 }
 
 Result<HttpResponse> HttpClient::send_blocking(HttpRequest request, Duration timeout) {

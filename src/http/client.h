@@ -27,6 +27,10 @@ class HttpClient {
   // Blocks the caller, which must not be the loop's thread.
   [[nodiscard]] Result<HttpResponse> send_blocking(HttpRequest request, Duration timeout);
 
+  // Blocks likewise, until `request` has been answered on each of connection_count new connections. From then
+  // on, idle connections stay open for minutes, so that a burst needs no handshakes.
+  void open_connections(const HttpRequest& request, size_t connection_count, Duration timeout);
+
  private:
   struct Pool;
   explicit HttpClient(std::shared_ptr<Pool> pool);

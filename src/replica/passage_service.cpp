@@ -15,6 +15,8 @@ constexpr size_t kMinReadThreadCount = 16;
 constexpr size_t kMaxQueuedReadCount = 4096;
 // Bounds what a fetch reads beyond the end of its reply.
 constexpr int kFetchBatchPassageCount = 64;
+// The event loop reads this many in about the time of two hops between threads.
+constexpr int kMaxLoopPassageCount = 32;
 // Reading this many texts takes about a millisecond.
 constexpr size_t kMaxCallerTextCount = 192;
 // A reply ends with the passage that reaches this size, so that scan replies do not queue long behind it.
@@ -40,12 +42,17 @@ void append_passage(std::string& response, std::string_view row) {
   response.append(row);
 }
 
-// Returns a serialized FetchResponse, built from the stored bytes.
-Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload) {
+// Returns a serialized FetchResponse, built from the stored bytes. Without may_block, it fails unless the
+// passages are few and in the page cache.
+Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload, bool may_block = true) {
   thread_local proto::FetchRequest request;  // Parsing into it again allocates nothing.
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kInvalidArgument, "cannot parse a FetchRequest from {} bytes",
                       payload.size());
+  }
+  if (!may_block && request.passages_size() > kMaxLoopPassageCount) {
+    return make_error(ErrorCode::kTooLarge, "{} passages are too many for the event loop",
+                      request.passages_size());
   }
   std::string response;
   response.reserve(std::min(request.passages_size() * kTypicalPassageBytes, kFullReplyBytes));
@@ -59,6 +66,9 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
       reader.add_passage(ShardId{request.passages(index).shard()}, request.passages(index).version());
     }
     if (!reader.visit_cached_passages(store_row)) {
+      if (!may_block) {
+        return make_error(ErrorCode::kUnavailable, "a passage is not in the page cache");
+      }
       DRIFTLESS_RETURN_IF_ERROR(reader.visit_remaining_passages(store_row));
     }
     for (int index = 0; index < count && response.size() < kFullReplyBytes; ++index) {
@@ -93,6 +103,10 @@ void PassageService::register_methods(RpcServer& server) {
                              std::bind_front(&PassageService::handle_fenced_fetch, this));
   server.register_serialized(
       get_method_id<proto::FetchRequest>(), [this](std::string_view payload, Responder<std::string> respond) {
+        if (Result<std::string> response = fetch_passages(host_, payload, /*may_block=*/false)) {
+          respond(std::move(response));
+          return;
+        }
         submit_read<std::string>(std::move(respond), [this, payload = std::string(payload)] {
           return fetch_passages(host_, payload);
         });

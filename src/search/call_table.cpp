@@ -67,10 +67,8 @@ void CallTable::detect_own_stall(TimePoint now) {
 
 Round& CallTable::add_round(Round round) {
   detect_own_stall(round.start_time);
-  if (round.kind == RoundKind::kScan) {
-    policy_.record_search();
-  }
-  changed_rounds_.insert(round.search);
+  policy_.record_search();
+  mark_changed(round);
   return rounds_.emplace(round.search, std::move(round)).first->second;
 }
 
@@ -81,7 +79,7 @@ void CallTable::cancel_round(SearchId search) {
 }
 
 void CallTable::cancel_queries(const Round& round) {
-  changed_rounds_.erase(round.search);
+  changed_rounds_[to_underlying(round.kind)].erase(round.search);
   visit_open_queries(round, [this](CallId call_id, Call& call, uint32_t query_index) {
     close_query(call, call.queries[query_index]);
     if (call.is_scan) {
@@ -133,7 +131,7 @@ void CallTable::start_scan(TimePoint now, ScanCall call, std::span<Round* const>
   message.address = call.peer.address;
   std::vector<Query> queries(rounds.size());
   std::ranges::transform(rounds, queries.begin(), [](Round* round) { return Query{round}; });
-  const Backlog backlog = message.purpose == CallPurpose::kScan ? Backlog::kFirst : Backlog::kLate;
+  const Backlog backlog = message.purpose == CallPurpose::kScan ? Backlog::kFirst : Backlog::kRetry;
   std::tie(message.call, message.timeout) =
       open_call(now, {.peer = std::move(call.peer),
                       .peer_index = call.peer_index,
@@ -260,7 +258,7 @@ void CallTable::advance_round(TimePoint now, Round& round) {
     round.median_latency = now - round.start_time;
   }
   if (!round.coverage.list_watched_sets().empty()) {
-    changed_rounds_.insert(round.search);
+    mark_changed(round);
   }
 }
 
@@ -289,7 +287,7 @@ void CallTable::check_timers(TimePoint now) {
     if (now >= round.plan.deadline) {
       finish_round(now, round);
     } else if (!round.coverage.list_watched_sets().empty()) {
-      changed_rounds_.insert(round.search);
+      mark_changed(round);
     }
   }
   for (auto& [call_id, call] : calls_) {
@@ -354,17 +352,33 @@ void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
     }
   }
   std::ranges::for_each(sets, std::bind_front(&ShardCoverage::watch_set, &round->coverage));
-  changed_rounds_.insert(round->search);
+  mark_changed(*round);
+}
+
+TimePoint CallTable::get_late_send_time() const {
+  TimePoint time = TimePoint::max();
+  for (size_t kind = 0; kind < changed_rounds_.size(); ++kind) {
+    time = changed_rounds_[kind].empty() ? time : std::min(time, late_send_times_[kind]);
+  }
+  return time;
+}
+
+void CallTable::limit_plans(std::span<ScanPlan> plans, const RouteTable& routes, size_t shard_count,
+                            bool is_aggregator) const {
+  // An aggregator receives its texts compressed, and a fetch would be its third round trip.
+  plan_call(plans, routes.compute_share(shard_count), is_aggregator,
+            plans.front().job->slice ? SIZE_MAX : options_.max_spare_text_count);
 }
 
 void CallTable::send_requests(TimePoint now) {
-  for (LateCall& call : now < late_send_time_ ? std::vector<LateCall>() : collect_late_calls(now)) {
-    if (call.queries.front().round->kind == RoundKind::kFetch) {
-      start_fetch(now, std::move(call));
-    } else {
-      start_retry(now, std::move(call));
+  for (const RoundKind kind : {RoundKind::kScan, RoundKind::kFetch}) {
+    const bool is_fetch = kind == RoundKind::kFetch;
+    TimePoint& send_time = late_send_times_[to_underlying(kind)];
+    for (LateCall& call : now < send_time ? std::vector<LateCall>() : collect_late_calls(now, kind)) {
+      is_fetch ? start_fetch(now, std::move(call)) : start_retry(now, std::move(call));
+      send_time = now + options_.compute_backlog_delay(
+                            unanswered_counts_[to_underlying(is_fetch ? Backlog::kFetch : Backlog::kRetry)]);
     }
-    late_send_time_ = now + options_.compute_backlog_delay(unanswered_counts_[to_underlying(Backlog::kLate)]);
   }
   for (NodeRoute& peer : chooser_.take_ping_targets()) {
     start_scan(now,
@@ -379,11 +393,11 @@ void CallTable::send_requests(TimePoint now) {
   }
 }
 
-std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now) {
+std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now, RoundKind kind) {
   std::vector<LateCall> calls;
   // The queries of a scan call have the same shards. The key of a fetch has none.
   std::map<std::tuple<const RouteTable*, SpaceId, uint32_t, ShardSetList>, size_t> call_indexes;
-  for (const SearchId search : std::exchange(changed_rounds_, {})) {
+  for (const SearchId search : std::exchange(changed_rounds_[to_underlying(kind)], {})) {
     Round& round = rounds_.at(search);
     const std::vector<ShardCandidates> requests = policy_.select_requests(now, round);
     if (!round.status || round.coverage.get_open_count() == 0) {
@@ -434,8 +448,7 @@ void CallTable::start_retry(TimePoint now, LateCall call) {
       lower_threshold(limits.threshold, position->distance, position->id);
     }
   }
-  plan_call(plans, rounds.front()->get_routes().compute_share(message.shards->size()),
-            /*is_aggregator=*/false);
+  limit_plans(plans, rounds.front()->get_routes(), message.shards->size(), /*is_aggregator=*/false);
   message.plans = std::make_shared<const std::vector<ScanPlan>>(std::move(plans));
   start_scan(now, {std::move(call.peer), call.node, sets, std::move(message)}, rounds);
 }
@@ -460,7 +473,7 @@ void CallTable::start_fetch(TimePoint now, LateCall call) {
       open_call(now, {.peer = std::move(call.peer),
                       .peer_index = call.node,
                       .is_large_fetch = is_large_fetch(*call.queries.front().round),
-                      .backlog = Backlog::kLate,
+                      .backlog = Backlog::kFetch,
                       .queries = std::move(call.queries)});
   actions_.emplace_back(std::move(message));
 }

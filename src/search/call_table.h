@@ -47,15 +47,16 @@ class CallTable {
   void send_requests(TimePoint now);
 
   // Hedges, retries and fetches wait by their own backlog, as batches do, and those that wait share messages.
-  TimePoint get_late_send_time() const {
-    return changed_rounds_.empty() ? TimePoint::max() : late_send_time_;
-  }
+  TimePoint get_late_send_time() const;
   // Counts the first requests to nodes of which no query has ended. So an expensive query is no backlog.
   size_t get_unanswered_count() const { return unanswered_counts_[to_underlying(Backlog::kFirst)]; }
+  // Applies plan_call for a peer with shard_count of the shards.
+  void limit_plans(std::span<ScanPlan> plans, const RouteTable& routes, size_t shard_count,
+                   bool is_aggregator) const;
   const SlotClock& get_slot_clock() const { return slot_clock_; }
 
  private:
-  enum class Backlog : uint8_t { kFirst, kLate };
+  enum class Backlog : uint8_t { kFirst, kRetry, kFetch };
 
   struct Query {
     Round* round = nullptr;  // In rounds_. Null once the query is closed.
@@ -91,7 +92,8 @@ class CallTable {
 
   // Call it first for each event.
   void detect_own_stall(TimePoint now);
-  std::vector<LateCall> collect_late_calls(TimePoint now);
+  std::vector<LateCall> collect_late_calls(TimePoint now, RoundKind kind);
+  void mark_changed(const Round& round) { changed_rounds_[to_underlying(round.kind)].insert(round.search); }
   void start_retry(TimePoint now, LateCall call);
   void start_fetch(TimePoint now, LateCall call);
   // Returns the call's ID and timeout.
@@ -117,10 +119,11 @@ class CallTable {
   std::map<SearchId, Round> rounds_;
   std::map<CallId, Call> calls_;
   uint64_t call_count_ = 0;
-  std::array<size_t, 2> unanswered_counts_{};  // By Backlog.
-  TimePoint late_send_time_;
+  std::array<size_t, 3> unanswered_counts_{};   // By Backlog.
+  std::array<TimePoint, 2> late_send_times_{};  // By RoundKind.
   TimePoint last_event_time_;
-  std::set<SearchId> changed_rounds_;  // Those whose watched shards need a decision.
+  // By RoundKind: those whose watched shards need a decision.
+  std::array<std::set<SearchId>, 2> changed_rounds_;
   std::map<CallId, UpdateScan> updates_;
   absl::flat_hash_map<std::string, size_t> large_fetch_counts_;  // The open ones, by peer name.
   std::vector<Round> finished_rounds_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "search/scan_plan.h"
-
 namespace driftless {
 namespace {
 
@@ -44,11 +42,12 @@ ReplicaMask find_skipped_replicas(TimePoint now, ReplicaChooser& chooser, const 
          (route.is_reported_unverified() ? chooser.get_refusing_replicas(now, routes, set) : 0);
 }
 
-std::shared_ptr<const std::vector<ScanPlan>> create_plans(const BatchTargets::Target& target,
+std::shared_ptr<const std::vector<ScanPlan>> create_plans(const CallTable& calls,
+                                                          const BatchTargets::Target& target,
                                                           std::span<Round* const> rounds) {
   auto plans = std::make_shared<std::vector<ScanPlan>>(rounds.size());
   std::ranges::transform(rounds, plans->begin(), &Round::plan);
-  plan_call(*plans, rounds.front()->get_routes().compute_share(target.shards->size()), !target.peer_index);
+  calls.limit_plans(*plans, rounds.front()->get_routes(), target.shards->size(), !target.peer_index);
   return plans;
 }
 
@@ -115,7 +114,7 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
   for (size_t index = 0; index < targets.size(); ++index) {
     const BatchTargets::Target& target = targets[index];
     if (index == 0 || target.shards->size() != targets[index - 1].shards->size()) {
-      plans = create_plans(target, rounds);
+      plans = create_plans(calls, target, rounds);
     }
     calls.start_scan(now,
                      {*target.peer,

@@ -83,9 +83,12 @@ bool RetryPolicy::is_straggler(TimePoint now, const Round& round, const OpenRequ
   // The delay rises as the hedges' half empties, and so settles where hedges spend what searches earn.
   const double spent_share = std::min(1.0, 2 - 2 * budget_.get_token_count() / kBudgetTokenCount);
   const Duration age = now - request.send_time;
-  return age >= get_min_hedge_delay() + spent_share * objective_.get_silence_timeout() &&
-         (round.kind == RoundKind::kFetch ||
-          (round.median_latency && age >= kStragglerRatio * *round.median_latency));
+  // A fetch may have a single request, and should then be faster than a scan.
+  const std::optional<Duration> usual_latency =
+      round.kind == RoundKind::kFetch ? round.median_latency.value_or(request.load.get_mean_latency())
+                                      : round.median_latency;
+  return age >= get_min_hedge_delay() + spent_share * objective_.get_silence_timeout() && usual_latency &&
+         age >= kStragglerRatio * *usual_latency;
 }
 
 Duration RetryPolicy::estimate_alternative(TimePoint now, Round& round, const OpenRequest& request,

@@ -76,7 +76,7 @@ Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& pr
   return limits;
 }
 
-void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator) {
+void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator, size_t max_spare_text_count) {
   double spare_text_count = 0;
   for (ScanPlan& plan : plans) {
     ScanLimits& limits = plan.limits;
@@ -85,6 +85,10 @@ void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator) {
       // A union bound covers the 1 / share peers.
       limits.text_count =
           std::min(limits.text_count, compute_rare_count(limits.k, share, kMaxFetchProbability * share) - 1);
+    }
+    if (!is_aggregator &&
+        count_spare_texts(limits, share) > share * static_cast<double>(max_spare_text_count)) {
+      limits.text_count = 0;
     }
     spare_text_count += count_spare_texts(limits, share);
     // An aggregator needs the search's own k to plan for its nodes.

@@ -47,6 +47,14 @@ struct SearchOptions {
   // Of an aggregator. Unset, it grows with the nodes for each aggregator.
   std::optional<Duration> time_slot;
   AggregationOptions aggregation;
+  // Replies carry texts unless more than this many of a search's are expected to lose the merge. The search
+  // then fetches those of its winners, which costs a round trip and saves bytes and reads. See
+  // journal/one-tier.md.
+  size_t max_spare_text_count = 48;
+  // Further threads that send the calls to nodes and decode the replies. They shorten a wide batch by
+  // milliseconds, but each hop can cost as much on a contended host. Set it if gateway-search is saturated.
+  // See journal/one-tier.md.
+  size_t fan_out_thread_count = 0;
   // The long-run limit of hedged and retried work, as a fraction of all work.
   double hedge_budget_ratio = 0.05;
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.

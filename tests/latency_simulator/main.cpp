@@ -80,6 +80,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_option("--aggregation-nodes", scenario->search.aggregation.min_node_count, "As on a gateway");
   command.add_option("--nodes-per-slice", scenario->search.aggregation.nodes_per_slice, "As on a gateway")
       ->check(CLI::PositiveNumber);
+  command.add_option("--max-spare-texts", scenario->search.max_spare_text_count, "As on a gateway");
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
   add_milliseconds_option(command, "--batch-interval-ms", scenario->search.batch_interval);
   add_milliseconds_option(command, "--batch-delay-ms", scenario->search.delay_per_request);

@@ -21,8 +21,10 @@ def count_stage(cluster, stage):
     return sum(int(count) for page in pages for count in re.findall(pattern, page))
 
 
-@pytest.mark.parametrize("stage_prefix", ["", "aggregate_"], ids=["direct", "aggregated"])
-def test_wide_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages, tmp_path, stage_prefix):
+@pytest.mark.parametrize("fetches", [True, False], ids=["default", "spare_texts"])
+def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
+    start_cluster, sample_passages, tmp_path, fetches
+):
     model_path = tmp_path / "cells.model"
     source_path = write_passages(tmp_path / "passages.jsonl", sample_passages)
     run_driftless("model", "fit", source_path, "--output", model_path)
@@ -33,21 +35,22 @@ def test_wide_searches_are_exact_and_rarely_fetch(start_cluster, sample_passages
     ]
     oracle = Oracle(Embedder(model_path), passages)
     # The short objective makes the gateways check their open requests every millisecond.
-    arguments = ["--latency-objective-ms=25", "--time-slot-ms=5", "--batch-interval-ms=5"]
+    arguments = ["--latency-objective-ms=25", "--batch-interval-ms=5"]
     cluster = start_cluster(
         model=model_path,
         shards=SHARD_COUNT,
         replicas=1,
         nodes=SHARD_COUNT,
         node_threads=1,
-        gateway_argument=arguments + (["--aggregation-nodes=1"] if stage_prefix else []),
+        gateway_argument=arguments + ([] if fetches else ["--max-spare-texts=200", "--fan-out-threads=2"]),
     )
     cluster.client.load_passages(passages)
     queries = [*make_queries(sample_passages, 59, seed=1), BOILERPLATE]
 
     for query in queries:
         oracle.check_search(cluster.client, query)
-    assert count_stage(cluster, stage_prefix + "fetch") <= len(queries) // 10
+    fetch_count = count_stage(cluster, "fetch")
+    assert fetch_count == len(queries) if fetches else fetch_count <= len(queries) // 10
     assert count_stage(cluster, "confirm") == 0
 
     def check_query(index):

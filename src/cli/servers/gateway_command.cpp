@@ -68,6 +68,16 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command
+      .add_option("--max-spare-texts", options.max_spare_text_count,
+                  "A search fetches its texts if the scans' replies would carry more than this many that "
+                  "lose the merge")
+      ->capture_default_str();
+  command
+      .add_option("--fan-out-threads", options.fan_out_thread_count,
+                  "Further threads for the searches' calls to nodes")
+      ->check(CLI::Range(0, 256))
+      ->capture_default_str();
+  command
       .add_option("--hedge-budget", options.hedge_budget_ratio,
                   "Hedged and retried work, as a fraction of all work")
       ->check(CLI::Range(0.0, 1.0))

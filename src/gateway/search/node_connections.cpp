@@ -6,15 +6,13 @@ namespace driftless {
 
 NodeConnections::NodeConnections(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count)
     : local_client_(loop, credentials) {
-  while (thread_count >= kMinThreadCount && threads_.size() < thread_count) {
+  while (threads_.size() < thread_count) {
     threads_.emplace_back(credentials);
   }
 }
 
-RpcClient& NodeConnections::select_client(const std::string& address, size_t node_count) {
-  return threads_.empty() || node_count < kMinWideNodeCount
-             ? local_client_
-             : threads_[hash_bytes(address) % threads_.size()].client;
+RpcClient& NodeConnections::select_client(const std::string& address) {
+  return threads_.empty() ? local_client_ : threads_[hash_bytes(address) % threads_.size()].client;
 }
 
 void NodeConnections::stop() {

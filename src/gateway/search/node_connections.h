@@ -7,21 +7,16 @@
 
 namespace driftless {
 
-// In a wide cluster, sending a batch and decoding its replies would keep one thread busy for milliseconds. So
-// further threads share that work there, at the cost of two hops for each call. See journal/one-tier.md.
+// See SearchOptions::fan_out_thread_count.
 class NodeConnections {
  public:
-  // loop is the driver's. The further threads are used only if there are at least kMinThreadCount.
+  // loop is the driver's, which makes the calls itself if thread_count is zero.
   NodeConnections(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count);
 
-  // node_count is that of the cluster.
-  RpcClient& select_client(const std::string& address, size_t node_count);
+  RpcClient& select_client(const std::string& address);
   void stop();
 
  private:
-  static constexpr size_t kMinThreadCount = 3;
-  static constexpr size_t kMinWideNodeCount = 24;
-
   struct IoThread {
     explicit IoThread(const RpcCredentials& credentials) : client(loop, credentials) {}
 

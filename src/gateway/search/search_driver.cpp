@@ -61,7 +61,6 @@ SearchDriver::SearchDriver(EventLoop& loop, const RpcCredentials& credentials, s
 
 void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
   const TimePoint now = Clock::now();
-  node_count_ = job.routes->nodes.size();
   // An aggregator checks the floors of the searches that are forwarded to it.
   if (job.routes->slices.empty() || job.slice || job.is_direct) {
     job.epoch_floors = floor_check_.select_floors(now, job);

@@ -30,9 +30,7 @@ class SearchDriver {
     std::optional<Result<UnverifiedAnswer>> result;
   };
 
-  RpcClient& select_client(const std::string& address) {
-    return connections_.select_client(address, node_count_);
-  }
+  RpcClient& select_client(const std::string& address) { return connections_.select_client(address); }
   // The events of one loop iteration share a poll, and so their requests share messages.
   void schedule_poll();
   void poll_coordinator();
@@ -45,7 +43,6 @@ class SearchDriver {
 
   EventLoop& loop_;
   NodeConnections connections_;
-  size_t node_count_ = 0;  // In the routes of the last job.
   const LatencyObjective objective_;
   const uint64_t first_scan_id_;
   SearchCoordinator coordinator_;

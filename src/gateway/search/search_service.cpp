@@ -109,8 +109,9 @@ SearchService::SearchService(const GatewayContext& context, const RpcCredentials
                              const SearchOptions& options, size_t thread_count)
     : context_(context),
       objective_(options.objective),
-      driver_(context.search_loop, credentials, thread_count, options),
-      batch_driver_(context.search_loop, credentials, thread_count, derive_batch_options(options)),
+      driver_(context.search_loop, credentials, options.fan_out_thread_count, options),
+      batch_driver_(context.search_loop, credentials, options.fan_out_thread_count,
+                    derive_batch_options(options)),
       admission_(context.search_loop, options),
       verifiers_("search-verifier", thread_count),
       batch_verifiers_("batch-verifier", thread_count, set_background_priority) {}

@@ -39,6 +39,19 @@ TEST(GatewayChooser, avoids_a_slow_or_paused_gateway_unless_it_is_round_robin) {
   EXPECT_THAT(count_requests(true, {20ms, 1h, 20ms}), ElementsAre(1000, 1000, 1000));
 }
 
+TEST(GatewayChooser, avoids_a_gateway_that_was_slow_until_that_is_long_ago) {
+  GatewayChooser chooser(2, /*is_round_robin=*/false);
+  const TimePoint now = Clock::now();
+  for (int count = 0; count < 100; ++count) {
+    chooser.record_latency(now, 0, 100ms);
+    chooser.record_latency(now, 1, 10ms);
+  }
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_EQ(chooser.start_request(now), 1);
+  }
+  EXPECT_EQ(chooser.start_request(now + 10s), 0);
+}
+
 TEST(GatewayChooser, only_probes_a_gateway_that_fails_at_once) {
   EXPECT_THAT(count_requests(false, {20ms, 0ms, 20ms}, 1)[1],
               testing::AllOf(testing::Ge(20), testing::Le(30)));

@@ -101,9 +101,10 @@ void FakeCluster::start_gateway(size_t index) {
                      .rpc_address = "127.0.0.1:0",
                      .data_directory = directory_ / name,
                      .controller_addresses = {controller_address_},
-                     .loop_count = node_addresses_.size() < 24 ? 2U : 3U,
+                     .loop_count = 2,
                      .worker_count = 2,
-                     .search = {.aggregation = {.min_node_count = 1, .nodes_per_slice = 2}}});
+                     .search = {.aggregation = {.min_node_count = 1, .nodes_per_slice = 2},
+                                .fan_out_thread_count = node_addresses_.size() < 24 ? 0U : 3U}});
   Gateway& gateway = *gateways_[index];
   gateway.get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
     Caller caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};

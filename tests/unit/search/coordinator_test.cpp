@@ -242,7 +242,17 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
+TEST_F(CoordinatorTest, a_wide_search_fetches_only_the_texts_of_its_winners_and_a_batch_shares_the_requests) {
+  widen_cluster();
+  run_searches(200);
+  EXPECT_EQ(count_full_answers(), 200);
+  EXPECT_EQ(text_count, 0);
+  EXPECT_LE(fetch_count, 200 * 5);
+  EXPECT_EQ(retried_query_count, 0);
+}
+
 TEST_F(CoordinatorTest, a_wide_scan_brings_its_texts_and_confirms_its_vector) {
+  coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 100});
   widen_cluster();
   run_searches(200);
   EXPECT_EQ(count_full_answers(), 200);
