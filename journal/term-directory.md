@@ -37,7 +37,7 @@ The gain is small because frequent terms are in every word, so as many groups ar
 
 ## Next steps
 
-- **Cones above the tiles** are not built. Store one block of 16 cones for each cell range in the partition's bytes, where its checksum covers
+- **Cones above the tiles** have since been built: see [word-cones.md](word-cones.md). The plan was one block of 16 cones for each cell range in the partition's bytes, where its checksum covers
   them. `bound_tiles` already evaluates such a block on every instruction set. Use the result in `rank_partitions` and `select_words`. Try a cone for
   each group too, since a cell of a 5-million-row layout has only about five words.
 - **Drop the partitions' tables,** an estimated 10 bytes a row, by moving their references into the directory for 4. Merges and repairs read those tables

@@ -15,7 +15,7 @@ const Filter kNoFilter;
 }  // namespace
 
 RowFilter::RowFilter(const Filter& filter, std::span<const SegmentView* const> segments)
-    : filter_(filter), segments_(segments), bitmaps_(segments.size()) {
+    : filter_(filter), segments_(segments) {
   for (const SegmentView* view : segments) {
     row_count_ += view->row_count;
   }
@@ -27,6 +27,7 @@ RowFilter::RowFilter(const Filter& filter, std::span<const SegmentView* const> s
 RowFilter::RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments)
     : RowFilter(kNoFilter, segments) {
   DRIFTLESS_CHECK(accepted_rows.size() == segments.size());
+  bitmaps_.resize(segments.size());
   for (size_t segment = 0; segment < segments.size(); ++segment) {
     if (const size_t row_count = accepted_rows[segment].count_rows(); row_count > 0) {
       accepted_row_count_ += row_count;
@@ -56,6 +57,7 @@ void RowFilter::prefetch_segments(size_t first_segment) const {
 }
 
 void RowFilter::build_bitmaps(WorkCost& cost, WorkCost max_cost) {
+  bitmaps_.resize(segments_.size());  // Few searches get here, so the constructor leaves it empty.
   for (size_t segment = get_bitmap_count(); segment < segments_.size();) {
     if (!evaluation_) {
       if (segment % kPrefetchedSegmentCount == 0) {

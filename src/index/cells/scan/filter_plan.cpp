@@ -37,7 +37,7 @@ constexpr size_t kMaxPlannedConditionCount = 8;
 constexpr double kLocatedRowNs = 8;
 // A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount. Up to
 // the second share, the slots of a conjunction's runs make masks faster than its conditions do.
-// journal/word-cones.md has the measurements.
+// journal/filters-by-document.md and word-cones.md have the measurements.
 constexpr double kMaxDirectShare = 0.00025;
 constexpr double kMaxSlotFilterShare = 0.003;
 constexpr double kMinDirectRowCount = 100;
