@@ -4,6 +4,7 @@ import json
 import random
 import re
 
+import driftless
 import pytest
 from support.audit_log import read_audit_lines
 from support.binary import run_driftless
@@ -12,8 +13,6 @@ from support.documents import make_clauses, make_document, write_documents
 from support.keys import connect, create_admin_key
 from support.oracle import list_hits
 from support.repositories import SECRET_ACCESS_KEY, DirectoryRepository, Repository, read_contents
-
-import driftless
 
 pytestmark = pytest.mark.xdist_group("repository")
 
