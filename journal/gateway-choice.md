@@ -32,3 +32,9 @@ In the latency simulator, on `narrow-fleet` with one tier at 6,000 searches/s, s
 |---|---|---|
 | All healthy | 49, 42, 44 | 47, 41, 42 |
 | One at half speed | 216 (2.7% refused), 46, 56 | 53, 42, 46 |
+
+## Weighting by latency
+
+At 96 real nodes, a few gateways on contended hosts set the p99, and the count of open requests did not avoid them well enough. The benchmark now multiplies that count plus one by a gateway's recent mean latency, which fades
+in a second. The Python client multiplies the count itself, so that a single thread still keeps its connection. The benchmark also opens its TLS connections beforehand: it makes only four handshakes at a time, so the requests of a
+stall had waited for them. No gain of either change has been measured.

@@ -99,3 +99,22 @@ An aggregating gateway of a wide fleet used 0.4 cores in one profile of 3 s, and
 The RPC code itself had 2% and the event loop 8%. The kernel had 39%: 17 in waiting and waking, 10 in sending and 6 in receiving. Frames for one
 peer already share a write, and each peer needs a packet of its own, so only fewer messages would help. No thread was near saturation, so the
 connections were not spread over more threads. That fleet had at most 68 machines, and one of 200 was not profiled.
+
+## A second profile
+
+The target became 130 µs, and **was missed again: nothing was gained for one shard.** On a busy Xeon virtual machine at 3,000 searches/s, a GCC build took 358 µs:
+
+| Part | Share |
+|---|---|
+| Embedding and scoring the hits and the query | 48% |
+| The kernel | 13% |
+| JSON | 5% |
+| Event loop, allocator and copies | 4% each |
+| Search protocol | 3% |
+| Everything else, in which no function exceeds 0.5% | 19% |
+
+Even with a free check of the winners, the rest would be above half. The target needs both a check that does not embed the hits, such as the signed digest above, and a broad gain on cold code, for which profile-guided
+and link-time optimization are untried. Clang does not flatten the embedding kernels, and took 529 µs where GCC took 413, so profile a GCC build.
+
+The check that an undeclared field exists could visit every shard, once for each concurrent search, and outlast `timeout_ms` by 5 s. A hit that has the field now spares it, searches share it, and it ends
+with a 429 at the deadline.

@@ -41,7 +41,7 @@ Hedges add only 0.6% at 32 groups, so the budget does not bind. Neither control 
 | Budget | Not for `EXCLUSION_DELAYED`, retries after a backoff, or hedges after half of the time. One shard cost 1/400 of a token. | All of them. A request costs at least its group's share, since it is a message. |
 | Late thresholds | Sent as soon as half of the shards had answered | Once a request has taken 1.2 times as long. Most earlier ones cross the reply. |
 | Spare texts | Too many in a call made all its searches fetch | Only those with the most |
-| Threads | One sent and decoded everything | From 24 nodes on, `--threads` further ones, as on an aggregator |
+| Threads | One sent and decoded everything | `--fan-out-threads` further ones, by default none |
 
 Latency simulator without fences, 6,000 searches/s, seeds 1 to 3, 2 s each, in ms. It does not model the gateway's work for each shard, so the gain is that of the batching rule and the thresholds.
 They were not run apart, but the earlier row "No pacing" suggests that the rule has nearly all of it.
@@ -67,7 +67,25 @@ Where aggregators begin to pay, with two seeds of 1 s and one gateway for 25 nod
 | 399 | 30, 30 | 71, 47 | 24, 25 | 39, 42 |
 | 600 | 41, 43 | 64, 66 | 58, 62 | 260, 309, with 1 to 3% refused |
 
-So `--aggregation-nodes` is now 450. Beyond that, the longest interval of 20 ms no longer bounds a gateway's messages.
+At 96 real nodes, one tier had a median of 22 to 28 ms, and aggregators 36, so they were deleted; `eeff955e` is the last commit with them. A cluster of 600 nodes loses by that, and the simulator's
+scenario of 4,000 nodes is gone.
+
+## Texts
+
+That real run had a p99 of 93 to 144 ms, against 80 at k = 1. A gateway received 146 texts for each search, 111 MB/s, and the hosts withheld up to 4 of its 8 cores. So a search that would get more than
+48 spare texts now gets none, and fetches those of its winners. The further threads are off by default, since each hop can wait for the host. **Neither was measured on real machines, and the simulator
+does not favor the fetch:** it has no texts outside the page cache, and its hosts do not slow down with the bytes. `narrow-fleet` without fences, two or three seeds of 0.7 or 1 s, in ms:
+
+| Variant | 6,000/s: p50 | p99 | 15,000/s: p50 | p99 |
+|---|---|---|---|---|
+| Spare texts (`--max-spare-texts 1000`) | 15, 14, 15 | 29, 27, 26 | 37, 33 | 63, 57 |
+| A fetch, which the batch interval ignores | 21, 20, 20 | 36, 34, 35 | 35, 32 | 54, 56 |
+| Unanswered fetches count toward the interval | 21, 21 | 34, 36 | | |
+| And all fetches since the last batch | 23, 23 | 38, 38 | 47, 45 | 76, 76 |
+| **Only the fetches since the last batch, up to one for each group** | 21, 21 | 36, 36 | 36, 36 | 60, 58 |
+
+The second and third variants fail `Width.loses_only_the_open_searches_of_a_lost_gateway` at 67 groups, with 3 and 8% refused, probably because twice the messages exhaust the processor quota of four-core gateways.
+Sending only each node's best text was not built: at 32 groups, 70% of the searches would still fetch.
 
 ## What failed
 
@@ -76,7 +94,6 @@ own now, which fills four times as fast.
 
 ## Next steps
 
-- **Delete the aggregators,** if no cluster is to have 450 nodes. That removes slices, time slots, reply compression and the optional `PeerIndex`, and the simulator's scenarios of 4,000 nodes and of the measured runs.
-- **Spare texts.** At 32 groups a search reads and sends 96 texts to return 10. Outside the page cache, that is 6,000 reads/s on each node, and each batch waits for the slowest. A node cannot tell its winners
-  from its own four distances. A threshold before the scan would remove most, and `plan_call` already keeps the texts of a plan that has one.
+- **Choose `--max-spare-texts` and `--fan-out-threads` on real machines,** and delete the losers.
+- **A threshold before the scan** would give few spare texts without a fetch. `plan_call` already keeps the texts of a plan that has one. A node cannot tell its winners from its own four distances.
 - A refusal lists each shard on the wire, and `ScanAttempt::send_reply` checks each shard for drift after each query.

@@ -56,14 +56,12 @@ Gateway::Gateway(GatewayOptions options)
               .model_directory = options_.data_directory / "models",
               .credentials = options_.credentials,
               .on_change = [this] { control_client_.request_heartbeat(); }}),
-      topology_source_(options_.name, options_.search.aggregation,
-                       [this] { control_client_.request_heartbeat(); }),
+      topology_source_(options_.name, [this] { control_client_.request_heartbeat(); }),
       node_prober_(rpc_loop_, options_.credentials, topology_source_),
       context_{*loops_.front(), cluster_loop_, workers_, search_workers_,  search_client_,
                replica_client_, write_client_, drift_,   topology_source_, control_client_.get_view_store(),
                schema_cache_},
       search_service_(context_, options_.credentials, options_.search, options_.loop_count),
-      scan_aggregator_(context_, rpc_loop_, options_.credentials, options_.search, options_.loop_count),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials, options_.name),
@@ -93,7 +91,6 @@ Gateway::Gateway(GatewayOptions options)
   add_admin_routes(router_, control_client_);
   control_client_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);
-  scan_aggregator_.register_methods(rpc_server_);
   topology_source_.register_methods(rpc_server_, rpc_loop_);
   register_fault_method(rpc_server_, context_);
 }
@@ -103,7 +100,6 @@ Gateway::~Gateway() {
     loop->stop();
   }
   rpc_loop_.stop();
-  scan_aggregator_.stop();
   cluster_loop_.stop();
   control_client_.stop();
   drift_.stop();

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "gateway/access/access_control.h"
-#include "gateway/aggregator/scan_aggregator.h"
 #include "gateway/api/router.h"
 #include "gateway/routing/node_prober.h"
 #include "gateway/schema/schema_cache.h"
@@ -69,7 +68,6 @@ class Gateway {
   SchemaCache schema_cache_;
   GatewayContext context_;
   SearchService search_service_;
-  ScanAggregator scan_aggregator_;
   KeyCache key_cache_;
   AccessControl access_control_;
   Router router_{context_};

@@ -9,32 +9,28 @@
 namespace driftless {
 
 struct Batch {
-  SearchJobPointer job;  // Of the last search, whose routes are the newest.
-  bool is_forwarded = false;
-  std::optional<uint64_t> time_slot;  // Set on an aggregator.
-  std::vector<SearchId> searches;     // Some may have ended.
+  SearchJobPointer job;            // Of the last search, whose routes are the newest.
+  std::vector<SearchId> searches;  // Some may have ended.
   size_t request_bytes = 0;
-  TimePoint due_time;
+  TimePoint start_time;
 };
 
-// Forwarded searches leave at once. An aggregator's batch is due at the end of its time slot. Batches to
-// nodes keep a least interval, unless the gateway is idle.
+// Batches keep a least interval, unless the gateway is idle.
 class BatchQueue {
  public:
   explicit BatchQueue(const SearchOptions& options) : options_(options) {}
 
-  void add_search(TimePoint now, SearchId id, const SearchJobPointer& job, bool is_forwarded);
+  void add_search(TimePoint now, SearchId id, const SearchJobPointer& job);
   // is_idle tells that no request is waiting for a reply.
   std::optional<Batch> take_due_batch(TimePoint now, bool is_idle);
   TimePoint get_due_time(bool is_idle) const;
-  // The next batch to nodes follows after an interval that grows with the backlog, which includes this batch.
-  void record_requests(TimePoint now, size_t unanswered_request_count, Duration node_latency);
+  // The next batch follows after an interval that grows with the backlog, which includes this batch.
+  void record_requests(TimePoint now, size_t request_count, size_t unanswered_request_count,
+                       Duration node_latency);
 
  private:
-  TimePoint get_due_time(const Batch& batch, bool is_idle) const;
-
   const SearchOptions options_;
-  std::vector<Batch> batches_;
+  std::vector<Batch> batches_;  // The oldest first.
   TimePoint last_send_time_;
   Duration interval_{};
 };

@@ -51,8 +51,7 @@ CallTable::CallTable(const SearchOptions& options, ReplicaChooser& chooser,
       objective_(options.objective),
       chooser_(chooser),
       actions_(actions),
-      policy_(options, chooser),
-      slot_clock_(options) {}
+      policy_(options, chooser) {}
 
 // While a round is open, check_timers runs in each check interval, and otherwise a call ends by its timeout.
 // If either is overdue, this process was paused or starved, and the peers' replies may be waiting in its
@@ -112,15 +111,15 @@ std::pair<CallId, Duration> CallTable::open_call(TimePoint now, Call call) {
   for (uint32_t index = 0; const Query& query : call.queries) {
     query.round->query_locations.emplace_back(call_id, index++);
     ++query.round->open_query_count;
-    query.round->coverage.record_request(call.peer_index, call.get_sets(query));
+    query.round->coverage.record_request(call.node, call.get_sets(query));
     timeout = std::max(timeout, query.round->plan.job->deadline - now);
   }
   if (call.backlog) {
     ++unanswered_counts_[to_underlying(*call.backlog)];
   }
   call.deadline = now + timeout;
-  call.load = call.peer_index ? &chooser_.get_load(call.queries.front().round->get_routes(), *call.peer_index)
-                              : &chooser_.get_load(call.peer);
+  call.load = !call.queries.empty() ? &chooser_.get_load(call.queries.front().round->get_routes(), call.node)
+                                    : &chooser_.get_load(call.peer);
   call.request = call.load->record_request(now, call.get_query_unit_count() * call.queries.size());
   calls_.emplace(call_id, std::move(call));
   return {call_id, timeout};
@@ -134,9 +133,9 @@ void CallTable::start_scan(TimePoint now, ScanCall call, std::span<Round* const>
   const Backlog backlog = message.purpose == CallPurpose::kScan ? Backlog::kFirst : Backlog::kRetry;
   std::tie(message.call, message.timeout) =
       open_call(now, {.peer = std::move(call.peer),
-                      .peer_index = call.peer_index,
+                      .node = call.node,
                       .is_scan = message.purpose != CallPurpose::kPing,
-                      .backlog = call.peer_index ? std::optional(backlog) : std::nullopt,
+                      .backlog = rounds.empty() ? std::nullopt : std::optional(backlog),
                       .sets = std::move(call.sets),
                       .shards = message.shards,
                       .plans = message.plans,
@@ -157,9 +156,6 @@ void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies messa
   detect_own_stall(now);
   Call& call = calls_.at(call_id);
   call.load->record_message(now);
-  if (call.is_scan && !call.peer_index) {
-    slot_clock_.record_arrival(call.peer, call.request.send_time, message.arrival_time);
-  }
   for (QueryReply& reply : message.replies) {
     if (call.queries.at(reply.query_index).round != nullptr) {
       receive_reply(now, call, std::move(reply));
@@ -176,17 +172,12 @@ void CallTable::receive_reply(TimePoint now, Call& call, QueryReply reply) {
   if (call.is_scan && reply.excluded.size() < call.shards->size()) {
     call.load->record_latency(now, call.request, call.shards->size());
     record_threshold(round, (*call.plans)[reply.query_index].limits, reply);
-  } else if (call.is_scan && !call.peer_index && round.status &&
-             reply.excluded.front().reason != proto::EXCLUSION_OVERLOADED) {
-    call.load->suspend(now);
   }
-  if (call.peer_index) {
-    record_refusals(now, call, round.get_routes(), reply);
-  }
+  record_refusals(now, call, round.get_routes(), reply);
   for (SearchHit& hit : reply.hits) {
-    hit.node = call.peer_index;
+    hit.node = call.node;
   }
-  round.coverage.record_reply(call.peer_index, call.sets, std::move(reply.hits), reply.excluded);
+  round.coverage.record_reply(call.node, call.sets, std::move(reply.hits), reply.excluded);
   advance_round(now, round);
 }
 
@@ -196,7 +187,7 @@ void CallTable::record_refusals(TimePoint now, const Call& call, const RouteTabl
   for (const ShardExclusion& refusal : reply.excluded) {
     if (to_underlying(refusal.shard) < routes.shards.size() &&
         std::exchange(last_group, routes.get_group(refusal.shard)) != routes.get_group(refusal.shard)) {
-      chooser_.record_refusal(now, routes, refusal.shard, *call.peer_index);
+      chooser_.record_refusal(now, routes, refusal.shard, call.node);
     }
   }
 }
@@ -224,7 +215,7 @@ void CallTable::receive_texts(TimePoint now, CallId call_id, Result<std::vector<
         target.content = std::move(content);
       }
     }
-    round.coverage.record_reply(call.peer_index, query.sets, {}, refusals);
+    round.coverage.record_reply(call.node, query.sets, {}, refusals);
     advance_round(now, round);
   }
   end_call(now, call_id, texts.map([](const auto& /*texts*/) {}));
@@ -241,7 +232,7 @@ void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
   for (Query& query : call.queries) {
     if (query.round != nullptr) {
       Round& round = close_query(call, query);
-      round.coverage.record_failure(call.peer_index, call.get_sets(query),
+      round.coverage.record_failure(call.node, call.get_sets(query),
                                     status ? ErrorCode::kUnavailable : status.error().code);
       advance_round(now, round);
     }
@@ -309,7 +300,7 @@ void CallTable::check_timers(TimePoint now) {
 void CallTable::add_late_threshold(TimePoint now, CallId call_id, const Call& call, Query& query) {
   Round& round = *query.round;
   const auto query_index = static_cast<uint32_t>(&query - call.queries.data());
-  if (!call.is_scan || !call.peer_index || !round.median_latency || query.has_late_threshold ||
+  if (!call.is_scan || !round.median_latency || query.has_late_threshold ||
       now - round.start_time < kLateThresholdRatio * *round.median_latency ||
       (*call.plans)[query_index].limits.threshold) {
     return;
@@ -326,31 +317,13 @@ void CallTable::add_late_threshold(TimePoint now, CallId call_id, const Call& ca
 
 void CallTable::hedge_query(TimePoint now, const Call& call, Query& query) {
   Round* round = query.round;
-  const ShardSetList sets =
-      policy_.select_hedged_sets(now, *round,
-                                 {call.peer_index, *call.load, call.request.send_time, call.get_sets(query),
-                                  call.queries.size(), query.is_hedged});
+  const ShardSetList sets = policy_.select_hedged_sets(
+      now, *round,
+      {*call.load, call.request.send_time, call.get_sets(query), call.queries.size(), query.is_hedged});
   if (sets.empty()) {
     return;
   }
-  const bool is_first_hedge = !std::exchange(query.is_hedged, true);
-  if (!call.peer_index && is_first_hedge) {
-    // In another aggregator's batch, the search costs the nodes no further messages.
-    const RouteTable& routes = round->get_routes();
-    const TimeSlot time_slot = slot_clock_.get_time_slot(now, routes);
-    const SliceRoute& slice = *std::ranges::find(routes.slices, call.shards, &SliceRoute::shards);
-    if (const NodeRoute* aggregator = chooser_.select_aggregator(now, slice, time_slot.number);
-        aggregator != nullptr && aggregator->name != call.peer.name) {
-      SendScan message{
-          .purpose = CallPurpose::kRetry,
-          .shards = call.shards,
-          .plans = std::make_shared<std::vector<ScanPlan>>(1, (*call.plans)[&query - call.queries.data()]),
-          .witnessed_indexes = {0},
-          .time_slot = time_slot};
-      start_scan(now, {*aggregator, std::nullopt, call.sets, std::move(message)}, {&round, 1});
-      return;
-    }
-  }
+  query.is_hedged = true;
   std::ranges::for_each(sets, std::bind_front(&ShardCoverage::watch_set, &round->coverage));
   mark_changed(*round);
 }
@@ -363,11 +336,8 @@ TimePoint CallTable::get_late_send_time() const {
   return time;
 }
 
-void CallTable::limit_plans(std::span<ScanPlan> plans, const RouteTable& routes, size_t shard_count,
-                            bool is_aggregator) const {
-  // An aggregator receives its texts compressed, and a fetch would be its third round trip.
-  plan_call(plans, routes.compute_share(shard_count), is_aggregator,
-            plans.front().job->slice ? SIZE_MAX : options_.max_spare_text_count);
+void CallTable::limit_plans(std::span<ScanPlan> plans, const RouteTable& routes, size_t shard_count) const {
+  plan_call(plans, routes.compute_share(shard_count), options_.max_spare_text_count);
 }
 
 void CallTable::send_requests(TimePoint now) {
@@ -448,12 +418,13 @@ void CallTable::start_retry(TimePoint now, LateCall call) {
       lower_threshold(limits.threshold, position->distance, position->id);
     }
   }
-  limit_plans(plans, rounds.front()->get_routes(), message.shards->size(), /*is_aggregator=*/false);
+  limit_plans(plans, rounds.front()->get_routes(), message.shards->size());
   message.plans = std::make_shared<const std::vector<ScanPlan>>(std::move(plans));
   start_scan(now, {std::move(call.peer), call.node, sets, std::move(message)}, rounds);
 }
 
 void CallTable::start_fetch(TimePoint now, LateCall call) {
+  ++recent_fetch_count_;
   SendFetch message{.address = call.peer.address};
   for (Query& query : call.queries) {
     const RouteTable& routes = query.round->get_routes();
@@ -471,7 +442,7 @@ void CallTable::start_fetch(TimePoint now, LateCall call) {
   }
   std::tie(message.call, message.timeout) =
       open_call(now, {.peer = std::move(call.peer),
-                      .peer_index = call.node,
+                      .node = call.node,
                       .is_large_fetch = is_large_fetch(*call.queries.front().round),
                       .backlog = Backlog::kFetch,
                       .queries = std::move(call.queries)});

@@ -8,7 +8,6 @@
 #include <map>
 #include <set>
 
-#include "search/aggregation_tier.h"
 #include "search/retry_policy.h"
 
 namespace driftless {
@@ -16,7 +15,7 @@ namespace driftless {
 // A request to one peer, for the same shards in several rounds.
 struct ScanCall {
   NodeRoute peer;
-  PeerIndex peer_index;
+  uint32_t node = 0;  // Its index in the routes of the rounds. A ping has none.
   ShardSetList sets;  // Of message.shards.
   SendScan message;   // CallTable sets its ID, address and timeout.
 };
@@ -48,12 +47,14 @@ class CallTable {
 
   // Hedges, retries and fetches wait by their own backlog, as batches do, and those that wait share messages.
   TimePoint get_late_send_time() const;
-  // Counts the first requests to nodes of which no query has ended. So an expensive query is no backlog.
-  size_t get_unanswered_count() const { return unanswered_counts_[to_underlying(Backlog::kFirst)]; }
+  // Call it after each batch. Counts the first requests of which no query has ended, so an expensive query is
+  // no backlog, and the fetches that the batch is expected to cause: as many as since the previous one.
+  size_t take_backlog_count(size_t batch_request_count) {
+    return unanswered_counts_[to_underlying(Backlog::kFirst)] +
+           std::min(batch_request_count, std::exchange(recent_fetch_count_, 0));
+  }
   // Applies plan_call for a peer with shard_count of the shards.
-  void limit_plans(std::span<ScanPlan> plans, const RouteTable& routes, size_t shard_count,
-                   bool is_aggregator) const;
-  const SlotClock& get_slot_clock() const { return slot_clock_; }
+  void limit_plans(std::span<ScanPlan> plans, const RouteTable& routes, size_t shard_count) const;
 
  private:
   enum class Backlog : uint8_t { kFirst, kRetry, kFetch };
@@ -68,7 +69,7 @@ class CallTable {
   };
   struct Call {
     NodeRoute peer;
-    PeerIndex peer_index;
+    uint32_t node = 0;     // Its index in the routes of the rounds. A ping has none.
     bool is_scan = false;  // Only scans count toward the peer's load and latency.
     bool is_large_fetch = false;
     std::optional<Backlog> backlog;  // That to which the call adds, until one of its queries ends.
@@ -115,12 +116,12 @@ class CallTable {
   ReplicaChooser& chooser_;
   std::vector<SearchAction>& actions_;
   RetryPolicy policy_;
-  SlotClock slot_clock_;
   std::map<SearchId, Round> rounds_;
   std::map<CallId, Call> calls_;
   uint64_t call_count_ = 0;
   std::array<size_t, 3> unanswered_counts_{};   // By Backlog.
   std::array<TimePoint, 2> late_send_times_{};  // By RoundKind.
+  size_t recent_fetch_count_ = 0;
   TimePoint last_event_time_;
   // By RoundKind: those whose watched shards need a decision.
   std::array<std::set<SearchId>, 2> changed_rounds_;

@@ -27,15 +27,8 @@ SearchId SearchCoordinator::submit(TimePoint now, SearchJob job) {
       std::min({next_check_time_, job.deadline, now + options_.objective.get_check_interval()});
   ScanLimits limits = plan_scan(job);
   searches_.emplace(id, Search{std::make_shared<const SearchJob>(std::move(job)), std::move(limits), now});
-  enqueue_search(now, id, /*may_forward=*/true);
+  queue_.add_search(now, id, searches_.at(id).job);
   return id;
-}
-
-void SearchCoordinator::enqueue_search(TimePoint now, SearchId id, bool may_forward) {
-  Search& search = searches_.at(id);
-  const SearchJob& job = *search.job;
-  queue_.add_search(now, id, search.job,
-                    may_forward && !job.routes->slices.empty() && !job.slice && !job.is_direct);
 }
 
 std::vector<SearchAction> SearchCoordinator::poll(TimePoint now) {
@@ -79,34 +72,15 @@ void SearchCoordinator::send_batch(TimePoint now, Batch batch) {
   if (batch.searches.empty()) {
     return;
   }
-  if (batch.is_forwarded) {
-    forward_batch(now, batch);
-    return;
-  }
-  const BatchTargets targets =
-      select_nodes(now, chooser_, *batch.job, batch.searches.size(), batch.time_slot);
+  const BatchTargets targets = select_nodes(now, chooser_, *batch.job, batch.searches.size());
   Duration node_latency = Duration::max();
   for (const BatchTargets::Target& target : targets.targets) {
     node_latency =
-        std::min(node_latency, chooser_.get_load(*batch.job->routes, *target.peer_index).get_mean_latency());
+        std::min(node_latency, chooser_.get_load(*batch.job->routes, target.node).get_mean_latency());
   }
   start_scans(now, batch, targets);
-  queue_.record_requests(now, calls_.get_unanswered_count(), node_latency);
-}
-
-void SearchCoordinator::forward_batch(TimePoint now, const Batch& batch) {
-  const RouteTable& routes = *batch.job->routes;
-  TimeSlot time_slot = calls_.get_slot_clock().get_time_slot(now, routes);
-  if (calls_.is_idle()) {
-    time_slot.remaining_time = {};
-  }
-  if (const std::optional<BatchTargets> targets = select_aggregators(now, chooser_, routes, time_slot)) {
-    start_scans(now, batch, *targets);
-    return;
-  }
-  for (const SearchId id : batch.searches) {
-    enqueue_search(now, id, /*may_forward=*/false);
-  }
+  queue_.record_requests(now, targets.targets.size(), calls_.take_backlog_count(targets.targets.size()),
+                         node_latency);
 }
 
 void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const BatchTargets& targets) {
@@ -148,20 +122,15 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
   // With collapse by text, each list has all that can win.
   if (round.threshold && !job.request->collapse &&
       (hits.size() < job.request->k || round.threshold->precedes(hits.back()))) {
-    if (!job.slice) {
-      Result<ScanLimits> limits = plan_repeated_scan(job, search.limits, hits);
-      if (!limits) {
-        finish_search(round.search, tl::unexpected(limits.error()));
-        return;
-      }
-      search.limits = std::move(*limits);
-      result.times.has_repeated_scan = true;
-      enqueue_search(now, round.search, /*may_forward=*/true);
+    Result<ScanLimits> limits = plan_repeated_scan(job, search.limits, hits);
+    if (!limits) {
+      finish_search(round.search, tl::unexpected(limits.error()));
       return;
     }
-    // Only the requesting gateway can tell whether the other slices make up for the missing hits.
-    std::erase_if(hits, [&](const SearchHit& hit) { return round.threshold->precedes(hit); });
-    result.threshold = round.threshold;
+    search.limits = std::move(*limits);
+    result.times.has_repeated_scan = true;
+    queue_.add_search(now, round.search, search.job);
+    return;
   }
   result.routes = round.coverage.get_routes();
   result.answer = {std::move(hits), job.space, static_cast<uint32_t>(result.routes->shards.size()),
@@ -173,17 +142,14 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   const SearchJob& job = *search.job;
   const RouteTablePointer& routes = search.result.routes;
   const std::vector<SearchHit>& hits = search.result.answer.hits;
-  const size_t text_count = job.slice ? count_hits_with_text(hits, search.limits.text_count) : hits.size();
   std::vector<FetchedText> texts;
-  for (size_t index = 0; index < text_count; ++index) {
+  for (size_t index = 0; index < hits.size(); ++index) {
     if (hits[index].text.empty()) {
       texts.push_back(
           {{routes->find_shard(hits[index].id), hits[index].version, hash_bytes(hits[index].id)}, index});
     }
   }
-  // An aggregator's fetch pays if the searches of a batch share it. A single missing text will probably not
-  // win.
-  if (texts.empty() || (job.slice && !hits.front().text.empty())) {
+  if (texts.empty()) {
     finish_search(id, {});
     return;
   }
@@ -193,12 +159,9 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   }
   std::ranges::sort(*groups);
   groups->erase(std::ranges::unique(*groups).begin(), groups->end());
-  // An aggregator leaves the requesting gateway the time to fetch them itself.
-  const TimePoint deadline =
-      job.slice ? std::min(now + (job.deadline - now) / 2, now + options_.objective.latency) : job.deadline;
   Round& round = calls_.add_round({id,
                                    RoundKind::kFetch,
-                                   {search.job, search.limits, deadline},
+                                   {search.job, search.limits, job.deadline},
                                    ShardCoverage(routes, std::move(groups)),
                                    now,
                                    std::move(texts)});
@@ -213,9 +176,7 @@ void SearchCoordinator::finish_fetch(TimePoint now, Search& search, Round& round
     hit.text = SharedText(std::move(text.content.text));
     hit.metadata = SharedText(std::move(text.content.metadata));
   }
-  if (search.job->slice) {
-    finish_search(round.search, {});
-  } else if (!round.status) {
+  if (!round.status) {
     finish_search(round.search, round.status);
   } else if (!round.exclusions.empty()) {
     finish_search(round.search,

@@ -1,8 +1,8 @@
-// The state machine that runs embedded searches. It has no I/O, clock or thread. Gateways and aggregators
-// drive it with sockets, and the latency simulator with a model of them.
+// The state machine that runs embedded searches. It has no I/O, clock or thread. A gateway
+// drives it with sockets, and the latency simulator with a model of them.
 //
-// A search waits for a batch, and then passes through rounds. The scan returns the best hits with their
-// texts, and is repeated if a guessed limit was too tight. A fetch follows only if a winner lacks its text.
+// A search waits for a batch, and then passes through rounds. The scan returns the best hits,
+// and is repeated if a guessed limit was too tight. A fetch follows if a winner lacks its text.
 #pragma once
 
 #include <map>
@@ -47,10 +47,8 @@ class SearchCoordinator {
     UnverifiedAnswer result;
   };
 
-  void enqueue_search(TimePoint now, SearchId id, bool may_forward);
   void check_timers(TimePoint now);
   void send_batch(TimePoint now, Batch batch);
-  void forward_batch(TimePoint now, const Batch& batch);
   void start_scans(TimePoint now, const Batch& batch, const BatchTargets& targets);
 
   void finish_rounds(TimePoint now);

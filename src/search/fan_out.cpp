@@ -8,7 +8,7 @@ namespace {
 // Returns the job's shards, with single sets instead of each group in which it avoids a replica.
 ShardSetList find_job_sets(const SearchJob& job) {
   const RouteTable& routes = *job.routes;
-  ShardSetList sets = routes.find_sets(*job.get_shards());
+  ShardSetList sets = routes.find_sets(*routes.all_shards);
   for (const ReplicaName& replica : job.avoided_replicas) {
     const ShardSetId group = routes.get_group(replica.shard);
     if (const auto* const entry = std::ranges::find(sets, group); entry != sets.end()) {
@@ -47,28 +47,13 @@ std::shared_ptr<const std::vector<ScanPlan>> create_plans(const CallTable& calls
                                                           std::span<Round* const> rounds) {
   auto plans = std::make_shared<std::vector<ScanPlan>>(rounds.size());
   std::ranges::transform(rounds, plans->begin(), &Round::plan);
-  calls.limit_plans(*plans, rounds.front()->get_routes(), target.shards->size(), !target.peer_index);
+  calls.limit_plans(*plans, rounds.front()->get_routes(), target.shards->size());
   return plans;
 }
 
 }  // namespace
 
-std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& chooser,
-                                               const RouteTable& routes, TimeSlot time_slot) {
-  BatchTargets result{.all_sets = std::make_shared<const ShardSetList>(routes.find_sets(*routes.all_shards)),
-                      .time_slot = time_slot};
-  for (const SliceRoute& slice : routes.slices) {
-    const NodeRoute* aggregator = chooser.select_aggregator(now, slice, time_slot.number);
-    if (aggregator == nullptr) {
-      return std::nullopt;
-    }
-    result.targets.push_back({aggregator, std::nullopt, slice.sets, slice.shards});
-  }
-  return result;
-}
-
-BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
-                          std::optional<uint64_t> time_slot) {
+BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count) {
   const RouteTable& routes = *job.routes;
   BatchTargets result{.all_sets = std::make_shared<const ShardSetList>(find_job_sets(job))};
   std::vector<ShardCandidates> candidates;
@@ -87,8 +72,8 @@ BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJo
                                           : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE)});
     }
   }
-  for (const auto& [node, sets] : chooser.assign_shards(now, routes, candidates, query_count, time_slot)) {
-    result.targets.push_back({&routes.nodes[node], node, sets, routes.list_shards(sets)});
+  for (const auto& [node, sets] : chooser.assign_shards(now, routes, candidates, query_count)) {
+    result.targets.push_back({node, sets, routes.list_shards(sets)});
   }
   // Consecutive calls with equal shard counts share their plans, which are then encoded once.
   std::ranges::stable_sort(result.targets, std::greater(),
@@ -116,15 +101,13 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
     if (index == 0 || target.shards->size() != targets[index - 1].shards->size()) {
       plans = create_plans(calls, target, rounds);
     }
-    calls.start_scan(now,
-                     {*target.peer,
-                      target.peer_index,
-                      target.sets,
-                      {.shards = target.shards,
-                       .plans = plans,
-                       .witnessed_indexes = std::move(witnessed_indexes[index]),
-                       .time_slot = batch_targets.time_slot}},
-                     rounds);
+    calls.start_scan(
+        now,
+        {rounds.front()->get_routes().nodes[target.node],
+         target.node,
+         target.sets,
+         {.shards = target.shards, .plans = plans, .witnessed_indexes = std::move(witnessed_indexes[index])}},
+        rounds);
   }
 }
 

@@ -5,11 +5,10 @@
 
 namespace driftless {
 
-// The peers of a batch's first requests.
+// The nodes of a batch's first requests.
 struct BatchTargets {
   struct Target {
-    const NodeRoute* peer = nullptr;  // In the routes.
-    PeerIndex peer_index;
+    uint32_t node = 0;
     ShardSetList sets;
     ShardList shards;  // Of those sets.
   };
@@ -23,15 +22,9 @@ struct BatchTargets {
   std::vector<Target> targets;
   std::vector<DeferredSet> deferred_sets;
   std::shared_ptr<const ShardSetList> all_sets;  // Those of the two lists above.
-  std::optional<TimeSlot> time_slot;             // Set if the targets are aggregators.
 };
 
-// Returns nothing if some slice has no working aggregator.
-std::optional<BatchTargets> select_aggregators(TimePoint now, ReplicaChooser& chooser,
-                                               const RouteTable& routes, TimeSlot time_slot);
-
-BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count,
-                          std::optional<uint64_t> time_slot);
+BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJob& job, size_t query_count);
 
 // The rounds must be scans, and belong to `calls`.
 void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& batch_targets,

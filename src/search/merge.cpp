@@ -42,24 +42,12 @@ std::vector<SearchHit*> select_distinct_texts(const SearchJob& job, std::span<Hi
     }
   }
   const std::optional<SearchCursor>& cursor = job.request->cursor;
-  size_t count = job.request->k;
-  if (job.slice) {
-    // Another slice may have a smaller ID of a text, so IDs cannot decide the ties at either end.
-    const auto count_texts_within = [&](uint32_t distance) {
-      return std::ranges::count_if(texts, [&](const SearchHit* text) { return text->distance <= distance; });
-    };
-    count += cursor ? count_texts_within(cursor->distance) : 0;
-    if (count < texts.size()) {
-      const auto last = texts.begin() + static_cast<ptrdiff_t>(count - 1);
-      std::ranges::nth_element(texts, last, {}, &SearchHit::distance);
-      count = count_texts_within((*last)->distance);
-    }
-  } else if (cursor) {
+  if (cursor) {
     std::erase_if(texts, [&](const SearchHit* text) {
       return get_position(text) <= Position(cursor->distance, cursor->id);
     });
   }
-  keep_first_hits(texts, count);
+  keep_first_hits(texts, job.request->k);
   return texts;
 }
 

@@ -43,10 +43,6 @@ class PeerLoad {
   // This process has not run for `duration` until now. That time does not count as the peer's silence.
   void record_own_stall(TimePoint now, Duration duration);
 
-  // Keeps searches away from an aggregator that reaches no node, although it answers pings.
-  void suspend(TimePoint now) { suspension_end_time_ = now + objective_.get_failure_timeout(); }
-  bool is_suspended(TimePoint now) const { return now < suspension_end_time_; }
-
   Duration get_mean_latency() const { return Duration(std::llround(latency_ns_.get_value())); }
   // Returns the recent mean, or more if the peer is silent or has failed.
   Duration get_latency(TimePoint now) const;
@@ -83,7 +79,6 @@ class PeerLoad {
   TimePoint last_sample_time_;
   TimePoint last_progress_time_;  // The last message, or the request that ended an idle period.
   TimePoint next_ping_time_;
-  TimePoint suspension_end_time_;
   std::optional<TimePoint> unanswered_ping_time_;  // Of the first ping since the last message.
   std::optional<TimePoint> failure_time_;          // Set until the next message.
   bool is_failure_caused_by_load_ = false;

@@ -8,11 +8,6 @@
 namespace driftless {
 namespace {
 
-// A preferred peer is passed over only if another is this many times faster. Gateways that choose different
-// aggregators multiply the batches on the nodes, so their ratio is higher.
-constexpr double kMaxNodeSlowdown = 1.5;
-constexpr double kMaxAggregatorSlowdown = 2;
-
 constexpr size_t kMaxCachedTableCount = 8;
 
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
@@ -50,26 +45,6 @@ std::vector<CandidateGroup> group_sets(const RouteTable& routes, std::span<const
   return groups;
 }
 
-// Returns the index of the peer that the rotation has reached. The slots of a slow one go to the others
-// evenly.
-size_t select_by_rotation(TimePoint now, const LoadList& loads, uint64_t time_slot, double max_slowdown) {
-  Duration best_latency = Duration::max();
-  for (const PeerLoad* load : loads) {
-    if (load->get_mean_latency() != Duration::zero()) {
-      best_latency = std::min(best_latency, std::max(load->get_mean_latency(), load->get_latency(now)));
-    }
-  }
-  const auto is_fast = [&](size_t index) {
-    return loads[index]->get_latency(now) / max_slowdown <= best_latency;
-  };
-  const size_t count = loads.size();
-  size_t index = time_slot % count;
-  for (size_t step = 0; !is_fast(index) && step + 1 < count; ++step) {
-    index = (time_slot + 1 + (time_slot / count + step) % (count - 1)) % count;
-  }
-  return index;
-}
-
 // Peers that are compared need the same reference load.
 double find_usual_unit_count(const LoadList& loads) {
   double unit_count = 0;
@@ -83,8 +58,7 @@ double find_usual_unit_count(const LoadList& loads) {
 
 std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const RouteTable& routes,
                                                           std::span<const ShardCandidates> sets,
-                                                          size_t query_count,
-                                                          std::optional<uint64_t> time_slot) {
+                                                          size_t query_count) {
   std::vector<ShardCandidates> preferred_sets;
   preferred_sets.reserve(sets.size());
   for (const ShardCandidates& candidates : sets) {
@@ -108,8 +82,7 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
     for (const uint32_t node : group.nodes) {
       loads.push_back(&check_node(now, routes, node));
     }
-    const size_t index = time_slot ? select_by_rotation(now, loads, *time_slot, kMaxNodeSlowdown)
-                                   : select_by_latency(group, loads);
+    const size_t index = select_by_latency(group, loads);
     ShardSetList& node_sets = assigned_sets[group.nodes[index]];
     node_sets.insert(node_sets.end(), group.sets.begin(), group.sets.end());
   }
@@ -119,24 +92,6 @@ std::vector<NodeAssignment> ReplicaChooser::assign_shards(TimePoint now, const R
     assignments.push_back({node, std::move(node_sets)});
   }
   return assignments;
-}
-
-const NodeRoute* ReplicaChooser::select_aggregator(TimePoint now, const SliceRoute& slice,
-                                                   uint64_t time_slot) {
-  absl::InlinedVector<const NodeRoute*, 8> peers;
-  LoadList loads;
-  for (const NodeRoute& peer : slice.aggregators) {
-    PeerLoad& load = get_load(peer);
-    schedule_ping(now, peer, load);
-    if (!load.has_missed_ping(now) && !load.is_stalled(now) && !load.is_suspended(now)) {
-      peers.push_back(&peer);
-      loads.push_back(&load);
-    }
-  }
-  if (peers.empty()) {
-    return nullptr;
-  }
-  return peers[select_by_rotation(now, loads, time_slot, kMaxAggregatorSlowdown)];
 }
 
 Duration ReplicaChooser::estimate_latency(TimePoint now, const RouteTable& routes, ShardCandidates candidates,

@@ -27,13 +27,9 @@ class ReplicaChooser {
  public:
   explicit ReplicaChooser(LatencyObjective objective) : objective_(objective) {}
 
-  // Shards go to the node that is expected to answer first. An aggregator does not see the batches of the
-  // others, so all rotate through the replicas by time_slot instead. The result is ordered by node.
+  // Shards go to the node that is expected to answer first. The result is ordered by node.
   std::vector<NodeAssignment> assign_shards(TimePoint now, const RouteTable& routes,
-                                            std::span<const ShardCandidates> sets, size_t query_count,
-                                            std::optional<uint64_t> time_slot = {});
-  // Returns the aggregator of a time slot, or null if none of the slice's is working.
-  const NodeRoute* select_aggregator(TimePoint now, const SliceRoute& slice, uint64_t time_slot);
+                                            std::span<const ShardCandidates> sets, size_t query_count);
   // Returns the least latency that is expected of these replicas, for unit_count queries times shards.
   Duration estimate_latency(TimePoint now, const RouteTable& routes, ShardCandidates candidates,
                             size_t unit_count);

@@ -54,9 +54,9 @@ ShardSetList RetryPolicy::select_hedged_sets(TimePoint now, Round& round, const 
   const Duration age = now - request.send_time;
   // Once half of the time is gone, the other replicas' load does not count.
   const bool is_urgent = age >= std::max(objective_.latency, round.plan.deadline - now);
-  // A peer that answers a ping is only busy, and an aggregator hedges its own stragglers.
+  // A peer that answers a ping is only busy.
   const bool is_silent = request.load.has_missed_ping(now);
-  if (!is_urgent && !is_silent && !(request.peer && is_straggler(now, round, request))) {
+  if (!is_urgent && !is_silent && !is_straggler(now, round, request)) {
     return {};
   }
   const RouteTable& routes = round.get_routes();
@@ -95,7 +95,7 @@ Duration RetryPolicy::estimate_alternative(TimePoint now, Round& round, const Op
                                            ShardSetId set) {
   const ReplicaMask candidates =
       round.get_routes().get_route(set).get_candidates(round.coverage.get_state(set).tried_replicas);
-  return round.kind == RoundKind::kFetch || !request.peer || candidates == 0
+  return round.kind == RoundKind::kFetch || candidates == 0
              ? Duration::zero()
              : chooser_.estimate_latency(now, round.get_routes(), {set, candidates},
                                          round.get_routes().count_shards(request.sets) * request.query_count);
@@ -147,8 +147,6 @@ std::vector<ShardCandidates> RetryPolicy::select_requests(TimePoint now, Round& 
   return requests;
 }
 
-// Whether the scan should stop waiting for a shard. An aggregator needs no evidence for that, because the
-// requesting gateway then asks the nodes itself.
 bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardSetId set) {
   const RouteTable& routes = round.get_routes();
   const ShardRoute& route = routes.get_route(set);
@@ -167,12 +165,11 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardSetId se
     return true;
   }
   const ShardSearchState& state = round.coverage.get_state(set);
-  const bool is_slice = round.plan.job->slice.has_value();
   const ReplicaMask refusals =
-      state.final_refusals | (is_slice || route.expected_exclusion ? state.transient_refusals : 0);
+      state.final_refusals | (route.expected_exclusion ? state.transient_refusals : 0);
   return route.get_candidates(refusals | chooser_.find_replicas(now, routes, set, &PeerLoad::is_stalled)) ==
              0 &&
-         (is_slice || lacks_healthy_majority(now, round, set));
+         lacks_healthy_majority(now, round, set);
 }
 
 // Lateness is no evidence. See journal/shard-exclusion.md.
@@ -192,17 +189,12 @@ void RetryPolicy::exclude_unserved_shards(TimePoint now, Round& round) {
     if (state.list_index) {
       continue;
     }
-    const bool is_overloaded = state.reason == proto::EXCLUSION_OVERLOADED;
-    const bool is_unhealthy = !is_overloaded && lacks_healthy_majority(now, round, set);
-    if (!is_unhealthy && (is_overloaded || state.is_open || !round.plan.job->slice)) {
+    if (state.reason == proto::EXCLUSION_OVERLOADED || !lacks_healthy_majority(now, round, set)) {
       round.status = make_overload_error(round, set);
       return;
     }
-    const bool has_drifted_majority = is_unhealthy && round.plan.job->slice &&
-                                      !routes.get_route(set).has_majority_without(state.drifted_replicas);
-    for (const ShardId excluded_shard : routes.get_shards(set)) {
-      round.exclusions.push_back(
-          {excluded_shard, is_unhealthy ? state.reason : proto::EXCLUSION_DELAYED, has_drifted_majority});
+    for (const ShardId shard : routes.get_shards(set)) {
+      round.exclusions.push_back({shard, state.reason});
     }
   }
   std::ranges::sort(round.exclusions, {}, &ShardExclusion::shard);

@@ -1,6 +1,5 @@
 // Decides what happens to a shard whose request is slow, refused or lost: a hedge, a retry, its exclusion
-// from the answer, or the refusal of the search. Scans, forwarded searches and fetches all follow these
-// rules.
+// from the answer, or the refusal of the search. Scans and fetches both follow these rules.
 #pragma once
 
 #include "common/concurrency/token_bucket.h"
@@ -11,7 +10,6 @@ namespace driftless {
 
 // One round's part of a call that has not been answered.
 struct OpenRequest {
-  PeerIndex peer;
   const PeerLoad& load;
   TimePoint send_time;
   std::span<const ShardSetId> sets;

@@ -101,14 +101,6 @@ double RouteTable::compute_share(size_t shard_count) const {
   return std::min(1.0, static_cast<double>(shard_count) / static_cast<double>(searchable_shard_count));
 }
 
-size_t RouteTable::count_aggregators() const {
-  size_t count = 0;
-  for (const SliceRoute& slice : slices) {
-    count += slice.aggregators.size();
-  }
-  return count;
-}
-
 void RouteTable::summarize_shards() {
   const std::span<const ShardId> ids = shard_map.get_shards();
   all_shards = std::make_shared<const std::vector<ShardId>>(ids.begin(), ids.end());

@@ -61,19 +61,11 @@ struct RouteGroup {
   ShardList shards;  // Ascending.
 };
 
-// Some shards, and the gateways that scan them for all others.
-struct SliceRoute {
-  ShardList shards;
-  ShardSetList sets;  // The same shards.
-  std::vector<NodeRoute> aggregators;
-};
-
 // Immutable once shared. Everything but the shard map is a hint.
 struct RouteTable {
   ShardMap shard_map;
   std::vector<NodeRoute> nodes;
   std::vector<ShardRoute> shards;  // By ShardId.
-  std::vector<SliceRoute> slices;  // Empty without an aggregation tier.
   // The remaining members are set by summarize_shards().
   ShardList all_shards;
   size_t searchable_shard_count = 0;
@@ -105,7 +97,6 @@ struct RouteTable {
 
   // Returns the share of a search's passages that shard_count shards are expected to hold.
   double compute_share(size_t shard_count) const;
-  size_t count_aggregators() const;
   // Call it once shard_map, the nodes and the shards are complete.
   void summarize_shards();
 };

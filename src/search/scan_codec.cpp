@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "common/compression.h"
 #include "proto/epoch_floor.pb.h"
 
 namespace driftless {
@@ -100,7 +99,6 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_vector(job->vector);
     query.set_k(limits.k);
     query.set_text_count(limits.text_count);
-    query.set_may_guess(limits.may_guess);
     query.set_max_document_count(limits.max_document_count);
     query.set_collapse(request.collapse);
     query.set_is_batch(request.is_batch);
@@ -138,12 +136,6 @@ std::string encode_scan_call(const SendScan& call, uint64_t scan_id, LatencyObje
   message.set_scan_id(scan_id);
   message.set_objective_us(objective.latency / 1us);
   message.set_search_age_us(call.search_age / 1us);
-  message.set_accepts_compression(call.accepts_compression());
-  if (call.time_slot) {
-    message.set_time_slot(call.time_slot->number);
-    message.set_remaining_slot_us(
-        std::chrono::ceil<std::chrono::microseconds>(call.time_slot->remaining_time).count());
-  }
   for (const uint32_t index : call.witnessed_indexes) {
     if (const std::string& text = (*call.plans)[index].job->request->query;
         !text.empty() && text.size() <= kMaxWitnessedTextBytes) {
@@ -180,7 +172,7 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     }
     queries.push_back({std::move(request),
                        query.vector(),
-                       {query.k(), query.text_count(), decode_threshold(query), query.may_guess(),
+                       {query.k(), query.text_count(), decode_threshold(query), /*may_guess=*/false,
                         query.max_document_count()}});
   }
   for (const proto::WitnessedText& witnessed : message.witnessed_texts()) {
@@ -194,12 +186,11 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
   return queries;
 }
 
-std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool may_compress) {
+std::string encode_scan_response(SpaceId space, const ScanReplies& replies) {
   ArenaResponse storage;
   proto::ScanResponse& response = storage.get_message();
   response.set_space(to_underlying(space));
   response.set_elapsed_us(replies.elapsed / 1us);
-  response.set_arrival_time_us(replies.arrival_time.time_since_epoch() / 1us);
   for (const QueryReply& reply : replies.replies) {
     proto::QueryReply& message = *response.add_replies();
     message.set_query_index(reply.query_index);
@@ -210,11 +201,10 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool
     if (reply.threshold) {
       encode_position(reply.threshold->distance, reply.threshold->id, *message.mutable_threshold());
     }
-    for (const auto& [shard, reason, has_drifted_majority] : reply.excluded) {
+    for (const auto& [shard, reason] : reply.excluded) {
       proto::ExcludedShard& excluded = *message.add_excluded();
       excluded.set_shard(to_underlying(shard));
       excluded.set_reason(reason);
-      excluded.set_has_drifted_majority(has_drifted_majority);
     }
     if (!reply.hits.empty() && !reply.hits.front().text.empty()) {
       message.mutable_contents()->reserve(count_hit_bytes(reply.hits));
@@ -232,12 +222,6 @@ std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool
       message.mutable_contents()->append(hit.text.view()).append(hit.metadata.view());
     }
   }
-  std::string payload = response.SerializeAsString();
-  if (!may_compress || payload.size() < kInlineBytesPerText) {
-    return payload;
-  }
-  response.Clear();
-  response.set_compressed(compress_bytes(payload));
   return response.SerializeAsString();
 }
 
@@ -247,18 +231,9 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} bytes", payload.size());
   }
-  if (!response.compressed().empty()) {
-    const Result<std::string> content = decompress_bytes(response.compressed());
-    DRIFTLESS_RETURN_IF_ERROR(content);
-    if (!response.ParseFromString(*content)) {
-      return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} decompressed bytes",
-                        content->size());
-    }
-  }
-  if (std::max<uint64_t>(response.arrival_time_us(), response.elapsed_us()) > kMaxTimeUs) {
-    return make_error(ErrorCode::kCorruption,
-                      "a scan reply has arrival_time_us={} and elapsed_us={}: expected 0 to {}",
-                      response.arrival_time_us(), response.elapsed_us(), kMaxTimeUs);
+  if (response.elapsed_us() > kMaxTimeUs) {
+    return make_error(ErrorCode::kCorruption, "a scan reply has elapsed_us={}: expected 0 to {}",
+                      response.elapsed_us(), kMaxTimeUs);
   }
   std::vector<QueryReply> replies;
   replies.reserve(response.replies_size());
@@ -277,13 +252,11 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
                                                         .threshold = decode_threshold(message),
                                                         .is_confirmed = message.is_confirmed()});
     for (const proto::ExcludedShard& excluded : message.excluded()) {
-      reply.excluded.push_back(
-          {ShardId{excluded.shard()}, excluded.reason(), excluded.has_drifted_majority()});
+      reply.excluded.push_back({ShardId{excluded.shard()}, excluded.reason()});
     }
     DRIFTLESS_RETURN_IF_ERROR(decode_hits(message, reply.hits));
   }
-  return ScanReplies{std::move(replies), TimePoint(std::chrono::microseconds(response.arrival_time_us())),
-                     std::chrono::microseconds(response.elapsed_us())};
+  return ScanReplies{std::move(replies), std::chrono::microseconds(response.elapsed_us())};
 }
 
 }  // namespace driftless

@@ -23,10 +23,9 @@ struct DecodedScanQuery {
   ScanLimits limits;
 };
 
-// Serves nodes and aggregators alike.
 [[nodiscard]] Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message);
 
-std::string encode_scan_response(SpaceId space, const ScanReplies& replies, bool may_compress = false);
+std::string encode_scan_response(SpaceId space, const ScanReplies& replies);
 
 // Fails if the response has hits of another space, or does not fit the plans of its request.
 [[nodiscard]] Result<ScanReplies> decode_scan_response(std::string_view payload,

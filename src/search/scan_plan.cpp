@@ -16,7 +16,7 @@ constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts.
 constexpr double kMaxFetchProbability = 0.03;
 // The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
-// its round trip. An aggregator receives them compressed.
+// its round trip.
 constexpr double kMaxSpareTextCount = 192;
 // Only a reply with fewer than k hits shows that its peer has no more.
 constexpr uint32_t kMaxCollapsedScanK = kMaxCollapsedHitCount + 1;
@@ -45,9 +45,6 @@ double count_spare_texts(const ScanLimits& limits, double share) {
 }  // namespace
 
 ScanLimits plan_scan(const SearchJob& job) {
-  if (job.slice) {
-    return job.slice->limits;
-  }
   const SearchRequest& request = *job.request;
   // To collapse by field, the merge needs the hits of the previous pages too, since their values may recur
   // after the cursor on another peer.
@@ -76,7 +73,7 @@ Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& pr
   return limits;
 }
 
-void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator, size_t max_spare_text_count) {
+void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_count) {
   double spare_text_count = 0;
   for (ScanPlan& plan : plans) {
     ScanLimits& limits = plan.limits;
@@ -86,20 +83,18 @@ void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator, size
       limits.text_count =
           std::min(limits.text_count, compute_rare_count(limits.k, share, kMaxFetchProbability * share) - 1);
     }
-    if (!is_aggregator &&
-        count_spare_texts(limits, share) > share * static_cast<double>(max_spare_text_count)) {
+    if (count_spare_texts(limits, share) > share * static_cast<double>(max_spare_text_count)) {
       limits.text_count = 0;
     }
     spare_text_count += count_spare_texts(limits, share);
-    // An aggregator needs the search's own k to plan for its nodes.
-    if (limits.may_guess && !is_aggregator) {
+    if (limits.may_guess) {
       const uint32_t document_count = compute_rare_count(limits.k, share, kMaxRepetitionProbability * share);
       limits.max_document_count = document_count < limits.k ? document_count : 0;
     }
   }
   // The searches with the most spare texts fetch theirs instead, so that they cost no other search a round
   // trip.
-  while (spare_text_count > kMaxSpareTextCount && !is_aggregator) {
+  while (spare_text_count > kMaxSpareTextCount) {
     const auto count_plan_texts = [&](const ScanPlan& plan) { return count_spare_texts(plan.limits, share); };
     const double max_count = count_plan_texts(*std::ranges::max_element(plans, {}, count_plan_texts));
     for (ScanPlan& plan : plans) {

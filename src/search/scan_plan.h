@@ -19,8 +19,7 @@ ScanLimits plan_scan(const SearchJob& job);
 
 // Reduces the limits of one call's plans to what a peer with `share` of the searched passages has to return.
 // A search that would get more than max_spare_text_count spare texts from all such peers gets none.
-void plan_call(std::span<ScanPlan> plans, double share, bool is_aggregator,
-               size_t max_spare_text_count = SIZE_MAX);
+void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_count = SIZE_MAX);
 
 // Returns the number of hits that precede the first hit of document number document_count + 1.
 size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_count);

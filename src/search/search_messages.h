@@ -42,19 +42,6 @@ struct ScanLimits {
   uint32_t max_document_count = 0;
 };
 
-// The period in which all gateways forward their searches to the same aggregator.
-struct TimeSlot {
-  uint64_t number = 0;
-  Duration remaining_time{};  // With a grace period. Zero asks for a batch at once.
-};
-
-// The part of another gateway's search that an aggregator runs.
-struct SearchSlice {
-  ShardList shards;  // Sorted and distinct.
-  ScanLimits limits;
-  TimeSlot time_slot;
-};
-
 // Identifies a replica across route tables.
 struct ReplicaName {
   ShardId shard{};
@@ -70,12 +57,8 @@ struct SearchJob {
   SpaceId space{};
   TimePoint deadline;
   RouteTablePointer routes;
-  std::optional<SearchSlice> slice;
-  bool is_direct = false;  // Bypasses the aggregation tier, so that SearchHit::node is set.
-  std::vector<ReplicaName> avoided_replicas;  // Needs is_direct.
-  EpochFloorsPointer epoch_floors;            // See FloorCheck. If it is null, every shard gets a read fence.
-
-  const ShardList& get_shards() const { return slice ? slice->shards : routes->all_shards; }
+  std::vector<ReplicaName> avoided_replicas;
+  EpochFloorsPointer epoch_floors;  // See FloorCheck. If it is null, every shard gets a read fence.
 };
 
 using SearchJobPointer = std::shared_ptr<const SearchJob>;
@@ -100,8 +83,7 @@ struct QueryReply {
 // One message of the stream that answers a scan.
 struct ScanReplies {
   std::vector<QueryReply> replies;
-  TimePoint arrival_time;  // Of the request, by the peer's steady clock.
-  Duration elapsed{};      // From then until this message.
+  Duration elapsed{};  // From the request's arrival until this message.
 };
 
 struct TextReference {
@@ -125,12 +107,8 @@ struct SendScan {
   ShardList shards;
   std::shared_ptr<const std::vector<ScanPlan>> plans;  // All in one space. Empty in a ping.
   std::vector<uint32_t> witnessed_indexes;             // The plans whose query texts are sent too.
-  std::optional<TimeSlot> time_slot;                   // Set for an aggregator.
   Duration timeout{};
   Duration search_age{};  // Of a retry: the time that its youngest search has waited for its scan.
-
-  // Most texts that an aggregator receives lose the merge, and their bytes are its greatest cost.
-  bool accepts_compression() const { return !plans->empty() && plans->front().job->slice; }
 };
 
 // The scan no longer needs the query's hits beyond max_distance.
@@ -166,9 +144,8 @@ struct SearchTimes {
 // The hits of a search, with their distances as the nodes have reported them.
 struct UnverifiedAnswer {
   SearchAnswer answer;
-  RouteTablePointer routes;              // The table that SearchHit::node refers to.
-  std::optional<HitPosition> threshold;  // Of a slice, as in QueryReply.
-  bool is_confirmed = false;             // Likewise.
+  RouteTablePointer routes;   // The table that SearchHit::node refers to.
+  bool is_confirmed = false;  // As in QueryReply.
   SearchTimes times;
 };
 

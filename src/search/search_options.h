@@ -12,10 +12,8 @@ namespace driftless {
 struct LatencyObjective {
   Duration latency = std::chrono::milliseconds(50);
 
-  // How often open requests are checked for hedging, cancellation and deadlines. Also the grace period of a
-  // time slot.
+  // How often open requests are checked for hedging, cancellation and deadlines.
   Duration get_check_interval() const { return latency / 25; }
-  Duration get_min_time_slot() const { return latency / 16; }
   // The longest wait for a batch or a ping, and for the first peer of a fence or a witness.
   Duration get_step_timeout() const { return latency / 6; }
   // A peer that owes a reply and has sent nothing for this long is pinged, and its requests fail over.
@@ -27,16 +25,6 @@ struct LatencyObjective {
   Duration get_failure_timeout() const { return latency * 20; }
 };
 
-struct AggregationOptions {
-  // From this many nodes on, gateways batch each other's scans. That saves messages, but costs a round trip,
-  // which pays only from about 150 groups on. See aggregation_tier.h and journal/one-tier.md.
-  size_t min_node_count = 450;
-  // The aggregators are the first live gateways by name.
-  size_t max_aggregator_count = SIZE_MAX;
-  // Smaller slices make shorter bursts of messages, but each slice costs messages and texts.
-  size_t nodes_per_slice = 110;
-};
-
 struct SearchOptions {
   LatencyObjective objective;
   // After a batch, the next one waits this long for each request to a node that has no reply yet. So batches
@@ -44,9 +32,6 @@ struct SearchOptions {
   Duration delay_per_request = std::chrono::microseconds(100);
   // A fixed least time between two batches, instead of that.
   std::optional<Duration> batch_interval;
-  // Of an aggregator. Unset, it grows with the nodes for each aggregator.
-  std::optional<Duration> time_slot;
-  AggregationOptions aggregation;
   // Replies carry texts unless more than this many of a search's are expected to lose the merge. The search
   // then fetches those of its winners, which costs a round trip and saves bytes and reads. See
   // journal/one-tier.md.
@@ -60,8 +45,11 @@ struct SearchOptions {
   // Under overload, searches are refused so that the others take less than this. Unset, twice the objective.
   std::optional<Duration> target_latency;
 
-  Duration compute_backlog_delay(size_t unanswered_request_count) const {
-    return std::min<Duration>(delay_per_request * unanswered_request_count, objective.get_silence_timeout());
+  // request_count is that of the last batch, which the result always leaves room for.
+  Duration compute_backlog_delay(size_t unanswered_request_count, size_t request_count = 0) const {
+    return std::min<Duration>(
+        delay_per_request * unanswered_request_count,
+        std::max<Duration>(objective.get_silence_timeout(), 2 * delay_per_request * request_count));
   }
 };
 

@@ -26,7 +26,6 @@ inline constexpr std::string_view kOldSchemaRejection = "the schema has changed 
 struct ShardExclusion {
   ShardId shard{};
   proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
-  bool has_drifted_majority = false;  // Set by an aggregator to which those replicas have said so.
 
   bool operator==(const ShardExclusion&) const = default;
 };
@@ -56,7 +55,7 @@ struct SearchRequest {
   bool allow_partial = true;
   bool is_batch = false;  // Yields to the other searches, which are interactive.
   std::chrono::milliseconds timeout{1000};
-  // Set on an aggregator or a node, whose `timeout` is only the time that remains.
+  // Set on a node, whose `timeout` is only the time that remains.
   std::optional<std::chrono::milliseconds> client_timeout;
   std::stop_token cancellation;
   // Grows by the hits and their texts as they arrive. Null sets no limit.
@@ -73,7 +72,7 @@ struct SearchHit {
   std::string id;
   uint32_t distance = 0;
   Version version = 0;
-  // The index in RouteTable::nodes of the node that scanned it. Unset if an aggregator has passed it on.
+  // The index in RouteTable::nodes of the node that scanned it. Unset on that node.
   std::optional<uint32_t> node;
   // In a collapsed search, a digest of the text or of the field's values. Zero if the passage lacks the
   // field.

@@ -50,41 +50,39 @@ ShardSetList ShardCoverage::resolve_sets(std::span<const ShardSetId> sets) const
   return resolved_sets;
 }
 
-ReplicaMask ShardCoverage::get_replica_bit(PeerIndex peer, ShardSetId set) const {
-  return peer ? routes_->get_route(set).get_replica_bit(*peer) : 0;
+ReplicaMask ShardCoverage::get_replica_bit(uint32_t node, ShardSetId set) const {
+  return routes_->get_route(set).get_replica_bit(node);
 }
 
-void ShardCoverage::record_request(PeerIndex peer, std::span<const ShardSetId> sets) {
+void ShardCoverage::record_request(uint32_t node, std::span<const ShardSetId> sets) {
   for (const ShardSetId set : resolve_sets(sets)) {
     ShardSearchState& state = get_state(set);
-    state.tried_replicas |= get_replica_bit(peer, set);
+    state.tried_replicas |= get_replica_bit(node, set);
     ++state.request_count;
     state.needs_request = state.needs_budget = false;
   }
 }
 
-void ShardCoverage::record_reply(PeerIndex peer, std::span<const ShardSetId> sets, HitList hits,
+void ShardCoverage::record_reply(uint32_t node, std::span<const ShardSetId> sets, HitList hits,
                                  std::span<const ShardExclusion> refusals) {
   const ShardSetList served_sets =
-      refusals.empty() ? resolve_sets(sets) : record_refusals(peer, sets, refusals);
+      refusals.empty() ? resolve_sets(sets) : record_refusals(node, sets, refusals);
   if (!served_sets.empty() && !try_accept_list(served_sets, std::move(hits))) {
     for (const ShardSetId set : served_sets) {
-      get_state(set).tried_replicas &= ~get_replica_bit(peer, set);
+      get_state(set).tried_replicas &= ~get_replica_bit(node, set);
     }
   }
   end_request(sets);
 }
 
-ShardSetList ShardCoverage::record_refusals(PeerIndex peer, std::span<const ShardSetId> sets,
+ShardSetList ShardCoverage::record_refusals(uint32_t node, std::span<const ShardSetId> sets,
                                             std::span<const ShardExclusion> refusals) {
   std::vector<ShardExclusion> sorted_refusals(refusals.begin(), refusals.end());
   std::ranges::sort(sorted_refusals, {}, &ShardExclusion::shard);
-  // Returns the reason and has_drifted_majority.
   const auto find_refusal = [&](ShardId shard) {
     const auto entry = std::ranges::lower_bound(sorted_refusals, shard, {}, &ShardExclusion::shard);
-    return entry != sorted_refusals.end() && entry->shard == shard
-               ? std::optional(std::pair(entry->reason, entry->has_drifted_majority))
-               : std::nullopt;
+    return entry != sorted_refusals.end() && entry->shard == shard ? std::optional(entry->reason)
+                                                                   : std::nullopt;
   };
   for (const ShardSetId set : sets) {
     const std::span<const ShardId> shards = routes_->get_shards(set);
@@ -95,7 +93,7 @@ ShardSetList ShardCoverage::record_refusals(PeerIndex peer, std::span<const Shar
   ShardSetList served_sets;
   for (const ShardSetId set : resolve_sets(sets)) {
     if (const auto refusal = find_refusal(routes_->get_shards(set).front())) {
-      record_refusal(peer, set, refusal->first, refusal->second);
+      record_refusal(node, set, *refusal);
     } else {
       served_sets.push_back(set);
     }
@@ -103,38 +101,27 @@ ShardSetList ShardCoverage::record_refusals(PeerIndex peer, std::span<const Shar
   return served_sets;
 }
 
-void ShardCoverage::record_failure(PeerIndex peer, std::span<const ShardSetId> sets, ErrorCode code) {
-  const proto::ExclusionReason reason = peer ? get_exclusion_reason(code) : proto::EXCLUSION_DELAYED;
+void ShardCoverage::record_failure(uint32_t node, std::span<const ShardSetId> sets, ErrorCode code) {
+  const proto::ExclusionReason reason = get_exclusion_reason(code);
   for (const ShardSetId set : resolve_sets(sets)) {
-    record_refusal(peer, set, reason, /*has_drifted_majority=*/false);
+    record_refusal(node, set, reason);
     if (!is_caused_by_load(reason)) {
       ShardSearchState& state = get_state(set);
-      state.final_refusals |= get_replica_bit(peer, set);
+      state.final_refusals |= get_replica_bit(node, set);
       state.transient_refusals &= ~state.final_refusals;
     }
   }
   end_request(sets);
 }
 
-void ShardCoverage::record_refusal(PeerIndex peer, ShardSetId set, proto::ExclusionReason reason,
-                                   bool has_drifted_majority) {
-  const ShardRoute& route = routes_->get_route(set);
+void ShardCoverage::record_refusal(uint32_t node, ShardSetId set, proto::ExclusionReason reason) {
   ShardSearchState& state = get_state(set);
-  state.needs_budget = !peer || is_caused_by_load(reason);
-  // An aggregator speaks for all replicas. But it may be cut off from them or have outdated routes, so the
-  // nodes are asked directly unless they are overloaded or drifted, or the controller agrees.
-  if (!peer && reason != proto::EXCLUSION_OVERLOADED && !has_drifted_majority &&
-      (is_caused_by_load(reason) || !route.is_reported_unverified())) {
-    return;
-  }
-  const ReplicaMask replicas = peer ? route.get_replica_bit(*peer) : (1U << route.replica_nodes.size()) - 1;
+  state.needs_budget = is_caused_by_load(reason);
+  const ReplicaMask replicas = get_replica_bit(node, set);
   state.tried_replicas |= replicas;
   state.reason = select_exclusion_reason(state.reason, reason);
   state.unhealthy_replicas =
       is_caused_by_load(reason) ? state.unhealthy_replicas & ~replicas : state.unhealthy_replicas | replicas;
-  const bool is_drifted = reason == proto::EXCLUSION_DRIFTED || reason == proto::EXCLUSION_REPAIRING;
-  state.drifted_replicas =
-      is_drifted ? state.drifted_replicas | replicas : state.drifted_replicas & ~replicas;
   if (reason == proto::EXCLUSION_UNREACHABLE || reason == proto::EXCLUSION_DELAYED) {
     state.transient_refusals |= replicas;  // A node that cannot fence usually can after a failover.
   } else if (reason != proto::EXCLUSION_OVERLOADED) {

@@ -8,16 +8,12 @@
 
 namespace driftless {
 
-// The index of a node in the routes. Unset, it stands for an aggregator.
-using PeerIndex = std::optional<uint32_t>;
-
 // Holds for each shard of a set.
 struct ShardSearchState {
   ReplicaMask tried_replicas = 0;
   ReplicaMask final_refusals = 0;      // For the replica's state, or by a failed connection.
   ReplicaMask transient_refusals = 0;  // Such a replica is asked again after a backoff.
   ReplicaMask unhealthy_replicas = 0;  // Those whose last refusal was not caused by load.
-  ReplicaMask drifted_replicas = 0;    // Those whose last refusal was for drift or its repair.
   proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
   std::optional<uint32_t> list_index;  // Of the hit list that serves it.
   uint16_t request_count = 0;          // Of the open ones.
@@ -51,11 +47,12 @@ class ShardCoverage {
                                   : shard_states_[to_underlying(set) - group_states_.size()];
   }
 
-  void record_request(PeerIndex peer, std::span<const ShardSetId> sets);
+  // node is an index into RouteTable::nodes.
+  void record_request(uint32_t node, std::span<const ShardSetId> sets);
   // Each of these two ends a request, and watches its open sets that are in no other.
-  void record_reply(PeerIndex peer, std::span<const ShardSetId> sets, HitList hits,
+  void record_reply(uint32_t node, std::span<const ShardSetId> sets, HitList hits,
                     std::span<const ShardExclusion> refusals);
-  void record_failure(PeerIndex peer, std::span<const ShardSetId> sets, ErrorCode code);
+  void record_failure(uint32_t node, std::span<const ShardSetId> sets, ErrorCode code);
 
   // Marks an open set as needing a further request. This and the following methods take resolved sets.
   void watch_set(ShardSetId set);
@@ -69,13 +66,12 @@ class ShardCoverage {
  private:
   void split_group(ShardSetId group);
   // Returns the sets that no refusal names.
-  ShardSetList record_refusals(PeerIndex peer, std::span<const ShardSetId> sets,
+  ShardSetList record_refusals(uint32_t node, std::span<const ShardSetId> sets,
                                std::span<const ShardExclusion> refusals);
-  void record_refusal(PeerIndex peer, ShardSetId set, proto::ExclusionReason reason,
-                      bool has_drifted_majority);
+  void record_refusal(uint32_t node, ShardSetId set, proto::ExclusionReason reason);
   bool try_accept_list(std::span<const ShardSetId> sets, HitList hits);
   void end_request(std::span<const ShardSetId> sets);
-  ReplicaMask get_replica_bit(PeerIndex peer, ShardSetId set) const;
+  ReplicaMask get_replica_bit(uint32_t node, ShardSetId set) const;
 
   RouteTablePointer routes_;
   std::shared_ptr<const ShardSetList> sets_;

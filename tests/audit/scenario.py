@@ -37,10 +37,8 @@ SCENARIOS = {
     "direct": Scenario(),
     "restores": Scenario(has_restores=True, export_timeout_s=4),
     "zones": Scenario(shard_count=12, node_count=9, has_zones=True),
-    # Gateways scan for each other, which by default needs 32 nodes.
-    "aggregated": Scenario(
-        gateway_arguments=("--aggregation-nodes=2",), has_restores=True, export_timeout_s=4
-    ),
+    # Searches fetch their texts, as by default only those of a wide cluster do.
+    "fetched": Scenario(gateway_arguments=("--max-spare-texts=0",), has_restores=True, export_timeout_s=4),
     # A replica gets layouts from 400,000 rows. From a million rows, a search joins a scan at any sector.
     "large": Scenario(
         shard_count=2,
@@ -57,7 +55,7 @@ SCENARIOS = {
         export_timeout_s=4,
     ),
 }
-SCENARIOS["features"] = replace(SCENARIOS["aggregated"], has_features=True, has_leftovers=True)
+SCENARIOS["features"] = replace(SCENARIOS["fetched"], has_features=True, has_leftovers=True)
 SCENARIOS["large_features"] = replace(SCENARIOS["large"], has_features=True)
 # Each shard has enough versions for a text pack.
 SCENARIOS["damage"] = Scenario(

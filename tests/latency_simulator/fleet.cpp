@@ -25,14 +25,6 @@ Fleet::Fleet(Scenario scenario)
   publish_routes();
 }
 
-ScanServer& Fleet::get_server(const std::string& address) {
-  const size_t index = std::stoul(address);
-  if (index < nodes_.size()) {
-    return nodes_[index];
-  }
-  return *gateways_[index - nodes_.size()];
-}
-
 void Fleet::place_replicas() {
   std::vector<NodeIndex> indexes;
   for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -52,16 +44,8 @@ void Fleet::place_replicas() {
 
 void Fleet::publish_routes() {
   is_publication_scheduled_ = false;
-  std::vector<NodeRoute> live_gateways;
-  for (size_t index = 0; index < gateways_.size(); ++index) {
-    if (const std::string name = std::to_string(nodes_.size() + index);
-        gateways_[index]->get_machine().is_running()) {
-      live_gateways.push_back({name, name});
-    }
-  }
   routes_.shard_map = ShardMap(routes_.shards.size());
   routes_.summarize_shards();
-  routes_.slices = build_slices(routes_, live_gateways, scenario_.search.aggregation);
   const auto routes = std::make_shared<const RouteTable>(routes_);
   for (const std::unique_ptr<GatewayModel>& gateway : gateways_) {
     gateway->set_routes(routes);
@@ -123,11 +107,10 @@ void Fleet::inject_fault(Fault fault) {
     case Fault::kSlowNode:
       nodes_[kFaultyIndex].get_machine().scale_speed(0.5);
       break;
-    case Fault::kLostAggregator:
+    case Fault::kLostGateway:
       gateways_[kFaultyIndex]->get_machine().cut_power();
-      simulation_.schedule_after(kFailureTimeout, [this] { publish_routes(); });
       break;
-    case Fault::kSlowAggregator:
+    case Fault::kSlowGateway:
       gateways_[kFaultyIndex]->get_machine().scale_speed(0.5);
       break;
     case Fault::kStorm:

@@ -22,8 +22,7 @@ class Fleet {
 
   NodeModel& get_node(size_t index) { return nodes_[index]; }
   GatewayModel& get_gateway(size_t index) { return *gateways_[index]; }
-  // An address is the decimal index of a node. Those of the gateways follow.
-  ScanServer& get_server(const std::string& address);
+  NodeModel& get_server(const std::string& address) { return nodes_[std::stoul(address)]; }
   Machine create_machine(size_t core_count, size_t worker_count) {
     return {simulation_, scenario_.environment, core_count, worker_count};
   }

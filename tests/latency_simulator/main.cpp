@@ -42,8 +42,8 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
                                             {"lost-node", Fault::kLostNode},
                                             {"cut-off-node", Fault::kCutOffNode},
                                             {"slow-node", Fault::kSlowNode},
-                                            {"lost-aggregator", Fault::kLostAggregator},
-                                            {"slow-aggregator", Fault::kSlowAggregator},
+                                            {"lost-gateway", Fault::kLostGateway},
+                                            {"slow-gateway", Fault::kSlowGateway},
                                             {"storm", Fault::kStorm}};
   command.add_option("--fault", scenario->faults, "Begins after a tenth of the duration")
       ->transform(CLI::CheckedTransformer(faults));
@@ -70,21 +70,13 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command
       .add_option("--ramp", scenario->initial_rate_share, "The share of --rate at which the warm-up begins")
       ->check(CLI::Range(0.01, 1.0));
-  command.add_option("--gateways", scenario->gateway_count, "All gateways, with the aggregators");
-  command.add_option("--dedicated-aggregators", scenario->dedicated_aggregator_count,
-                     "Gateways without clients");
+  command.add_option("--gateways", scenario->gateway_count, "All gateways")->check(CLI::PositiveNumber);
   command.add_option("--gateway-cores", scenario->gateway_core_count, "Cores of each gateway")
-      ->check(CLI::PositiveNumber);
-  command.add_option("--aggregators", scenario->search.aggregation.max_aggregator_count, "As on a gateway")
-      ->check(CLI::PositiveNumber);
-  command.add_option("--aggregation-nodes", scenario->search.aggregation.min_node_count, "As on a gateway");
-  command.add_option("--nodes-per-slice", scenario->search.aggregation.nodes_per_slice, "As on a gateway")
       ->check(CLI::PositiveNumber);
   command.add_option("--max-spare-texts", scenario->search.max_spare_text_count, "As on a gateway");
   command.add_option("--hedge-budget", scenario->search.hedge_budget_ratio, "As on a gateway");
   add_milliseconds_option(command, "--batch-interval-ms", scenario->search.batch_interval);
   add_milliseconds_option(command, "--batch-delay-ms", scenario->search.delay_per_request);
-  add_milliseconds_option(command, "--time-slot-ms", scenario->search.time_slot);
   command.add_flag_callback(
       "--data-center", [scenario] { scenario->environment = kDataCenter; },
       "An ordinary network instead of tunnels");
@@ -93,14 +85,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
           "--jitter-ms", [scenario](double value) { scenario->environment.mean_jitter = 1ms * value; },
           "Mean random delay of a message")
       ->check(CLI::NonNegativeNumber);
-  command.callback([scenario, &options] {
-    if (scenario->dedicated_aggregator_count >= scenario->gateway_count) {
-      throw CLI::ValidationError(
-          fmt::format("--gateways is {}: expected more than the {} dedicated aggregators",
-                      scenario->gateway_count, scenario->dedicated_aggregator_count));
-    }
-    run_seeds(*scenario, options);
-  });
+  command.callback([scenario, &options] { run_seeds(*scenario, options); });
 }
 
 }  // namespace

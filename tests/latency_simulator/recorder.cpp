@@ -23,18 +23,15 @@ void Recorder::record_search(Outcome outcome, Seconds latency) {
 
 void Recorder::record_call(const SendScan& call) {
   ++scan_count;
-  node_request_count += call.time_slot ? 0 : 1;
-  if (!call.time_slot) {
-    (call.purpose == CallPurpose::kRetry ? retried_unit_count : first_unit_count) +=
-        call.shards->size() * call.plans->size();
-  }
+  (call.purpose == CallPurpose::kRetry ? retried_unit_count : first_unit_count) +=
+      call.shards->size() * call.plans->size();
 }
 
-void Recorder::record_stages(const std::string& prefix, const SearchTimes& times) {
+void Recorder::record_stages(const SearchTimes& times) {
   for (const auto& [stage, duration] :
        {std::pair("batch", times.batch), std::pair("scan", times.scan), std::pair("fetch", times.fetch)}) {
     if (duration != Duration::zero()) {
-      stage_latencies[prefix + stage].emplace_back(duration);
+      stage_latencies[stage].emplace_back(duration);
     }
   }
   repetition_count += times.has_repeated_scan ? 1 : 0;
@@ -67,12 +64,12 @@ std::string Recorder::format_details(Seconds duration) const {
                         compute_quantile_ms(samples, 0.99));
   }
   return text + fmt::format(
-                    "\n  scans/s={:.0f} of_nodes={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} "
+                    "\n  scans/s={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} "
                     "retried={:.1f}% "
                     "nodes: scan={:.0f}% other={:.0f}% "
                     "busiest gateway={:.0f}%, thread={:.0f}%",
                     static_cast<double>(scan_count) / duration.count(),
-                    static_cast<double>(node_request_count) / duration.count(),
+
                     static_cast<double>(fetch_count) / duration.count(),
                     static_cast<double>(text_count) / duration.count(), repetition_count,
                     100 * static_cast<double>(retried_unit_count) / static_cast<double>(first_unit_count),

@@ -27,7 +27,6 @@ struct Recorder {
   std::map<Outcome, size_t> outcome_counts;
   std::map<std::string, std::vector<Seconds>> stage_latencies;
   size_t scan_count = 0;
-  size_t node_request_count = 0;  // Those of the scans that went to nodes.
   size_t fetch_count = 0;
   size_t text_count = 0;  // That nodes have sent.
   size_t repetition_count = 0;
@@ -42,7 +41,7 @@ struct Recorder {
 
   void record_search(Outcome outcome, Seconds latency);
   void record_call(const SendScan& call);
-  void record_stages(const std::string& prefix, const SearchTimes& times);
+  void record_stages(const SearchTimes& times);
 
   double get_p50_ms() const { return compute_quantile_ms(latencies, 0.5); }
   double get_p99_ms() const { return compute_quantile_ms(latencies, 0.99); }

@@ -35,15 +35,14 @@ class Run {
   // A load balancer is assumed to avoid a lost gateway at once. Its open searches count as refused.
   // With a client, the result is one of the gateways at which it has the fewest open searches.
   GatewayModel& select_gateway(Random& random, const Machine* client = nullptr) {
-    const size_t first_index = scenario_.dedicated_aggregator_count;
     std::vector<GatewayModel*> gateways;
-    for (size_t index = first_index; index < scenario_.gateway_count; ++index) {
+    for (size_t index = 0; index < scenario_.gateway_count; ++index) {
       if (fleet_.get_gateway(index).get_machine().is_running()) {
         gateways.push_back(&fleet_.get_gateway(index));
       }
     }
     if (gateways.empty()) {
-      return fleet_.get_gateway(first_index);
+      return fleet_.get_gateway(0);
     }
     std::ranges::rotate(gateways,
                         gateways.begin() + static_cast<ptrdiff_t>(random.draw_below(gateways.size())));

@@ -14,12 +14,7 @@ constexpr ScanCosts kCellCosts{.pass = 2ms,
 std::map<std::string, Scenario> create_scenarios() {
   const Scenario slice{
       .shard_count = 24, .node_count = 12, .scan_costs = kCellCosts, .drifted_shard_count = 4};
-  // The real runs of such clusters had aggregators.
-  const Scenario fleet{.shard_count = 400,
-                       .node_count = 201,
-                       .scan_costs = kCellCosts,
-                       .gateway_count = 10,
-                       .search = {.aggregation = {.min_node_count = 32}}};
+  const Scenario fleet{.shard_count = 400, .node_count = 201, .scan_costs = kCellCosts, .gateway_count = 10};
   Scenario width = fleet;
   width.node_core_count = 2;
   width.gateway_count = 12;
@@ -53,12 +48,7 @@ std::map<std::string, Scenario> create_scenarios() {
   Scenario narrow_fleet = full_size;
   narrow_fleet.node_count = 96;
   narrow_fleet.gateway_count = 8;
-  narrow_fleet.search = {};
   narrow_fleet.scan_costs.query /= 3;
-  Scenario tenfold_fleet = fleet;
-  tenfold_fleet.shard_count *= 10;
-  tenfold_fleet.node_count *= 10;
-  tenfold_fleet.gateway_count *= 10;
   return {{"slice", slice},
           {"width", width},
           {"measured", measured},
@@ -66,8 +56,7 @@ std::map<std::string, Scenario> create_scenarios() {
           {"dense-slice", dense_slice},
           {"measured-width", measured_width},
           {"full-size", full_size},
-          {"narrow-fleet", narrow_fleet},
-          {"tenfold-fleet", tenfold_fleet}};
+          {"narrow-fleet", narrow_fleet}};
 }
 
 }  // namespace

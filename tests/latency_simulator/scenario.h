@@ -14,8 +14,8 @@ enum class Fault : uint8_t {
   kLostNode,
   kCutOffNode,  // From its peers, but not from the gateways.
   kSlowNode,    // Half speed.
-  kLostAggregator,
-  kSlowAggregator,
+  kLostGateway,
+  kSlowGateway,
   kStorm,
 };
 
@@ -30,7 +30,6 @@ struct Scenario {
   bool has_fence = true;
 
   size_t gateway_count = 2;
-  size_t dedicated_aggregator_count = 0;  // The first gateways, which get no client requests.
   size_t gateway_core_count = 8;
   size_t gateway_thread_count = 4;
   SearchOptions search;

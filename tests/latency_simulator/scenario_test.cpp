@@ -43,28 +43,6 @@ TEST(LatencySimulator, rejects_an_answer_with_a_missing_hit_or_text) {
   EXPECT_FALSE(Corpus::is_exact(*query, answer));
 }
 
-// journal/latency-simulator.md describes these runs on real machines.
-TEST(LatencySimulator, reproduces_measured_latency_within_30_percent) {
-  struct MeasuredRun {
-    double searches_per_s;
-    Duration time_slot;
-    double p50_ms;
-    double p99_ms;
-  };
-  for (const MeasuredRun& run : {MeasuredRun{200, 5ms, 21.4, 33.4},
-                                 {2000, 5ms, 31.0, 57.8},
-                                 {2000, 3ms, 26.5, 47.6},
-                                 {3000, 5ms, 38.2, 73.5}}) {
-    Scenario scenario = get_scenarios().at("measured");
-    scenario.traffic.searches_per_s = run.searches_per_s;
-    scenario.search.time_slot = run.time_slot;
-    scenario.duration = 3s;
-    const Recorder result = run_scenario(scenario);
-    EXPECT_NEAR(result.get_p50_ms() / run.p50_ms, 1, 0.3) << result.format_summary();
-    EXPECT_NEAR(result.get_p99_ms() / run.p99_ms, 1, 0.3) << result.format_summary();
-  }
-}
-
 using SliceFault = testing::TestWithParam<Fault>;
 
 TEST_P(SliceFault, leaves_every_answer_full_and_within_the_objective) {
@@ -90,7 +68,7 @@ TEST(Slice, refuses_overload_early_and_excludes_no_shard) {
 
 TEST(Width, loses_only_the_open_searches_of_a_lost_gateway) {
   const Recorder result =
-      run_scenario(create_scenario("width", 6000, 600ms, {Fault::kLostAggregator, Fault::kLostNode}));
+      run_scenario(create_scenario("width", 6000, 600ms, {Fault::kLostGateway, Fault::kLostNode}));
   SCOPED_TRACE(result.format_summary());
   EXPECT_GE(result.get_share(Outcome::kFull), 0.99);
   EXPECT_DOUBLE_EQ(result.get_share(Outcome::kFull) + result.get_share(Outcome::kRefused), 1);
@@ -116,16 +94,6 @@ TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
   EXPECT_NEAR(result.get_share(Outcome::kPartial), 0.5, 0.1);
   EXPECT_DOUBLE_EQ(result.get_share(Outcome::kFull) + result.get_share(Outcome::kPartial), 1);
   EXPECT_LE(result.get_p50_ms(), kObjectiveMs);
-}
-
-TEST(Fleet, of_4000_nodes_answers_in_full_with_one_lost) {
-  Scenario scenario = create_scenario("tenfold-fleet", 3000, 40ms, {Fault::kLostNode});
-  scenario.node_count = 4000;
-  scenario.node_core_count = 8;
-  scenario.gateway_count = 192;
-  const Recorder result = run_scenario(scenario);
-  EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
-  EXPECT_LE(result.get_p50_ms(), 2 * kObjectiveMs);
 }
 
 }  // namespace

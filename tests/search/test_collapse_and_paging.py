@@ -37,18 +37,18 @@ def make_copies(sample_passages, generator):
 
 
 @pytest.fixture(
-    scope="module", params=[(1, False), (16, False), (16, True)], ids=["1_shard", "16_shards", "aggregated"]
+    scope="module", params=[(1, False), (16, False), (16, True)], ids=["1_shard", "16_shards", "fetched"]
 )
 def deployment(request, start_module_cluster, sample_passages, embedder):
     """(cluster, oracle), after edits and deletes have changed the counts and the smallest IDs."""
     generator = random.Random(1)
-    shard_count, is_aggregated = request.param
+    shard_count, fetches = request.param
     cluster = start_module_cluster(shards=shard_count, nodes=4)
-    if is_aggregated:
+    if fetches:
         gateways = cluster.list_names("gateway")
         cluster.kill_processes(*gateways)
         for name in gateways:
-            cluster.update_process(name, argv=[*cluster.get_process(name)["argv"], "--aggregation-nodes=2"])
+            cluster.update_process(name, argv=[*cluster.get_process(name)["argv"], "--max-spare-texts=0"])
         cluster.start_processes(*gateways)
         cluster.wait_for_full_answers()
     passages = make_copies(sample_passages, generator)

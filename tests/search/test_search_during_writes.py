@@ -114,13 +114,13 @@ def disturb_cluster(cluster, generator):
     time.sleep(1)
 
 
-@pytest.mark.parametrize("is_aggregated", [False, True], ids=["direct", "aggregated"])
+@pytest.mark.parametrize("fetches", [False, True], ids=["spare_texts", "fetched"])
 @pytest.mark.parametrize(
     ("passage_count", "min_answer_count"),
     [(6000, 1500), pytest.param(150_000, 10_000, marks=pytest.mark.long)],
 )
 def test_stable_passages_keep_their_ranking(
-    start_cluster, sample_passages, embedder, is_aggregated, passage_count, min_answer_count
+    start_cluster, sample_passages, embedder, fetches, passage_count, min_answer_count
 ):
     queries = make_queries(sample_passages, 8, seed=4)
     passages = make_stable_passages(passage_count, queries)
@@ -129,7 +129,7 @@ def test_stable_passages_keep_their_ranking(
         (case, list_expected_hits(oracle, *case))
         for case in itertools.product(queries, CONDITIONS, (False, True, "contract"))
     ]
-    arguments = ["--aggregation-nodes=1", "--nodes-per-slice=6"] * is_aggregated
+    arguments = ["--max-spare-texts=0", "--fan-out-threads=2"] * fetches
     cluster = start_cluster(shards=SHARD_COUNT, nodes=SHARD_COUNT, node_threads=1, gateway_argument=arguments)
     cluster.client.load_passages(passages)
     stop_event = threading.Event()

@@ -50,23 +50,6 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
   add_milliseconds_option(command, "--batch-delay-ms", options.delay_per_request,
                           "The next batch of searches waits this long for each unanswered request to a node")
       ->default_str("0.1");
-  add_milliseconds_option(
-      command, "--time-slot-ms,--aggregation-tick-ms", options.time_slot,
-      "Duration of an aggregator's time slot (default: grows with the nodes for each gateway)")
-      ->check(CLI::Range(0.1, 60000.0));
-  command
-      .add_option("--aggregation-nodes", options.aggregation.min_node_count,
-                  "From this many nodes on, the gateways batch each other's scans")
-      ->capture_default_str();
-  command
-      .add_option("--aggregators", options.aggregation.max_aggregator_count,
-                  "At most this many gateways, the first by name, aggregate (default: all)")
-      ->check(CLI::PositiveNumber);
-  command
-      .add_option("--nodes-per-slice", options.aggregation.nodes_per_slice,
-                  "At most this many nodes share an aggregator")
-      ->check(CLI::PositiveNumber)
-      ->capture_default_str();
   command
       .add_option("--max-spare-texts", options.max_spare_text_count,
                   "A search fetches its texts if the scans' replies would carry more than this many that "

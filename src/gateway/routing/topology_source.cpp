@@ -6,7 +6,6 @@
 
 #include "proto/membership.pb.h"
 #include "rpc/server.h"
-#include "search/aggregation_tier.h"
 
 namespace driftless {
 namespace {
@@ -78,24 +77,16 @@ void add_shard(Topology& topology, const proto::ShardRoute& route, const NodeInd
   }
 }
 
-void add_gateways(Topology& topology, const std::string& own_name, const AggregationOptions& options) {
-  std::vector<NodeRoute> gateways;
-  for (const auto& [name, member] : topology.view->members) {
-    if (member.role() == proto::ROLE_GATEWAY && (member.is_alive() || name == own_name)) {
-      gateways.push_back({name, get_peer_address(member)});
-    }
-  }
-  topology.gateway_count = gateways.size();
-  topology.slices = build_slices(topology, gateways, options);
+size_t count_live_gateways(const ClusterView& view, const std::string& own_name) {
+  return std::ranges::count_if(view.members, [&](const auto& entry) {
+    return entry.second.role() == proto::ROLE_GATEWAY && (entry.second.is_alive() || entry.first == own_name);
+  });
 }
 
 }  // namespace
 
-TopologySource::TopologySource(std::string own_name, AggregationOptions aggregation,
-                               Callback<void() const> request_refresh)
-    : own_name_(std::move(own_name)),
-      aggregation_(aggregation),
-      request_refresh_(std::move(request_refresh)) {}
+TopologySource::TopologySource(std::string own_name, Callback<void() const> request_refresh)
+    : own_name_(std::move(own_name)), request_refresh_(std::move(request_refresh)) {}
 
 void TopologySource::register_methods(RpcServer& server, EventLoop& loop) {
   server.register_notification<proto::NodeOverloadNotice>(
@@ -156,7 +147,7 @@ void TopologySource::publish_topology() {
     }
   }
   topology->summarize_shards();
-  add_gateways(*topology, own_name_, aggregation_);
+  topology->gateway_count = count_live_gateways(*view, own_name_);
   const MutexLock lock(mutex_);
   topology_ = std::move(topology);
 }

@@ -6,7 +6,6 @@
 
 #include "common/concurrency/mutex.h"
 #include "gateway/routing/topology.h"
-#include "search/search_options.h"
 
 namespace driftless {
 
@@ -17,8 +16,7 @@ class RpcServer;
 class TopologySource {
  public:
   // request_refresh asks for a newer view. It must be thread-safe, and cheap to call often.
-  TopologySource(std::string own_name, AggregationOptions aggregation,
-                 Callback<void() const> request_refresh);
+  TopologySource(std::string own_name, Callback<void() const> request_refresh);
 
   // Receives the notices of overloaded nodes. Stop loop, which is the server's, before destroying this
   // object.
@@ -38,7 +36,6 @@ class TopologySource {
   void publish_topology() EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
 
   const std::string own_name_;
-  const AggregationOptions aggregation_;
   const Callback<void() const> request_refresh_;
   Mutex update_mutex_;
   ClusterViewPointer view_ GUARDED_BY(update_mutex_);

@@ -50,10 +50,9 @@ void count_floor_check(std::optional<FloorVerdict> verdict) {
 
 }  // namespace
 
-SearchDriver::SearchDriver(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count,
-                           const SearchOptions& options)
+SearchDriver::SearchDriver(EventLoop& loop, const RpcCredentials& credentials, const SearchOptions& options)
     : loop_(loop),
-      connections_(loop, credentials, thread_count),
+      connections_(loop, credentials, options.fan_out_thread_count),
       objective_(options.objective),
       first_scan_id_(generate_random_id()),
       coordinator_(options),
@@ -61,10 +60,7 @@ SearchDriver::SearchDriver(EventLoop& loop, const RpcCredentials& credentials, s
 
 void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
   const TimePoint now = Clock::now();
-  // An aggregator checks the floors of the searches that are forwarded to it.
-  if (job.routes->slices.empty() || job.slice || job.is_direct) {
-    job.epoch_floors = floor_check_.select_floors(now, job);
-  }
+  job.epoch_floors = floor_check_.select_floors(now, job);
   Search search{std::move(on_finished), job.epoch_floors ? std::optional(job) : std::nullopt};
   const SearchId id = coordinator_.submit(now, std::move(job));
   if (search.job) {

@@ -14,9 +14,7 @@ using SearchCallback = Callback<void(Result<UnverifiedAnswer>)>;
 // Use it on the loop's thread only. Callbacks run there too.
 class SearchDriver {
  public:
-  // For thread_count, see NodeConnections.
-  SearchDriver(EventLoop& loop, const RpcCredentials& credentials, size_t thread_count,
-               const SearchOptions& options);
+  SearchDriver(EventLoop& loop, const RpcCredentials& credentials, const SearchOptions& options);
 
   void submit(SearchJob job, SearchCallback on_finished);
   // Call it from any thread, after the loop has stopped.

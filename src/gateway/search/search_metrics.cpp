@@ -27,15 +27,13 @@ void observe_stage(SearchStage stage, Duration duration) {
   observe_duration(histograms[to_underlying(stage)], duration);
 }
 
-void observe_search_times(const SearchTimes& times, bool is_aggregator) {
-  static const auto own_histograms = get_stage_histograms({"batch", "scan", "fetch"});
-  static const auto aggregator_histograms =
-      get_stage_histograms({"aggregate_batch", "aggregate", "aggregate_fetch"});
+void observe_search_times(const SearchTimes& times) {
+  static const auto histograms = get_stage_histograms({"batch", "scan", "fetch"});
   static prometheus::Counter& repetition_counter = get_counter(
       "search_repeated_scans_total", "Searches that were scanned again, because a limit was too tight.");
   for (size_t index = 0; const Duration duration : {times.batch, times.scan, times.fetch}) {
     if (duration != Duration::zero()) {
-      observe_duration((is_aggregator ? aggregator_histograms : own_histograms)[index], duration);
+      observe_duration(histograms[index], duration);
     }
     ++index;
   }
@@ -45,7 +43,7 @@ void observe_search_times(const SearchTimes& times, bool is_aggregator) {
 }
 
 void count_received_texts(TextSource source, size_t text_count) {
-  static constexpr const char* kHelp = "Texts that nodes and aggregators have sent for searches.";
+  static constexpr const char* kHelp = "Texts that nodes have sent for searches.";
   static prometheus::Counter& scan_counter = get_counter("search_texts_total", kHelp, {{"source", "scan"}});
   static prometheus::Counter& fetch_counter = get_counter("search_texts_total", kHelp, {{"source", "fetch"}});
   (source == TextSource::kScan ? scan_counter : fetch_counter).Increment(static_cast<double>(text_count));

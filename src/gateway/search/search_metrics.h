@@ -10,9 +10,8 @@ enum class SearchStage { kEmbed, kNetwork, kConfirm, kVerify, kTotal };
 
 void observe_stage(SearchStage stage, Duration duration);
 
-// Observes the stages that the search has passed through in a coordinator, its gateway's own or an
-// aggregator's.
-void observe_search_times(const SearchTimes& times, bool is_aggregator);
+// Observes the stages that the search has passed through in a coordinator.
+void observe_search_times(const SearchTimes& times);
 
 enum class TextSource { kScan, kFetch };
 

@@ -42,7 +42,6 @@ Status exclude_cursor_shards(const SearchCursor& cursor, SearchJob& job) {
   auto routes = std::make_shared<RouteTable>(*job.routes);
   routes->all_shards = std::make_shared<const std::vector<ShardId>>(std::move(shards));
   job.routes = std::move(routes);
-  job.is_direct = true;
   return {};
 }
 
@@ -109,9 +108,8 @@ SearchService::SearchService(const GatewayContext& context, const RpcCredentials
                              const SearchOptions& options, size_t thread_count)
     : context_(context),
       objective_(options.objective),
-      driver_(context.search_loop, credentials, options.fan_out_thread_count, options),
-      batch_driver_(context.search_loop, credentials, options.fan_out_thread_count,
-                    derive_batch_options(options)),
+      driver_(context.search_loop, credentials, options),
+      batch_driver_(context.search_loop, credentials, derive_batch_options(options)),
       admission_(context.search_loop, options),
       verifiers_("search-verifier", thread_count),
       batch_verifiers_("batch-verifier", thread_count, set_background_priority) {}
@@ -188,7 +186,7 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
     co_return tl::unexpected(result.error());
   }
   if (!job.request->is_batch) {
-    observe_search_times(result->times, /*is_aggregator=*/false);
+    observe_search_times(result->times);
   }
   SearchAnswer& answer = result->answer;
   Status status;

@@ -99,7 +99,6 @@ Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<S
     return {};
   }
   report_mismatches(context, job, *mismatches);
-  job.is_direct = true;
   return make_error(ErrorCode::kDrifted, "a replica reported a wrong distance");
 }
 

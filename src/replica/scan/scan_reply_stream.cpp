@@ -22,7 +22,6 @@ ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, Shar
       passages_(passages),
       shard_map_(std::move(shard_map)),
       space_{request.space()},
-      may_compress_(request.accepts_compression()),
       stream_(std::move(stream)),
       confirmations_(std::move(confirmations)),
       cancellations_(queries.size()),
@@ -111,8 +110,8 @@ void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
       get_counter("node_scan_replies_total", "Messages that answer scan requests");
   static prometheus::Counter& exclusion_counter =
       get_counter("node_excluded_shards_total", "Shards that this node left out of the reply to a query");
-  const ScanReplies message{std::move(replies), start_time_, Clock::now() - start_time_};
-  std::string payload = encode_scan_response(space_, message, may_compress_);
+  const ScanReplies message{std::move(replies), Clock::now() - start_time_};
+  std::string payload = encode_scan_response(space_, message);
   message_counter.Increment();
   for (const QueryReply& reply : message.replies) {
     latency.Observe(std::chrono::duration<double>(message.elapsed).count());

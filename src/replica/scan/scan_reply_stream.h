@@ -38,7 +38,6 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
   PassageService& passages_;
   const ShardMap shard_map_;
   const SpaceId space_;
-  const bool may_compress_;
   const ReplyStream stream_;
   const TimePoint start_time_ = Clock::now();
   // These five have an element for each query.

@@ -30,7 +30,7 @@ from .workload import Worker
 SCENARIO = Scenario(shard_count=6, think_time_s=0.03, upgrade_probability=0.3, max_drift_interval_s=6)
 SCENARIOS = {
     "direct": SCENARIO,
-    "aggregated": replace(SCENARIO, gateway_arguments=("--aggregation-nodes=2",), has_restores=True),
+    "fetched": replace(SCENARIO, gateway_arguments=("--max-spare-texts=0",), has_restores=True),
 }
 # Each list is a process, and each element a thread: its method of Worker, and whether it uses the long group.
 CLIENT_PROCESSES = [

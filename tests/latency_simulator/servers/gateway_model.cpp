@@ -9,7 +9,6 @@ constexpr size_t kRequestBytes = 500;
 constexpr Seconds kRequestCost = 25us;
 constexpr Seconds kSearchCost = 10us;  // On the event loop.
 constexpr Seconds kWinnerCost = 7us;
-constexpr Seconds kSliceQueryCost = 6us;
 
 Outcome classify_answer(const Fleet& fleet, const Query& query, const SearchAnswer& answer) {
   if (!Corpus::is_exact(query, answer)) {
@@ -25,8 +24,8 @@ Outcome classify_answer(const Fleet& fleet, const Query& query, const SearchAnsw
 }  // namespace
 
 GatewayModel::GatewayModel(Fleet& fleet)
-    : ScanServer(fleet.create_machine(fleet.get_scenario().gateway_core_count,
-                                      fleet.get_scenario().gateway_thread_count - 1)),
+    : machine_(fleet.create_machine(fleet.get_scenario().gateway_core_count,
+                                    fleet.get_scenario().gateway_thread_count - 1)),
       fleet_(fleet),
       admission_(fleet.get_scenario().search) {}
 
@@ -49,15 +48,6 @@ void GatewayModel::send_search(Machine& client, QueryPointer query, OutcomeCallb
       ThreadKind::kWorker);
 }
 
-SearchJob GatewayModel::create_job(QueryPointer query, uint32_t k, TimePoint deadline,
-                                   std::stop_token cancellation) const {
-  auto request = std::make_shared<SimulatedRequest>();
-  request->k = k;
-  request->cancellation = std::move(cancellation);
-  request->source = std::move(query);
-  return {.request = std::move(request), .deadline = deadline, .routes = routes_};
-}
-
 void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished) {
   if (!admission_.acquire(fleet_.get_scenario().gateway_count)) {
     get_machine().run_after(fleet_.get_scenario().search.objective.latency,
@@ -65,38 +55,20 @@ void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished)
     return;
   }
   const TimePoint start_time = get_machine().get_time_point();
+  const auto request = std::make_shared<SimulatedRequest>();
+  request->k = query->k;
+  request->source = query;
   searches_.submit(
-      create_job(query, query->k, start_time + SearchRequest().timeout, {}),
+      {.request = request, .deadline = start_time + request->timeout, .routes = routes_},
       [this, query, start_time,
        on_finished = std::move(on_finished)](const Result<UnverifiedAnswer>& result) {
         const TimePoint now = get_machine().get_time_point();
         admission_.release(now, result ? std::optional(now - start_time) : std::nullopt);
         if (result) {
-          fleet_.get_recorder().record_stages("", result->times);
+          fleet_.get_recorder().record_stages(result->times);
         }
         on_finished(result ? classify_answer(fleet_, *query, result->answer) : Outcome::kRefused);
       });
-}
-
-void GatewayModel::receive_scan(const ScanCallPointer& call) {
-  const std::vector<ScanPlan>& plans = *call->request.plans;
-  get_machine().run_task(ThreadKind::kEventLoop, kSliceQueryCost * plans.size(), [] {});
-  for (uint32_t index = 0; index < plans.size(); ++index) {
-    SearchJob job = create_job(get_query(plans[index]), plans[index].limits.k, plans[index].deadline,
-                               call->get_cancellation(index).get_token());
-    job.slice = {call->request.shards, plans[index].limits, call->request.time_slot.value()};
-    slices_.submit(std::move(job), std::bind_front(&GatewayModel::finish_query, this, call, index));
-  }
-}
-
-void GatewayModel::finish_query(const ScanCallPointer& call, uint32_t query_index,
-                                Result<UnverifiedAnswer> result) {
-  if (result) {
-    fleet_.get_recorder().record_stages("slice ", result->times);
-  }
-  const ScanLimits& limits = (*call->request.plans)[query_index].limits;
-  send_replies(call,
-               {make_slice_reply(query_index, *call->request.shards, limits.text_count, std::move(result))});
 }
 
 }  // namespace driftless::latency

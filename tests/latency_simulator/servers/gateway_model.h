@@ -1,4 +1,4 @@
-// A gateway and aggregator that runs the code of src/search. HTTP, embedding and the verification of winners
+// A gateway that runs the code of src/search. HTTP, embedding and the verification of winners
 // only take their time.
 #pragma once
 
@@ -8,12 +8,13 @@
 
 namespace driftless::latency {
 
-class GatewayModel : public ScanServer {
+class GatewayModel {
  public:
   using OutcomeCallback = std::function<void(Outcome)>;
 
   explicit GatewayModel(Fleet& fleet);
 
+  Machine& get_machine() { return machine_; }
   // Called on the client, where on_answered runs too.
   void send_search(Machine& client, QueryPointer query, OutcomeCallback on_answered);
   void set_routes(RouteTablePointer routes) { routes_ = std::move(routes); }
@@ -21,16 +22,12 @@ class GatewayModel : public ScanServer {
  private:
   // Runs on the event loop, once the query is embedded.
   void start_search(QueryPointer query, OutcomeCallback on_finished);
-  SearchJob create_job(QueryPointer query, uint32_t k, TimePoint deadline,
-                       std::stop_token cancellation) const;
-  void receive_scan(const ScanCallPointer& call) override;
-  void finish_query(const ScanCallPointer& call, uint32_t query_index, Result<UnverifiedAnswer> result);
 
+  Machine machine_;
   Fleet& fleet_;
   RouteTablePointer routes_;
   AdmissionControl admission_;
   CoordinatorDriver searches_{fleet_, get_machine()};
-  CoordinatorDriver slices_{fleet_, get_machine()};
 };
 
 }  // namespace driftless::latency

@@ -9,7 +9,6 @@ namespace {
 constexpr Seconds kShardFenceCost = 2us;
 constexpr size_t kShardFenceBytes = 40;
 constexpr Seconds kTextReadCost = 9us;
-constexpr Seconds kTextCompressionCost = 4us;
 constexpr Seconds kFetchedTextCost = 1us;
 // A write has two stages on each replica: logging and applying.
 constexpr Seconds kWriteStageCost = 280us;
@@ -121,9 +120,7 @@ void NodeModel::flush_replies(const ScanPointer& scan) {
     text_count += std::min<size_t>(plan.limits.text_count, reply.hits.size());
   }
   fleet_.get_recorder().text_count += text_count;
-  const Seconds cost =
-      kTextReadCost + (scan->call->request.accepts_compression() ? kTextCompressionCost : 0us);
-  read_texts(cost * text_count, [this, scan, replies = std::move(replies)]() mutable {
+  read_texts(kTextReadCost * text_count, [this, scan, replies = std::move(replies)]() mutable {
     std::vector<Seconds>& latencies = fleet_.get_recorder().stage_latencies["node"];
     latencies.insert(latencies.end(), replies.size(), fleet_.get_simulation().get_time() - scan->start_time);
     send_replies(scan->call, std::move(replies));

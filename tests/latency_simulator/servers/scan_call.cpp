@@ -10,10 +10,6 @@ constexpr Seconds kQueryCost = 1us;
 constexpr Seconds kReplyCost = 0.5us;
 constexpr Seconds kHitCost = 0.15us;
 constexpr Seconds kTextCost = 0.5us;
-// An aggregator merges each reply of a node on its event loop, and decodes it on other threads.
-constexpr Seconds kAggregatedReplyCost = 3us;
-constexpr Seconds kCompressedTextCost = 2.5us;
-constexpr size_t kCompressedTextBytes = kTextBytes / 3;
 
 }  // namespace
 
@@ -55,17 +51,11 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
         std::ranges::count(reply.hits, false, [](const SearchHit& hit) { return hit.text.empty(); });
     packet.size_bytes += kHitBytes * reply.hits.size();
     packet.handler_cost += kHitCost * reply.hits.size();
-    if (call->request.accepts_compression()) {
-      packet.size_bytes += kCompressedTextBytes * text_count;
-      packet.handler_cost += kAggregatedReplyCost;
-      packet.decoding_cost += kCompressedTextCost * text_count;
-    } else {
-      packet.size_bytes += kTextBytes * text_count;
-      packet.handler_cost += kReplyCost + kTextCost * text_count;
-    }
+    packet.size_bytes += kTextBytes * text_count;
+    packet.handler_cost += kReplyCost + kTextCost * text_count;
   }
   call->sent_count += replies.size();
-  ScanReplies message{std::move(replies), call->arrival_time, machine_.get_time_point() - call->arrival_time};
+  ScanReplies message{std::move(replies), machine_.get_time_point() - call->arrival_time};
   packet.handlers.emplace_back([call, message = std::move(message),
                                 is_last = call->sent_count == call->request.plans->size()]() mutable {
     call->on_replies(std::move(message), is_last);
@@ -81,16 +71,7 @@ void ScanServer::send_replies(const ScanCallPointer& call, std::vector<QueryRepl
       }
     };
     const size_t size_bytes = kSmallMessageBytes + full_packet.size_bytes;
-    if (full_packet.decoding_cost == Seconds::zero()) {
-      machine_.send_message(caller, size_bytes, full_packet.handler_cost, std::move(run_handlers));
-      return;
-    }
-    machine_.send_message(
-        caller, size_bytes, full_packet.decoding_cost,
-        [&caller, cost = full_packet.handler_cost, run_handlers = std::move(run_handlers)]() mutable {
-          caller.run_task(ThreadKind::kEventLoop, cost, std::move(run_handlers));
-        },
-        ThreadKind::kWorker);
+    machine_.send_message(caller, size_bytes, full_packet.handler_cost, std::move(run_handlers));
   });
 }
 

@@ -62,7 +62,6 @@ class ScanServer {
  private:
   struct Packet {
     size_t size_bytes = 0;
-    Seconds decoding_cost{};
     Seconds handler_cost{};
     std::vector<Callback<void()>> handlers;
   };

@@ -40,10 +40,8 @@ bool is_ping(const google::protobuf::MessageLite& request) {
 
 }  // namespace
 
-FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count,
-                         std::set<std::string> cut_off_gateways)
+FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count)
     : shard_count_(shard_count),
-      cut_off_gateways_(std::move(cut_off_gateways)),
       directory_(std::filesystem::temp_directory_path() /
                  ("gateway-" + encode_hex(generate_random_bytes(8)))),
       embedder_(get_default_model()),
@@ -66,8 +64,6 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
         respond(update);
       });
   controller_address_ = controller_server_.listen("127.0.0.1:0").value();
-  refusing_credentials_.membership.set_cluster_id("other");
-  refusing_address_ = refusing_server_.listen("127.0.0.1:0").value();
   for (size_t node = 0; node < node_count; ++node) {
     node_servers_.push_back(std::make_unique<RpcServer>(loop_, credentials_));
     witness_.register_methods(*node_servers_.back());
@@ -85,17 +81,13 @@ FakeCluster::FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway
         });
     node_addresses_.push_back(node_servers_.back()->listen("127.0.0.1:0").value());
   }
-  gateways_.resize(gateway_count);
-  // The first gateway starts last, so that its first view lists all the others.
-  for (size_t index = gateway_count; index-- > 0;) {
-    start_gateway(index);
-  }
+  start_gateway();
 }
 
-void FakeCluster::start_gateway(size_t index) {
-  const std::string name = fmt::format("gateway-{}", index);
+void FakeCluster::start_gateway() {
+  const std::string name = "gateway-0";
   std::filesystem::create_directories(directory_ / name);
-  gateways_[index] = std::make_unique<Gateway>(
+  gateway_ = std::make_unique<Gateway>(
       GatewayOptions{.name = name,
                      .http_address = "127.0.0.1:0",
                      .rpc_address = "127.0.0.1:0",
@@ -103,9 +95,8 @@ void FakeCluster::start_gateway(size_t index) {
                      .controller_addresses = {controller_address_},
                      .loop_count = 2,
                      .worker_count = 2,
-                     .search = {.aggregation = {.min_node_count = 1, .nodes_per_slice = 2},
-                                .fan_out_thread_count = node_addresses_.size() < 24 ? 0U : 3U}});
-  Gateway& gateway = *gateways_[index];
+                     .search = {.fan_out_thread_count = node_addresses_.size() < 24 ? 0U : 3U}});
+  Gateway& gateway = *gateway_;
   gateway.get_router().set_authorizer([](const HttpRequest& request, Role) -> Result<Caller> {
     Caller caller{.mandatory_filter = std::string(find_header(request.headers, "Test-Filter"))};
     if (!caller.mandatory_filter.empty()) {
@@ -128,7 +119,7 @@ void FakeCluster::start_gateway(size_t index) {
 }
 
 FakeCluster::~FakeCluster() {
-  gateways_.clear();
+  gateway_.reset();
   loop_.stop();
   handler_pool_.stop();
   witness_.stop();
@@ -388,8 +379,7 @@ proto::HeartbeatResponse FakeCluster::handle_heartbeat(const proto::HeartbeatReq
   for (size_t node = 0; node < node_addresses_.size(); ++node) {
     proto::Member& member = *update.add_members();
     member.set_name(get_node_name(node));
-    member.set_address(cut_off_gateways_.contains(request.member().name()) ? refusing_address_
-                                                                           : node_addresses_[node]);
+    member.set_address(node_addresses_[node]);
     member.set_is_alive(!state_.dead_nodes.contains(node));
   }
   for (uint32_t shard = 0; shard < shard_count_; ++shard) {

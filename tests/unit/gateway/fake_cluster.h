@@ -61,17 +61,12 @@ struct JsonResponse {
 // "Test-Filter" becomes the caller's mandatory filter. No node answers a selection.
 class FakeCluster {
  public:
-  // Requests go to the first gateway. More than one form an aggregation tier. The nodes' addresses lead the
-  // gateways named in cut_off_gateways to a server that refuses their connections.
-  FakeCluster(uint32_t shard_count, size_t node_count, size_t gateway_count = 1,
-              std::set<std::string> cut_off_gateways = {});
+  FakeCluster(uint32_t shard_count, size_t node_count);
   ~FakeCluster();
 
   // Runs action with exclusive access to the state.
   void update(const std::function<void(ClusterState&)>& action);
   ClusterState copy_state();
-  // The controller goes on listing it as alive.
-  void stop_last_gateway() { gateways_.pop_back(); }
 
   JsonResponse send(const std::string& method, const std::string& target, const std::string& body = "",
                     const HttpHeaders& headers = {});
@@ -94,10 +89,9 @@ class FakeCluster {
   Result<proto::FaultResponse> handle_fault(size_t node, const proto::FaultRequest& request);
   proto::HeartbeatResponse handle_heartbeat(const proto::HeartbeatRequest& request);
   Version apply_mutation(const proto::Mutation& mutation);
-  void start_gateway(size_t index);
+  void start_gateway();
 
   const uint32_t shard_count_;
-  const std::set<std::string> cut_off_gateways_;
   const std::filesystem::path directory_;
   const Embedder embedder_;
   std::mutex mutex_;
@@ -114,12 +108,9 @@ class FakeCluster {
   RpcCredentials credentials_;
   RpcServer controller_server_{loop_, credentials_};
   std::string controller_address_;
-  RpcCredentials refusing_credentials_;
-  RpcServer refusing_server_{loop_, refusing_credentials_};
-  std::string refusing_address_;
   std::vector<std::unique_ptr<RpcServer>> node_servers_;
   std::vector<std::string> node_addresses_;
-  std::vector<std::unique_ptr<Gateway>> gateways_;
+  std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<HttpClient> http_client_;
 };
 

@@ -16,7 +16,7 @@ constexpr size_t kPassageCount = 1000;
 constexpr uint32_t kShardCount = 30;
 
 // The generated texts have many exact copies, and many permutations with equal codes.
-class PagingTest : public testing::TestWithParam<size_t> {
+class PagingTest : public testing::Test {
  protected:
   PagingTest() {
     DRIFTLESS_CHECK(cluster.send("POST", "/v1/bulk", generate_passage_lines(kPassageCount)).status == 200);
@@ -51,21 +51,21 @@ class PagingTest : public testing::TestWithParam<size_t> {
     }
   }
 
-  FakeCluster cluster{kShardCount, kShardCount, GetParam()};
+  FakeCluster cluster{kShardCount, kShardCount};
 };
 
-TEST_P(PagingTest, pages_concatenate_to_the_exhaustive_order) {
+TEST_F(PagingTest, pages_concatenate_to_the_exhaustive_order) {
   EXPECT_EQ(list_hits(read_pages({{"query", kQuery}, {"k", 7}}, 20)), cluster.scan_exhaustively(kQuery, 140));
   EXPECT_EQ(list_hits(read_pages({{"query", kQuery}, {"k", 300}}, 100)),
             cluster.scan_exhaustively(kQuery, kPassageCount));
 }
 
-TEST_P(PagingTest, collapsed_pages_hold_each_text_once_with_all_its_copies) {
+TEST_F(PagingTest, collapsed_pages_hold_each_text_once_with_all_its_copies) {
   expect_distinct_texts(read_pages({{"query", kQuery}, {"k", 3}, {"collapse", true}}, 30), 90);
   expect_distinct_texts(read_pages({{"query", kQuery}, {"k", 200}, {"collapse", true}}, 100), kPassageCount);
 }
 
-TEST_P(PagingTest, collapse_counts_copies_among_many_tied_texts) {
+TEST_F(PagingTest, collapse_counts_copies_among_many_tied_texts) {
   std::string lines;
   for (size_t index = 0; index < 1200; ++index) {
     lines += fmt::format("{{\"id\":\"tie-{}\",\"text\":\"{}{}\"}}\n", hash_bytes(std::to_string(index)),
@@ -75,7 +75,7 @@ TEST_P(PagingTest, collapse_counts_copies_among_many_tied_texts) {
   expect_distinct_texts(read_pages({{"query", kQuery}, {"k", 2}, {"collapse", true}}, 8), 16);
 }
 
-TEST_P(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
+TEST_F(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
   size_t written_count = 0;
   for (size_t index = 0; written_count < 10; ++index) {
     if (const std::string id = fmt::format("skew-{}", index); compute_shard(id, kShardCount) == ShardId{5}) {
@@ -86,7 +86,7 @@ TEST_P(PagingTest, finds_a_top_k_that_lies_on_one_shard) {
   EXPECT_EQ(list_hits(read_pages({{"query", kQuery}}, 1)), cluster.scan_exhaustively(kQuery, 10));
 }
 
-TEST_P(PagingTest, refuses_a_cursor_of_another_search_or_space) {
+TEST_F(PagingTest, refuses_a_cursor_of_another_search_or_space) {
   const json::value cursor =
       cluster.search({{"query", kQuery}, {"timeout_ms", 20000}}).body.at("next_cursor");
   EXPECT_EQ(cluster.search({{"query", "audit"}, {"cursor", cursor}}).status, 400);
@@ -96,8 +96,6 @@ TEST_P(PagingTest, refuses_a_cursor_of_another_search_or_space) {
   const std::string foreign_cursor = format_cursor({.query = kQuery}, SpaceId{1}, {.id = "a"});
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"cursor", foreign_cursor}}).status, 409);
 }
-
-INSTANTIATE_TEST_SUITE_P(GatewayCounts, PagingTest, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace driftless

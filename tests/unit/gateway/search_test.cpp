@@ -22,7 +22,7 @@ bool is_odd_id(const std::string& id) {
   return id.back() % 2 == 1;
 }
 
-class SearchTest : public testing::TestWithParam<size_t> {
+class SearchTest : public testing::Test {
  protected:
   SearchTest() {
     DRIFTLESS_CHECK(cluster.send("POST", "/v1/bulk", generate_passage_lines(600)).status == 200);
@@ -42,10 +42,10 @@ class SearchTest : public testing::TestWithParam<size_t> {
     cluster.update([&](ClusterState& state) { std::ranges::for_each(state.behaviors, action); });
   }
 
-  FakeCluster cluster{kShardCount, kNodeCount, GetParam()};
+  FakeCluster cluster{kShardCount, kNodeCount};
 };
 
-TEST_P(SearchTest, returns_exact_hits_with_their_text) {
+TEST_F(SearchTest, returns_exact_hits_with_their_text) {
   for (const size_t k : {1, 10, 137, 1000}) {
     const JsonResponse response = cluster.search({{"query", kQuery}, {"k", k}, {"timeout_ms", kTimeoutMs}});
     ASSERT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, k));
@@ -60,7 +60,7 @@ TEST_P(SearchTest, returns_exact_hits_with_their_text) {
   }
 }
 
-TEST_P(SearchTest, keeps_concurrent_searches_apart) {
+TEST_F(SearchTest, keeps_concurrent_searches_apart) {
   const std::array queries{"audit", "royalty payment", "venue", "insurance term"};
   std::vector<std::jthread> clients(8);
   for (size_t client = 0; client < clients.size(); ++client) {
@@ -78,7 +78,7 @@ TEST_P(SearchTest, keeps_concurrent_searches_apart) {
   }
 }
 
-TEST_P(SearchTest, the_check_of_an_undeclared_field_ends_at_the_timeout_and_is_needless_after_a_hit) {
+TEST_F(SearchTest, the_check_of_an_undeclared_field_ends_at_the_timeout_and_is_needless_after_a_hit) {
   const JsonResponse unchecked =
       cluster.search({{"query", kQuery}, {"filter", json::object{{"parity", 2}}}, {"timeout_ms", 3000}});
   EXPECT_EQ(unchecked.status, 429);
@@ -92,7 +92,7 @@ TEST_P(SearchTest, the_check_of_an_undeclared_field_ends_at_the_timeout_and_is_n
   }
 }
 
-TEST_P(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
+TEST_F(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
   const HttpHeaders restricted{{"Test-Filter", R"({"parity":1})"}};
   EXPECT_EQ(list_hits(cluster.search({{"query", kQuery}}, restricted)),
             cluster.scan_exhaustively(kQuery, 10, is_odd_id));
@@ -101,7 +101,7 @@ TEST_P(SearchTest, applies_the_mandatory_filter_beside_the_requested_one) {
       testing::IsEmpty());
 }
 
-TEST_P(SearchTest, hides_failed_paused_and_drifted_replicas) {
+TEST_F(SearchTest, hides_failed_paused_and_drifted_replicas) {
   cluster.update([](ClusterState& state) {
     state.behaviors[0].error = ErrorCode::kUnavailable;
     state.behaviors[1].is_paused = true;
@@ -110,7 +110,7 @@ TEST_P(SearchTest, hides_failed_paused_and_drifted_replicas) {
   expect_full_answers();
 }
 
-TEST_P(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
+TEST_F(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 3, 4}) {
       state.behaviors[node].ignores_fetches = true;
@@ -119,13 +119,13 @@ TEST_P(SearchTest, fetches_from_another_replica_when_the_scanning_one_stalls) {
   expect_full_answers();
 }
 
-TEST_P(SearchTest, continues_a_fetch_whose_reply_ends_early) {
+TEST_F(SearchTest, continues_a_fetch_whose_reply_ends_early) {
   update_all_nodes([](NodeBehavior& behavior) { behavior.max_fetched_count = 2; });
   const JsonResponse response = cluster.search({{"query", kQuery}, {"k", 100}, {"timeout_ms", kTimeoutMs}});
   EXPECT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, 100));
 }
 
-TEST_P(SearchTest, rejects_a_collapse_with_too_many_ties) {
+TEST_F(SearchTest, rejects_a_collapse_with_too_many_ties) {
   update_all_nodes([](NodeBehavior& behavior) { behavior.has_endless_ties = true; });
   const JsonResponse response =
       cluster.search({{"query", kQuery}, {"collapse", true}, {"timeout_ms", 60000}});
@@ -135,7 +135,7 @@ TEST_P(SearchTest, rejects_a_collapse_with_too_many_ties) {
   expect_full_answers(1);
 }
 
-TEST_P(SearchTest, rejects_mixed_space_merge) {
+TEST_F(SearchTest, rejects_mixed_space_merge) {
   cluster.update([](ClusterState& state) { state.behaviors[2].reports_other_space = true; });
   expect_full_answers();
   update_all_nodes([](NodeBehavior& behavior) { behavior.reports_other_space = true; });
@@ -144,7 +144,7 @@ TEST_P(SearchTest, rejects_mixed_space_merge) {
   EXPECT_EQ(response.body.at("shards").at("searched"), 0);
 }
 
-TEST_P(SearchTest, repeats_a_search_without_a_replica_that_reports_wrong_distances) {
+TEST_F(SearchTest, repeats_a_search_without_a_replica_that_reports_wrong_distances) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 3, 4}) {
       state.behaviors[node].halves_distances = true;
@@ -154,7 +154,7 @@ TEST_P(SearchTest, repeats_a_search_without_a_replica_that_reports_wrong_distanc
   EXPECT_GT(cluster.copy_state().vector_check_count, 0);
 }
 
-TEST_P(SearchTest, names_exactly_the_excluded_shards) {
+TEST_F(SearchTest, names_exactly_the_excluded_shards) {
   update_all_nodes([](NodeBehavior& behavior) {
     behavior.excluded_shards = {{2, proto::EXCLUSION_DRIFTED}, {7, proto::EXCLUSION_UNVERIFIED}};
   });
@@ -168,7 +168,7 @@ TEST_P(SearchTest, names_exactly_the_excluded_shards) {
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"allow_partial", false}}).status, 503);
 }
 
-TEST_P(SearchTest, asks_again_for_a_moving_shard_whose_replicas_have_each_refused_once) {
+TEST_F(SearchTest, asks_again_for_a_moving_shard_whose_replicas_have_each_refused_once) {
   cluster.update([](ClusterState& state) { state.are_shards_moving = true; });
   // The gateway learns of the move with its next heartbeat.
   const TimePoint deadline = Clock::now() + std::chrono::seconds(20);
@@ -181,7 +181,7 @@ TEST_P(SearchTest, asks_again_for_a_moving_shard_whose_replicas_have_each_refuse
   } while (cluster.search({{"query", kQuery}, {"timeout_ms", 20000}}).body.at("partial").as_bool());
 }
 
-TEST_P(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
+TEST_F(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
   cluster.update([](ClusterState& state) {
     for (const size_t node : {0, 1, 2}) {
       state.behaviors[node].is_paused = true;
@@ -193,7 +193,7 @@ TEST_P(SearchTest, answers_partially_when_all_replicas_of_a_shard_are_paused) {
             json::parse(R"([{"shard":0,"reason":"unreachable"},{"shard":6,"reason":"unreachable"}])"));
 }
 
-TEST_P(SearchTest, waits_for_a_shard_that_cannot_fence_for_a_moment) {
+TEST_F(SearchTest, waits_for_a_shard_that_cannot_fence_for_a_moment) {
   update_all_nodes([](NodeBehavior& behavior) {
     behavior.excluded_shards = {{4, proto::EXCLUSION_UNREACHABLE}};
   });
@@ -204,12 +204,12 @@ TEST_P(SearchTest, waits_for_a_shard_that_cannot_fence_for_a_moment) {
   expect_full_answers(1);
 }
 
-TEST_P(SearchTest, refuses_with_429_when_all_nodes_are_overloaded) {
+TEST_F(SearchTest, refuses_with_429_when_all_nodes_are_overloaded) {
   update_all_nodes([](NodeBehavior& behavior) { behavior.error = ErrorCode::kOverloaded; });
   EXPECT_EQ(cluster.search({{"query", kQuery}}).status, 429);
 }
 
-TEST_P(SearchTest, refuses_with_429_when_a_healthy_shard_is_too_slow) {
+TEST_F(SearchTest, refuses_with_429_when_a_healthy_shard_is_too_slow) {
   update_all_nodes([](NodeBehavior& behavior) {
     behavior.excluded_shards = {{4, proto::EXCLUSION_DELAYED}};
   });
@@ -218,7 +218,7 @@ TEST_P(SearchTest, refuses_with_429_when_a_healthy_shard_is_too_slow) {
   EXPECT_EQ(cluster.search({{"query", kQuery}, {"timeout_ms", 100}}).status, 429);
 }
 
-TEST_P(SearchTest, stays_exact_while_its_own_embedder_drifts) {
+TEST_F(SearchTest, stays_exact_while_its_own_embedder_drifts) {
   for (const char* kind : {"weights", "scale", "tokenizer"}) {
     const json::object fault{{"kind", kind}, {"gateway", "gateway-0"}};
     ASSERT_EQ(cluster.send("POST", "/v1/faults", json::serialize(fault)).status, 200);
@@ -226,7 +226,7 @@ TEST_P(SearchTest, stays_exact_while_its_own_embedder_drifts) {
   }
 }
 
-TEST_P(SearchTest, names_the_field_of_a_bad_request) {
+TEST_F(SearchTest, names_the_field_of_a_bad_request) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"{}", "query is missing"},
       {"[]", "expected an object"},
@@ -247,8 +247,6 @@ TEST_P(SearchTest, names_the_field_of_a_bad_request) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(GatewayCounts, SearchTest, testing::Values(1, 3));
-
 TEST(WideSearchTest, answers_are_exact_when_several_threads_call_the_nodes_and_one_node_is_paused) {
   FakeCluster cluster(24, 24);
   ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(300)).status, 200);
@@ -260,30 +258,6 @@ TEST(WideSearchTest, answers_are_exact_when_several_threads_call_the_nodes_and_o
       EXPECT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, k));
     }
   }
-}
-
-TEST(AggregationTest, answers_in_full_while_the_other_gateways_are_cut_off_from_the_nodes) {
-  FakeCluster cluster(kShardCount, kNodeCount, 3, {"gateway-1", "gateway-2"});
-  ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(100)).status, 200);
-  for (int repetition = 0; repetition < 100; ++repetition) {
-    const JsonResponse response = cluster.search({{"query", kQuery}, {"timeout_ms", kTimeoutMs}});
-    ASSERT_EQ(response.body.at("partial"), false) << response.body;
-    ASSERT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, 10));
-  }
-}
-
-TEST(AggregationTest, answers_in_full_without_the_owner_of_a_slice) {
-  FakeCluster cluster(kShardCount, kNodeCount, 3);
-  ASSERT_EQ(cluster.send("POST", "/v1/bulk", generate_passage_lines(100)).status, 200);
-  for (int stopped_count = 0; stopped_count <= 2; ++stopped_count) {
-    if (stopped_count > 0) {
-      cluster.stop_last_gateway();
-    }
-    const JsonResponse response = cluster.search({{"query", kQuery}, {"k", 100}, {"timeout_ms", kTimeoutMs}});
-    EXPECT_EQ(list_hits(response), cluster.scan_exhaustively(kQuery, 100));
-  }
-  EXPECT_THAT(cluster.send("GET", "/metrics").body.as_string().c_str(),
-              testing::ContainsRegex("stage_seconds_count.stage=.aggregate.. [1-9]"));
 }
 
 }  // namespace

@@ -44,11 +44,6 @@ class CoordinatorTest : public testing::Test {
 
   void widen_cluster() { routes = std::make_shared<RouteTable>(make_grouped_routes(30)); }
 
-  void add_aggregators() {
-    routes->slices =
-        build_slices(*routes, std::vector<NodeRoute>{{"a", "a"}, {"b", "b"}}, {.min_node_count = 1});
-  }
-
   void expect_exact_answer(SearchId id, const SearchRequest& request) const {
     const SearchAnswer& answer = outcomes.at(id).answer.value();
     const std::vector<SearchHit> expected =
@@ -287,31 +282,6 @@ TEST_F(CoordinatorTest, an_idle_gateway_waits_for_no_timer) {
     run_for(1100us);
     EXPECT_EQ(outcomes.at(id).latency, 1ms);
   }
-  add_aggregators();
-  get_behavior = [](const SendScan& scan, const ScanPlan&) {
-    EXPECT_EQ(scan.time_slot.value().remaining_time, Duration::zero());
-    return QueryBehavior{1ms};
-  };
-  EXPECT_EQ(run_searches(1), 1ms);
-}
-
-TEST_F(CoordinatorTest, only_an_aggregator_that_misses_its_ping_loses_its_queries) {
-  add_aggregators();
-  get_behavior = [](const auto&...) { return QueryBehavior{60ms}; };
-  run_searches(20);
-  EXPECT_EQ(retried_query_count, 0);
-  silent_node = "a";
-  EXPECT_LE(run_searches(20), 200ms);
-  EXPECT_GT(retried_query_count, 0);
-  EXPECT_EQ(count_full_answers(), 20);
-}
-
-TEST_F(CoordinatorTest, the_searches_of_a_lost_aggregator_go_to_another_and_not_to_the_nodes) {
-  add_aggregators();
-  silent_node = "a";
-  run_searches(100);
-  EXPECT_EQ(count_full_answers(), 100);
-  EXPECT_THAT(query_counts, testing::ElementsAre(testing::Key("a"), testing::Pair("b", 100)));
 }
 
 TEST_F(CoordinatorTest, batches_grow_with_the_backlog_but_not_for_an_expensive_query) {
@@ -357,50 +327,6 @@ TEST_F(CoordinatorTest, a_retry_tells_its_node_how_long_the_search_has_waited) {
   };
   EXPECT_LE(run_searches(1), 100ms);
   EXPECT_EQ(count_full_answers(), 1);
-}
-
-TEST_F(CoordinatorTest, the_nodes_are_asked_for_the_shards_that_an_aggregator_cannot_reach) {
-  add_aggregators();
-  for (const proto::ExclusionReason reason :
-       {proto::EXCLUSION_UNREACHABLE, proto::EXCLUSION_DELAYED, proto::EXCLUSION_UNVERIFIED}) {
-    get_behavior = [reason](const SendScan& scan, const ScanPlan&) {
-      return scan.time_slot ? QueryBehavior{1ms, {{scan.shards->front(), reason}}} : QueryBehavior();
-    };
-    run_searches(20);
-    EXPECT_EQ(count_full_answers(), 20);
-  }
-}
-
-TEST_F(CoordinatorTest, the_nodes_are_not_asked_again_for_a_shard_whose_majority_has_drifted) {
-  add_aggregators();
-  get_behavior = [](const SendScan&, const ScanPlan&) {
-    return QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_DRIFTED, /*has_drifted_majority=*/true}}};
-  };
-  run_searches(20);
-  EXPECT_EQ(retried_query_count, 0);
-  for (const auto& [id, outcome] : outcomes) {
-    EXPECT_THAT(outcome.answer.value().excluded,
-                testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_DRIFTED}));
-  }
-}
-
-TEST_F(CoordinatorTest, an_aggregator_reports_a_drifted_majority_only_if_those_replicas_say_so) {
-  for (const bool has_drifted_majority : {false, true}) {
-    get_behavior = [&](const SendScan& scan, const ScanPlan&) {
-      const bool is_drifted = scan.address == "0" || (has_drifted_majority && scan.address == "1");
-      return QueryBehavior{
-          1ms, {{ShardId{0}, is_drifted ? proto::EXCLUSION_DRIFTED : proto::EXCLUSION_UNVERIFIED}}};
-    };
-    const SearchId id = coordinator->submit(now, {.request = std::make_shared<SearchRequest>(),
-                                                  .deadline = now + 1s,
-                                                  .routes = routes,
-                                                  .slice = SearchSlice{routes->all_shards, {.k = 10}}});
-    submission_times[id] = now;
-    run_for(1s);
-    EXPECT_THAT(
-        outcomes.at(id).answer.value().excluded,
-        testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_DRIFTED, has_drifted_majority}));
-  }
 }
 
 TEST_F(CoordinatorTest, a_search_does_not_wait_for_the_last_refusal_of_a_repairing_shard) {

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "search/aggregation_tier.h"
 #include "unit/search/grouped_routes.h"
 
 namespace driftless {
@@ -24,14 +23,13 @@ class ReplicaChoiceTest : public testing::Test {
   }
 
   // Returns the number of shards for each node.
-  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser,
-                                          std::optional<uint64_t> time_slot = {}) const {
+  std::vector<size_t> choose_shard_counts(ReplicaChooser& chooser) const {
     std::vector<ShardCandidates> sets;
     for (const ShardSetId set : routes.find_sets(*routes.all_shards)) {
       sets.push_back({set, routes.get_route(set).get_candidates(0)});
     }
     std::vector<size_t> shard_counts(routes.nodes.size());
-    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, sets, 1, time_slot)) {
+    for (const NodeAssignment& assignment : chooser.assign_shards(now, routes, sets, 1)) {
       shard_counts[assignment.node] = routes.count_shards(assignment.sets);
     }
     return shard_counts;
@@ -68,43 +66,6 @@ TEST_F(ReplicaChoiceTest, shards_with_the_same_replicas_in_any_order_form_a_grou
   const std::vector shards{ShardId{1}, ShardId{5}};
   EXPECT_THAT(routes.find_sets(shards),
               ElementsAre(routes.get_group(ShardId{5}), routes.get_single_set(ShardId{1})));
-}
-
-TEST_F(ReplicaChoiceTest, time_slots_rotate_through_the_replicas_except_a_slow_one) {
-  ReplicaChooser chooser({});
-  record_latencies(chooser, {10, 12, 14, 10, 40, 12});
-  std::vector<size_t> total_counts(routes.nodes.size());
-  for (uint64_t time_slot = 0; time_slot < 6; ++time_slot) {
-    std::ranges::transform(total_counts, choose_shard_counts(chooser, time_slot), total_counts.begin(),
-                           std::plus());
-  }
-  EXPECT_THAT(total_counts, ElementsAre(6, 6, 6, 9, 0, 9));
-}
-
-TEST_F(ReplicaChoiceTest, aggregators_share_the_time_slots_except_slow_and_suspended_ones) {
-  ReplicaChooser chooser({});
-  record_latencies(chooser, {25, 80, 30, 45, 25, 25});
-  chooser.get_load(routes.nodes[5]).suspend(now);
-  std::map<std::string, size_t> slot_counts;
-  for (uint64_t time_slot = 0; time_slot < 40; ++time_slot) {
-    ++slot_counts[chooser.select_aggregator(now, {.aggregators = routes.nodes}, time_slot)->name];
-  }
-  EXPECT_EQ(slot_counts, (std::map<std::string, size_t>{{"0", 10}, {"2", 10}, {"3", 10}, {"4", 10}}));
-  EXPECT_EQ(chooser.select_aggregator(now, {.aggregators = {routes.nodes[5]}}, 0), nullptr);
-}
-
-TEST_F(ReplicaChoiceTest, gateways_with_different_clocks_agree_on_the_time_slot) {
-  routes.slices = {{.aggregators = routes.nodes}};
-  const milliseconds skew(123'456);
-  const milliseconds reference_offset(777'005);
-  SlotClock first_clock({.time_slot = milliseconds(10)});
-  SlotClock second_clock({.time_slot = milliseconds(10)});
-  first_clock.record_arrival(routes.nodes[0], now, now + reference_offset);
-  for (const int delay_ms : {40, 0, 90}) {
-    second_clock.record_arrival(routes.nodes[0], now + skew, now + reference_offset + milliseconds(delay_ms));
-  }
-  EXPECT_EQ(first_clock.get_time_slot(now, routes).number,
-            second_clock.get_time_slot(now + skew, routes).number);
 }
 
 }  // namespace

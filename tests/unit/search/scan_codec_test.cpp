@@ -35,7 +35,8 @@ TEST(ScanCodecTest, a_receiver_gets_every_limit_and_only_the_witnessed_texts) {
   const SendScan call{
       .shards = std::make_shared<std::vector<ShardId>>(),
       .plans = std::make_shared<std::vector<ScanPlan>>(std::vector{
-          make_plan("first", {.k = 7, .text_count = 3, .threshold = HitPosition{0, "id"}, .may_guess = true}),
+          make_plan("first",
+                    {.k = 7, .text_count = 3, .threshold = HitPosition{0, "id"}, .max_document_count = 4}),
           make_plan("second", {.k = 1}), make_plan(std::string(65536, 'a'), {.k = 1})}),
       .witnessed_indexes = {1, 2}};
   proto::ScanRequest message;
@@ -43,7 +44,7 @@ TEST(ScanCodecTest, a_receiver_gets_every_limit_and_only_the_witnessed_texts) {
   const std::vector<DecodedScanQuery> queries = decode_scan_request(message).value();
   ASSERT_EQ(queries.size(), 3);
   const ScanLimits& limits = queries[0].limits;
-  EXPECT_EQ(std::tie(limits.k, limits.text_count, limits.may_guess), std::tuple(7U, 3U, true));
+  EXPECT_EQ(std::tie(limits.k, limits.text_count, limits.max_document_count), std::tuple(7U, 3U, 4U));
   EXPECT_EQ(limits.threshold, (HitPosition{0, "id"}));
   EXPECT_FALSE(queries[1].limits.threshold);
   EXPECT_EQ(queries[2].request.filter, "{}");
@@ -62,22 +63,9 @@ TEST(ScanCodecTest, rejects_sizes_that_differ_from_the_contents) {
   }
 }
 
-TEST(ScanCodecTest, a_compressed_response_is_smaller_and_is_rejected_if_truncated) {
-  const std::string text(10'000, 'a');
-  const QueryReply reply{.hits = {{.id = "a", .text = SharedText(text)}}};
-  const std::string payload = encode_scan_response(SpaceId{}, {{reply}}, /*may_compress=*/true);
-  EXPECT_LT(payload.size(), text.size() / 10);
-  EXPECT_EQ(decode_scan_response(payload, kPlans).value().replies.at(0).hits.at(0).text.view(), text);
-
-  proto::ScanResponse response;
-  ASSERT_TRUE(response.ParseFromString(payload));
-  response.mutable_compressed()->pop_back();
-  EXPECT_EQ(decode_scan_response(response.SerializeAsString(), kPlans).error().code, ErrorCode::kCorruption);
-}
-
 TEST(ScanCodecTest, rejects_a_time_that_would_overflow) {
   proto::ScanResponse response;
-  response.set_arrival_time_us(INT64_MAX);
+  response.set_elapsed_us(INT64_MAX);
   EXPECT_EQ(decode_scan_response(response.SerializeAsString(), {}).error().code, ErrorCode::kCorruption);
 }
 

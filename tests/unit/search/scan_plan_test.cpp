@@ -11,7 +11,7 @@ SearchJob make_job(SearchRequest request = {}) {
 
 ScanLimits plan_node_scan(const ScanLimits& limits, double share, size_t query_count = 1) {
   std::vector plans(query_count, ScanPlan{.limits = limits});
-  plan_call(plans, share, /*is_aggregator=*/false);
+  plan_call(plans, share);
   return plans.front().limits;
 }
 
@@ -27,7 +27,7 @@ TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_c
 TEST(ScanPlan, searches_for_many_hits_cost_the_others_of_their_batch_no_fetch) {
   std::vector plans(40, ScanPlan{.limits = plan_scan(make_job({.k = 100}))});
   plans.front().limits = plan_scan(make_job());
-  plan_call(plans, 1.0 / 32, /*is_aggregator=*/false);
+  plan_call(plans, 1.0 / 32);
   EXPECT_EQ(plans.front().limits.text_count, 3);
   EXPECT_EQ(plans.back().limits.text_count, 0);
 }

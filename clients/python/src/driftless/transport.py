@@ -25,6 +25,11 @@ MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 1.0
 # A gateway that fails at once has no open requests, so it ranks last for this long.
 AVOIDANCE_S = 5.0
+# A gateway's mean latency gives each search this weight, and halves in this time without one.
+LATENCY_SAMPLE_WEIGHT = 0.05
+LATENCY_HALF_LIFE_S = 1.0
+# Smaller differences between latencies do not matter.
+LATENCY_OFFSET_S = 0.005
 # After a cancellation with one of these statuses, the original request changes nothing.
 FINAL_STATUSES = (400, 403, 409, 412, 413)
 
@@ -117,6 +122,22 @@ class Gateway:
         self._idle_connections_by_pid: dict[int, deque[http.client.HTTPConnection]] = {}
         self._open_requests_by_pid: dict[int, set[object]] = {}
         self._failure_time_s = -math.inf
+        self._mean_latency_s = 0.0
+        self._sample_time_s = -math.inf
+
+    def estimate_backlog_s(self) -> float:
+        """The open requests, weighted by the recent latency of searches."""
+        return self.count_open_requests() * (self._estimate_latency_s() + LATENCY_OFFSET_S)
+
+    def record_search_latency(self, latency_s: float) -> None:
+        mean_s = self._estimate_latency_s()
+        self._mean_latency_s = mean_s + LATENCY_SAMPLE_WEIGHT * (latency_s - mean_s)
+        self._sample_time_s = time.monotonic()
+
+    def _estimate_latency_s(self) -> float:
+        return self._mean_latency_s * math.pow(
+            2, (self._sample_time_s - time.monotonic()) / LATENCY_HALF_LIFE_S
+        )
 
     def count_open_requests(self) -> int:
         return len(self._open_requests_by_pid.get(os.getpid(), ()))
@@ -130,7 +151,10 @@ class Gateway:
         open_requests, token = self._open_requests_by_pid.setdefault(os.getpid(), set()), object()
         try:
             open_requests.add(token)
+            start_time_s = time.monotonic()
             attempt = self._exchange_messages(request)
+            if request.target == "/v1/search" and attempt.reply is not None:
+                self.record_search_latency(time.monotonic() - start_time_s)
             self._failure_time_s = time.monotonic() if attempt.failure else -math.inf
             return attempt
         finally:
@@ -219,7 +243,7 @@ class Gateway:
 
 
 class Transport:
-    """Prefers the gateway with the fewest open requests, and moves to the next when it fails. Thread-safe."""
+    """Prefers the gateway with the least backlog, and moves to the next when it fails. Thread-safe."""
 
     def __init__(self, gateways: Sequence[Gateway], retry_timeout_s: float) -> None:
         self._gateways = gateways
@@ -289,7 +313,7 @@ class Transport:
             ((first_index + offset) % count for offset in range(count)),
             key=lambda index: (
                 self._gateways[index].get_recent_failure_time(),
-                self._gateways[index].count_open_requests(),
+                self._gateways[index].estimate_backlog_s(),
             ),
         )
 
