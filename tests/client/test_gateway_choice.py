@@ -101,3 +101,13 @@ def test_refusing_gateway_comes_last_until_its_failure_expires(gateways, executo
         gateways.statuses[refusing_index] = 200
         monkeypatch.setattr(transport, "AVOIDANCE_S", 0)
         assert executor.submit(gateways.trace_request, client).result(TIMEOUT_S) == [refusing_index]
+
+
+def test_open_requests_weigh_more_on_a_gateway_with_slow_searches(monkeypatch):
+    monkeypatch.setattr(transport.Gateway, "count_open_requests", lambda _: 2)
+    monkeypatch.setattr(transport, "LATENCY_HALF_LIFE_S", 3600)
+    slow, fast = (transport.Gateway("http://127.0.0.1:1", None, {}) for _ in range(2))
+    for _ in range(100):
+        slow.record_search_latency(0.1)
+        fast.record_search_latency(0.01)
+    assert slow.estimate_backlog_s() > 5 * fast.estimate_backlog_s()

@@ -153,7 +153,7 @@ class Gateway:
             open_requests.add(token)
             start_time_s = time.monotonic()
             attempt = self._exchange_messages(request)
-            if request.target == "/v1/search" and attempt.reply is not None:
+            if request.path == "/v1/search" and attempt.reply is not None:
                 self.record_search_latency(time.monotonic() - start_time_s)
             self._failure_time_s = time.monotonic() if attempt.failure else -math.inf
             return attempt
