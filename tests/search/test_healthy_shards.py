@@ -68,10 +68,11 @@ def test_overload_does_not_make_a_phrase_search_invalid(start_cluster):
 
 
 def test_impossible_phrase_search_is_invalid_on_an_idle_cluster(start_cluster):
-    cluster = start_cluster(shards=1, replicas=1)
+    cluster = start_cluster(shards=1, replicas=1, node_threads=1)
     load_leases(cluster, 50_000)
     wait_for_word_index(cluster)
-    for timeout_ms in (1, 50):
+    # One thread reads 45,000 texts in 450 ms. A node whose refusal takes longer than timeout_ms causes a 429.
+    for timeout_ms in (1, 450):
         response = cluster.client.send_request(
             "POST", "/v1/search", PHRASE_SEARCH | {"timeout_ms": timeout_ms}
         )
