@@ -170,3 +170,15 @@ report does not count after a restore in the model, although it can in the produ
 - A change of any floor repeats all searches in progress. If that shows in the tail, let replies name their lowest margin over the floors.
 - Conflicts are tested after the scan, so a query pays for two. Where most queries conflict, as on small shards under heavy writes, a node could fence from the start.
 - A floor that an activation did not wait for is remembered only by its tenure. Storing it in the shard's record would narrow the limit in `guarantees.md`.
+
+## Independent review
+
+A tester who had not written the code read it against the proof, and scripted a fault for each doubtful rule. Two histories broke P4. Both need a restore of etcd while the floor shard is down, because
+the activation then relies on the list of readers and on the evidence that they have stopped.
+
+| History | Cause | Fix |
+|---|---|---|
+| The restore loses the admission of c. A process with an empty disk takes c's name while c runs behind a partition, and catches up. | Only members of the activated epoch were marked as replaced, so the replacement looked like a restart. | Readers get the same mark. It counts only while an activation may be lost, so other restarts wait for nothing new. |
+| The restore loses a move to d, and no reachable `view` file has it. The old voters restart, and their logs show only that a later epoch existed. | d was in no list of readers. | The next epoch records a reader without a name, which waits for the floor. A flag in the tenure would not survive a change of the controller. |
+
+The scripted tests wrote the request `x`, which the simulated store applies as the delete of an absent passage. They asserted whether a scan had a fence, but the checker could not have seen a stale answer. They now write a put.

@@ -62,6 +62,15 @@ bool LogSurvey::is_replaced(const std::string& node) const {
           get_predecessor_state(node) == proto::Predecessor::STATE_UNKNOWN);
 }
 
+bool LogSurvey::is_reader_replaced(const proto::ShardMember& reader) const {
+  const auto* report = find_report(reader.node());
+  if (reader.is_replaced() || report == nullptr || report->incarnation() == reader.incarnation()) {
+    return reader.is_replaced();
+  }
+  return report->last_position() == 0 || get_log_end(*report) < get_committed_point() ||
+         report->predecessor().is_copy();
+}
+
 proto::Predecessor::State LogSurvey::get_predecessor_state(const std::string& node) const {
   const proto::Predecessor& predecessor = find_report(node)->predecessor();
   return is_in_sync(activated_.members(), node, predecessor.incarnation())
@@ -107,8 +116,12 @@ bool LogSurvey::has_stopped(const proto::ShardMember& member) const {
   if (report != nullptr && report->incarnation() == member.incarnation()) {
     return false;
   }
-  return is_declared_lost(node) ||
-         (report != nullptr && report->last_epoch() >= activated_.epoch() && !is_replaced(node));
+  // An incarnation outside the activated epoch has served only if etcd has lost an activation.
+  const bool may_serve_later_epoch = evidence_.history == ActivationHistory::kUncertain &&
+                                     !is_in_sync(activated_.members(), node, member.incarnation()) &&
+                                     is_reader_replaced(member);
+  return is_declared_lost(node) || (report != nullptr && report->last_epoch() >= activated_.epoch() &&
+                                    !is_replaced(node) && !may_serve_later_epoch);
 }
 
 bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_nodes) const {

@@ -26,6 +26,8 @@ class LogSurvey {
   // Whether a process has reported under this in-sync member's name, from a copied database or with a log
   // that lacks committed entries, while the member's incarnation may still be running.
   bool is_replaced(const std::string& node) const;
+  // The same for an element of ShardConfiguration.readers.
+  bool is_reader_replaced(const proto::ShardMember& reader) const;
   // Whether the incarnation is declared lost, or its node has restarted on the same data directory.
   bool has_stopped(const proto::ShardMember& member) const;
   // Whether the in-sync incarnations of the activated epoch can still form a read quorum after in_sync_nodes

@@ -112,7 +112,7 @@ class Planner {
     plan.needs_floor = !current_.forked_node().empty();
     if (current_.forked_node().empty() || !current_.primary().empty()) {
       plan.configuration = current_;
-      record_readers(*plan.configuration);
+      inherit_readers(current_, survey_, evidence_, *plan.configuration);
       plan.configuration->set_epoch(current_.epoch() + 1);
       plan.configuration->clear_primary();
       plan.configuration->set_forked_node(*forked_node_);
@@ -183,12 +183,6 @@ class Planner {
                        [&](const auto& member) { return !member.is_in_sync() || is_healthy(member.node()); });
   }
 
-  void record_readers(proto::ShardConfiguration& next) const {
-    if (evidence_.floor) {
-      inherit_readers(current_, next);
-    }
-  }
-
   ShardPlan plan_activation() const {
     const bool is_prepared = primary_report_.prepared_position() != 0;
     const std::vector<proto::ShardMember> readers = list_uninformed_readers(current_, reports_);
@@ -217,6 +211,10 @@ class Planner {
   }
 
   static std::string describe_readers(const NodeList& nodes) {
+    if (contains(nodes, "")) {
+      return "writes wait for shard 0, which has to record that the replicas of an epoch that etcd has lost "
+             "no longer answer searches";
+    }
     return fmt::format(
         "writes wait for shard 0, which has to record that earlier processes of [{}] no longer answer "
         "searches",
@@ -421,7 +419,7 @@ class Planner {
     if (next.SerializeAsString() == current_.SerializeAsString() && !needs_later_epoch()) {
       return {};
     }
-    record_readers(next);
+    inherit_readers(current_, survey_, evidence_, next);
     // A log is ahead of the configuration only if etcd has lost its data.
     Epoch last_epoch{current_.epoch()};
     for (const auto& [node, report] : reports_) {
@@ -543,9 +541,7 @@ ShardPlan plan_configuration(const proto::ShardConfiguration& current, const Rep
     plan.configuration = create_initial_configuration(ShardId{current.shard()}, desired_nodes);
     plan.configuration->set_epoch(current.epoch() + 1);
     *plan.configuration->mutable_readers() = current.readers();
-    if (evidence.floor) {
-      inherit_readers(current, *plan.configuration);
-    }
+    inherit_readers(current, LogSurvey(current, reports, evidence), evidence, *plan.configuration);
     plan.reason =
         fmt::format("epoch {}: initial replicas=[{}]", current.epoch() + 1, fmt::join(desired_nodes, ", "));
   }

@@ -4,8 +4,16 @@
 
 namespace driftless {
 
-void inherit_readers(const proto::ShardConfiguration& current, proto::ShardConfiguration& next) {
-  for (const proto::ShardMember& member : current.members()) {
+void inherit_readers(const proto::ShardConfiguration& current, const LogSurvey& survey,
+                     const ShardEvidence& evidence, proto::ShardConfiguration& next) {
+  if (!evidence.floor) {
+    return;
+  }
+  std::vector<proto::ShardMember> members(current.members().begin(), current.members().end());
+  if (evidence.max_known_epoch > Epoch{current.epoch()}) {
+    members.emplace_back().set_is_in_sync(true);
+  }
+  for (const proto::ShardMember& member : members) {
     const auto is_same_incarnation = [&](const proto::ShardMember& reader) {
       return reader.node() == member.node() && reader.incarnation() == member.incarnation();
     };
@@ -14,6 +22,10 @@ void inherit_readers(const proto::ShardConfiguration& current, proto::ShardConfi
         std::ranges::none_of(next.readers(), is_same_incarnation)) {
       *next.add_readers() = member;
     }
+  }
+  // A replacement catches up in next, and then looks like a restart on the same directory.
+  for (proto::ShardMember& reader : *next.mutable_readers()) {
+    reader.set_is_replaced(survey.is_reader_replaced(reader));
   }
 }
 

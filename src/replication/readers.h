@@ -1,13 +1,15 @@
 // The incarnations that may answer scans without a fence, and what an activation has to do about them.
 #pragma once
 
-#include "replication/planner.h"
+#include "replication/log_survey.h"
 
 namespace driftless {
 
 // Adds the in-sync incarnations of current's epoch to the readers of next, an epoch that supersedes it. A
-// restore of etcd may have lost the activation of current.
-void inherit_readers(const proto::ShardConfiguration& current, proto::ShardConfiguration& next);
+// restore of etcd may have lost the activation of current. If it has lost a later epoch, a reader without a
+// node name stands for the members of that one.
+void inherit_readers(const proto::ShardConfiguration& current, const LogSurvey& survey,
+                     const ShardEvidence& evidence, proto::ShardConfiguration& next);
 
 // Returns the readers that the activation of current would leave out of the in-sync set, except those that
 // have reported its epoch, and so fence their scans.

@@ -234,6 +234,12 @@ check_removal "floor for the readers of an activation that etcd has lost" --unfe
 replace_text replication/readers.cpp '*next.add_readers() = member;' ''
 check_removal "list of those readers, while the floor shard is down" --unfenced-scans --restore-etcd
 
+replace_text replication/readers.cpp 'evidence.max_known_epoch > Epoch{current.epoch()}' 'false'
+check_removal "reader for an epoch that only logs have recorded" --unfenced-scans --restore-etcd
+
+replace_text replication/readers.cpp 'survey.is_reader_replaced(reader)' 'false'
+check_removal "mark on a replaced reader" --unfenced-scans --restore-etcd
+
 replace_text replication/readers.cpp 'return reader.is_in_sync() &&' \
   'return reader.is_in_sync() && find_member(current.members(), reader.node()) != nullptr &&'
 check_removal "floor for a voter that has moved" --unfenced-scans

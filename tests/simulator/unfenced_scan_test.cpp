@@ -5,6 +5,9 @@
 namespace driftless::simulator {
 namespace {
 
+// The simulated store applies this request as a put. Others are deletes, whose loss may change no answer.
+constexpr const char* kPut = "change";
+
 class UnfencedScan : public Scenario {
  protected:
   void start_with_floors(size_t node_count = 3) {
@@ -16,7 +19,7 @@ class UnfencedScan : public Scenario {
   }
 
   // Searches for the passage that the request changes.
-  std::optional<SearchOutcome> search_on(const std::string& node, const std::string& request_id = "x") {
+  std::optional<SearchOutcome> search_on(const std::string& node, const std::string& request_id = kPut) {
     const auto outcome = std::make_shared<std::optional<SearchOutcome>>();
     cluster->get_search_gateway(source).submit_search(node, compute_passage_key(request_id),
                                                       [outcome](SearchOutcome result) { *outcome = result; });
@@ -25,7 +28,7 @@ class UnfencedScan : public Scenario {
   }
 
   // The gateway needs several searches to learn of new floors.
-  bool can_search_unfenced(const std::string& node, const std::string& request_id = "x") {
+  bool can_search_unfenced(const std::string& node, const std::string& request_id = kPut) {
     for (int attempt = 0; attempt < 20; ++attempt) {
       if (search_on(node, request_id) == SearchOutcome::kUnfenced) {
         return true;
@@ -39,10 +42,30 @@ class UnfencedScan : public Scenario {
 
   void cut_floor_shard_from_controller() { cut_links_between(kFloorShardName, {"controller-0"}); }
 
-  // Returns a request that changes another passage than "x" does.
+  // Only c learns of the activation that admits it, and is then cut off. Returns a function that restores
+  // etcd to before that activation, after which the next epoch seems to evict nobody.
+  std::function<void()> admit_isolated_replica() {
+    start_with_floors();
+    get_node("c").kill_process();
+    evict_all_but({"a", "b"});
+    wait_for_unfenced_search("a");
+    get_node("c").start_process();
+    wait_until([&] { return find_member(get_configuration().members(), "c")->is_in_sync(); });
+    auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+    wait_until([&] { return is_activated(get_configuration()); });
+    cluster->get_network().cut_link("controller-0", "a");
+    cluster->get_network().cut_link("controller-0", "b");
+    cut_links_between("c", {"a", "b"});
+    wait_until([&] { return is_serving("c"); });
+    cluster->get_network().restore_links();
+    cluster->isolate_nodes({"c"});
+    return restore_etcd;
+  }
+
+  // Returns a request that changes another passage than kPut does.
   static std::string find_other_request() {
     std::string request_id = "y";
-    while (compute_passage_key(request_id) == compute_passage_key("x")) {
+    while (compute_passage_key(request_id) == compute_passage_key(kPut)) {
       request_id += "y";
     }
     return request_id;
@@ -67,7 +90,7 @@ TEST_F(UnfencedScan, evicted_replica_that_is_cut_off_does_not_answer) {
   cluster->run_for(seconds(2));
   EXPECT_EQ(search_on("c"), SearchOutcome::kUnfenced) << "a pending eviction raises no floor";
   evict_all_but({"a", "b"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   EXPECT_EQ(search_on("c"), SearchOutcome::kDiscarded);
   EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
   EXPECT_EQ(search_on("b"), SearchOutcome::kUnfenced);
@@ -78,7 +101,7 @@ TEST_F(UnfencedScan, evicted_replica_of_the_floor_shard_does_not_confirm_itself)
   start_with_floors();
   cluster->isolate_nodes({"c"});
   evict_all_but({"a", "b"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   cut_links_between(kSearchGatewayName, {"a", "b"});
   EXPECT_FALSE(can_search_unfenced("c"));
   cluster->get_network().restore_links();
@@ -97,7 +120,7 @@ TEST_F(UnfencedScan, voter_that_has_not_heard_of_its_removal_does_not_answer) {
   wait_for_serving_nodes({"a", "b", "c", "d"});
   cluster->isolate_nodes({"c"});
   wait_for_serving_nodes({"a", "b", "d"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   EXPECT_FALSE(can_search_unfenced("c"));
 }
 
@@ -107,7 +130,7 @@ TEST_F(UnfencedScan, replica_that_a_recovery_has_left_out_does_not_answer) {
   restart_node("a");
   restart_node("b");
   wait_for_serving_nodes({"a", "b"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   EXPECT_FALSE(can_search_unfenced("c"));
 }
 
@@ -119,7 +142,7 @@ TEST_F(UnfencedScan, delayed_request_does_not_lower_a_floor) {
   delayed_request.add_epochs(1);  // Of another shard, so that the primary logs the request.
   cluster->isolate_nodes({"c"});
   evict_all_but({"a", "b"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   floor_shard.store_floors(delayed_request);
   EXPECT_FALSE(can_search_unfenced("c"));
 }
@@ -131,7 +154,7 @@ TEST_F(UnfencedScan, floors_are_unknown_after_a_recovery_of_the_floor_shard) {
   delayed_request.add_epochs(get_configuration().epoch());
   cluster->isolate_nodes({"c"});
   evict_all_but({"a", "b"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   cut_floor_shard_from_controller();
   cluster->get_floor_shard().recover(1);
   EXPECT_FALSE(can_search_unfenced("c"));
@@ -149,7 +172,7 @@ TEST_F(UnfencedScan, restored_etcd_does_not_supply_an_unknown_floor) {
   const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
   cluster->isolate_nodes({"c"});
   evict_all_but({"a", "b"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   cluster->get_network().restore_links();
   cluster->isolate_nodes({"a", "b"});
   cluster->get_floor_shard().recover(1);
@@ -157,44 +180,81 @@ TEST_F(UnfencedScan, restored_etcd_does_not_supply_an_unknown_floor) {
   cluster->run_for(seconds(5));
   EXPECT_FALSE(can_search_unfenced("c"));
   cluster->get_network().restore_links();
-  wait_until([&] { return get_image("c").applied.requests.contains("x"); });
-  expect_recovery_with({"x"});
+  wait_until([&] { return get_image("c").applied.requests.contains(kPut); });
+  expect_recovery_with({kPut});
   wait_for_unfenced_search("c");
 }
 
-// Only c learns of the activation that admits it. The next epoch then seems to evict nobody.
 TEST_F(UnfencedScan, replica_whose_admission_a_restore_has_lost_does_not_answer) {
   for (const bool is_floor_shard_cut_off : {false, true}) {
-    start_with_floors();
-    get_node("c").kill_process();
-    evict_all_but({"a", "b"});
-    wait_for_unfenced_search("a");
-    get_node("c").start_process();
-    wait_until([&] { return find_member(get_configuration().members(), "c")->is_in_sync(); });
-    const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
-    wait_until([&] { return is_activated(get_configuration()); });
-    cluster->get_network().cut_link("controller-0", "a");
-    cluster->get_network().cut_link("controller-0", "b");
-    cut_links_between("c", {"a", "b"});
-    wait_until([&] { return is_serving("c"); });
-    cluster->get_network().restore_links();
-    cluster->isolate_nodes({"c"});
+    const auto restore_etcd = admit_isolated_replica();
     if (is_floor_shard_cut_off) {
       cut_floor_shard_from_controller();
     }
     restore_etcd();
     cluster->run_for(seconds(12));
-    const bool is_written = write_to_primary("x");
+    const bool is_written = write_to_primary(kPut);
     EXPECT_NE(is_written, is_floor_shard_cut_off);
     // Without a write, c is current, and may answer if its log has none pending.
     EXPECT_FALSE(can_search_unfenced("c") && is_written);
   }
 }
 
+// The replacement stands for a process on another machine, so the admitted incarnation may still answer.
+TEST_F(UnfencedScan, empty_replacement_does_not_stop_a_replica_whose_admission_a_restore_has_lost) {
+  const auto restore_etcd = admit_isolated_replica();
+  cluster->replace_disk("c", {});
+  cluster->get_network().restore_links();
+  cut_floor_shard_from_controller();
+  restore_etcd();
+  get_node("c").start_process();
+  cluster->run_for(seconds(12));
+  EXPECT_FALSE(write_to_primary(kPut));
+  expect_recovery_with({"initial"});
+}
+
+TEST_F(UnfencedScan, restart_stops_a_replica_whose_admission_a_restore_has_lost) {
+  const auto restore_etcd = admit_isolated_replica();
+  get_node("c").kill_process();
+  cluster->get_network().restore_links();
+  cut_floor_shard_from_controller();
+  restore_etcd();
+  get_node("c").start_process();
+  cluster->run_for(seconds(12));
+  EXPECT_TRUE(write_to_primary(kPut));
+}
+
+// Only the logs show that etcd has lost an epoch, and they do not name its members.
+TEST_F(UnfencedScan, replica_of_an_epoch_that_no_view_has_stored_does_not_answer) {
+  start_with_floors(4);
+  const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
+  cluster->set_desired_nodes({"a", "b", "d"});
+  wait_for_serving_nodes({"a", "b", "c", "d"});
+  cluster->isolate_nodes({"d"});
+  cut_floor_shard_from_controller();
+  for (const char* node : {"a", "b", "c"}) {
+    get_node(node).cut_power();
+    cluster->get_control_plane().erase_stored_view(node);
+  }
+  restore_etcd();
+  for (const char* node : {"a", "b", "c"}) {
+    get_node(node).start_process();
+  }
+  cluster->run_for(seconds(15));
+  const bool is_written = write_to_primary(kPut);
+  EXPECT_FALSE(can_search_unfenced("d") && is_written);
+
+  cluster->get_network().restore_links();
+  cluster->isolate_nodes({"d"});
+  wait_for_serving_nodes({"a", "b", "c"});
+  ASSERT_TRUE(write_to_primary(kPut));
+  EXPECT_FALSE(can_search_unfenced("d"));
+}
+
 TEST_F(UnfencedScan, write_that_is_not_stable_makes_only_its_passage_fence) {
   start_with_floors();
   get_node("b").set_min_apply_delay(milliseconds(900));
-  start_write("a", "x");
+  start_write("a", kPut);
   EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
   EXPECT_EQ(search_on("c", find_other_request()), SearchOutcome::kUnfenced);
   cluster->run_for(seconds(1));
@@ -204,7 +264,7 @@ TEST_F(UnfencedScan, write_that_is_not_stable_makes_only_its_passage_fence) {
 TEST_F(UnfencedScan, write_that_a_read_has_revealed_is_not_missed) {
   start_with_floors();
   get_node("c").set_min_apply_delay(seconds(1));
-  start_write("a", "x");
+  start_write("a", kPut);
   ASSERT_TRUE(read_from("a"));
   EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
 }
@@ -212,7 +272,7 @@ TEST_F(UnfencedScan, write_that_a_read_has_revealed_is_not_missed) {
 TEST_F(UnfencedScan, write_that_the_visibility_timeout_has_shown_is_not_revealed) {
   start_with_floors();
   get_node("c").set_min_apply_delay(seconds(4));
-  start_write("a", "x");
+  start_write("a", kPut);
   wait_until([&] {
     const ReplicaStatus status = get_node("a").get_replica()->get_status();
     return status.retained_position == status.last_position;
@@ -256,7 +316,7 @@ TEST_F(UnfencedScan, replica_that_reports_its_removal_needs_no_floor) {
   cluster->get_network().cut_link("controller-0", "c");
   cut_links_between("c", {"a", "b", "d"});
   wait_for_serving_nodes({"a", "b", "d"});
-  ASSERT_TRUE(write_to_primary("x"));
+  ASSERT_TRUE(write_to_primary(kPut));
   ASSERT_TRUE(is_serving("c"));
   EXPECT_EQ(search_on("c"), SearchOutcome::kFencedByReplica);
   EXPECT_EQ(cluster->get_floor_shard().get_max_stored_floor(), floor);
@@ -267,7 +327,7 @@ TEST_F(UnfencedScan, writes_wait_for_a_silent_replica_while_the_floor_shard_is_d
   cluster->get_floor_shard().set_down(true);
   get_node("c").kill_process();
   cluster->run_for(seconds(2));
-  EXPECT_FALSE(write_to("a", "x", seconds(10)));
+  EXPECT_FALSE(write_to("a", kPut, seconds(10)));
   EXPECT_TRUE(read_from("b", seconds(1), ReadKind::kScan));
   const ShardState& shard = cluster->get_control_plane().find_active_model()->get_shard(ShardId{0});
   EXPECT_NE(shard.blocked_reason.find("earlier processes of [c]"), std::string::npos) << shard.blocked_reason;
@@ -277,15 +337,27 @@ TEST_F(UnfencedScan, writes_wait_for_a_silent_replica_while_the_floor_shard_is_d
   EXPECT_TRUE(write_to_primary("y"));
 }
 
+TEST_F(UnfencedScan, recovery_waits_for_a_silent_replica_while_the_floor_shard_is_down) {
+  start_with_floors();
+  cluster->get_floor_shard().set_down(true);
+  cluster->isolate_nodes({"c"});
+  restart_node("a");
+  restart_node("b");
+  cluster->run_for(seconds(15));
+  EXPECT_FALSE(is_serving("a") || is_serving("b"));
+  cluster->get_floor_shard().set_down(false);
+  wait_for_serving_nodes({"a", "b"});
+}
+
 TEST_F(UnfencedScan, empty_replacement_does_not_show_that_a_replica_has_stopped) {
   start_with_floors();
   cluster->get_floor_shard().set_down(true);
   cluster->replace_disk("c", {});
   get_node("c").start_process();
   cluster->run_for(seconds(2));
-  EXPECT_FALSE(write_to("a", "x", seconds(10)));
+  EXPECT_FALSE(write_to("a", kPut, seconds(10)));
   cluster->get_floor_shard().set_down(false);
-  expect_recovery_with({"x"});
+  expect_recovery_with({kPut});
 }
 
 TEST_F(UnfencedScan, paused_replica_fences_until_its_pause_is_confirmed) {
