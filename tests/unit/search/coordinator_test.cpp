@@ -286,8 +286,9 @@ TEST_F(CoordinatorTest, an_idle_gateway_waits_for_no_timer) {
 
 TEST_F(CoordinatorTest, batches_grow_with_the_backlog_but_not_for_an_expensive_query) {
   widen_cluster();
-  const auto count_batches = [&](Duration latency, Duration first_query_latency) {
-    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{});
+  const auto count_batches = [&](Duration latency, Duration first_query_latency, bool fetches = false) {
+    coordinator =
+        std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = fetches ? 0U : 100U});
     size_t batch_count = 0;
     get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
       const bool is_first = &plan == scan.plans->data();
@@ -301,6 +302,8 @@ TEST_F(CoordinatorTest, batches_grow_with_the_backlog_but_not_for_an_expensive_q
   EXPECT_GE(count_batches(2ms, 2ms), 60);
   EXPECT_GE(count_batches(2ms, 15ms), 60);
   EXPECT_LE(count_batches(60ms, 60ms), 20);
+  // Fetches count too, but at most double the interval.
+  EXPECT_THAT(count_batches(2ms, 15ms, /*fetches=*/true), testing::AllOf(testing::Ge(30), testing::Lt(60)));
 }
 
 TEST_F(CoordinatorTest, retries_after_delays_stay_within_the_budget_and_their_searches_wait) {
