@@ -182,3 +182,10 @@ the activation then relies on the list of readers and on the evidence that they 
 | The restore loses a move to d, and no reachable `view` file has it. The old voters restart, and their logs show only that a later epoch existed. | d was in no list of readers. | The next epoch records a reader without a name, which waits for the floor. A flag in the tenure would not survive a change of the controller. |
 
 The scripted tests wrote the request `x`, which the simulated store applies as the delete of an absent passage. They asserted whether a scan had a fence, but the checker could not have seen a stale answer. They now write a put.
+
+These attempts found nothing:
+
+| Attempt | Method | Result |
+|---|---|---|
+| Searches during and right after a write | Four nodes behind proxies with a random round trip of 0 to 80 ms. 17 kinds of search (phrases, `match`, both kinds of `collapse`, cursors, a named wall) ran beside 730 puts, deletes, amendments and updates. Each answer had to equal the one before or after the write, and the latter once anybody had seen it. | All 46,195 answers passed. Three of the four runs had faults: 29 kills, 39 pauses, or 17 drains with 9 upgrades and a declaration. |
+| A floor that waits behind a load of shard 0 | 24 clients sent bulk requests of 1.5 MB to shard 0, and a replica of shard 1 was killed. | Its writes resumed after 1.8 to 2.6 s in three runs, and after 1.5 s in one without the load. The machine was busy. The load never reached `max_pending_bytes`, at which a floor gets refused like any write. |
