@@ -42,11 +42,13 @@ bool SourceComparison::run_build_step() {
   }
   SourceTree::LeafSums records;
   size_t record_count = 0;
-  Status status = initial_view_->visit_records({.begin = next_version_}, [&](const PassageRecord& record) {
+  Version next_version = next_version_;
+  Status status = initial_view_->visit_records({.begin = next_version}, [&](const PassageRecord& record) {
     records.add_record(record);
-    next_version_ = record.version + 1;
+    next_version = record.version + 1;
     return ++record_count < kBuildStepRecordCount;
   });
+  next_version_ = next_version;
   initial_record_count_ += record_count;
   const bool is_complete = record_count < kBuildStepRecordCount;
   const uint64_t passage_count = initial_view_->get_state().passage_count();

@@ -60,6 +60,7 @@ TEST(SymbolCodingTest, decodes_any_text_with_a_table_of_any_sample) {
 TEST(SymbolCodingTest, learns_what_several_sources_share_and_nothing_that_one_repeats) {
   const std::string clause = " shall be governed by the laws of Delaware";
   std::vector<TrainingText> texts;
+  texts.reserve(400);
   for (uint64_t index = 0; index < 400; ++index) {
     texts.push_back({std::to_string(index) + clause + (index < 20 ? " Zanzibar" : ""), index / 10});
   }
