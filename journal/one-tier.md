@@ -97,3 +97,9 @@ own now, which fills four times as fast.
 - **Choose `--max-spare-texts` and `--fan-out-threads` on real machines,** and delete the losers.
 - **A threshold before the scan** would give few spare texts without a fetch. `plan_call` already keeps the texts of a plan that has one. A node cannot tell its winners from its own four distances.
 - A refusal lists each shard on the wire, and `ScanAttempt::send_reply` checks each shard for drift after each query.
+
+## A reply that overtook its predecessor
+
+With 32 nodes and one replica on saturated cores, 2 to 3% of the answers left out a healthy shard as unreachable. A node sent a part of its reply from the event loop, and the last message from a scan thread. Asio, with a concurrency hint
+of 1, holds the loop's own posts back until the running task ends, so the last message came first, and the gateway took the missing queries for a failure. With more replicas it retried them. The bug was old, but replies with texts
+never leave from the loop. The loops now have no such hint, and none of 4,728 answers was partial.

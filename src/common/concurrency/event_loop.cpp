@@ -25,7 +25,9 @@ sigset_t get_termination_signals() {
 }  // namespace
 
 struct EventLoop::State {
-  asio::io_context context{1};
+  // With a concurrency hint of 1, Asio would queue the loop's own posts privately until the running task
+  // ends, and later posts of other threads would overtake them.
+  asio::io_context context;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
   // Asio opens its descriptors for the first timer or socket, and throws if it cannot. That must not happen
   // in a task.
