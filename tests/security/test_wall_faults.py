@@ -1,9 +1,12 @@
 """An acknowledged change of a wall binds every later request, whichever processes have missed it."""
 
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from support.client import CONNECTION_ERRORS, encode_json_lines
+import pytest
+from support.audit_log import read_audit_lines
+from support.client import CONNECTION_ERRORS, Client, encode_json_lines
 from support.keys import connect
 from support.proxy import TcpProxy
 from support.recovery import copy_disks, kill_all_processes, restore_disks, set_argument
@@ -99,6 +102,41 @@ def test_node_that_no_controller_reaches_learns_a_missed_wall_from_a_gateway(sta
         cluster.resume_processes("node-0")
         wait_until(lambda: lawyer.send_request("POST", "/v1/count", {}).status == 200, "every shard answers")
         assert list_found_ids(lawyer) == {"open"}
+
+
+@pytest.mark.parametrize("delayed_message", ["period", "change"])
+@pytest.mark.parametrize("body", [None, {"filter": CLOSED, "deny": []}], ids=["delete", "put"])
+def test_abandoned_change_does_not_undo_a_later_one(start_cluster, delayed_message, body):
+    cluster = start_cluster(shards=1, controllers=1, insecure=True)
+    admin, lawyer = create_admin_and_lawyer(cluster)
+    headers = {"Authorization": f"Bearer {create_key(admin, 'clerk', 'admin')}"}
+    put_wall(admin, "project-falcon", CLOSED, deny=["key:ann"])
+    request = ("PUT" if body else "DELETE", "/v1/walls/project-falcon", body)
+    is_delayed, may_continue = threading.Event(), threading.Event()
+
+    def delay_message(data):
+        if delayed_message == "period" or b"project-falcon" in data:
+            is_delayed.set()
+            may_continue.wait(30)
+
+    def has_request_ended():
+        return any(line["status"] != 100 for line in read_audit_lines(cluster, "clerk", "gateway-1"))
+
+    with TcpProxy(cluster.get_process("controller-0")["address"]) as proxy:
+        cluster.kill_processes("gateway-1")
+        set_argument(cluster, "gateway-1", "--controllers", proxy.address)
+        cluster.start_processes("gateway-1")
+        wait_until_served_behind_wall(admin, lawyer)
+        put_wall(admin, "other", {"matter": "other"}, deny=[])  # Waits for the lease of the killed process.
+        proxy.on_request = delay_message
+        with contextlib.closing(Client(cluster.urls[1], 0.5, headers)) as clerk, pytest.raises(TimeoutError):
+            clerk.send_request(*request)
+        assert is_delayed.wait(30)
+        put_wall(admin, "project-falcon", CLOSED, deny=["key:ann", "key:bob"])
+        may_continue.set()
+        wait_until(has_request_ended, "the abandoned request ends")
+        assert admin.send_request("GET", request[1]).expect_json()["deny"] == ["key:ann", "key:bob"]
+        wait_until_served_behind_wall(admin, lawyer)
 
 
 def test_change_without_a_majority_of_nodes_is_not_acknowledged(start_cluster):

@@ -180,6 +180,7 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
     return make_error(ErrorCode::kUnavailable,
                       "the change arrived late, or the controller has reloaded the API keys");
   }
+  DRIFTLESS_RETURN_IF_ERROR(order_wall_change(request));
   if (table_.has_change(request)) {
     return {};
   }
@@ -192,6 +193,28 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
   DRIFTLESS_RETURN_IF_ERROR(plan_wall_change(*table_.get_wall_table().get_index(), request)
                                 .and_then(std::bind_front(&KeyStore::commit_walls, this)));
   return keys->empty() ? Status() : commit_keys(std::move(*keys));
+}
+
+Status KeyStore::order_wall_change(const proto::KeyTableRequest& request) {
+  constexpr uint64_t kTimeoutMs = kKeyChangeTimeout / std::chrono::milliseconds(1);
+  const uint64_t age_ms = period_.get_age_ms();
+  const uint64_t max_age_ms = request.condition().max_period_age_ms();
+  for (const proto::WallRecord& wall : request.changed_walls().walls()) {
+    const auto latest = wall_change_ages_ms_.find({period_.get_id(), wall.name()});
+    if (latest != wall_change_ages_ms_.end() && latest->second + kTimeoutMs >= max_age_ms) {
+      return make_error(ErrorCode::kUnavailable, "another change of the wall \"{}\" has arrived first",
+                        wall.name());
+    }
+  }
+  // change_keys refuses every request that these entries would.
+  std::erase_if(wall_change_ages_ms_, [&](const auto& entry) {
+    return entry.first.first != period_.get_id() || entry.second + kTimeoutMs < age_ms;
+  });
+  // A change that stores nothing counts too, because it is acknowledged like any other.
+  for (const proto::WallRecord& wall : request.changed_walls().walls()) {
+    wall_change_ages_ms_[{period_.get_id(), wall.name()}] = age_ms;
+  }
+  return {};
 }
 
 Status KeyStore::change_voters(const proto::KeyTableRequest& request) {

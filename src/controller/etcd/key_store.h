@@ -1,6 +1,8 @@
 // Keeps the API keys and named walls in etcd, and serves them to the members.
 #pragma once
 
+#include <map>
+
 #include "common/concurrency/thread_pool.h"
 #include "membership/etcd_client.h"
 #include "membership/lease_period.h"
@@ -29,6 +31,8 @@ class KeyStore {
   Status load_table(EtcdRevision etcd_revision);
   Status recover_lost_records(const proto::KeyTableUpdate& known_records);
   Status change_keys(const proto::KeyTableRequest& request);
+  // Fails if another change of one of the request's walls has arrived since its sender read the period.
+  Status order_wall_change(const proto::KeyTableRequest& request);
   Status change_voters(const proto::KeyTableRequest& request);
   uint64_t choose_revision() const;
   // Stores keys under a new revision.
@@ -45,6 +49,8 @@ class KeyStore {
   EtcdEntry revision_entry_;  // As this store has last written it.
   TimePoint check_time_;      // table_ has every change that was committed before this time.
   LeasePeriod period_;
+  // The period's age at the latest change of each wall, by the period's ID and the wall's name.
+  std::map<std::pair<uint64_t, std::string>, uint64_t> wall_change_ages_ms_;
   ThreadPool thread_{"keys", 1};
 };
 

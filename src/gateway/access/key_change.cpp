@@ -1,7 +1,6 @@
 #include "gateway/access/key_change.h"
 
 #include "gateway/access/key_quorum.h"
-#include "gateway/write/shard_write.h"
 
 namespace driftless {
 namespace {
@@ -17,12 +16,14 @@ using UnconfirmedNames = Result<std::vector<std::string>>;
 // docs/internals/key-lease.md explains the steps.
 class KeyChange {
  public:
-  KeyChange(const GatewayContext& context, KeyCache& cache, proto::KeyTableRequest request)
+  KeyChange(const GatewayContext& context, KeyCache& cache, proto::KeyTableRequest request,
+            ClientConnection connection)
       : context_(context),
         cache_(cache),
         keys_(cache.get_replica()),
         poller_(cache.get_poller()),
-        request_(std::move(request)) {}
+        request_(std::move(request)),
+        connection_(std::move(connection)) {}
 
   Task<KeyChangeOutcome> commit_change() {
     const Status precondition = co_await check_precondition();
@@ -70,6 +71,10 @@ class KeyChange {
     const auto period = co_await cache_.verify_with_controller(/*lists_holders=*/false);
     if (!period) {
       co_return tl::unexpected(period.error());
+    }
+    // The period's age thus precedes every change that the client begins after it has closed.
+    if (has_client_left(connection_)) {
+      co_return make_error(ErrorCode::kConflict, "the client has closed its connection");
     }
     request_.mutable_condition()->set_period_id(period->id());
     request_.mutable_condition()->set_max_period_age_ms(period->age_ms() + kKeyChangeTimeout / 1ms);
@@ -171,6 +176,9 @@ class KeyChange {
   }
 
   KeyChangeOutcome make_failure(Error error) const {
+    if (has_client_left(connection_)) {
+      error.code = ErrorCode::kUnavailable;  // A 4xx in the audit log would mean that nothing has changed.
+    }
     const bool may_be_stored = may_be_stored_ && error.code == ErrorCode::kUnavailable;
     if (may_be_stored) {
       error.message =
@@ -185,6 +193,7 @@ class KeyChange {
   KeyReplica& keys_;
   KeyPoller& poller_;
   proto::KeyTableRequest request_;
+  ClientConnection connection_;
   bool may_be_stored_ = false;
   bool is_stored_ = false;
 };
@@ -196,8 +205,9 @@ Task<> run_change(KeyChange change, Callback<void(KeyChangeOutcome)> on_done) {
 }  // namespace
 
 void commit_key_change(const GatewayContext& context, KeyCache& keys, proto::KeyTableRequest request,
-                       Callback<void(KeyChangeOutcome)> on_done) {
-  spawn_task(keys.get_loop(), run_change({context, keys, std::move(request)}, std::move(on_done)));
+                       Callback<void(KeyChangeOutcome)> on_done, ClientConnection connection) {
+  spawn_task(keys.get_loop(),
+             run_change({context, keys, std::move(request), std::move(connection)}, std::move(on_done)));
 }
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 
 #include "gateway/access/key_cache.h"
 #include "gateway/gateway_context.h"
+#include "gateway/write/shard_write.h"
 
 namespace driftless {
 
@@ -14,7 +15,8 @@ struct KeyChangeOutcome {
 };
 
 // request has the change, and condition.issuer_name. Thread-safe. on_done runs on the loop of keys.
+// A change of a wall is never applied after one that began after the close of connection, or after on_done.
 void commit_key_change(const GatewayContext& context, KeyCache& keys, proto::KeyTableRequest request,
-                       Callback<void(KeyChangeOutcome)> on_done);
+                       Callback<void(KeyChangeOutcome)> on_done, ClientConnection connection = {});
 
 }  // namespace driftless

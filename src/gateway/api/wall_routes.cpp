@@ -84,8 +84,9 @@ Task<Result<WallRecords>> parse_walls(const GatewayContext& context, KeyCache& k
 }
 
 // Responds with body and the field unconfirmed_gateways.
-Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, const Caller& caller,
+Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
                                 WallRecords walls, json::object body) {
+  const Caller& caller = request.caller;
   std::set<std::string> unconfirmed_names;
   for (auto next = walls.begin(); next != walls.end();) {
     proto::KeyTableRequest change;
@@ -108,8 +109,10 @@ Task<HttpResponse> commit_walls(const GatewayContext& context, KeyCache& keys, c
         co_return make_error_response(status.error());
       }
     }
-    const KeyChangeOutcome outcome = co_await await_callback<KeyChangeOutcome>(
-        [&](auto on_done) { commit_key_change(context, keys, std::move(change), std::move(on_done)); });
+    const KeyChangeOutcome outcome = co_await await_callback<KeyChangeOutcome>([&](auto on_done) {
+      commit_key_change(context, keys, std::move(change), std::move(on_done),
+                        make_client_connection(request));
+    });
     if (!outcome.unconfirmed_names) {
       const Error& error = outcome.unconfirmed_names.error();
       co_return make_error_response(error, error.code == ErrorCode::kNotFound ? "wall" : "");
@@ -134,7 +137,7 @@ Task<HttpResponse> handle_store(const GatewayContext& context, KeyCache& keys, A
   } else {
     body["acknowledged"] = walls->size();
   }
-  co_return co_await commit_walls(context, keys, request.caller, std::move(*walls), std::move(body));
+  co_return co_await commit_walls(context, keys, request, std::move(*walls), std::move(body));
 }
 
 Task<HttpResponse> handle_delete(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
@@ -145,7 +148,7 @@ Task<HttpResponse> handle_delete(const GatewayContext& context, KeyCache& keys, 
   json::object body;
   body["name"] = walls[0].name();
   body["deleted"] = true;
-  co_return co_await commit_walls(context, keys, request.caller, std::move(walls), std::move(body));
+  co_return co_await commit_walls(context, keys, request, std::move(walls), std::move(body));
 }
 
 Task<HttpResponse> handle_get(KeyCache& keys, ApiRequest request) {
