@@ -73,8 +73,11 @@ class Administrator:
             ("walled", {"role": "write", **wall}),
             ("revoked", {"role": "read"}),
         ):
-            self.secrets[name] = self._require_success("POST", "/v1/keys", {"name": name, **fields})["secret"]
+            self.create_key(name, fields)
         self.secrets["foreign"] = self.secrets["admin"]  # Its name in requests to another cluster.
+
+    def create_key(self, name, fields):
+        self.secrets[name] = self._require_success("POST", "/v1/keys", {"name": name, **fields})["secret"]
 
     def revoke_key(self):
         self._require_success("DELETE", "/v1/keys/revoked")

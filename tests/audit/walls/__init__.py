@@ -1,0 +1,1 @@
+"""The audit of named walls that change while processes, links and disks fail."""
