@@ -87,6 +87,8 @@ def test_backups_beside_writes_prunes_and_kills_restore_a_state_of_their_time(st
     repository.create_backup(cluster)
     writer, revisions, has_begun = DocumentWriter(cluster), {}, threading.Event()
 
+    interrupted_count = 0
+
     def kill_commands():
         while not writer.is_stopped.is_set():
             arguments = generator.choice([(cluster, "backup"), (None, "backups", "prune", "--keep-last", 6)])
@@ -114,6 +116,7 @@ def test_backups_beside_writes_prunes_and_kills_restore_a_state_of_their_time(st
                     time.sleep(generator.uniform(0, 0.3))
                     victim = generator.choice([*cluster.list_names("node"), "gateway-0"])
                     cluster.kill_processes(victim)
+                    interrupted_count += process.poll() is None
                     cluster.start_processes(victim)
                     output = process.communicate()[0]
                 if process.returncode == 0:
@@ -127,7 +130,7 @@ def test_backups_beside_writes_prunes_and_kills_restore_a_state_of_their_time(st
                 kept_ids = [
                     each["backup"] for each in repository.list_backups() if each["state"] == "complete"
                 ]
-                if round_index >= 5 and set(kept_ids[-3:]) & revisions.keys():
+                if round_index >= 5 and interrupted_count >= 2 and set(kept_ids[-3:]) & revisions.keys():
                     break
         finally:
             writer.is_stopped.set()
