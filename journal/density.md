@@ -1,7 +1,7 @@
 # Where a passage's bytes go
 
-The targets are 180 bytes of memory and 380 of disk. Release 0.2.0 took 256 and 553 among 5 million passages. Both targets are still missed: a further passage takes about 195 bytes
-of memory, by the sum below, and 591 of disk. All figures are for the mixed profile, with 703 bytes of text and 50 passages a document. They are single runs unless stated otherwise.
+The targets are 180 bytes of memory and 380 of disk. Release 0.2.0 took 256 and 553 among 5 million passages. A further passage takes about 195 bytes
+of memory, by the sum below. Disk was 591, and is [378 now](#result-for-the-disk). All figures are for the mixed profile, with 703 bytes of text and 50 passages a document. They are single runs unless stated otherwise.
 
 ## Memory
 
@@ -109,3 +109,34 @@ The corpus is spliced from 44 MB of sources, which flatters large dictionaries. 
 | Word pairs from one passage in 16 | 13 | Four times the reads for two common words: [word-index.md](word-index.md). Do it last. |
 
 The first three reach about 390, and the first five about 370. Without the first, the target is out of reach.
+
+### Result for the disk
+
+That last sentence was wrong. The vector file kept its terms, and the bytes came from a better code for the texts.
+
+| Step | Bytes a passage | Entry |
+|---|---|---|
+| Symbol-coded texts | 289 to 114 | [symbol-coding.md](symbol-coding.md) |
+| Sixteen vectors in a record | 147 to 129 | [vector-files.md](vector-files.md#sixteen-vectors-in-a-record) |
+| Record runs, and zstd for the last level of two more tables | 63 to 47 | [record-runs.md](record-runs.md) |
+| Golomb codes and shorter entries in the word index | 93 to 88 | [word-index.md](word-index.md#a-smaller-index-built-faster) |
+
+Alternated runs with a million passages, on eight cores of an idle AMD EPYC machine. The later commit also has other changes.
+
+| | `cebb950d` | `4899a7e8` |
+|---|---|---|
+| Disk, bytes a passage | 588.8, 590.6, 591.3 | 379.7, 379.9, 379.6 |
+| Load, s | 9.8, 13.4, 12.5 | 13.1, 12.9, 12.7 |
+| The node's core-seconds until it is idle | 59.1, 77.9, 70.1 | 60.5, 61.7, 60.9 |
+| Restart, core-seconds | 8.7, 8.8, 8.3 | 7.6, 8.0, 7.7 |
+| Slowest of 50 counts of two words, ms | 32.3, 30.4, 29.8 | 31.2, 26.5, 24.3 |
+
+The earlier commit's runs vary too much to show whether the load is slower. Two trainings, about 2 s in which the writes can wait, are a fixed part of the later ones.
+
+One run with 13 shards of 5 million gave 377.9 bytes. What is left:
+
+- **The load's peaks.** At 228,000 passages/s on 32 cores, the disk reached 486 bytes a passage (29.4 GiB), and anonymous memory 402 (24.3 GiB, against 195 afterwards). Neither is attributed. Print the kinds of
+  the largest sample first. I suspect compactions of the last level, which have a low priority, and layouts that await their merge. Writes should then wait for both, as they do for packs.
+- **The erasure** of that node had not ended when the run was stopped, after roughly two minutes. One shard of 2 million took 57 s on the busy machine, and I suspect the word segments, which are all built again.
+- **The start** took 85 s on six cores, or 6.7 µs a passage, where 5 s for one shard on three cores allow 3. In a profile before the last change, the layout had 48%, the restore 34%, and the tree of records 15%.
+  The tree could take its hashes from the restore's pass. Deferring it instead would let a differing replica serve for longer.
