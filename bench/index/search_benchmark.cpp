@@ -10,6 +10,7 @@
 #include <latch>
 #include <random>
 #include <semaphore>
+#include <set>
 
 #include "benchmark/query_generator.h"
 #include "common/concurrency/parallel.h"
@@ -17,6 +18,7 @@
 #include "embedding/embedder.h"
 #include "embedding/model/model_builder.h"
 #include "index/layout/layout.h"
+#include "index/layout/layout_registry.h"
 #include "index/scan_engine.h"
 #include "index/shard_index.h"
 
@@ -37,6 +39,8 @@ struct Arguments {
   size_t thread_count = get_core_count();
   std::string kernel = "auto";
   bool is_exhaustive = false;
+  bool has_separate_layouts = false;
+  size_t searched_shard_count = SIZE_MAX;
   std::vector<std::string> thresholds = {"none"};
   size_t check_count = 128;
   ShardIndexOptions index{.defers_layouts_during_load = false};
@@ -119,12 +123,14 @@ void load_shards(const Corpus& corpus, const CorpusVectors& vectors, size_t labe
   });
 }
 
-Snapshots publish_shards(std::deque<ShardIndex>& shards) {
+// Returns the snapshots of the first searched_count shards.
+Snapshots publish_shards(std::deque<ShardIndex>& shards, size_t searched_count) {
   Snapshots snapshots;
   for (ShardIndex& shard : shards) {
     shard.publish();
     snapshots.push_back(shard.get_snapshot());
   }
+  snapshots.resize(std::min(snapshots.size(), searched_count));
   return snapshots;
 }
 
@@ -273,9 +279,12 @@ bool measure_workload(const Workload& workload, std::string_view mode, LoadLevel
 bool run_benchmark(const Arguments& arguments) {
   const Corpus corpus = Corpus::load(arguments.files, arguments.corpus).value();
   const Embedder embedder(load_model_or_default(arguments.model).value());
+  LayoutRegistry registry;
+  ShardIndexOptions options = arguments.index;
+  options.layout_registry = arguments.has_separate_layouts ? nullptr : &registry;
   std::deque<ShardIndex> shards;
   for (size_t shard = 0; shard < arguments.shard_count; ++shard) {
-    shards.emplace_back(SpaceId{1}, arguments.index).set_scorer(embedder.get_bundle()->get_scorer());
+    shards.emplace_back(SpaceId{1}, options).set_scorer(embedder.get_bundle()->get_scorer());
   }
   load_shards(corpus, embed_corpus(arguments, corpus, embedder), arguments.label_stride, shards);
   std::vector<Workload> workloads;
@@ -283,13 +292,16 @@ bool run_benchmark(const Arguments& arguments) {
     Workload& workload = workloads.emplace_back(
         Workload{name, generate_queries(corpus, embedder, parse_workload(name), arguments.query_count)});
     workload.expected =
-        search_all(publish_shards(shards),
+        search_all(publish_shards(shards, arguments.searched_shard_count),
                    std::span(workload.queries).first(std::min(arguments.check_count, arguments.query_count)));
   }
   if (!arguments.is_exhaustive) {
     const TimePoint start = Clock::now();
     const double start_processor_seconds = get_processor_seconds();
-    publish_shards(shards);
+    publish_shards(shards, arguments.searched_shard_count);
+    build_layouts(shards);
+    // The last merges wait until the measured write rate has fallen.
+    std::this_thread::sleep_for(std::chrono::seconds(1));
     build_layouts(shards);
     fmt::print(stderr, "built layouts in {:.1f} s on {} cores, with {:.1f} s of processor time\n",
                get_elapsed_seconds(start), get_core_count(),
@@ -300,15 +312,16 @@ bool run_benchmark(const Arguments& arguments) {
                          [](size_t count) { return LoadLevel{count}; });
   std::ranges::transform(arguments.rates, std::back_inserter(levels),
                          [](double rate) { return LoadLevel{.rate = rate}; });
-  const Snapshots snapshots = publish_shards(shards);
+  const Snapshots snapshots = publish_shards(shards, arguments.searched_shard_count);
+  std::set<LayoutPointer> layouts;
   double size_bytes = 0;
   for (const IndexSnapshotPointer& snapshot : snapshots) {
     for (const LayoutView& view : snapshot->get_layouts()) {
-      size_bytes += static_cast<double>(view.layout->get_size_bytes());
+      size_bytes +=
+          layouts.insert(view.layout).second ? static_cast<double>(view.layout->get_size_bytes()) : 0;
     }
   }
-  fmt::print(stderr, "{} layouts in the first shard; all take {:.1f} bytes a row\n",
-             snapshots.front()->get_layouts().size(),
+  fmt::print(stderr, "{} layouts take {:.1f} bytes a row\n", layouts.size(),
              size_bytes / static_cast<double>(arguments.corpus.passage_count));
   bool is_exact = true;
   for (const Workload& workload : workloads) {
@@ -334,6 +347,10 @@ int main(int argc, char** argv) {
                  "File that keeps the vectors of this corpus and model between runs");
   app.add_option("--count", arguments.corpus.passage_count, "Passages in the corpus");
   app.add_option("--shards", arguments.shard_count, "Split the passages over this many indexes");
+  app.add_option("--searched-shards", arguments.searched_shard_count, "Search only this many of them");
+  app.add_flag("--separate-layouts", arguments.has_separate_layouts, "Give each shard layouts of its own");
+  app.add_option("--max-layout-share", arguments.index.max_layout_share,
+                 "Of all rows, for layouts above 7 million");
   app.add_option("--label-stride", arguments.label_stride,
                  "Give the rows the metadata that they would have among this many times the shards");
   app.add_option(

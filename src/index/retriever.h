@@ -1,55 +1,32 @@
-// The part of a ShardIndex that depends on the kind of space: how vectors are stored and laid out.
+// The part of a ShardIndex that depends on the kind of space: where its vectors are kept.
 //
 // exhaustive/ implements it for model formats 1 and 2, and cells/ for format 3. Each also has its own Search.
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "index/layout/build_job.h"
-#include "index/layout/layout_set.h"
+#include "index/store/row_store.h"
 
 namespace driftless {
 
-// What an index has lately been used for.
-struct WriteActivity {
-  double rows_per_second = 0;
-  // Rows arrive in bulk, and nobody searches, so a layout would be obsolete before it is used.
-  bool is_loading = false;
-};
-
-// Not thread-safe: the index calls it under its lock.
+// Not thread-safe: the index calls it under its lock. The defaults are for segments that keep their vectors.
 class Retriever {
  public:
-  // rows must outlive it.
-  Retriever(RowStore& rows, WarmUpLimits limits) : rows_(rows), layouts_(rows, limits) {}
   virtual ~Retriever() = default;
-
-  LayoutSet& get_layout_set() { return layouts_; }
 
   virtual std::shared_ptr<VectorColumn> create_column(PageSize page_size) const = 0;
   // True if everything that a search reads about the row's vector agrees with this one.
   virtual bool holds_vector(RowStore::StoredRow row, std::string_view vector) const = 0;
 
-  // See ShardIndex.
-  virtual size_t count_rows_awaiting_layout() const = 0;
-
-  // Removes layouts that have lost their use, and returns them for the caller to free.
-  virtual std::vector<LayoutPointer> drop_obsolete_layouts() = 0;
-  // Compaction appends rows without a layout, so it may have to wait for the jobs.
-  virtual bool permits_compaction() const = 0;
-  // Starts the jobs that are due. Returns all unfinished ones, the most urgent first.
-  virtual std::vector<BuildJobPointer> update_jobs(const WriteActivity& activity) = 0;
-  // True if searches pay for every delay of the job, and its work is in proportion to recent writes.
-  virtual bool is_job_urgent(const BuildJob& /*job*/) const { return false; }
-  // See MaintenanceScope.
-  virtual bool is_job_heavy(const BuildJob& /*job*/) const { return false; }
-  // Applies the result of a step. A job that has been abandoned meanwhile is ignored.
-  virtual void record_step(const BuildJob& job, const BuildJob::StepResult& step) = 0;
-
- protected:
-  RowStore& rows_;
-  LayoutSet layouts_;
+  // Frees what segments hold about the rows that have since got a layout. Returns false if there are none.
+  virtual bool release_flushed_rows() { return false; }
+  // Compaction appends rows without a layout, so it may have to wait for flushes and merges.
+  virtual bool permits_compaction() const { return true; }
+  // Returns the unfinished job that gives segments their vectors back for compaction, or null if none is due.
+  virtual BuildJobPointer update_extraction() { return nullptr; }
+  // Requires that the last step of that job has run.
+  virtual void finish_extraction() {}
 };
 
 }  // namespace driftless

@@ -42,7 +42,7 @@ void resubmit_query(ScanEngine& engine, const std::shared_ptr<Submission>& origi
     original->on_result(query_index, tl::unexpected(query.error()));
     return;
   }
-  engine.submit(original->snapshots, {std::move(*query)}, original->deadline,
+  engine.submit(original->scope.snapshots, {std::move(*query)}, original->deadline,
                 [original, query_index](size_t /*index*/, Result<IndexHits> hits) {
                   original->on_result(query_index, std::move(hits));
                 });
@@ -176,8 +176,8 @@ ScanEngine::~ScanEngine() {
 void ScanEngine::submit(std::vector<IndexSnapshotPointer> snapshots, std::vector<IndexQuery> queries,
                         TimePoint deadline, QueryCallback on_result) {
   const auto submission = std::make_shared<Submission>(
-      Submission{std::move(snapshots), Clock::now(), deadline, std::move(on_result)});
-  Status status = validate_submission(submission->snapshots, queries);
+      Submission{SearchScope(std::move(snapshots)), Clock::now(), deadline, std::move(on_result)});
+  Status status = validate_submission(submission->scope.snapshots, queries);
   ScheduledSearches searches;
   for (size_t index = 0; index < queries.size(); ++index) {
     if (!status) {

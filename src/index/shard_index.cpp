@@ -3,54 +3,21 @@
 #include "common/concurrency/mutex.h"
 #include "index/cells/cell_retriever.h"
 #include "index/exhaustive/exhaustive_retriever.h"
+#include "index/layout/layout_registry.h"
 #include "schema/document_attributes.h"
 
 namespace driftless {
 namespace {
 
 constexpr size_t kPrefetchDistance = 8;  // In rows, for the ID table.
+// A warm-up is needed if a larger share of the rows lacks a layout.
+constexpr double kMaxWarmUnflushedShare = 0.0001;
+constexpr double kMaxUnfinishedProgress = 0.999;
 
-// Tells whether rows have lately been written in bulk, with no search among the writes.
-class LoadDetector {
- public:
-  void record_write() { ++write_count_; }
-  // The only method that is thread-safe.
-  void record_search() { was_searched_.store(true, std::memory_order_relaxed); }
-
-  WriteActivity get_activity() {
-    const TimePoint now = Clock::now();
-    // A search ends the load at once, because it and its successors pay for every row without a layout.
-    if (was_searched_.exchange(false, std::memory_order_relaxed)) {
-      has_window_search_ = true;
-      activity_.is_loading = false;
-      load_end_time_ = now;
-    }
-    if (const std::chrono::duration<double> elapsed = now - window_start_; elapsed >= kWindow) {
-      activity_.rows_per_second = write_count_ / elapsed.count();
-      if (!std::exchange(has_window_search_, false) && activity_.rows_per_second > kMinLoadRowsPerS) {
-        load_end_time_ = now + kMaxLoadPause;
-      }
-      activity_.is_loading = now < load_end_time_;
-      write_count_ = 0;
-      window_start_ = now;
-    }
-    return activity_;
-  }
-
- private:
-  static constexpr auto kWindow = std::chrono::milliseconds(700);
-  static constexpr double kMinLoadRowsPerS = 100;
-  // A saturated node applies a shard's batches seconds apart. Each pause taken for the end would start a
-  // merge.
-  static constexpr auto kMaxLoadPause = std::chrono::seconds(6);
-
-  TimePoint window_start_ = Clock::now();
-  TimePoint load_end_time_;
-  double write_count_ = 0;
-  std::atomic<bool> was_searched_ = false;  // Since the last call of get_activity.
-  bool has_window_search_ = false;
-  WriteActivity activity_{.is_loading = true};
-};
+std::shared_ptr<SharedLayouts> acquire_layouts(SpaceId space, const ShardIndexOptions& options) {
+  return options.layout_registry != nullptr ? options.layout_registry->acquire_layouts(space, options)
+                                            : std::make_shared<SharedLayouts>(options);
+}
 
 }  // namespace
 
@@ -58,38 +25,34 @@ struct ShardIndex::State {
   State(SpaceId index_space, const ShardIndexOptions& index_options)
       : space(index_space), options(index_options) {}
 
-  LayoutSet& get_layouts() EXCLUSIVE_LOCKS_REQUIRED(mutex) { return retriever->get_layout_set(); }
-
-  WriteActivity get_activity() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    WriteActivity activity = load_detector.get_activity();
-    activity.is_loading &= options.defers_layouts_during_load;
-    return activity;
-  }
-
   void publish() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    IndexSnapshotPointer replacement =
-        std::make_shared<const IndexSnapshot>(space, scorer, rows.get_views(), get_layouts().get_layouts());
-    has_unpublished_changes = false;
+    IndexSnapshotPointer replacement = std::make_shared<const IndexSnapshot>(
+        space, scorer, rows.get_views(), rows.get_end_position(), layouts, member->get_id());
+    member->add_snapshot(replacement);
+    layouts->record_writes(std::exchange(unpublished_change_count, 0));
     const MutexLock lock(snapshot_mutex);
     snapshot.swap(replacement);
   }
 
   // If the writer has unpublished changes, its next publish() includes the maintenance.
   void publish_maintenance() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    if (!has_unpublished_changes) {
+    if (unpublished_change_count == 0) {
       publish();
     }
   }
 
-  void record_change() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    has_unpublished_changes = true;
-    load_detector.record_write();
+  bool needs_warm_up() EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    const size_t row_count = rows.get_row_count();
+    return scorer->find_cell_axes() != nullptr &&
+           std::max(row_count, layouts->get_unflushed_row_count()) >= options.cells.min_warmed_row_count &&
+           estimate_live_rows(rows.get_views(), member->flushed_end) >
+               kMaxWarmUnflushedShare * static_cast<double>(row_count);
   }
 
   // Runs one merge with the lock released. Returns false if none is due.
   bool merge_attribute_tables(std::unique_lock<std::mutex>& lock) EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     const bool expects_many_rows =
-        get_layouts().get_missing_row_count() >= options.segment_capacity || get_activity().is_loading;
+        member->missing_row_count >= options.segment_capacity || layouts->is_loading();
     const std::optional<AttributeMerge> merge =
         is_merging_attributes ? std::nullopt : rows.plan_attribute_merge(expects_many_rows);
     if (!merge) {
@@ -115,39 +78,39 @@ struct ShardIndex::State {
     return snapshot;
   }
 
-  // Runs one step of a job with the lock released. Returns false if none can run now.
-  bool run_job_step(std::unique_lock<std::mutex>& lock, MaintenanceScope scope)
-      EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    std::vector<BuildJobPointer> jobs = retriever->update_jobs(get_activity());
-    has_heavy_job = std::ranges::any_of(jobs, [&](const BuildJobPointer& job) EXCLUSIVE_LOCKS_REQUIRED(
-                                                  mutex) { return retriever->is_job_heavy(*job); });
-    for (const BuildJobPointer& job : jobs) {
-      if (scope != MaintenanceScope::kAll &&
-          retriever->is_job_heavy(*job) != (scope == MaintenanceScope::kHeavy)) {
-        continue;
-      }
-      const bool is_urgent = retriever->is_job_urgent(*job);
-      lock.unlock();
-      BuildJob::StepResult step;
-      const auto run_step = [&] { step = job->run_step(); };
-      is_urgent ? options.run_urgent_step(run_step) : run_step();
-      lock.lock();
-      retriever->record_step(*job, step);
-      if (step.is_last) {
-        publish_maintenance();
-      }
-      if (step.did_work) {
-        lock.unlock();  // A finished job frees its inputs.
-        jobs.clear();
-        lock.lock();
-        return true;
-      }
+  // Returns false if there is nothing to do, apart from the shared layouts and the extraction.
+  bool maintain_rows() {
+    MutexLock lock(mutex);
+    if (rows.flush_attribute_buffer_if_due()) {
+      publish_maintenance();
     }
-    return false;
+    if (retriever->release_flushed_rows() ||
+        (retriever->permits_compaction() && rows.run_compaction_step())) {
+      publish_maintenance();
+      return true;
+    }
+    return merge_attribute_tables(lock);
+  }
+
+  // Runs the step with the lock released. Returns false if none can run now.
+  bool run_extraction_step() {
+    MutexLock lock(mutex);
+    BuildJobPointer job = retriever->update_extraction();
+    lock.unlock();
+    const BuildJob::StepResult step = job ? job->run_step() : BuildJob::StepResult();
+    if (step.is_last) {
+      lock.lock();
+      retriever->finish_extraction();
+      publish_maintenance();
+      lock.unlock();  // The job frees its inputs.
+    }
+    return step.did_work;
   }
 
   const SpaceId space;
   const ShardIndexOptions options;
+  const std::shared_ptr<SharedLayouts> layouts = acquire_layouts(space, options);
+  const std::shared_ptr<LayoutMember> member = layouts->add_member();
 
   Mutex mutex;
   SpaceScorerPointer scorer GUARDED_BY(mutex) = std::make_shared<const SpaceScorer>();
@@ -155,15 +118,13 @@ struct ShardIndex::State {
       options.segment_capacity,
       [this](PageSize page_size) NO_THREAD_SAFETY_ANALYSIS { return retriever->create_column(page_size); }};
   std::unique_ptr<Retriever> retriever GUARDED_BY(mutex) =
-      std::make_unique<ExhaustiveRetriever>(rows, options.segment_capacity);
-  bool has_unpublished_changes GUARDED_BY(mutex) = false;
+      std::make_unique<ExhaustiveRetriever>(options.segment_capacity);
+  size_t unpublished_change_count GUARDED_BY(mutex) = 0;
   bool is_merging_attributes GUARDED_BY(mutex) = false;
-  LoadDetector load_detector;  // Requires mutex, except for record_search.
 
   Mutex snapshot_mutex;
   IndexSnapshotPointer snapshot GUARDED_BY(snapshot_mutex);
   std::atomic<size_t> check_count = 0;
-  std::atomic<bool> has_heavy_job = false;
 };
 
 ShardIndex::ShardIndex(SpaceId space, const ShardIndexOptions& options)
@@ -181,9 +142,8 @@ void ShardIndex::set_scorer(SpaceScorerPointer scorer) {
   const MutexLock lock(state_->mutex);
   DRIFTLESS_CHECK(state_->rows.list_segments().empty());
   if (scorer->find_cell_axes() != nullptr) {
-    const size_t missing_row_count = state_->get_layouts().get_missing_row_count();
-    state_->retriever = create_cell_retriever(state_->rows, state_->options, scorer);
-    state_->get_layouts().set_missing_row_count(missing_row_count);
+    state_->retriever =
+        create_cell_retriever(state_->rows, *state_->layouts, *state_->member, state_->options, scorer);
   }
   state_->scorer = std::move(scorer);
   state_->publish();
@@ -196,12 +156,22 @@ void ShardIndex::reserve(size_t row_count) {
 
 void ShardIndex::set_missing_row_count(size_t row_count) {
   const MutexLock lock(state_->mutex);
-  state_->get_layouts().set_missing_row_count(row_count);
+  if (state_->member->missing_row_count > 0 && row_count == 0 && state_->needs_warm_up()) {
+    state_->member->warm_up_end = state_->rows.get_end_position();
+  }
+  state_->member->missing_row_count = row_count;
 }
 
 double ShardIndex::get_warm_up_progress() const {
   const MutexLock lock(state_->mutex);
-  return state_->get_layouts().get_warm_up_progress();
+  const LayoutMember& member = *state_->member;
+  if (!member.is_warming_up()) {
+    return 1;
+  }
+  const double covered_count =
+      member.finished_row_count + estimate_live_rows(state_->rows.get_views(), 0, member.flushed_end);
+  const size_t row_count = state_->rows.get_row_count() + member.missing_row_count;
+  return std::min(covered_count / static_cast<double>(row_count + 1), kMaxUnfinishedProgress);
 }
 
 void ShardIndex::put(const IndexRow& row) {
@@ -217,11 +187,11 @@ void ShardIndex::put_rows(std::span<const PreparedRow> rows, const AttributeBatc
   const bool has_attributes = attributes != nullptr && state_->rows.try_append_attributes(*attributes);
   for (size_t index = 0; index < rows.size(); ++index) {
     state_->rows.prefetch_entry(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].id);
-    state_->record_change();
+    ++state_->unpublished_change_count;
     state_->rows.put(rows[index].id, rows[index].values, rows[index].vector,
                      has_attributes ? nullptr : rows[index].attributes);
     // Small tables repeat their attributes, so a load that outruns the maintenance has to help it.
-    if (state_->get_layouts().get_missing_row_count() == 0 && state_->rows.has_attribute_merge_backlog()) {
+    if (state_->member->missing_row_count == 0 && state_->rows.has_attribute_merge_backlog()) {
       state_->merge_attribute_tables(lock);
     }
   }
@@ -232,7 +202,7 @@ size_t ShardIndex::erase_rows(std::span<const std::string_view> ids) {
   size_t erased_count = 0;
   for (size_t index = 0; index < ids.size(); ++index) {
     state_->rows.prefetch_entry(ids[std::min(index + kPrefetchDistance, ids.size() - 1)]);
-    state_->record_change();
+    ++state_->unpublished_change_count;
     erased_count += state_->rows.erase(ids[index]) ? 1 : 0;
   }
   return erased_count;
@@ -258,12 +228,12 @@ bool ShardIndex::holds_row(const IndexRow& row) const {
 }
 
 std::vector<std::pair<std::string, Version>> ShardIndex::find_damaged_rows() {
+  state_->layouts->verify_next_part();
   return state_->get_snapshot()->find_damaged_rows(state_->check_count++);
 }
 
 size_t ShardIndex::count_rows_awaiting_layout() const {
-  const MutexLock lock(state_->mutex);
-  return state_->retriever->count_rows_awaiting_layout();
+  return state_->layouts->count_rows_awaiting_layout(*state_->member);
 }
 
 size_t ShardIndex::get_row_count() const {
@@ -272,7 +242,7 @@ size_t ShardIndex::get_row_count() const {
 }
 
 IndexSnapshotPointer ShardIndex::get_snapshot() const {
-  state_->load_detector.record_search();
+  state_->layouts->record_search();
   return peek_snapshot();
 }
 
@@ -281,28 +251,15 @@ IndexSnapshotPointer ShardIndex::peek_snapshot() const {
 }
 
 bool ShardIndex::has_heavy_job() const {
-  return state_->has_heavy_job;
+  return state_->layouts->has_heavy_job();
 }
 
 bool ShardIndex::run_maintenance_step(MaintenanceScope scope) {
-  std::vector<LayoutPointer> dropped_layouts;  // Destroyed after the lock is released.
-  MutexLock lock(state_->mutex);
   if (scope == MaintenanceScope::kHeavy) {
-    return state_->run_job_step(lock, scope);
+    return state_->layouts->run_step(*state_->member, scope);
   }
-  if (state_->rows.flush_attribute_buffer_if_due()) {
-    state_->publish_maintenance();
-  }
-  if (state_->merge_attribute_tables(lock)) {
-    return true;
-  }
-  dropped_layouts = state_->retriever->drop_obsolete_layouts();
-  if (!dropped_layouts.empty() ||
-      (state_->retriever->permits_compaction() && state_->rows.run_compaction_step())) {
-    state_->publish_maintenance();
-    return true;
-  }
-  return state_->run_job_step(lock, scope);
+  return state_->maintain_rows() || state_->layouts->run_step(*state_->member, scope) ||
+         state_->run_extraction_step();
 }
 
 }  // namespace driftless

@@ -21,8 +21,9 @@ struct PreparedRow {
   RowAttributesPointer attributes;
 };
 
-// Holds at most one row per ID. All methods are thread-safe, but changes must come from one writer at a
-// time, because publish() exposes every change made so far. Nothing is stored on disk.
+// Holds at most one row per ID. Its layouts are shared with the node's other indexes. All methods are
+// thread-safe, but changes must come from one writer at a time, because publish() exposes every change made
+// so far. Nothing is stored on disk.
 class ShardIndex {
  public:
   explicit ShardIndex(SpaceId space, const ShardIndexOptions& options = {});
@@ -73,8 +74,9 @@ class ShardIndex {
   IndexSnapshotPointer peek_snapshot() const;
 
   // Does one step of compaction, attribute table merging or layout building, which never changes a search
-  // result. Returns false if there is nothing to do for now; call it again some 100 ms later. Memory use and
-  // search speed depend on these calls. Several threads may call it at once, beside the writer.
+  // result. Layouts take published rows, also those of the indexes that share them. Returns false if there is
+  // nothing to do for now; call it again some 100 ms later. Memory use and search speed depend on these
+  // calls. Several threads may call it at once, beside the writer.
   bool run_maintenance_step(MaintenanceScope scope = MaintenanceScope::kAll);
   // As of the last step. It takes no lock, so a thread that may be starved can call it often.
   bool has_heavy_job() const;

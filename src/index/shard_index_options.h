@@ -4,25 +4,34 @@
 #include <cstddef>
 #include <functional>
 
+#include "common/types.h"
 #include "index/instruction_set.h"
 
 namespace driftless {
 
-// For model format 3. A flush puts the newest rows in a layout of their own.
+class LayoutRegistry;
+
+// For model format 3. A flush puts the newest rows of a node in a layout of their own.
 struct CellLayoutOptions {
   // Fewer rows are searched faster by their signatures than in a layout, where each cell has a fixed cost.
   size_t flush_row_count = 512;
   // While nobody searches, larger flushes leave less to merge.
   size_t load_flush_row_count = 262'144;
-  // A smaller index is searched at once after a restore.
+  // From this write rate on, merges leave more layouts and rewrite fewer rows.
+  double min_bulk_rows_per_second = 2000;
+  // A smaller index is searched at once after a restore, unless the node has more unflushed rows.
   size_t min_warmed_row_count = 20'000;
   size_t partition_tile_count = 1024;  // This is also the maximum.
 };
 
 struct ShardIndexOptions {
   size_t segment_capacity = size_t{1} << 16;  // Rows; this is also the maximum.
-  // A rebuild holds the old and the new layout in memory, at about 150 bytes a row.
+  // A merge holds the old layouts and the new one in memory, at about 150 bytes a row. So a layout has at
+  // most this many rows, or that share of all rows that the node has in the space if that is more.
   size_t max_layout_row_count = 7'000'000;
+  double max_layout_share = 0.55;
+  // A maintenance step continues a job for this long, and layouts are planned at most this often.
+  Duration maintenance_quantum{};
   // While rows arrive in bulk and nobody searches, a layout would be obsolete before it is used.
   bool defers_layouts_during_load = true;
   InstructionSet instruction_set = get_supported_instruction_sets().back();
@@ -30,6 +39,8 @@ struct ShardIndexOptions {
   // Runs a step that flushes written rows, and returns after it. At the priority of other maintenance, the
   // searches that those rows slow down would starve it.
   std::function<void(const std::function<void()>&)> run_urgent_step = [](const auto& step) { step(); };
+  // Indexes with the same registry and space share their layouts. They need equal options.
+  LayoutRegistry* layout_registry = nullptr;
 };
 
 }  // namespace driftless

@@ -1,25 +1,21 @@
 #include "index/snapshot.h"
 
-#include "index/layout/layout.h"
+#include "index/layout/shared_layouts.h"
 
 namespace driftless {
 
 IndexSnapshot::IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vector<SegmentView> segments,
-                             const std::vector<LayoutPointer>& layouts)
-    : space_(space), scorer_(std::move(scorer)), segments_(std::move(segments)) {
-  auto view = segments_.begin();
-  for (const LayoutPointer& layout : layouts) {
-    std::vector<uint32_t> indexes;
-    indexes.reserve(layout->segment_numbers.size());
-    for (const uint64_t number : layout->segment_numbers) {
-      while (view != segments_.end() && view->segment->get_number() < number) {
-        ++view;
-      }
-      const bool exists = view != segments_.end() && view->segment->get_number() == number;
-      indexes.push_back(exists ? view - segments_.begin() : LayoutView::kDroppedSegment);
-    }
-    layouts_.push_back({layout, std::move(indexes)});
-  }
+                             uint64_t end_position, std::shared_ptr<const SharedLayouts> layouts,
+                             uint64_t member_id)
+    : space_(space),
+      scorer_(std::move(scorer)),
+      segments_(std::move(segments)),
+      end_position_(end_position),
+      layouts_(std::move(layouts)),
+      member_id_(member_id) {}
+
+std::vector<LayoutView> IndexSnapshot::get_layouts() const {
+  return layouts_->get_layout_set()->layouts;
 }
 
 bool is_row_hidden(const SegmentView& view, uint32_t row) {
@@ -29,6 +25,7 @@ bool is_row_hidden(const SegmentView& view, uint32_t row) {
 IndexSnapshotPointer IndexSnapshot::hide_rows(RowPredicate is_hidden) const {
   const auto predicate = std::make_shared<const RowPredicate>(std::move(is_hidden));
   const std::shared_ptr<IndexSnapshot> copy(new IndexSnapshot(*this));
+  copy->original_ = shared_from_this();
   for (SegmentView& view : copy->segments_) {
     view.is_hidden = predicate;
   }
@@ -36,8 +33,8 @@ IndexSnapshotPointer IndexSnapshot::hide_rows(RowPredicate is_hidden) const {
 }
 
 size_t IndexSnapshot::count_rows_without_layout() const {
-  const RowPosition begin = layouts_.empty() ? 0 : layouts_.back().layout->positions.end;
-  return static_cast<size_t>(estimate_live_rows(segments_, {begin, UINT64_MAX}));
+  return static_cast<size_t>(
+      estimate_live_rows(segments_, layouts_->get_layout_set()->get_flushed_end(member_id_)));
 }
 
 size_t IndexSnapshot::get_row_count() const {
@@ -77,15 +74,13 @@ std::vector<std::pair<std::string, Version>> IndexSnapshot::find_damaged_rows(si
       }
     }
   }
-  for (const LayoutView& view : layouts_) {
-    const bool is_due = &view == &layouts_[check_number % layouts_.size()];
-    view.layout->visit_damaged_rows(
-        is_due ? std::optional(check_number / layouts_.size()) : std::nullopt, [&](LayoutEntry entry) {
-          if (const uint32_t index = view.segment_indexes[entry.get_segment_index()];
-              index != LayoutView::kDroppedSegment) {
-            add_row(segments_[index], entry.get_row());
-          }
-        });
+  for (const LayoutSetPointer layout_set = layouts_->get_layout_set();
+       const LayoutView& view : layout_set->layouts) {
+    const std::vector<const SegmentView*> views = view.layout->match_segments(segments_);
+    view.layout->visit_damaged_rows(views, [&](LayoutEntry entry) {
+      add_row(*views[entry.get_segment_index()], entry.get_row());
+      return true;
+    });
   }
   return rows;
 }

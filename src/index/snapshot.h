@@ -13,21 +13,16 @@
 
 namespace driftless {
 
-struct Layout;
+struct LayoutView;
+class SharedLayouts;
 
-struct LayoutView {
-  static constexpr uint32_t kDroppedSegment = UINT32_MAX;  // By compaction.
-
-  std::shared_ptr<const Layout> layout;
-  std::vector<uint32_t> segment_indexes;  // For each of the layout's segments, its index in the snapshot.
-};
-
-// Thread-safe. It outlives its index, and keeps replaced segments in memory: hold it for seconds at most.
-class IndexSnapshot {
+// Thread-safe. It outlives its index, and keeps replaced segments in memory, and its rows in the node's
+// layouts: hold it for seconds at most. It is searched through whichever layouts the node has at that time.
+class IndexSnapshot : public std::enable_shared_from_this<IndexSnapshot> {
  public:
-  // Both lists are ordered by position. No row before the end of the last layout is left out of the layouts.
+  // segments are ordered by position. end_position follows their last row.
   IndexSnapshot(SpaceId space, SpaceScorerPointer scorer, std::vector<SegmentView> segments,
-                const std::vector<std::shared_ptr<const Layout>>& layouts);
+                uint64_t end_position, std::shared_ptr<const SharedLayouts> layouts, uint64_t member_id);
   IndexSnapshot& operator=(const IndexSnapshot&) = delete;
 
   SpaceId get_space() const { return space_; }
@@ -38,14 +33,18 @@ class IndexSnapshot {
   size_t count_rows_without_layout() const;
   // Visits the rows that are not deleted, in no particular order.
   void visit_rows(absl::FunctionRef<void(std::string_view id, const RowValues& values)> visitor) const;
-  // See ShardIndex. check_number selects the segment and the part of a layout that are verified.
+  // See ShardIndex. check_number selects the segment that is verified.
   std::vector<std::pair<std::string, Version>> find_damaged_rows(size_t check_number) const;
 
   // Returns a copy in which these rows count as deleted, except to get_row_count().
   std::shared_ptr<const IndexSnapshot> hide_rows(RowPredicate is_hidden) const;
 
   const std::vector<SegmentView>& get_segments() const { return segments_; }
-  const std::vector<LayoutView>& get_layouts() const { return layouts_; }
+  uint64_t get_end_position() const { return end_position_; }
+  const SharedLayouts& get_shared_layouts() const { return *layouts_; }
+  uint64_t get_member_id() const { return member_id_; }
+  // Returns the node's current layouts, the largest first.
+  std::vector<LayoutView> get_layouts() const;
 
  private:
   IndexSnapshot(const IndexSnapshot&) = default;
@@ -53,7 +52,11 @@ class IndexSnapshot {
   SpaceId space_;
   SpaceScorerPointer scorer_;
   std::vector<SegmentView> segments_;
-  std::vector<LayoutView> layouts_;
+  uint64_t end_position_;
+  std::shared_ptr<const SharedLayouts> layouts_;
+  uint64_t member_id_;
+  // Of a copy. The layouts keep the rows only of snapshots that the index has published.
+  std::shared_ptr<const IndexSnapshot> original_;
 };
 
 using IndexSnapshotPointer = std::shared_ptr<const IndexSnapshot>;

@@ -35,9 +35,9 @@ const Code* get_codes(const SegmentView& view) {
 
 }  // namespace
 
-ExhaustiveSearch::ExhaustiveSearch(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
-    : Search(std::move(index_query), snapshots) {
-  if (snapshots.empty()) {
+ExhaustiveSearch::ExhaustiveSearch(IndexQuery index_query, const SearchScope& scope)
+    : Search(std::move(index_query), scope) {
+  if (scope.snapshots.empty()) {
     return;
   }
   const Result<Code> code = parse_code(query.vector);

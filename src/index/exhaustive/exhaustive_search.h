@@ -8,7 +8,7 @@ namespace driftless {
 // Evaluates the filter on all segments, and then compares the query with every row that the filter accepts.
 class ExhaustiveSearch final : public Search {
  public:
-  ExhaustiveSearch(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
+  ExhaustiveSearch(IndexQuery index_query, const SearchScope& scope);
 
   bool needs_step() const override { return !is_filter_prepared_ || next_.segment < segments.size(); }
   void run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) override;

@@ -1,59 +1,59 @@
 #include "index/layout/layout.h"
 
-#include <cmath>
+#include <ranges>
 
 namespace driftless {
-namespace {
 
-// A layout is rebuilt when fewer of its rows are left.
-constexpr double kMinLiveShare = 0.75;
-
-}  // namespace
-
-std::vector<SegmentView> Layout::cover_positions(std::span<const SegmentView> segments, PositionRange range) {
-  positions = range;
-  initial_live_estimate = estimate_live_rows(segments, range);
-  std::vector<SegmentView> covered;
-  for (const SegmentView& view : segments) {
-    if (find_row(view, range.begin) < find_row(view, range.end)) {
-      covered.push_back(view);
-      segment_numbers.push_back(view.segment->get_number());
-    }
+std::optional<LayoutEntry> Layout::find_entry(uint64_t segment_number, uint32_t row) const {
+  const auto range = std::ranges::partition_point(ranges, [&](const SegmentRange& other) {
+    return std::pair(other.segment_number, other.end_row) <= std::pair(segment_number, row);
+  });
+  if (range == ranges.end() || range->segment_number != segment_number || range->first_row > row) {
+    return std::nullopt;
   }
-  DRIFTLESS_CHECK(covered.size() <= LayoutEntry::kMaxSegmentCount);
-  return covered;
+  return LayoutEntry(range - ranges.begin(), row);
 }
 
-double estimate_live_rows(std::span<const SegmentView> segments, PositionRange positions) {
+bool Layout::has_segment(uint64_t segment_number) const {
+  return std::ranges::binary_search(ranges, segment_number, {}, &SegmentRange::segment_number);
+}
+
+std::vector<const SegmentView*> Layout::match_segments(std::span<const SegmentView> segments) const {
+  std::vector<const SegmentView*> views(ranges.size());
+  std::ranges::transform(ranges, views.begin(), [&](const SegmentRange& range) {
+    return find_segment(segments, range.segment_number);
+  });
+  return views;
+}
+
+bool Layout::has_damaged_rows(RangeViews views) const {
+  bool is_found = false;
+  visit_damaged_rows(views, [&](LayoutEntry /*row*/) { return !(is_found = true); });
+  return is_found;
+}
+
+const SegmentView* find_segment(std::span<const SegmentView> segments, uint64_t segment_number) {
+  const auto view = std::ranges::lower_bound(segments, segment_number, {}, &SegmentView::segment_number);
+  return view != segments.end() && view->segment_number == segment_number ? &*view : nullptr;
+}
+
+double estimate_live_rows(std::span<const SegmentView> segments, RowPosition begin, RowPosition end) {
   double estimate = 0;
   for (const SegmentView& view : segments) {
-    if (const double row_count = find_row(view, positions.end) - find_row(view, positions.begin);
-        row_count > 0) {
-      estimate += row_count * (view.row_count - view.deletion_count) / view.row_count;
-    }
+    estimate += estimate_live_rows(view, find_row(view, std::max(begin, end)) - find_row(view, begin));
   }
   return estimate;
 }
 
-RowPosition get_end_position(std::span<const SegmentView> segments) {
-  return segments.empty() ? 0 : segments.back().segment->get_position(segments.back().row_count);
-}
-
-bool is_layout_depleted(std::span<const SegmentView> segments, const Layout& layout) {
-  return estimate_live_rows(segments, layout.positions) < kMinLiveShare * layout.initial_live_estimate;
-}
-
-RowPosition find_split_position(std::span<const SegmentView> segments, PositionRange positions,
-                                double max_row_count) {
-  const double row_count = estimate_live_rows(segments, positions);
-  double remaining = row_count / std::ceil(row_count / max_row_count);
-  for (const SegmentView& view : segments) {
-    remaining -= estimate_live_rows({&view, 1}, positions);
-    if (remaining <= 0) {
-      return view.segment->get_position(view.row_count);
+size_t count_rows_from(std::span<const SegmentView> segments, RowPosition begin) {
+  size_t row_count = 0;
+  for (const SegmentView& view : std::views::reverse(segments)) {
+    if (view.segment_number < begin >> kRowBits) {
+      break;
     }
+    row_count += view.row_count - find_row(view, begin);
   }
-  return positions.end;
+  return row_count;
 }
 
 }  // namespace driftless

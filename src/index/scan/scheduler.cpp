@@ -71,8 +71,8 @@ WorkCost compute_allowance(const Search& search, size_t shard_count) {
 ScheduledSearch::ScheduledSearch(std::shared_ptr<Submission> owner, size_t index, IndexQuery query)
     : submission(std::move(owner)),
       query_index(index),
-      search(Search::create(std::move(query), submission->snapshots)),
-      account{compute_allowance(*search, submission->snapshots.size())} {}
+      search(Search::create(std::move(query), submission->scope)),
+      account{compute_allowance(*search, submission->scope.snapshots.size())} {}
 
 void ScheduledSearch::deliver_result() {
   error = error ? error : search->error;

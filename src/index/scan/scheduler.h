@@ -14,7 +14,7 @@ namespace driftless {
 
 // What the queries of one call of ScanEngine::submit share.
 struct Submission {
-  std::vector<IndexSnapshotPointer> snapshots;
+  SearchScope scope;
   TimePoint arrival_time;
   TimePoint deadline;
   QueryCallback on_result;

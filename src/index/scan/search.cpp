@@ -6,6 +6,23 @@
 #include "index/scan/filter_parser.h"
 
 namespace driftless {
+namespace {
+
+// A longer evaluation is left to the filter plan.
+constexpr WorkCost kMaxOwnBitmapCost = std::chrono::microseconds(300);
+
+// A search of a few of a node's shards meets many rows of the others for each hit. True if listing its own
+// rows takes less time than rejecting those.
+bool has_few_own_rows(const Search& search) {
+  constexpr double kMaxOwnShare = 0.25;
+  constexpr double kListedRowsPerRejectedRow = 40;
+  const auto own_count = static_cast<double>(search.row_count - search.foreign_row_count);
+  const double own_share = own_count / static_cast<double>(search.row_count + 1);
+  return search.foreign_row_count > 0 && own_share < kMaxOwnShare &&
+         own_count * own_share < kListedRowsPerRejectedRow * search.query.get_likely_hit_count();
+}
+
+}  // namespace
 
 Status check_query_code(const Code& code) {
   if (std::ranges::min(code) < -127) {
@@ -15,35 +32,21 @@ Status check_query_code(const Code& code) {
   return {};
 }
 
-std::unique_ptr<Search> Search::create(IndexQuery query, std::span<const IndexSnapshotPointer> snapshots) {
-  if (!snapshots.empty() && snapshots.front()->get_scorer()->find_cell_axes() != nullptr) {
-    return std::make_unique<CellSearch>(std::move(query), snapshots);
+std::unique_ptr<Search> Search::create(IndexQuery query, const SearchScope& scope) {
+  if (!scope.snapshots.empty() && scope.snapshots.front()->get_scorer()->find_cell_axes() != nullptr) {
+    return std::make_unique<CellSearch>(std::move(query), scope);
   }
-  return std::make_unique<ExhaustiveSearch>(std::move(query), snapshots);
+  return std::make_unique<ExhaustiveSearch>(std::move(query), scope);
 }
 
-Search::Search(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
-    : query(std::move(index_query)), collector(query, segments, *this) {
-  for (const IndexSnapshotPointer& snapshot : snapshots) {
-    RowPosition uncovered_begin = 0;
-    for (const LayoutView& view : snapshot->get_layouts()) {
-      layouts.push_back({&view, static_cast<uint32_t>(segments.size())});
-      uncovered_begin = view.layout->positions.end;
-    }
-    const size_t first_segment = segments.size();
-    for (const SegmentView& view : snapshot->get_segments()) {
-      segments.push_back(&view);
-      row_count += view.row_count;
-    }
-    for (auto segment = static_cast<uint32_t>(segments.size()); segment-- > first_segment;) {
-      const uint32_t first_row = find_row(*segments[segment], uncovered_begin);
-      if (first_row == segments[segment]->row_count) {
-        break;
-      }
-      first_uncovered_rows.push_back({segment, first_row});
-    }
-  }
-}
+Search::Search(IndexQuery index_query, const SearchScope& scope)
+    : query(std::move(index_query)),
+      segments(scope.segments),
+      layouts(scope.layouts),
+      first_uncovered_rows(scope.first_uncovered_rows),
+      foreign_row_count(scope.foreign_row_count),
+      row_count(scope.row_count + foreign_row_count),
+      collector(query, segments, *this) {}
 
 void Search::prepare_filter(WorkCost& cost) {
   if (query.accepted_rows) {
@@ -54,7 +57,11 @@ void Search::prepare_filter(WorkCost& cost) {
     error = status.error();
     return;
   }
-  if (!query.filter || query.filter->conditions.empty()) {
+  const bool selects_own_rows = has_few_own_rows(*this);
+  if (!query.filter && selects_own_rows) {
+    query.filter = std::make_shared<const Filter>();
+  }
+  if (!query.filter || (query.filter->conditions.empty() && !selects_own_rows)) {
     return;
   }
   if (const Status status = check_ranges_are_decided(*query.filter, segments, cost); !status) {
@@ -62,6 +69,9 @@ void Search::prepare_filter(WorkCost& cost) {
     return;
   }
   filter.emplace(*query.filter, segments);
+  if (selects_own_rows) {
+    filter->build_bitmaps(cost, cost + kMaxOwnBitmapCost);
+  }
 }
 
 }  // namespace driftless

@@ -18,7 +18,26 @@ constexpr double kMinMergeGrowth = 1.5;
 constexpr size_t kRowsPerDeletion = 5;
 constexpr size_t kCapacityPerDeletion = 64;
 
+bool has_many_deletions(size_t row_count, size_t deletion_count, size_t segment_capacity) {
+  return deletion_count > segment_capacity / kCapacityPerDeletion &&
+         deletion_count * kRowsPerDeletion >= row_count;
+}
+
+SegmentView create_view(const std::shared_ptr<Segment>& segment) {
+  return {segment,
+          segment->get_number(),
+          segment->get_row_count(),
+          segment->get_deletion_count(),
+          segment->get_attribute_index(),
+          segment->get_vectors()};
+}
+
 }  // namespace
+
+bool has_rows_to_compact(const SegmentView& view, size_t segment_capacity) {
+  return view.deletion_count < view.row_count &&
+         has_many_deletions(view.row_count, view.deletion_count, segment_capacity);
+}
 
 RowStore::RowStore(size_t segment_capacity, ColumnFactory create_column)
     : segment_capacity_(segment_capacity), create_column_(std::move(create_column)) {}
@@ -30,8 +49,7 @@ Segment& RowStore::open_segment() {
     slots_.resize(std::max(slots_.size(), slot + 1));
     // A huge page would be mostly empty in a small index, and a node may hold hundreds of those.
     const PageSize page_size = row_count_ + 1 >= segment_capacity_ ? PageSize::kHuge : PageSize::kSmall;
-    slots_[slot] =
-        std::make_shared<Segment>(next_segment_number_++, segment_capacity_, create_column_(page_size));
+    slots_[slot] = std::make_shared<Segment>(segment_capacity_, create_column_(page_size));
     slots_by_age_.push_back(slot);
     append_slot_ = slot;
   }
@@ -56,6 +74,7 @@ void RowStore::put_row(RowId id, const RowValues& values, std::string_view vecto
                        RowAttributesPointer attributes) {
   row_count_ -= id_table_.delete_row(id) ? 1 : 0;
   const uint32_t row = open_segment().append_row(id, values, vector, std::move(attributes));
+  end_position_ = slots_[*append_slot_]->get_position(row + 1);
   id_table_.insert_row({*append_slot_, static_cast<uint16_t>(row)}, id);
   if (row == segment_capacity_ - 1) {
     append_slot_.reset();
@@ -105,8 +124,7 @@ std::vector<SegmentView> RowStore::get_views() const {
   std::vector<SegmentView> views;
   views.reserve(slots_by_age_.size());
   for (const uint16_t slot : slots_by_age_) {
-    views.push_back({slots_[slot], slots_[slot]->get_row_count(), slots_[slot]->get_deletion_count(),
-                     slots_[slot]->get_attribute_index(), slots_[slot]->get_vectors()});
+    views.push_back(create_view(slots_[slot]));
   }
   return views;
 }
@@ -147,8 +165,18 @@ bool RowStore::has_attribute_merge_backlog() const {
 }
 
 bool RowStore::is_compaction_due(const Segment& segment) const {
-  return segment.get_deletion_count() > segment_capacity_ / kCapacityPerDeletion &&
-         segment.get_deletion_count() * kRowsPerDeletion >= segment.get_row_count();
+  return has_many_deletions(segment.get_row_count(), segment.get_deletion_count(), segment_capacity_);
+}
+
+std::vector<SegmentView> RowStore::list_views_without_vectors(size_t max_count) const {
+  std::vector<SegmentView> views;
+  for (const uint16_t slot : slots_by_age_) {
+    if (const Segment& segment = *slots_[slot];
+        views.size() < max_count && is_compaction_due(segment) && !segment.get_vectors()) {
+      views.push_back(create_view(slots_[slot]));
+    }
+  }
+  return views;
 }
 
 std::optional<uint16_t> RowStore::choose_slot_to_compact() const {

@@ -15,6 +15,9 @@ struct AttributeMerge {
   std::vector<AttributeTable::Pointer> tables;
 };
 
+// True if the segment's compaction is due, and has rows to move.
+bool has_rows_to_compact(const SegmentView& view, size_t segment_capacity);
+
 // An edit deletes the old row and appends a new one. Not thread-safe.
 class RowStore {
  public:
@@ -41,6 +44,8 @@ class RowStore {
   std::optional<StoredRow> find_intact_row(std::string_view id, const RowValues& values,
                                            const RowAttributes& attributes) const;
   size_t get_row_count() const { return row_count_; }
+  // Returns the position after the last appended row.
+  RowPosition get_end_position() const { return end_position_; }
   size_t get_id_entry_count() const { return id_table_.get_entry_count(); }
 
   // Returns the current state of all segments, oldest first.
@@ -48,6 +53,10 @@ class RowStore {
   std::vector<std::shared_ptr<Segment>> list_segments() const;
 
   bool is_compaction_due(const Segment& segment) const;
+  // True if run_compaction_step() has work.
+  bool has_segment_to_compact() const { return compaction_slot_ || choose_slot_to_compact(); }
+  // Returns up to max_count segments whose compaction is due, but needs their vectors back.
+  std::vector<SegmentView> list_views_without_vectors(size_t max_count) const;
   // Moves some rows out of a segment with many deletions, and drops it once empty. Returns false if there
   // is no such segment with its vectors.
   bool run_compaction_step();
@@ -76,7 +85,7 @@ class RowStore {
   IdTable id_table_{slots_};
   size_t expected_row_count_ = 0;
   size_t row_count_ = 0;
-  uint64_t next_segment_number_ = 0;
+  RowPosition end_position_ = 0;
   std::optional<uint16_t> compaction_slot_;
   size_t compaction_row_ = 0;
   mutable RowAddress last_found_{};

@@ -10,9 +10,14 @@
 #include "index/attributes/packed_array.h"
 
 namespace driftless {
+namespace {
 
-Segment::Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn> vectors)
-    : number_(number),
+std::atomic<uint64_t> next_segment_number = 0;
+
+}  // namespace
+
+Segment::Segment(size_t capacity, std::shared_ptr<VectorColumn> vectors)
+    : number_(next_segment_number++),
       capacity_(capacity),
       vectors_(std::move(vectors)),
       ids_(capacity),

@@ -27,8 +27,9 @@ class Segment {
  public:
   static constexpr size_t kMaxCapacity = size_t{1} << kRowBits;
 
-  Segment(uint64_t number, size_t capacity, std::shared_ptr<VectorColumn> vectors);
+  Segment(size_t capacity, std::shared_ptr<VectorColumn> vectors);
 
+  // Unique in the process, and greater than those of all earlier segments.
   uint64_t get_number() const { return number_; }
   RowPosition get_position(uint32_t row) const { return (number_ << kRowBits) + row; }
 
@@ -103,7 +104,7 @@ class Segment {
 
 // Returns the first row of view from position on, or its row count.
 inline uint32_t find_row(const SegmentView& view, RowPosition position) {
-  const RowPosition first_position = view.segment->get_position(0);
+  const RowPosition first_position = view.segment_number << kRowBits;
   return std::clamp(position, first_position, first_position + view.row_count) - first_position;
 }
 

@@ -18,7 +18,8 @@ using RowPredicate = std::function<bool(std::string_view id, uint64_t version)>;
 // The state of one segment at the time of a snapshot. Later appends and deletions are invisible.
 struct SegmentView {
   std::shared_ptr<const Segment> segment;
-  uint32_t row_count = 0;  // Including deleted rows.
+  uint64_t segment_number = 0;  // Reading it from the segment would be a cache miss.
+  uint32_t row_count = 0;       // Including deleted rows.
   uint32_t deletion_count = 0;
   std::shared_ptr<const AttributeIndex> attributes;
   std::shared_ptr<const VectorColumn> vectors;  // Null once the layouts hold them all.

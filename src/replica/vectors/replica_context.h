@@ -8,6 +8,7 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "drift/drift_service.h"
+#include "index/layout/layout_registry.h"
 #include "index/snapshot.h"
 #include "replica/vectors/chunk_ranking.h"
 #include "replica/vectors/vector_cache.h"
@@ -74,6 +75,7 @@ struct NodeContext {
   std::function<void()> wake_workers;
   std::function<Duration()> get_scan_queueing_delay;
   VectorCache vector_cache;
+  LayoutRegistry layout_registry;
   std::atomic<bool> is_stopping = false;  // Ends the workers, and their long steps.
 };
 

@@ -8,6 +8,12 @@
 #include "replica/vectors/row_integrity.h"
 
 namespace driftless {
+namespace {
+
+// Each step wakes all workers, which then visit every replica of the node.
+constexpr Duration kMaintenanceQuantum = std::chrono::milliseconds(4);
+
+}  // namespace
 
 // Holds mutex_. At its end, it publishes the changes, and then runs the callbacks with no lock held.
 class SCOPED_LOCKABLE SpaceVectors::Transaction {
@@ -36,7 +42,9 @@ SpaceVectors::SpaceVectors(std::shared_ptr<ReplicaContext> replica, proto::Space
     : replica_(std::move(replica)),
       space_state_(std::move(space_state)),
       index_(SpaceId{space_state_.space()},
-             {.run_urgent_step = std::bind_front(&ThreadPool::run_task, &replica_->node.flush_pool)}),
+             {.maintenance_quantum = kMaintenanceQuantum,
+              .run_urgent_step = std::bind_front(&ThreadPool::run_task, &replica_->node.flush_pool),
+              .layout_registry = &replica_->node.layout_registry}),
       tracker_(applied_position, last_version, replica_->node.repair_delay),
       published_(std::make_shared<PublishedVectors>(*replica_, index_, applied_position)) {
   index_.reserve(replica_->store->get_state().passage_count());

@@ -151,7 +151,7 @@ TEST(FilterIndexTest, a_mask_has_all_accepted_rows_and_few_others) {
   rows.finish_maintenance();
   const IndexSnapshotPointer snapshot = rows.index.get_snapshot();
   const CellLayout& layout = rows.get_first_layout();
-  const std::vector<const SegmentView*> segments = match_segments(layout, snapshot->get_segments());
+  const std::vector<const SegmentView*> segments = layout.match_segments(snapshot->get_segments());
   for (int count = 0; count < 200; ++count) {
     const std::string text = rows.generate_condition();
     const Filter filter = parse_filter_text(text).value();
@@ -161,16 +161,14 @@ TEST(FilterIndexTest, a_mask_has_all_accepted_rows_and_few_others) {
       BlockMask mask{};
       mask.reset_tiles(partition.tile_count);
       layout.filter_index.apply_condition(condition, block++, mask);
-      layout.visit_rows(partition, [&](LayoutEntry row) {
-        if (is_entry_visible(segments, row)) {
-          const Slot slot = layout.locate_row(row).slot;
-          const bool is_kept = (mask.get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) != 0;
-          WorkCost cost{};
-          const bool is_accepted =
-              segments[row.get_segment_index()]->attributes->matches_filter(filter, row.get_row(), cost);
-          EXPECT_TRUE(is_kept || !is_accepted) << text;
-          false_positive_count += is_kept && !is_accepted ? 1 : 0;
-        }
+      layout.visit_rows(partition, segments, [&](LayoutEntry row) {
+        const Slot slot = layout.locate_row(row).slot;
+        const bool is_kept = (mask.get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) != 0;
+        WorkCost cost{};
+        const bool is_accepted =
+            segments[row.get_segment_index()]->attributes->matches_filter(filter, row.get_row(), cost);
+        EXPECT_TRUE(is_kept || !is_accepted) << text;
+        false_positive_count += is_kept && !is_accepted ? 1 : 0;
         return true;
       });
     }

@@ -53,7 +53,8 @@ TEST(RareGroupSweepTest, bounds_a_search_with_few_groups_and_finds_the_rare_ones
                              .group_field = encode_field("group")};
       const IndexHits expected_hits = search_reference(mirrored.reference, query);
       EXPECT_EQ(engine.search({snapshot}, {query}).value().front(), expected_hits);
-      const std::unique_ptr<Search> search = Search::create(query, {&snapshot, 1});
+      const SearchScope scope({snapshot});
+      const std::unique_ptr<Search> search = Search::create(query, scope);
       EXPECT_LT(offer_near_rows(*search), kRowCount / 4);
       EXPECT_EQ(search->collector.make_hits().value(), expected_hits);
     }
@@ -73,7 +74,8 @@ TEST(RareGroupSweepTest, needs_no_sweep_once_the_groups_are_known_and_finds_a_ne
     const IndexQuery query{.vector = generate_uniform_vector(random, 5),
                            .filter = make_filter(""),
                            .group_field = encode_field("group")};
-    const std::unique_ptr<Search> search = Search::create(query, {&snapshot, 1});
+    const SearchScope scope({snapshot});
+    const std::unique_ptr<Search> search = Search::create(query, scope);
     const size_t offer_count = offer_near_rows(*search);
     EXPECT_EQ(search->collector.make_hits().value(), search_reference(mirrored.reference, query));
     return offer_count;

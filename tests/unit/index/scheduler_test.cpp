@@ -58,10 +58,11 @@ class SchedulerTest : public testing::Test {
 
   const Outcome& submit_query(const IndexQuery& query, Duration timeout = std::chrono::hours(1)) {
     Outcome& outcome = outcomes_.emplace_back();
-    auto submission = std::make_shared<Submission>(Submission{
-        snapshots_, now_, now_ + timeout, [&outcome, this, start = now_](size_t, Result<IndexHits> hits) {
-          outcome = {std::move(hits), now_ - start};
-        }});
+    auto submission = std::make_shared<Submission>(
+        Submission{SearchScope(snapshots_), now_, now_ + timeout,
+                   [&outcome, this, start = now_](size_t, Result<IndexHits> hits) {
+                     outcome = {std::move(hits), now_ - start};
+                   }});
     scheduler_.add_search(std::make_unique<ScheduledSearch>(std::move(submission), 0, query));
     return outcome;
   }

@@ -39,9 +39,8 @@ FilterIndexBuilder::FilterIndexBuilder(CellLayout& layout, std::span<const Segme
   index_.blocks_.resize(layout.partitions.size() +
                         divide_rounding_up(duplicates_.size(), FilterIndex::kBlockPositionCount));
   std::vector<RowBinning::SegmentInput> inputs;
-  for (const SegmentView& view : segments) {
-    inputs.push_back(
-        {view.attributes, {find_row(view, layout.positions.begin), find_row(view, layout.positions.end)}});
+  for (size_t index = 0; const SegmentRange& range : layout.ranges) {
+    inputs.push_back({segments[index++].attributes, {range.first_row, range.end_row}});
     segment_rows_.push_back(inputs.back().rows);
     index_.row_count_ += inputs.back().rows.get_size();
   }

@@ -9,7 +9,7 @@ namespace driftless {
 // Its phases are like those of a BuildJob: it samples each segment, bins each segment, and builds each block.
 class FilterIndexBuilder {
  public:
-  // segments are those of the layout, which must outlive the builder.
+  // segments has a view for each range of the layout, which must outlive the builder.
   FilterIndexBuilder(CellLayout& layout, std::span<const SegmentView> segments);
 
   // Returns the step count of the next phase, or zero at the end. No step is running meanwhile.

@@ -10,15 +10,23 @@ constexpr size_t kMaxPartitionVectorBytes = size_t{16} << 20;
 // Of the time to build a layout.
 constexpr double kArrangementShare = 0.25;
 
+std::shared_ptr<CellLayout> create_layout(std::vector<SegmentRange> ranges) {
+  DRIFTLESS_CHECK(ranges.size() <= LayoutEntry::kMaxSegmentCount);
+  auto layout = std::make_shared<CellLayout>();
+  layout->ranges = std::move(ranges);
+  return layout;
+}
+
 }  // namespace
 
-CellBuilder::CellBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
+CellBuilder::CellBuilder(std::vector<SegmentRange> ranges, std::vector<SegmentView> segments,
                          std::vector<LayoutPointer> old_layouts, SpaceScorerPointer scorer,
                          const CellLayoutOptions& options)
     : scorer_(std::move(scorer)),
       axes_(*scorer_->find_cell_axes()),
       max_tile_count_(std::min(kMaxPartitionTileCount, options.partition_tile_count)),
-      sources_(layout_->cover_positions(segments, positions), positions, std::move(old_layouts), axes_),
+      layout_(create_layout(std::move(ranges))),
+      sources_(*layout_, std::move(segments), std::move(old_layouts), axes_),
       cell_rows_(axes_.cell_count),
       cells_(axes_.cell_count) {}
 
@@ -133,10 +141,9 @@ void CellBuilder::plan_partitions() {
 
 void CellBuilder::allocate_slots() {
   size_t row_count = 0;
-  for (const SegmentView& view : sources_.get_segments()) {
-    const CellLayout::SegmentSlots& segment = layout_->segment_slots.emplace_back(CellLayout::SegmentSlots{
-        find_row(view, layout_->positions.begin), find_row(view, layout_->positions.end), row_count});
-    row_count += segment.end_row - segment.first_row;
+  for (const SegmentRange& range : layout_->ranges) {
+    layout_->segment_slots.push_back({range.first_row, range.end_row, row_count});
+    row_count += range.get_row_count();
   }
   layout_->slots.emplace(row_count, choose_page_size(*layout_));
 }

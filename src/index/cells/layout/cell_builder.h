@@ -13,9 +13,9 @@ namespace driftless {
 
 class CellBuilder : public BuildJob {
  public:
-  // Takes the rows of `positions` that are visible in segments. Either old_layouts cover them all, or there
-  // are none.
-  CellBuilder(const std::vector<SegmentView>& segments, PositionRange positions,
+  // Takes the rows of each range that are visible in its element of segments. Either old_layouts cover them
+  // all, or there are none.
+  CellBuilder(std::vector<SegmentRange> ranges, std::vector<SegmentView> segments,
               std::vector<LayoutPointer> old_layouts, SpaceScorerPointer scorer,
               const CellLayoutOptions& options);
 
@@ -38,7 +38,7 @@ class CellBuilder : public BuildJob {
   const SpaceScorerPointer scorer_;
   const CellAxes& axes_;
   const size_t max_tile_count_;
-  const std::shared_ptr<CellLayout> layout_ = std::make_shared<CellLayout>();
+  const std::shared_ptr<CellLayout> layout_;
   const SourceRows sources_;
 
   Phase phase_ = Phase::kNone;

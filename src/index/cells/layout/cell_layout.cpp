@@ -22,14 +22,6 @@ CellLayout::Location CellLayout::locate_row(LayoutEntry row) const {
   return {&partition, static_cast<Slot>(slot - partition.first_tile * kTileRowCount)};
 }
 
-std::optional<LayoutEntry> CellLayout::find_entry(const Segment& segment, uint32_t row) const {
-  if (segment.get_position(row) < positions.begin || segment.get_position(row) >= positions.end) {
-    return std::nullopt;
-  }
-  return LayoutEntry(
-      std::ranges::lower_bound(segment_numbers, segment.get_number()) - segment_numbers.begin(), row);
-}
-
 bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint,
                                size_t check_number) const {
   // Checksums cover all postings against damage. This sample also covers their construction, at 0.3 us a
@@ -59,34 +51,42 @@ bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage, Vect
   return has_postings;
 }
 
-void CellLayout::visit_rows(const Partition& partition, absl::FunctionRef<bool(LayoutEntry)> visit) const {
-  for (size_t index = 0; index < segment_slots.size(); ++index) {
-    for (uint32_t row = segment_slots[index].first_row; const uint32_t slot : get_slots(index)) {
-      if (slot / kTileRowCount - partition.first_tile < partition.tile_count && !visit({index, row})) {
-        return;
+bool CellLayout::visit_rows(const Partition& partition, RangeViews views,
+                            absl::FunctionRef<bool(LayoutEntry)> visit) const {
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    if (views[index] == nullptr) {
+      continue;
+    }
+    for (uint32_t row = ranges[index].first_row; const uint32_t slot : get_slots(index)) {
+      if (slot / kTileRowCount - partition.first_tile < partition.tile_count &&
+          is_row_visible(*views[index], row) && !visit({index, row})) {
+        return false;
       }
       ++row;
     }
   }
+  return true;
 }
 
-void CellLayout::visit_damaged_rows(std::optional<size_t> check_number,
-                                    absl::FunctionRef<void(LayoutEntry)> visit) const {
-  if (check_number) {
-    partitions[*check_number % partitions.size()].verify_checksum();
-    filter_index.verify_part(*check_number);
-    if (*check_number % partitions.size() == 0) {
-      term_directory.verify_checksum();
-    }
+void CellLayout::verify_part(size_t check_number) const {
+  partitions[check_number % partitions.size()].verify_checksum();
+  filter_index.verify_part(check_number);
+  if (check_number % partitions.size() == 0) {
+    term_directory.verify_checksum();
   }
+}
+
+void CellLayout::visit_damaged_rows(RangeViews views, absl::FunctionRef<bool(LayoutEntry)> visit) const {
   for (const Partition& partition : partitions) {
-    if (partition.is_damaged) {
-      visit_rows(partition, [&](LayoutEntry row) {
-        visit(row);
-        return true;
-      });
+    if (partition.is_damaged && !partition.is_vacated && !visit_rows(partition, views, visit)) {
+      return;
     }
   }
+}
+
+bool CellLayout::is_damaged() const {
+  return filter_index.is_damaged() || term_directory.is_damaged() ||
+         std::ranges::any_of(partitions, &Partition::is_damaged);
 }
 
 size_t CellLayout::get_size_bytes() const {
@@ -97,24 +97,6 @@ size_t CellLayout::get_size_bytes() const {
     size_bytes += partition.bytes.size();
   }
   return size_bytes;
-}
-
-std::vector<const SegmentView*> match_segments(const Layout& layout, std::span<const SegmentView> segments) {
-  const auto get_number = [](const SegmentView& view) { return view.segment->get_number(); };
-  std::vector<const SegmentView*> matches(layout.segment_numbers.size());
-  std::ranges::transform(layout.segment_numbers, matches.begin(), [&](uint64_t number) {
-    const auto view = std::ranges::lower_bound(segments, number, {}, get_number);
-    return view != segments.end() && get_number(*view) == number ? &*view : nullptr;
-  });
-  return matches;
-}
-
-bool has_visible_rows(const CellLayout& layout, const Partition& partition,
-                      std::span<const SegmentView* const> segments) {
-  bool is_found = false;
-  layout.visit_rows(partition,
-                    [&](LayoutEntry row) { return !(is_found = is_entry_visible(segments, row)); });
-  return is_found;
 }
 
 }  // namespace driftless

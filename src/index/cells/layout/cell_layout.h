@@ -24,7 +24,7 @@ class PartitionStorage {
 };
 
 struct CellLayout : Layout {
-  // The rows of one segment that lie in the layout's positions.
+  // The rows of one of the layout's ranges.
   struct SegmentSlots {
     uint32_t first_row;
     uint32_t end_row;
@@ -69,19 +69,23 @@ struct CellLayout : Layout {
     }
   }
   Location locate_row(LayoutEntry row) const;
-  // Returns nothing if the row is outside the layout's positions.
-  std::optional<LayoutEntry> find_entry(const Segment& segment, uint32_t row) const;
   // True if the row's slot has its entry, and exactly the passage's fingerprint, cell and coordinates. It
   // also looks up the postings of a few terms, which check_number selects. A missing one marks the partition
   // as damaged.
   bool holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint,
                      size_t check_number) const;
 
-  // Calls visit with the rows of the partition, and with some deleted ones, until it returns false. Reads
-  // nothing from the partition's arrays.
-  void visit_rows(const Partition& partition, absl::FunctionRef<bool(LayoutEntry)> visit) const;
-  void visit_damaged_rows(std::optional<size_t> check_number,
-                          absl::FunctionRef<void(LayoutEntry)> visit) const override;
+  // Calls visit with the visible rows of the partition. Returns false as soon as visit does. Reads nothing
+  // from the partition's arrays, which may be damaged.
+  bool visit_rows(const Partition& partition, RangeViews views,
+                  absl::FunctionRef<bool(LayoutEntry)> visit) const;
+  bool has_visible_rows(const Partition& partition, RangeViews views) const {
+    return !visit_rows(partition, views, [](LayoutEntry /*row*/) { return false; });
+  }
+  void verify_part(size_t check_number) const override;
+  void visit_damaged_rows(RangeViews views, absl::FunctionRef<bool(LayoutEntry)> visit) const override;
+  // True if any part has failed its checksum.
+  bool is_damaged() const;
   size_t get_size_bytes() const override;
 
   std::deque<Partition> partitions;
@@ -97,18 +101,5 @@ struct CellLayout : Layout {
 inline const CellLayout& get_cell_layout(const LayoutPointer& layout) {
   return static_cast<const CellLayout&>(*layout);
 }
-
-// Returns the view of each of the layout's segments, or null if compaction has dropped it.
-std::vector<const SegmentView*> match_segments(const Layout& layout, std::span<const SegmentView> segments);
-
-// segments is a result of match_segments().
-inline bool is_entry_visible(std::span<const SegmentView* const> segments, LayoutEntry row) {
-  const SegmentView* view = segments[row.get_segment_index()];
-  return view != nullptr && is_row_visible(*view, row.get_row());
-}
-
-// The same for any row of a partition, which may be damaged.
-bool has_visible_rows(const CellLayout& layout, const Partition& partition,
-                      std::span<const SegmentView* const> segments);
 
 }  // namespace driftless

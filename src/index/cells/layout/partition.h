@@ -122,7 +122,7 @@ struct Partition {
   uint32_t tile_count = 0;
   float max_norm = 0;  // Of any row's coordinates.
   mutable std::atomic<bool> is_damaged = false;
-  mutable std::atomic<bool> is_vacated = false;  // It is damaged, and a search has seen all its rows deleted.
+  mutable std::atomic<bool> is_vacated = false;  // It is damaged, and no snapshot sees any of its rows.
 
   std::array<uint8_t, kMaxPartitionWordCount> word_ranges{};  // The index of each word's first range.
   const CacheLine* groups = nullptr;

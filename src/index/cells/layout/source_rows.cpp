@@ -9,17 +9,18 @@
 
 namespace driftless {
 
-SourceRows::SourceRows(std::vector<SegmentView> segments, PositionRange positions,
+SourceRows::SourceRows(const Layout& layout, std::vector<SegmentView> segments,
                        std::vector<LayoutPointer> old_layouts, const CellAxes& axes)
-    : segments_(std::move(segments)),
-      positions_(positions),
-      old_layouts_(std::move(old_layouts)),
-      axes_(axes) {
-  for (const LayoutPointer& layout : old_layouts_) {
-    for (const Partition& partition : get_cell_layout(layout).partitions) {
+    : layout_(layout), segments_(std::move(segments)), old_layouts_(std::move(old_layouts)), axes_(axes) {
+  for (const LayoutPointer& old_layout : old_layouts_) {
+    for (const Partition& partition : get_cell_layout(old_layout).partitions) {
       partitions_.push_back({&partition, old_segments_.size()});
     }
-    old_segments_.push_back(match_segments(*layout, segments_));
+    std::vector<const SegmentView*>& views = old_segments_.emplace_back();
+    for (const SegmentRange& range : old_layout->ranges) {
+      const std::optional<LayoutEntry> entry = layout.find_entry(range.segment_number, range.first_row);
+      views.push_back(entry ? &segments_[entry->get_segment_index()] : nullptr);
+    }
   }
   DRIFTLESS_CHECK(partitions_.size() < SourceRow::kNoPartition);
 }
@@ -27,8 +28,7 @@ SourceRows::SourceRows(std::vector<SegmentView> segments, PositionRange position
 bool SourceRows::collect_rows(size_t source, std::span<std::vector<SourceRow>> cell_rows) const {
   if (old_layouts_.empty()) {
     const SegmentView& view = segments_[source];
-    for (uint32_t row = find_row(view, positions_.begin), end = find_row(view, positions_.end); row < end;
-         ++row) {
+    for (uint32_t row = layout_.ranges[source].first_row; row < layout_.ranges[source].end_row; ++row) {
       if (is_row_visible(view, row)) {
         const auto cell = static_cast<uint8_t>(get_encoded_vector(view, row).front());
         DRIFTLESS_CHECK(cell < cell_rows.size());
@@ -40,7 +40,7 @@ bool SourceRows::collect_rows(size_t source, std::span<std::vector<SourceRow>> c
   const auto [partition, layout_index] = partitions_[source];
   const std::vector<const SegmentView*>& segments = old_segments_[layout_index];
   if (!partition->verify_checksum()) {
-    return !has_visible_rows(get_cell_layout(old_layouts_[layout_index]), *partition, segments);
+    return !get_cell_layout(old_layouts_[layout_index]).has_visible_rows(*partition, segments);
   }
   for (const CellRange& range : partition->ranges) {
     for (uint32_t slot = range.get_first_slot(); slot < range.get_first_slot() + range.slot_count; ++slot) {

@@ -39,14 +39,14 @@ struct PostingWorkspace {
 // The const methods are thread-safe.
 class SourceRows {
  public:
-  // segments are those of the new layout, and old_layouts are those that it replaces. Without any, it takes
-  // the segments' encoded vectors. axes must outlive it.
-  SourceRows(std::vector<SegmentView> segments, PositionRange positions,
-             std::vector<LayoutPointer> old_layouts, const CellAxes& axes);
+  // segments has a view for each range of the new layout, and old_layouts are those that it replaces. Without
+  // any, it takes the segments' encoded vectors. layout and axes must outlive it.
+  SourceRows(const Layout& layout, std::vector<SegmentView> segments, std::vector<LayoutPointer> old_layouts,
+             const CellAxes& axes);
 
   const std::vector<SegmentView>& get_segments() const { return segments_; }
 
-  // A source is a partition or a segment.
+  // A source is a partition or a segment range.
   size_t get_source_count() const { return old_layouts_.empty() ? segments_.size() : partitions_.size(); }
   // Appends the source's visible rows to the element of their cell. Returns false if it has some and is
   // damaged.
@@ -76,11 +76,11 @@ class SourceRows {
   void prefetch_vectors(size_t index, size_t count, const GetRow& get_row) const;
   std::pair<CellCoordinates, VectorFingerprint> read_summary(SourceRow row) const;
 
+  const Layout& layout_;
   const std::vector<SegmentView> segments_;
-  const PositionRange positions_;
   const std::vector<LayoutPointer> old_layouts_;
   const CellAxes& axes_;
-  std::vector<std::vector<const SegmentView*>> old_segments_;  // From match_segments(), by old layout.
+  std::vector<std::vector<const SegmentView*>> old_segments_;  // The RangeViews of each old layout.
   std::vector<SourcePartition> partitions_;
 };
 

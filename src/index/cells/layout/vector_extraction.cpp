@@ -11,7 +11,7 @@ VectorExtraction::VectorExtraction(std::vector<SegmentView> segments, std::vecto
   }
   for (const LayoutPointer& pointer : layouts_) {
     const CellLayout& layout = get_cell_layout(pointer);
-    if (std::ranges::any_of(match_segments(layout, segments_), std::identity())) {
+    if (std::ranges::any_of(layout.match_segments(segments_), std::identity())) {
       for (const Partition& partition : layout.partitions) {
         partitions_.emplace_back(&layout, &partition);
       }
@@ -31,9 +31,9 @@ size_t VectorExtraction::start_next_phase() {
 
 double VectorExtraction::run_phase_step(size_t step) {
   const auto [layout, partition] = partitions_[step];
-  const std::vector<const SegmentView*> segments = match_segments(*layout, segments_);
+  const std::vector<const SegmentView*> segments = layout->match_segments(segments_);
   if (!partition->verify_checksum()) {
-    if (has_visible_rows(*layout, *partition, segments)) {
+    if (layout->has_visible_rows(*partition, segments)) {
       has_failed_ = true;
     }
     return 0;

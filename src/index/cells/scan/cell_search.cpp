@@ -52,8 +52,9 @@ struct CellSearch::Step {
   ScanStatistics& statistics;
 };
 
-CellSearch::CellSearch(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots)
-    : Search(std::move(index_query), snapshots), axes_(*snapshots.front()->get_scorer()->find_cell_axes()) {}
+CellSearch::CellSearch(IndexQuery index_query, const SearchScope& scope)
+    : Search(std::move(index_query), scope),
+      axes_(*scope.snapshots.front()->get_scorer()->find_cell_axes()) {}
 
 void CellSearch::run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) {
   Step step{cost, max_cost, workspace.cells, workspace.statistics};
@@ -119,15 +120,14 @@ Status CellSearch::check_partition_is_vacated(size_t layout_index, const Partiti
     return {};
   }
   const CellLayout& layout = get_cell_layout(layouts[layout_index].view->layout);
-  std::vector<const SegmentView*> views(layout.segment_numbers.size());
+  std::vector<const SegmentView*> views(layout.ranges.size());
   for (size_t segment = 0; segment < views.size(); ++segment) {
     const std::optional<SearchRow> row = layouts[layout_index].find_row({segment, 0});
     views[segment] = row ? segments[row->segment] : nullptr;
   }
-  if (has_visible_rows(layout, partition, views)) {
+  if (layout.has_visible_rows(partition, views)) {
     return make_error(ErrorCode::kUnavailable, "a partition of the index is damaged, and awaits its repair");
   }
-  partition.is_vacated = true;
   return {};
 }
 
@@ -377,14 +377,13 @@ std::vector<int32_t> CellSearch::compute_distances(uint32_t segment, std::span<c
   const SegmentView& view = *segments[segment];
   std::vector<const CellLayout*> segment_layouts;
   for (const SearchLayout& layout : layouts) {
-    if (layout.first_segment <= segment &&
-        std::ranges::count(layout.view->segment_indexes, segment - layout.first_segment) > 0) {
+    if (layout.view->layout->has_segment(view.segment_number)) {
       segment_layouts.push_back(&get_cell_layout(layout.view->layout));
     }
   }
   const auto score_row = [&](uint32_t row) {
     for (const CellLayout* layout : segment_layouts) {
-      if (const std::optional<LayoutEntry> entry = layout->find_entry(*view.segment, row)) {
+      if (const std::optional<LayoutEntry> entry = layout->find_entry(view.segment_number, row)) {
         const auto [partition, slot] = layout->locate_row(*entry);
         const CellRange& range = *partition->find_range(slot);
         int32_t score =

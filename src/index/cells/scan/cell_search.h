@@ -14,7 +14,7 @@ namespace driftless {
 class CellSearch final : public Search {
  public:
   // There is a snapshot, and its scorer has cell axes.
-  CellSearch(IndexQuery index_query, std::span<const IndexSnapshotPointer> snapshots);
+  CellSearch(IndexQuery index_query, const SearchScope& scope);
 
   bool needs_step() const override { return phase_ != Phase::kFinished; }
   void run_step(WorkCost& cost, WorkCost max_cost, ScanWorkspace& workspace) override;
@@ -36,7 +36,7 @@ class CellSearch final : public Search {
   Phase score_runs(Step& step);
   Phase score_unflushed_rows(Step& step);
 
-  // Fails unless the damaged partition has lost all its rows.
+  // Fails unless the damaged partition has lost all its rows of these snapshots.
   Status check_partition_is_vacated(size_t layout_index, const Partition& partition) const;
   // Gives each layout's rows to direct_scan_, or its partitions to order_.
   Status list_partitions(WorkCost& cost);

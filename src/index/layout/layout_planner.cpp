@@ -1,0 +1,384 @@
+#include "index/layout/layout_planner.h"
+
+#include "index/cells/layout/cell_builder.h"
+#include "index/layout/merge_policy.h"
+#include "index/store/row_store.h"
+
+namespace driftless {
+namespace {
+
+// Finding a shard's unflushed rows costs a search as much as scanning this many.
+constexpr size_t kRowsPerUnflushedShard = 16;
+constexpr double kSmallLayoutFlushCount = 32;
+// A layout is rebuilt when less than the first share of its rows is left. Below the second, its memory takes
+// precedence over loads and restores.
+constexpr double kMinLiveShare = 0.75;
+constexpr double kMinUrgentLiveShare = 0.5;
+// The merges of a size class have up to this many times the rows of the class before.
+constexpr double kSizeClassFactor = 8;
+constexpr size_t kMaxSizeClass = 3;
+// Merges from this class on leave the cores to restores, which searches wait for.
+constexpr size_t kMinPausedSizeClass = 2;
+constexpr Duration kMaxRestorePause = std::chrono::seconds(1);
+
+// Sorts the ranges, and joins adjacent ones.
+void join_ranges(std::vector<SegmentRange>& ranges) {
+  std::ranges::sort(ranges);
+  std::vector<SegmentRange> joined;
+  for (const SegmentRange& range : ranges) {
+    if (!joined.empty() && joined.back().segment_number == range.segment_number &&
+        joined.back().end_row == range.first_row) {
+      joined.back().end_row = range.end_row;
+    } else {
+      joined.push_back(range);
+    }
+  }
+  ranges = std::move(joined);
+}
+
+}  // namespace
+
+size_t LayoutPlanner::Member::count_unflushed_rows() const {
+  return has_cells() ? count_rows_from(rows.segments, flushed_end) : 0;
+}
+
+void LayoutPlanner::add_member(std::shared_ptr<LayoutMember> member) {
+  const uint64_t id = member->get_id();
+  members_.emplace(id, Member{std::move(member)});
+}
+
+void LayoutPlanner::update_plan(const WriteActivity& activity, TimePoint now) {
+  refresh_members(now);
+  cancel_outdated_jobs();
+  drop_deleted_layouts();
+  start_flushes(activity);
+  are_large_merges_paused_ =
+      (now < restore_end_time_ ||
+       std::ranges::count(jobs_, LayoutJob::Kind::kRestoreFlush, &LayoutJob::kind) > 0) &&
+      std::ranges::none_of(layouts_, [](const InstalledLayout& installed) {
+        return installed.row_count < kMinUrgentLiveShare * installed.initial_row_count;
+      });
+  while (start_merge(activity)) {
+  }
+}
+
+void LayoutPlanner::refresh_members(TimePoint now) {
+  for (auto entry = members_.begin(); entry != members_.end();) {
+    Member& member = entry->second;
+    // Read before the rows, so that a restore whose last rows are not among them does not seem finished.
+    const size_t missing_row_count = member.link->missing_row_count;
+    if (std::exchange(member.missing_row_count, missing_row_count) > missing_row_count &&
+        is_restoring(member)) {
+      restore_end_time_ = now + kMaxRestorePause;
+    }
+    if (std::optional<RetainedRows> rows = member.link->take_changed_rows()) {
+      retired_objects_.push_back(
+          std::make_shared<RetainedRows>(std::exchange(member.rows, std::move(*rows))));
+      if (!member.rows.scorer) {
+        entry = members_.erase(entry);
+        continue;
+      }
+    }
+    ++entry;
+  }
+}
+
+const SegmentView* LayoutPlanner::find_view(const SegmentRange& range) const {
+  const auto member = members_.find(range.member_id);
+  return member == members_.end() ? nullptr
+                                  : find_segment(member->second.rows.segments, range.segment_number);
+}
+
+double LayoutPlanner::estimate_live_rows(std::span<const SegmentRange> ranges) const {
+  double row_count = 0;
+  for (const SegmentRange& range : ranges) {
+    if (const SegmentView* view = find_view(range)) {
+      row_count += driftless::estimate_live_rows(*view, range.get_row_count());
+    }
+  }
+  return row_count;
+}
+
+void LayoutPlanner::drop_deleted_layouts() {
+  for (InstalledLayout& installed : layouts_) {
+    installed.row_count = estimate_live_rows(installed.layout->ranges);
+  }
+  std::erase_if(layouts_, [&](const InstalledLayout& installed) {
+    if (installed.row_count > 0 || installed.is_merging) {
+      return false;
+    }
+    retired_objects_.push_back(installed.layout);
+    has_changed_layouts_ = true;
+    return true;
+  });
+  std::ranges::stable_sort(layouts_, std::greater(), &InstalledLayout::row_count);
+}
+
+// A long job whose shards have been dropped or reloaded would hold their old rows beside their new ones.
+void LayoutPlanner::cancel_outdated_jobs() {
+  for (const LayoutJobPointer& job : std::vector(jobs_)) {
+    if (get_size_class(job->row_count) > 0 &&
+        estimate_live_rows(job->ranges) < kMinUrgentLiveShare * job->row_count) {
+      remove_job(job);
+    }
+  }
+}
+
+void LayoutPlanner::remove_job(const LayoutJobPointer& job) {
+  for (InstalledLayout& installed : layouts_) {
+    installed.is_merging &= std::ranges::count(job->old_layouts, installed.layout) == 0;
+  }
+  for (const auto& [link, end] : job->flushed_ends) {
+    link->finished_row_count = 0;
+    if (const auto member = members_.find(link->get_id()); member != members_.end()) {
+      member->second.is_flushing = false;
+    }
+  }
+  retired_objects_.push_back(job);
+  std::erase(jobs_, job);
+}
+
+void LayoutPlanner::finish_job(const LayoutJobPointer& job) {
+  if (std::ranges::count(jobs_, job) == 0) {
+    return;
+  }
+  remove_job(job);
+  const LayoutPointer layout = job->builder->get_layout();
+  if (!layout) {
+    return;
+  }
+  std::erase_if(layouts_, [&](const InstalledLayout& installed) {
+    return std::ranges::count(job->old_layouts, installed.layout) > 0;
+  });
+  retired_objects_.insert(retired_objects_.end(), job->old_layouts.begin(), job->old_layouts.end());
+  if (layout->row_count > 0) {
+    layouts_.push_back({layout, job->row_count, job->row_count});
+  }
+  for (const auto& [link, end] : job->flushed_ends) {
+    if (const auto member = members_.find(link->get_id()); member != members_.end()) {
+      member->second.flushed_end = end;
+    }
+  }
+  has_changed_layouts_ = true;
+}
+
+void LayoutPlanner::start_flushes(const WriteActivity& activity) {
+  const CellLayoutOptions& options = options_.cells;
+  std::vector<Member*> written_members;
+  Member* restored_member = nullptr;
+  size_t cost_row_count = 0;
+  bool has_warm_up = false;
+  unflushed_row_count_ = 0;
+  for (auto& [id, member] : members_) {
+    const size_t row_count = member.count_unflushed_rows();
+    unflushed_row_count_ += is_restoring(member) ? 0 : row_count;
+    // A warm-up also ends by a flush of no rows, if compaction has dropped them.
+    const bool ends_warm_up =
+        member.missing_row_count == 0 && member.has_cells() &&
+        member.flushed_end < std::min<RowPosition>(member.link->warm_up_end, member.rows.end_position);
+    // Nobody can search a shard that is being restored, and an encoded vector is no larger than its part of a
+    // layout. So each of its rows is flushed only once.
+    if (member.is_flushing || (row_count == 0 && !ends_warm_up) ||
+        (is_restoring(member) && row_count < options_.max_layout_row_count)) {
+      continue;
+    }
+    if (member.link->is_warming_up() && row_count > options.load_flush_row_count) {
+      restored_member = restored_member != nullptr ? restored_member : &member;
+      continue;
+    }
+    cost_row_count += row_count + (written_members.empty() ? 0 : kRowsPerUnflushedShard);
+    has_warm_up |= ends_warm_up;
+    written_members.push_back(&member);
+  }
+  const bool is_loading = activity.is_loading && activity.rows_per_second > 0;
+  if (has_warm_up ||
+      cost_row_count >= (is_loading ? options.load_flush_row_count : options.flush_row_count)) {
+    start_flush(LayoutJob::Kind::kFlush, written_members);
+  }
+  if (restored_member != nullptr) {
+    start_flush(LayoutJob::Kind::kRestoreFlush, {&restored_member, 1});
+  }
+}
+
+// One flush of each kind runs, which bounds the rows that are in memory twice.
+void LayoutPlanner::start_flush(LayoutJob::Kind kind, std::span<Member* const> members) {
+  if (std::ranges::count(jobs_, kind, &LayoutJob::kind) > 0) {
+    return;
+  }
+  LayoutJob job{.kind = kind};
+  size_t row_count = 0;
+  const auto is_full = [&] {
+    return row_count >= options_.max_layout_row_count || job.ranges.size() == LayoutEntry::kMaxSegmentCount;
+  };
+  for (Member* member : members) {
+    RowPosition end = member->rows.end_position;
+    for (const SegmentView& view : member->rows.segments) {
+      const uint32_t first_row = find_row(view, member->flushed_end);
+      if (first_row < view.row_count && is_full()) {
+        end = view.segment->get_position(first_row);
+        break;
+      }
+      if (first_row < view.row_count) {
+        job.ranges.push_back({view.segment_number, first_row, view.row_count, member->link->get_id()});
+        row_count += view.row_count - first_row;
+      }
+    }
+    job.flushed_ends.emplace_back(member->link, end);
+    member->is_flushing = true;
+  }
+  start_job(std::move(job));
+}
+
+bool LayoutPlanner::has_unrepaired_damage(const Layout& layout) const {
+  const auto& cell_layout = static_cast<const CellLayout&>(layout);
+  if (std::ranges::none_of(cell_layout.partitions, &Partition::is_damaged)) {
+    return false;
+  }
+  std::vector<const SegmentView*> views(layout.ranges.size());
+  std::ranges::transform(layout.ranges, views.begin(), std::bind_front(&LayoutPlanner::find_view, this));
+  bool has_rows = false;
+  for (const Partition& partition : cell_layout.partitions) {
+    if (partition.is_damaged && !partition.is_vacated) {
+      partition.is_vacated = !cell_layout.has_visible_rows(partition, views);
+      has_rows |= !partition.is_vacated;
+    }
+  }
+  return has_rows;
+}
+
+bool LayoutPlanner::needs_rebuild(const InstalledLayout& installed, const WriteActivity& activity) const {
+  if (installed.row_count <
+      (activity.is_loading ? kMinUrgentLiveShare : kMinLiveShare) * installed.initial_row_count) {
+    return true;
+  }
+  // A shard that has left the node leaves nothing in its memory.
+  return get_cell_layout(installed.layout).is_damaged() ||
+         std::ranges::any_of(installed.layout->ranges,
+                             [&](const SegmentRange& range) { return !members_.contains(range.member_id); });
+}
+
+size_t LayoutPlanner::get_size_class(double row_count) const {
+  size_t size_class = 0;
+  for (auto limit = static_cast<double>(options_.cells.partition_tile_count * kTileRowCount);
+       row_count > limit && size_class < kMaxSizeClass; limit *= kSizeClassFactor) {
+    ++size_class;
+  }
+  return size_class;
+}
+
+bool LayoutPlanner::is_merge_paused(double row_count) const {
+  return are_large_merges_paused_ && get_size_class(row_count) >= kMinPausedSizeClass;
+}
+
+bool LayoutPlanner::start_merge(const WriteActivity& activity) {
+  std::vector<InstalledLayout*> layouts;
+  std::vector<MergeCandidate> candidates;
+  double total_row_count = 0;
+  for (InstalledLayout& installed : layouts_) {
+    total_row_count += installed.row_count;
+    if (!has_unrepaired_damage(*installed.layout) && !installed.is_merging) {
+      layouts.push_back(&installed);
+      candidates.push_back(
+          {installed.row_count, installed.layout->ranges.size(), needs_rebuild(installed, activity)});
+    }
+  }
+  const bool is_compacting = std::ranges::any_of(members_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.rows.segments, [&](const SegmentView& view) {
+      return has_rows_to_compact(view, options_.segment_capacity);
+    });
+  });
+  const MergePolicy policy{
+      .max_row_count = std::max(static_cast<double>(options_.max_layout_row_count),
+                                options_.max_layout_share * total_row_count),
+      .small_row_count = kSmallLayoutFlushCount * static_cast<double>(options_.cells.flush_row_count),
+      .is_bulk = activity.is_loading || activity.rows_per_second >= options_.cells.min_bulk_rows_per_second ||
+                 is_compacting};
+  const std::vector<size_t> indexes = policy.choose_merge(candidates, [&](double row_count) {
+    return !is_merge_paused(row_count) && std::ranges::none_of(jobs_, [&](const LayoutJobPointer& job) {
+      return job->kind == LayoutJob::Kind::kMerge &&
+             get_size_class(job->row_count) == get_size_class(row_count);
+    });
+  });
+  if (indexes.empty()) {
+    return false;
+  }
+  LayoutJob job{.kind = LayoutJob::Kind::kMerge};
+  for (const size_t index : indexes) {
+    layouts[index]->is_merging = true;
+    job.old_layouts.push_back(layouts[index]->layout);
+    for (SegmentRange range : layouts[index]->layout->ranges) {
+      // Once a segment is dropped, only old snapshots have it, and they may lack its last rows.
+      const SegmentView* view = find_view(range);
+      range.end_row = std::min(range.end_row, view != nullptr ? view->row_count : 0);
+      if (range.first_row < range.end_row) {
+        job.ranges.push_back(range);
+      }
+    }
+  }
+  start_job(std::move(job));
+  return true;
+}
+
+void LayoutPlanner::start_job(LayoutJob job) {
+  join_ranges(job.ranges);
+  job.row_count = estimate_live_rows(job.ranges);
+  job.is_heavy = job.kind == LayoutJob::Kind::kMerge && get_size_class(job.row_count) > 0;
+  std::vector<SegmentView> views(job.ranges.size());
+  std::ranges::transform(job.ranges, views.begin(),
+                         [&](const SegmentRange& range) { return *find_view(range); });
+  const Member& member =
+      std::ranges::find_if(members_, [](const auto& entry) { return entry.second.has_cells(); })->second;
+  job.builder = std::make_shared<CellBuilder>(job.ranges, std::move(views), job.old_layouts,
+                                              member.rows.scorer, options_.cells);
+  jobs_.push_back(std::make_shared<const LayoutJob>(std::move(job)));
+  std::ranges::sort(jobs_, {},
+                    [](const LayoutJobPointer& other) { return std::pair(other->kind, other->row_count); });
+}
+
+std::vector<LayoutJobPointer> LayoutPlanner::list_runnable_jobs() const {
+  std::vector<LayoutJobPointer> jobs = jobs_;
+  std::erase_if(jobs, [&](const LayoutJobPointer& job) {
+    return job->kind == LayoutJob::Kind::kMerge && is_merge_paused(job->row_count);
+  });
+  return jobs;
+}
+
+LayoutSetPointer LayoutPlanner::take_changed_layouts() {
+  if (!std::exchange(has_changed_layouts_, false)) {
+    return nullptr;
+  }
+  std::vector<LayoutPointer> layouts(layouts_.size());
+  std::ranges::transform(layouts_, layouts.begin(), &InstalledLayout::layout);
+  LayoutSet::FlushedEnds flushed_ends(members_.size());
+  for (const auto& [id, member] : members_) {
+    flushed_ends[id] = member.flushed_end;
+  }
+  return std::make_shared<const LayoutSet>(layouts, std::move(flushed_ends));
+}
+
+std::vector<std::shared_ptr<const void>> LayoutPlanner::take_garbage() {
+  std::vector<std::shared_ptr<const void>> garbage;
+  for (std::shared_ptr<const void>& object : retired_objects_) {
+    if (object.use_count() == 1) {
+      garbage.push_back(std::move(object));
+    }
+  }
+  std::erase(retired_objects_, nullptr);
+  return garbage;
+}
+
+size_t LayoutPlanner::count_rows_awaiting_layout(uint64_t member_id) const {
+  const auto member = members_.find(member_id);
+  size_t row_count = member != members_.end() && unflushed_row_count_ >= options_.cells.flush_row_count
+                         ? member->second.count_unflushed_rows()
+                         : 0;
+  for (const LayoutJobPointer& job : jobs_) {
+    for (const SegmentRange& range : job->ranges) {
+      row_count +=
+          job->kind == LayoutJob::Kind::kMerge && range.member_id == member_id ? range.get_row_count() : 0;
+    }
+  }
+  return row_count;
+}
+
+}  // namespace driftless

@@ -1,0 +1,344 @@
+// The shards of a node share their layouts. Property: any subset of them, each at any snapshot that still
+// exists, gives the hits of the reference. Each value of --gtest_random_seed gives other histories.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "index/cells/layout/cell_layout.h"
+#include "index/layout/layout_registry.h"
+#include "index/scan_engine.h"
+#include "unit/index/cell_corpus.h"
+
+namespace driftless {
+namespace {
+
+const ShardIndexOptions kSmallOptions{.segment_capacity = 256,
+                                      .max_layout_row_count = 100'000,
+                                      .defers_layouts_during_load = false,
+                                      .cells = {.flush_row_count = 40,
+                                                .load_flush_row_count = 600,
+                                                .min_bulk_rows_per_second = HUGE_VAL,
+                                                .min_warmed_row_count = 100,
+                                                .partition_tile_count = 12}};
+
+// A snapshot, and the rows that it must have.
+struct ShardVersion {
+  IndexSnapshotPointer snapshot;
+  ReferenceIndex reference;
+};
+
+struct TestNode {
+  explicit TestNode(size_t shard_count, const ShardIndexOptions& index_options = kSmallOptions,
+                    CellDistribution distribution = CellDistribution::kClustered, uint64_t seed = 1)
+      : options(index_options), random(seed), corpus(distribution, 16, seed), shards(shard_count) {
+    options.layout_registry = &registry;
+    for (size_t shard = 0; shard < shard_count; ++shard) {
+      open_shard(shard);
+    }
+  }
+
+  // Drops the shard's former index.
+  void open_shard(size_t shard) {
+    shards[shard] = std::make_unique<MirroredIndex>(options);
+    shards[shard]->index.set_scorer(corpus.get_scorer());
+  }
+
+  void put_row(size_t shard, size_t row) {
+    shards[shard]->put(fmt::format("{}-{}", row, shard), corpus.generate_passage(),
+                       fmt::format(R"({{"part":{},"rare":{}}})", row / 10 % 4, row / 10 % 70), random() % 3);
+  }
+
+  void load_rows(size_t row_count_per_shard) {
+    for (size_t shard = 0; shard < shards.size(); ++shard) {
+      for (size_t row = 0; row < row_count_per_shard; ++row) {
+        put_row(shard, row);
+      }
+      shards[shard]->index.publish();
+    }
+    finish_maintenance();
+  }
+
+  // As a repair does: puts the same rows again. Each of the shards in turn may run a maintenance step.
+  void restore_shard(size_t shard) {
+    MirroredIndex& rows = *shards[shard];
+    for (size_t missing_count = rows.reference.size(); const auto& [id, row] : rows.reference) {
+      rows.index.set_missing_row_count(missing_count--);
+      rows.index.put({id, row.values, row.vector, row.metadata});
+      if (missing_count % 100 == 0) {
+        rows.index.publish();
+        shards[random() % shards.size()]->index.run_maintenance_step();
+      }
+    }
+    rows.index.set_missing_row_count(0);
+    rows.index.publish();
+  }
+
+  void finish_maintenance() {
+    for (bool has_worked = true; std::exchange(has_worked, false);) {
+      for (const std::unique_ptr<MirroredIndex>& shard : shards) {
+        has_worked |= shard->index.run_maintenance_step();
+      }
+    }
+  }
+
+  ShardVersion get_version(size_t shard) const {
+    return {shards[shard]->index.get_snapshot(), shards[shard]->reference};
+  }
+  std::vector<ShardVersion> get_versions() const {
+    std::vector<ShardVersion> versions;
+    for (size_t shard = 0; shard < shards.size(); ++shard) {
+      versions.push_back(get_version(shard));
+    }
+    return versions;
+  }
+  std::vector<LayoutView> get_layouts() const { return shards.front()->index.peek_snapshot()->get_layouts(); }
+  size_t count_layout_rows() const {
+    size_t row_count = 0;
+    for (const LayoutView& view : get_layouts()) {
+      row_count += view.layout->row_count;
+    }
+    return row_count;
+  }
+
+  void check_queries(std::span<const ShardVersion> versions, size_t query_count) {
+    std::vector<IndexSnapshotPointer> snapshots;
+    ReferenceIndex reference;
+    for (const ShardVersion& version : versions) {
+      snapshots.push_back(version.snapshot);
+      reference.insert(version.reference.begin(), version.reference.end());
+    }
+    for (size_t count = 0; count < query_count && !snapshots.empty(); ++count) {
+      const IndexQuery query =
+          generate_mixed_query(corpus.generate_query(), reference, random, corpus.get_scorer());
+      ASSERT_EQ(engine.search(snapshots, {query}).value()[0],
+                search_reference(reference, query, corpus.get_scorer()));
+    }
+  }
+
+  LayoutRegistry registry;
+  ShardIndexOptions options;
+  std::mt19937_64 random;
+  CellCorpus corpus;
+  std::vector<std::unique_ptr<MirroredIndex>> shards;
+  ScanEngine engine{{.thread_count = 2}};
+};
+
+class SharedHistoryTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr size_t kShardCount = 6;
+  static constexpr size_t kIdCount = 700;
+
+  static ShardIndexOptions choose_options() {
+    ShardIndexOptions options = kSmallOptions;
+    options.segment_capacity = GetParam() % 2 == 0 ? 128 : 4096;
+    options.max_layout_row_count = GetParam() % 3 == 0 ? 800 : 100'000;
+    options.cells.min_bulk_rows_per_second = GetParam() < 3 ? 0 : HUGE_VAL;
+    return options;
+  }
+
+  size_t draw_number(size_t limit) { return node_.random() % limit; }
+
+  // Writes, deletes, or repairs. Each ends with a publish.
+  void change_shard(size_t shard) {
+    const size_t kind = draw_number(10);
+    if (kind == 0) {
+      node_.restore_shard(shard);
+      return;
+    }
+    for (size_t count = size_t{1} << draw_number(10); count > 0; --count) {
+      kind < 3 ? node_.shards[shard]->erase(fmt::format("{}-{}", draw_number(kIdCount), shard))
+               : node_.put_row(shard, draw_number(kIdCount));
+    }
+    node_.shards[shard]->index.publish();
+  }
+
+  // Keeps or releases a snapshot of the shard.
+  void change_old_versions(size_t shard) {
+    std::vector<ShardVersion>& versions = old_versions_[shard];
+    if (draw_number(2) == 0) {
+      versions.push_back(node_.get_version(shard));
+    } else if (!versions.empty()) {
+      versions.erase(versions.begin() + static_cast<ptrdiff_t>(draw_number(versions.size())));
+    }
+    if (draw_number(12) == 0) {
+      old_versions_ = {};
+    }
+  }
+
+  void check_random_subset() {
+    const size_t percent = std::array{15, 60, 100}[draw_number(3)];
+    std::vector<ShardVersion> versions;
+    for (size_t shard = 0; shard < kShardCount; ++shard) {
+      if (const size_t index = draw_number(old_versions_[shard].size() + 1); draw_number(100) < percent) {
+        versions.push_back(index < old_versions_[shard].size() ? old_versions_[shard][index]
+                                                               : node_.get_version(shard));
+      }
+    }
+    node_.check_queries(versions, 2);
+  }
+
+  TestNode node_{kShardCount, choose_options(),
+                 static_cast<CellDistribution>(GetParam() % to_underlying(CellDistribution::kCount)),
+                 uint64_t{1000} * GTEST_FLAG_GET(random_seed) + GetParam()};
+  std::array<std::vector<ShardVersion>, kShardCount> old_versions_;
+};
+
+TEST_P(SharedHistoryTest, any_shards_at_any_snapshots_give_the_hits_of_the_reference) {
+  for (int round = 0; round < 120 && !HasFailure(); ++round) {
+    const size_t shard = draw_number(kShardCount);
+    change_old_versions(shard);
+    draw_number(15) == 0 ? node_.open_shard(shard) : change_shard(shard);
+    for (size_t count = size_t{1} << draw_number(9); count > 0; --count) {
+      node_.shards[draw_number(kShardCount)]->index.run_maintenance_step();
+    }
+    check_random_subset();
+  }
+  old_versions_ = {};
+  node_.finish_maintenance();
+  node_.check_queries(node_.get_versions(), 10);
+  for (const std::unique_ptr<MirroredIndex>& shard : node_.shards) {
+    EXPECT_EQ(shard->index.get_warm_up_progress(), 1);
+    for (const auto& [id, row] : shard->reference) {
+      ASSERT_TRUE(shard->index.holds_row({id, row.values, row.vector, row.metadata})) << id;
+    }
+  }
+}
+
+TEST_P(SharedHistoryTest, concurrent_maintenance_changes_no_hit) {
+  const auto maintain = [&](const std::stop_token& stop) {
+    for (size_t step = 0; !stop.stop_requested(); ++step) {
+      // The last shard is left alone, because the test replaces its index.
+      ShardIndex& index = node_.shards[step % (kShardCount - 1)]->index;
+      if (!index.run_maintenance_step()) {
+        EXPECT_TRUE(index.find_damaged_rows().empty());
+        std::this_thread::yield();
+      }
+    }
+  };
+  const std::array<std::jthread, 3> maintainers = {std::jthread(maintain), std::jthread(maintain),
+                                                   std::jthread(maintain)};
+  for (int round = 0; round < 60 && !HasFailure(); ++round) {
+    const size_t shard = draw_number(kShardCount);
+    change_old_versions(shard);
+    shard == kShardCount - 1 && draw_number(3) == 0 ? node_.open_shard(shard) : change_shard(shard);
+    check_random_subset();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllDistributions, SharedHistoryTest, testing::Range(0, 6));
+
+TEST(SharedLayoutsTest, the_layouts_and_unflushed_rows_do_not_grow_with_the_shards) {
+  TestNode node(200);
+  node.load_rows(20);
+  EXPECT_EQ(node.get_layouts().size(), 1);
+  for (size_t write = 0; write < 600; ++write) {
+    const size_t shard = node.random() % node.shards.size();
+    node.put_row(shard, 20 + write);
+    node.shards[shard]->finish_maintenance();
+    ASSERT_LE(node.get_layouts().size(), 4);
+    ASSERT_GE(node.count_layout_rows() + 3, 200 * 20 + write);
+  }
+  node.check_queries(node.get_versions(), 20);
+}
+
+TEST(SharedLayoutsTest, a_layout_has_at_most_its_share_of_a_large_node) {
+  ShardIndexOptions options = kSmallOptions;
+  options.max_layout_row_count = 512;
+  TestNode node(13, options);
+  node.load_rows(512);
+  ASSERT_EQ(node.get_layouts().size(), 2);
+  EXPECT_EQ(node.get_layouts()[0].layout->row_count, 7 * 512);
+}
+
+TEST(SharedLayoutsTest, a_dropped_shard_leaves_the_layouts_with_its_last_snapshot) {
+  TestNode node(20);
+  node.load_rows(200);
+  std::vector<ShardVersion> dropped = {node.get_version(7)};
+  const std::weak_ptr<const Layout> old_layout = node.get_layouts().at(0).layout;
+  const std::weak_ptr<const Segment> segment = dropped[0].snapshot->get_segments().at(0).segment;
+  node.open_shard(7);
+  node.finish_maintenance();
+  node.check_queries(dropped, 10);
+  EXPECT_EQ(node.count_layout_rows(), 20 * 200);
+  dropped.clear();
+  node.finish_maintenance();
+  EXPECT_EQ(node.count_layout_rows(), 19 * 200);
+  EXPECT_TRUE(old_layout.expired());
+  EXPECT_TRUE(segment.expired());
+  node.check_queries(node.get_versions(), 10);
+}
+
+TEST(SharedLayoutsTest, an_old_snapshot_keeps_its_rows_but_no_old_layout) {
+  TestNode node(2);
+  node.load_rows(500);
+  const std::vector<ShardVersion> old_versions = node.get_versions();
+  const std::weak_ptr<const Layout> old_layout = node.get_layouts().at(0).layout;
+  node.load_rows(1000);
+  EXPECT_TRUE(old_layout.expired());
+  node.check_queries(old_versions, 20);
+  node.check_queries(node.get_versions(), 20);
+}
+
+TEST(SharedLayoutsTest, a_damaged_partition_fails_only_the_shards_that_have_not_repaired_it) {
+  TestNode node(3);
+  node.load_rows(1000);
+  get_cell_layout(node.get_layouts().at(0).layout).partitions.at(1).is_damaged = true;
+  for (size_t shard = 0; shard < node.shards.size(); ++shard) {
+    MirroredIndex& rows = *node.shards[shard];
+    EXPECT_EQ(node.engine.search({rows.index.get_snapshot()}, {{}}).error().code, ErrorCode::kUnavailable);
+    const auto damaged_rows = rows.index.find_damaged_rows();
+    EXPECT_LT(damaged_rows.size(), 400);
+    for (const auto& [id, version] : damaged_rows) {
+      const ReferenceRow& row = rows.reference.at(id);
+      rows.index.put({id, row.values, row.vector, row.metadata});
+    }
+    rows.index.publish();
+    node.check_queries(std::array{node.get_version(shard)}, 5);
+    node.finish_maintenance();
+  }
+  for (const LayoutView& view : node.get_layouts()) {
+    EXPECT_FALSE(get_cell_layout(view.layout).is_damaged());
+  }
+  node.check_queries(node.get_versions(), 10);
+}
+
+TEST(SharedLayoutsTest, small_layouts_are_merged_during_a_large_merge) {
+  TestNode node(2);
+  node.load_rows(4000);
+  for (size_t row = 4000; row < 6000; ++row) {
+    node.put_row(0, row);
+  }
+  ShardIndex& index = node.shards[0]->index;
+  for (size_t flush = 0; flush < 15; ++flush) {
+    for (size_t row = 0; row < 40; ++row) {
+      node.put_row(0, 6000 + 40 * flush + row);
+    }
+    index.publish();
+    while (index.run_maintenance_step(MaintenanceScope::kLight)) {
+    }
+    ASSERT_TRUE(index.has_heavy_job());
+    ASSERT_LE(node.get_layouts().size(), 3);
+  }
+}
+
+TEST(SharedLayoutsTest, a_search_of_one_small_shard_scores_few_rows_of_the_others) {
+  TestNode node(100);
+  node.load_rows(200);
+  const ShardVersion version = node.get_version(42);
+  const IndexQuery query{.vector = node.corpus.generate_query()};
+  EXPECT_EQ(node.engine.search({version.snapshot}, {query}).value()[0],
+            search_reference(version.reference, query, node.corpus.get_scorer()));
+  node.engine.stop();
+  EXPECT_LE(node.engine.get_statistics().candidate_count, 200);
+}
+
+TEST(SharedLayoutsTest, indexes_of_different_spaces_share_nothing) {
+  TestNode node(1);
+  node.load_rows(500);
+  ShardIndex other(SpaceId{2}, node.options);
+  other.set_scorer(node.corpus.get_scorer());
+  EXPECT_TRUE(other.get_snapshot()->get_layouts().empty());
+}
+
+}  // namespace
+}  // namespace driftless
