@@ -47,7 +47,7 @@ The gain is small because frequent terms are in every word, so as many groups ar
 
 ## One layout for a node's shards
 
-This is a design, and nothing of it was measured. Keep each shard's row store and its small layouts. A shared layout covers a prefix of the positions of
+This was the first design, and [shared-layouts.md](shared-layouts.md) has what was built. Keep each shard's row store and its small layouts. A shared layout covers a prefix of the positions of
 several shards, and its segment list names a shard and a segment. `LayoutEntry` has room for 32,768 segments.
 
 - **Exclude.** A search already maps a layout's segments to those of its snapshots, and skips the rows of a dropped segment. Map the segments of a shard
