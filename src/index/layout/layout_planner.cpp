@@ -15,7 +15,7 @@ constexpr double kSmallLayoutFlushCount = 32;
 constexpr double kMinLiveShare = 0.75;
 constexpr double kMinUrgentLiveShare = 0.5;
 // The merges of a size class have up to this many times the rows of the class before.
-constexpr double kSizeClassFactor = 8;
+constexpr size_t kSizeClassFactor = 8;
 constexpr size_t kMaxSizeClass = 3;
 // Merges from this class on leave the cores to restores, which searches wait for.
 constexpr size_t kMinPausedSizeClass = 2;
@@ -259,8 +259,8 @@ bool LayoutPlanner::needs_rebuild(const InstalledLayout& installed, const WriteA
 
 size_t LayoutPlanner::get_size_class(double row_count) const {
   size_t size_class = 0;
-  for (auto limit = static_cast<double>(options_.cells.partition_tile_count * kTileRowCount);
-       row_count > limit && size_class < kMaxSizeClass; limit *= kSizeClassFactor) {
+  for (size_t limit = options_.cells.partition_tile_count * kTileRowCount;
+       row_count > static_cast<double>(limit) && size_class < kMaxSizeClass; limit *= kSizeClassFactor) {
     ++size_class;
   }
   return size_class;

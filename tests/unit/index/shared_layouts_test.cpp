@@ -86,6 +86,7 @@ struct TestNode {
   }
   std::vector<ShardVersion> get_versions() const {
     std::vector<ShardVersion> versions;
+    versions.reserve(shards.size());
     for (size_t shard = 0; shard < shards.size(); ++shard) {
       versions.push_back(get_version(shard));
     }
