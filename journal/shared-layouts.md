@@ -5,9 +5,6 @@
 A search paid for each shard: a large layout, its small layouts and its unflushed rows. A prototype had gained 1.35 by merging six shards of 5 million, but
 could not exclude, repair or drop one. Each shard also ran one merge at a time, so small layouts piled up during a large merge.
 
-**Nothing below has been timed, and no memory peak has been measured.** The gain of 1.35 is the prototype's, from before the later changes to the scan. The
-figures here are calculations.
-
 ## Options
 
 | Question | Option | Verdict |
@@ -27,12 +24,31 @@ Before, a merge copied at most 7 million rows, so this peak is new. A quarter of
 A search used to mark a damaged partition as vacated when it saw none of its rows. That is wrong for a shared one, whose other shards may not have repaired theirs.
 The planner now sets the mark, from all existing snapshots.
 
+## Results
+
+`search_benchmark --threads 1 --concurrency 2 --query-count 1000 --check-count 16`, with and without `--separate-layouts`, alternated. It was a clang development
+build, which optimizes only the index fully, on a machine with a load average near 100. There were no writes, and each query was a request of its own. All checked
+answers were exact.
+
+| Passages, shards | Workload | Separate, µs of processor time | Shared | Bytes a row in layouts |
+|---|---|---|---|---|
+| 500,000, 100, `--label-stride 4` | Mixed | 608, 589, 596 | 134, 132, 143 | 294 and 161 |
+| The same | k = 10, no filter | 439, 391, 439 | 90, 79, 94 | |
+| 2 million, 400 | Mixed | 1,814, 1,964, 1,617 | 206, 212, 226 | 294 and 150 |
+| The same, `--searched-shards 1` (one run) | Mixed | 52 | 190 | |
+
+**Large shards were not timed, and no memory peak was measured.** The gain of 1.35 is the prototype's, and the peaks above are calculations.
+
 ## Next steps
 
-1. Measure: `search_benchmark --count 65000000 --shards 13`, against `--separate-layouts` and `--max-layout-share 1`. Also `--count 2000000 --shards 400`, and
-   `--searched-shards 1`. If a single layout gains little over two, lower the share to a third, which also lowers the peak.
+1. Measure: `search_benchmark --count 65000000 --shards 13`, against `--separate-layouts` and `--max-layout-share 1`. Measure a
+   real node's peak too. If a single layout gains little over two, lower the share to a third, which also lowers the peak.
 2. Let `CellBuilder` arrange and build about 4 million rows at a time. Its `SourceSlot` array is 32 of the workspace's 50 bytes a row.
-3. The stalls after a restart may come from unmapping the vectors and workspaces at once. `GradualRelease` hides that stall only for a retired space. This is a
+3. Bound the peak by replacing the sources range by range. Choose the bins and runs first, since they depend only on the segments. Start a partition at each of 16 fixed
+   boundaries of the cell order, in every large layout. After each range, install a `LayoutSet` that has the new layout's partitions before the boundary and the sources'
+   after it, and free the sources' earlier partitions with the last search of the former set. `PartitionStorage` then needs a mapping for each range, and the filter
+   index and the term directory must be usable for a prefix of the partitions.
+4. The stalls after a restart may come from unmapping the vectors and workspaces at once. `GradualRelease` hides that stall only for a retired space. This is a
    guess. Replaced layouts are already freed by maintenance threads instead of a search's.
-4. The term directory is built in one step, which could run beside the steps of the filter index.
-5. Row checksums and short fingerprints could take 2 bytes instead of 4. The text digest needs a read of the record for each collapsed hit before it can shrink.
+5. The term directory is built in one step, which could run beside the steps of the filter index.
+6. Row checksums and short fingerprints could take 2 bytes instead of 4. The text digest needs a read of the record for each collapsed hit before it can shrink.
