@@ -23,6 +23,11 @@ constexpr std::string_view kCurrencyNames =
     " pgk php pkr pln pyg qar ron rsd rub rwf sar sbd scr sdg sek sgd shp sle sos srd ssp stn svc syp szl thb"
     " tjs tmt tnd top try ttd twd tzs uah ugx usd uyu uzs ves vnd vuv wst xaf xcd xof xpf yer zar zmw zwg"
     " dollar dollars euro euros fr kr pound pounds rmb rs ";
+// Other letters before a currency symbol may scale the amount, as in "T€ 500" or "2 Mrd€".
+constexpr auto kCountryPrefixes = std::to_array<std::string_view>(
+    {"",   "a",  "ar", "au", "aus", "bz", "c", "ca", "can", "cdn", "cl", "cn", "col", "e",  "ec",
+     "fj", "hk", "j",  "jp", "mex", "mx", "n", "nt", "nz",  "r",   "rd", "s",  "sg",  "tt", "us"});
+constexpr std::string_view kCentSign = "\u00a2";
 
 struct Multiplier {
   std::string_view name;
@@ -49,12 +54,14 @@ bool is_currency_name(std::string_view letters) {
   return !letters.empty() && names.contains(std::string(letters));
 }
 
-// Removes a code, or a symbol with up to three letters before it, as in "us$". A space may follow.
+// Removes a code, or a symbol that a code or a country prefix may precede, as in "us$". A space may follow.
 bool consume_currency(std::string_view& text) {
   const std::string_view letters = peek_letters(text);
   std::string_view rest = text.substr(letters.size());
+  const bool may_precede_symbol =
+      std::ranges::count(kCountryPrefixes, letters) != 0 || is_currency_name(letters);
   if (std::string_view after_symbol = rest;
-      letters.size() <= 3 && !rest.empty() &&
+      may_precede_symbol && !rest.empty() && !rest.starts_with(kCentSign) &&
       utf8proc_category(consume_code_point(after_symbol)) == UTF8PROC_CATEGORY_SC) {
     rest = after_symbol;
   } else if (!is_currency_name(letters)) {
@@ -89,24 +96,29 @@ std::optional<std::string> remove_grouping(std::string_view number, char decimal
   return number.empty() ? std::optional(digits) : std::nullopt;
 }
 
+bool remove_parentheses(std::string_view& text) {
+  const bool has_parentheses = text.starts_with('(') && text.ends_with(')');
+  text = has_parentheses ? text.substr(1, text.size() - 2) : text;
+  return has_parentheses;
+}
+
 }  // namespace
 
 std::optional<Amount> parse_amount(std::string_view folded) {
   std::string_view text = folded;
-  const bool has_parentheses = text.starts_with('(') && text.ends_with(')');
-  text = has_parentheses ? text.substr(1, text.size() - 2) : text;
+  bool has_parentheses = remove_parentheses(text);
   std::optional<char> sign = consume_any_of(text, "+-");
   bool has_currency = consume_currency(text);
   // In "usd-100", the dash may join the parts of a code.
   if (!sign && has_currency && !absl::ascii_islower(text.data()[-1])) {
     sign = consume_any_of(text, "-");
   }
+  has_parentheses = has_parentheses || (has_currency && remove_parentheses(text));  // Excel's "$(200.00)".
   const std::string_view candidate = text.substr(0, text.find_first_not_of("0123456789.,' "));
   const std::string_view number = candidate.substr(0, candidate.find_last_of("0123456789") + 1);
   text.remove_prefix(number.size());
-  if (text.starts_with(".-") || text.starts_with(",-")) {
-    text.remove_prefix(2);  // No cents.
-  }
+  const bool has_no_cents = text.starts_with(".-") || text.starts_with(",-");
+  text.remove_prefix(has_no_cents ? 2 : 0);
   consume_any_of(text, " ");
   const auto* multiplier = std::ranges::find(kMultipliers, peek_letters(text), &Multiplier::name);
   const bool has_multiplier = multiplier != kMultipliers.end();
@@ -126,6 +138,10 @@ std::optional<Amount> parse_amount(std::string_view folded) {
   }
   const auto read_number = [&](char decimal_separator) -> std::optional<Decimal> {
     const std::optional<std::string> digits = remove_grouping(number, decimal_separator);
+    // In "1.500,-", the dash replaces the cents, so the digits before it have no fraction.
+    if (has_no_cents && number.find(decimal_separator) != std::string_view::npos) {
+      return std::nullopt;
+    }
     return digits ? parse_decimal(fmt::format("{}{}e{}", has_parentheses || sign == '-' ? "-" : "", *digits,
                                               has_multiplier ? multiplier->exponent : 0))
                   : std::nullopt;

@@ -125,6 +125,26 @@ TEST(DeclaredTypeTest, a_number_field_refuses_what_is_no_amount_or_has_two_readi
   EXPECT_TRUE(DeclaredField("number").accepts_value("[null,1]"));
 }
 
+TEST(DeclaredTypeTest, a_number_field_drops_no_scale_before_a_currency_symbol) {
+  for (const char* value : {R"("T\u20ac 500")", R"("500 T\u20ac")", R"("k\u20ac 500")", R"("K$500")",
+                            R"("M\u20ac 5")", R"("2 Md\u20ac")", R"("2 Mrd\u20ac")", R"("5 mln\u20ac")",
+                            R"("5 mil$")", R"("Mio\u20ac 5")", R"("max$5")", R"("50\u00a2")"}) {
+    EXPECT_FALSE(DeclaredField("number").accepts_value(value)) << value;
+  }
+  DeclaredField("number").expect_order({
+      {"-200", R"x("$(200.00)")x", R"x(" $ (200.00)")x"},
+      {"5", R"("HK$5")", R"("R$ 5")", R"("USD$5")", R"("5 C$")"},
+      {"5000", R"("5 k\u20ac")"},
+  });
+}
+
+TEST(DeclaredTypeTest, an_amount_with_a_dash_for_its_cents_has_no_fraction) {
+  for (const char* format : {"", "decimal_point", "decimal_comma"}) {
+    DeclaredField("number", format)
+        .expect_order({{"2"}, {"1500", R"("1.500,-")", R"("EUR 1.500,-")", R"("1,500.-")", R"("1.500.-")"}});
+  }
+}
+
 TEST(DeclaredTypeTest, the_format_of_a_number_decides_a_separator_before_three_digits) {
   DeclaredField("number", "decimal_comma")
       .expect_order({{"1.234", R"("1,234")"}, {"1234", R"("1.234")", R"("1.234,00")"}});
