@@ -44,3 +44,7 @@ Operators' commands are not relayed.
 
 **Tests.** `test_gateway_without_controller_link_follows_upgrade_and_failover` in `tests/drift/test_upgrade_faults.py`.
 `tests/cluster/test_restart_without_controller.py` stages both runs, and expects a 503 until the controller returns.
+
+**Review.** An independent tester (a model) found the argument sound. Run 2 rolls back two disks, and is within the fault model because that counts
+a shard's present replicas. In both staged runs, however, the 503s came from the restarted gateway, which had no key lease or no confirmed model, so they
+would pass with replicas that serve. A third test keeps the gateway running, as the replaced expected failure did, and checks that the shard is named.

@@ -1,4 +1,4 @@
-"""Restarted replicas wait for a controller, even if all of them agree. The two tests look the same to them."""
+"""Restarted replicas wait for a controller, even if all of them agree. The first two tests look the same to them."""
 
 import shutil
 import time
@@ -51,3 +51,19 @@ def test_restarted_former_voters_with_equal_logs_return_no_deleted_passage(start
     for name in ("node-0", "node-1"):
         shutil.copytree(tmp_path / name, cluster.get_data_directory(name))
     assert_searches_wait_for_the_controller(cluster, expected_ids - {"old0"})
+
+
+def test_restarted_voters_refuse_a_gateway_that_has_kept_running(start_cluster):
+    """A restarted gateway refuses searches by itself, so only this case shows that the replicas do."""
+    cluster = start_cluster(shards=1, controllers=1)
+    expected_ids = write_passages(cluster, "old")
+    assert_passage_ids(cluster, expected_ids)
+    node_names = cluster.list_names("node")
+    cluster.kill_processes("controller-0", *node_names)
+    cluster.start_processes(*node_names)
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        assert "shard 0 is" in search_all(cluster).expect_error(503)
+        time.sleep(0.2)
+    cluster.start_all()
+    assert_passage_ids(cluster, expected_ids)
