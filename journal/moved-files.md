@@ -27,3 +27,15 @@ The first version wrote all moves together. With `2.txt` renamed to `3.txt` and 
 with its bytes, and the next sync exposed it. Moves to new IDs now come first. An existing ID needs no such care, since no load lifts its wall.
 
 A file that is renamed and edited between two syncs is a new document, like a version that is saved under another name.
+
+## Two later gaps
+
+An independent tester (a model) exposed a renamed contract in two more ways.
+
+| Gap | Fix | Rejected |
+|---|---|---|
+| The new file could not be opened, so it had no digest, and the sync deleted the old document. The next sync stored the file with only the declared metadata. | While a file without a document has no digest, the sync deletes nothing and overwrites no possible origin. | Stopping the deletes for every refused file: one scan without text would stop them for good. |
+| A wall on `document` named the old ID. The sync exited with 0. | `/v1/files/find` reports `has_wall_on_id`, and the move is refused. That costs one request for each moved document. | Rewriting the wall: a key's wall is fixed, and a load needs only the role `write`. |
+
+The bytes remain the only link. It is lost if a load without `--sync` finds the renamed file first, if a sync finds it half copied, or if it is
+unreadable and has replaced another document's file.

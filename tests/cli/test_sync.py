@@ -237,6 +237,54 @@ def test_partly_failed_sync_of_renumbered_files_loses_no_wall(workspace):
     assert workspace.count_passages(walled_key) == 0
 
 
+@pytest.mark.parametrize("has_manifest", [False, True])
+@pytest.mark.parametrize("is_renumbered", [False, True])
+def test_moved_file_that_cannot_be_opened_keeps_its_wall(workspace, has_manifest, is_renumbered):
+    def sync_files(*numbers, check=True):
+        workspace.write_file("list.csv", "path\n" + "".join(f"room/{number}.txt\n" for number in numbers))
+        source = ["--manifest", "list.csv"] if has_manifest else ["room"]
+        return workspace.load_files(*source, "--sync", access="open", check=check)
+
+    room = workspace.directory / "room"
+    write_files(workspace, "room/1.txt", "room/2.txt")
+    sync_files(1, 2)
+    for number in (1, 2):
+        hide_document(workspace, f"room/{number}.txt")
+    (room / "2.txt").rename(workspace.directory / "offline.txt")
+    (room / "3.txt").symlink_to("../online.txt")
+    other_number = 2 if is_renumbered else 1
+    (room / "1.txt").rename(room / f"{other_number}.txt")
+    result = sync_files(other_number, 3, check=False)
+    assert result.returncode == 1 and "0 deleted" in result.stdout and "room/3.txt" in result.stderr
+    (workspace.directory / "offline.txt").rename(workspace.directory / "online.txt")
+    sync_files(other_number, 3)
+    expected_ids = [f"room/{other_number}.txt", "room/3.txt"]
+    assert workspace.list_documents() == dict.fromkeys(expected_ids, HIDDEN_METADATA)
+
+
+@pytest.mark.parametrize("hidden_id", ["room/mail.eml", "room/mail.eml/a.txt"])
+def test_moved_file_is_refused_if_a_wall_hides_it_by_its_id(workspace, hidden_id):
+    write_mail(workspace, a=b"The first draft.")
+    write_files(workspace, "room/public.txt")
+    workspace.load_files("room")
+    workspace.run_command("update", "--filter", "document=room/mail.eml", "--set", "review=done")
+    walled_key = workspace.create_key("read", document=hidden_id)
+    visible_count = workspace.count_passages(walled_key)
+    for old_name, new_name in (("mail.eml", "new.eml"), ("public.txt", "open.txt")):
+        (workspace.directory / "room" / old_name).rename(workspace.directory / "room" / new_name)
+    for _ in range(2):
+        result = workspace.load_files("room", "--sync", check=False)
+        assert workspace.count_passages(walled_key) == visible_count
+        assert result.returncode == 1 and f"has moved from {hidden_id}, which a wall hides" in result.stderr
+        assert workspace.list_documents().keys() == {"room/mail.eml", "room/mail.eml/a.txt", "room/open.txt"}
+    workspace.load_files("room", "--sync", "--allow-wall-removal")
+    assert workspace.list_documents() == {
+        "room/new.eml": {"review": "done"},
+        "room/new.eml/a.txt": {},
+        "room/open.txt": {},
+    }
+
+
 def test_moved_file_that_is_refused_keeps_its_document(workspace):
     write_files(workspace, "room/a.txt")
     workspace.load_files("room")

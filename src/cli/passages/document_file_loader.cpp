@@ -149,10 +149,18 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
     send_lines(std::move(result));
     report_.complete_file(sender_, file.path);
   };
+  // No lookup finds the document of a broken link, but its ID is among these.
+  const auto has_absent_id = [&](const std::vector<std::string>& ids) {
+    return std::ranges::any_of(ids, [&](const std::string& id) { return absent_ids_.contains(id); });
+  };
   DRIFTLESS_RETURN_IF_ERROR(read_files(
       files, [&](FileTask& task) { task.possible_origins = &origins_; },
       [&](const InputFile& file, FileLines result) {
         unmoved_ids.push_back(std::move(result.unmoved_id));
+        if (!result.has_digest && !result.has_document && !has_absent_id(result.kept_ids) &&
+            unidentified_path_.empty()) {
+          unidentified_path_ = file.path;
+        }
         if (result.deferred_digest.empty()) {
           complete_file(file, std::move(result));
         } else {
@@ -167,11 +175,11 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
       std::ranges::stable_partition(deferred_files, std::logical_not(), &DeferredFile::has_document));
   const std::span new_files = std::span(deferred_files).first(deferred_files.size() - replacing_files.size());
   DRIFTLESS_RETURN_IF_ERROR(move_documents(new_files));
-  if (std::ranges::none_of(new_files, &DeferredFile::has_error)) {
+  if (unidentified_path_.empty() && std::ranges::none_of(new_files, &DeferredFile::has_error)) {
     DRIFTLESS_RETURN_IF_ERROR(move_documents(replacing_files));
   } else {
     for (DeferredFile& deferred : replacing_files) {
-      refuse_file(deferred, "not loaded, because a moved file was refused");
+      refuse_file(deferred, "not loaded, because a file that may have moved was refused");
     }
   }
 
@@ -203,7 +211,8 @@ Status DocumentFileLoader::move_documents(std::span<DeferredFile> deferred_files
   }
   std::vector<std::future<void>> reads;
   for (auto& entry : metadata_by_digest) {
-    std::packaged_task<void()> read([&] { entry.second = origins_.read_metadata(client_, entry.first); });
+    std::packaged_task<void()> read(
+        [&] { entry.second = origins_.read_metadata(client_, entry.first, may_remove_walls_); });
     reads.push_back(read.get_future());
     readers_.submit(std::move(read));
   }

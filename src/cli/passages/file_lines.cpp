@@ -146,6 +146,7 @@ FileLines build_file_lines(const FileTask& task) {
                                       fmt::format("{}\n{}", task.file->metadata, task.date_order))
              : "";
   result.has_document = !find_stored_digest(task, "").empty();
+  result.has_digest = !content_digest.empty();
   std::vector<std::string> complete_ids;
   if (has_stored_bytes(task, "", content_digest)) {
     result.unmoved_id = ids.front();

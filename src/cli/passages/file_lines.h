@@ -42,6 +42,7 @@ struct FileLines {
   // The documents that a sync must not delete. After an error, it keeps every attachment of these too.
   std::vector<std::string> kept_ids;
   bool has_document = false;    // Known only in a sync.
+  bool has_digest = false;      // False if the file's bytes cannot be read.
   std::string unmoved_id;       // The file's document, if that has its bytes.
   std::string deferred_digest;  // The file's content digest, if it may have moved.
 };

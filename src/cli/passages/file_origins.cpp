@@ -5,10 +5,28 @@
 #include <algorithm>
 
 #include "cli/passages/file_digest.h"
+#include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/document_source.h"
 
 namespace driftless {
+namespace {
+
+// A wall on kDocumentField cannot follow a file to its new ID.
+Status check_walls_on_id(GatewayClient& client, const std::string& id, const boost::json::object& metadata) {
+  const FileQuery query{find_document_source(format_json(metadata)), {id}};
+  const Result<std::vector<std::optional<StoredFile>>> files = find_stored_files(client, {&query, 1});
+  DRIFTLESS_RETURN_IF_ERROR(files);
+  if (const std::optional<StoredFile>& file = files->front(); file && file->has_wall_on_id) {
+    return make_error(ErrorCode::kConflict,
+                      "the file has moved from {}, which a wall hides by that ID: move it back, or add its "
+                      "new ID to the wall and pass --allow-wall-removal",
+                      id);
+  }
+  return {};
+}
+
+}  // namespace
 
 void FileOrigins::add_documents(const DocumentDigests& documents) {
   // An e-mail precedes its attachments in this order.
@@ -48,8 +66,8 @@ const std::set<std::string>& FileOrigins::get_origins(std::string_view content_d
   return found == ids_by_bytes_digest_.end() ? kNoIds : found->second;
 }
 
-Result<OriginMetadata> FileOrigins::read_metadata(GatewayClient& client,
-                                                  std::string_view content_digest) const {
+Result<OriginMetadata> FileOrigins::read_metadata(GatewayClient& client, std::string_view content_digest,
+                                                  bool may_remove_walls) const {
   constexpr size_t kMaxNamedIdCount = 3;
   std::vector ids(get_origins(content_digest).begin(), get_origins(content_digest).end());
   const auto has_other_declarations = [&](const std::string& id) {
@@ -63,6 +81,10 @@ Result<OriginMetadata> FileOrigins::read_metadata(GatewayClient& client,
     for (const std::string& suffix : origins_.at(id).suffixes) {
       Result<boost::json::array> passages = read_stored_passages(client, id + suffix);
       DRIFTLESS_RETURN_IF_ERROR(passages);
+      if (!may_remove_walls && !passages->empty()) {
+        DRIFTLESS_RETURN_IF_ERROR(
+            check_walls_on_id(client, id + suffix, passages->front().at("metadata").as_object()));
+      }
       for (boost::json::value& passage : *passages) {
         boost::json::object& metadata = passage.at("metadata").as_object();
         for (const std::string_view field : {kDocumentField, kSourceField, kLoadField}) {

@@ -28,9 +28,10 @@ class FileOrigins {
   const std::set<std::string>& get_origins(std::string_view content_digest) const;
 
   // Reads those documents, or only the ones that also had the declared metadata of content_digest. Fails with
-  // kConflict if their passages differ in metadata.
-  [[nodiscard]] Result<OriginMetadata> read_metadata(GatewayClient& client,
-                                                     std::string_view content_digest) const;
+  // kConflict if their passages differ in metadata, or if a wall hides one by its ID and may_remove_walls is
+  // false.
+  [[nodiscard]] Result<OriginMetadata> read_metadata(GatewayClient& client, std::string_view content_digest,
+                                                     bool may_remove_walls) const;
 
  private:
   struct Origin {

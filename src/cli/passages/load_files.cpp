@@ -133,7 +133,14 @@ class FileLoader {
   }
 
   Status delete_absent_documents() {
-    const std::vector<std::string> ids = document_files_.list_absent_ids();
+    std::vector<std::string> ids = document_files_.list_absent_ids();
+    if (const std::string& path = document_files_.get_unidentified_path(); !path.empty() && !ids.empty()) {
+      report_.print_message(
+          fmt::format("{} documents were not deleted, because one may have moved to {}: make that file "
+                      "readable, or remove it from the source",
+                      ids.size(), path));
+      ids.clear();
+    }
     BulkSender sender(client_, "/v1/documents", make_request_headers(options_), options_.concurrency,
                       std::bind_front(&LoadReport::report_rejection, &report_));
     for (const std::string& id : ids) {

@@ -48,7 +48,8 @@ Result<std::vector<std::optional<StoredFile>>> find_stored_files(GatewayClient& 
       files.push_back(file.is_null()
                           ? std::nullopt
                           : std::optional(StoredFile{get_string(file, "id"), get_string(file, "digest"),
-                                                     file.at("has_source").as_bool()}));
+                                                     file.at("has_source").as_bool(),
+                                                     file.as_object().contains("has_wall_on_id")}));
     }
   }
   return files;

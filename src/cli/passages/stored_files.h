@@ -23,6 +23,7 @@ struct StoredFile {
   std::string id;  // Empty if the document is behind the API key's wall.
   std::string digest;
   bool has_source = true;
+  bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
 };
 
 // Returns, for each query, the first of its IDs whose document has its source, or else that has none.

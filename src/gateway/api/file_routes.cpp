@@ -66,6 +66,9 @@ Result<json::array> format_files(const ApiRequest& request, std::span<const Load
           json::object{{"id", file->id},
                        {"digest", file->digest.empty() ? json::value() : json::value(file->digest)},
                        {"has_source", !file->source.empty()}});
+      if (file->has_wall_on_id) {
+        elements.back().as_object()["has_wall_on_id"] = true;
+      }
     }
   }
   audit.finish_audit();

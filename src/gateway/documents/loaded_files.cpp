@@ -4,17 +4,30 @@
 
 #include <map>
 
+#include "access/wall_guard.h"
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "gateway/api/router.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/selection/shard_selection.h"
 #include "rpc/message.h"
 #include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {
 
 constexpr uint32_t kDocumentsPerPage = 10'000;
+
+bool has_wall_on_id(WallGuard& guard, std::string_view metadata) {
+  if (const WallFields& fields = guard.get_wall_fields();
+      fields && !fields->contains(std::string(kDocumentField))) {
+    return false;
+  }
+  boost::json::object other_fields = parse_metadata(metadata);
+  other_fields.erase(kDocumentField);
+  return !guard.check_replacement(metadata, format_json(other_fields));
+}
 
 void add_file(const std::string& id, const proto::DocumentState& state, const Caller& caller,
               std::vector<LoadedFile>& files) {
@@ -24,6 +37,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
   LoadedFile& file = files.emplace_back(LoadedFile{id});
   for (const std::string& metadata : state.metadata()) {
     file.is_visible &= caller.may_see_metadata(metadata);
+    file.has_wall_on_id |= caller.wall_guard && has_wall_on_id(*caller.wall_guard, metadata);
     if (file.source.empty()) {
       file.source = find_document_source(metadata);
       const boost::json::value digest = parse_metadata(metadata)[kDigestField];

@@ -17,6 +17,7 @@ struct LoadedFile {
   std::string source;  // See document_source.h.
   std::string digest;
   bool is_visible = true;
+  bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
 };
 
 // Returns the stored ones among the documents with these IDs, in no order.
