@@ -285,6 +285,31 @@ def test_moved_file_is_refused_if_a_wall_hides_it_by_its_id(workspace, hidden_id
     }
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only a sync that reads its bytes links a file to its earlier document",
+)
+@pytest.mark.parametrize("first_load", ["without_sync", "half_copied", "unreadable_replacement"])
+def test_moved_file_keeps_its_wall_after_a_load_that_missed_the_move(workspace, first_load):
+    write_files(workspace, "room/secret.txt", "room/public.txt")
+    workspace.load_files("room", access="open")
+    hide_document(workspace, "room/secret.txt")
+    new_id = "room/public.txt" if first_load == "unreadable_replacement" else "room/new.txt"
+    new_path = workspace.directory / new_id
+    staged_path = (workspace.directory / "room/secret.txt").rename(workspace.directory / "staged.txt")
+    if first_load == "unreadable_replacement":
+        new_path.unlink()
+        new_path.symlink_to("../offline.txt")
+    else:
+        new_path.write_text("" if first_load == "half_copied" else staged_path.read_text())
+    flags = [] if first_load == "without_sync" else ["--sync"]
+    workspace.load_files("room", *flags, access="open", check=False)
+    staged_path.replace(new_path)
+    workspace.load_files("room", "--sync", access="open", check=False)
+    assert workspace.list_documents()[new_id] == HIDDEN_METADATA
+
+
 def test_moved_file_that_is_refused_keeps_its_document(workspace):
     write_files(workspace, "room/a.txt")
     workspace.load_files("room")
