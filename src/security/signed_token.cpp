@@ -39,7 +39,7 @@ tl::unexpected<Error> make_token_error(fmt::format_string<Arguments...> format, 
 // A wall that denies a group must not miss a member whose token omits it.
 Result<std::vector<std::string>> parse_groups(json::object& claims, const std::string& claim_name) {
   const json::value external_claims = claims["_claim_names"];
-  if (claims["hasgroups"] == true ||
+  if ((!claims["hasgroups"].is_null() && claims["hasgroups"] != false) ||
       (external_claims.is_object() && external_claims.get_object().contains(claim_name))) {
     return make_token_error(
         "omits its groups because they are too many: have the provider send only those that walls and roles "

@@ -81,6 +81,8 @@ def test_user_reads_unless_a_configured_group_grants_more(firm, groups, expected
         ({"sub": "a\tgroup:operators"}, "subject"),
         ({"groups": [7]}, "list of names"),
         ({"_claim_names": {"groups": "source"}}, "omits its groups"),
+        ({"hasgroups": True}, "omits its groups"),
+        ({"hasgroups": "true"}, "omits its groups"),
     ],
     ids=str,
 )
