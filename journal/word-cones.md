@@ -100,6 +100,8 @@ estimated the same saving of 4 to 5 bytes, and a damaged directory would have st
 - **Other sizes for seeding and batches.** Halving or doubling each changed the time by at most 3%.
 - **Narrower cones from more work.** On 3 million rows, five times the steps towards a word's center saved 1% of the groups. More steps for tiles, twice the passes or
   partners of the refinement, and refining towards the smallest cone's center each saved at most 2.4% of the tiles.
+- **Balanced k-means on the tiles' centers,** to regroup them into the words and groups of each range. I expected a fifth fewer groups. On 12 million rows it saved 5% of
+  the words and groups, which was within the noise in time, for 110 lines.
 - **GCC 12 deleted a call.** With AVX-512, it addressed the stores of `start_tiles` from a null base, took the function for pure, and the search crashed. Kernels that
   are not inlined now have `noipa`.
 
@@ -108,7 +110,6 @@ estimated the same saving of 4 to 5 bytes, and a damaged directory would have st
 On 30 million rows, stage 3 takes 23%, stages 1 and 2 20%, ranking and lookups 18%, and filters about 20%. Each idea below is an estimate of 2% to 8%.
 
 - Decode the lanes of four or eight tiles at once with vectors.
-- Group tiles into words by k-means on their centers, within each partition. A word's cone should then approach 35°.
 - Rank cells instead of ranges, from an array of the layout, so that a search does not touch every partition.
 - Under a mask with about one row a tile, score that row's coordinates instead of its group's cones.
 - Keep the bins of each run, for 0.7 bytes a row, and test a match on those before its attribute tables. Keep the seeds' masks for the scan.
