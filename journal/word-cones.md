@@ -79,6 +79,21 @@ One layout of 30 million rows, against six of 5 million with filtered searches d
 
 That includes the earlier steps and the shared layout. The p99 of the mixed searches fell from 5.6 to 1.7 ms. 60 million rows were not measured.
 
+## Through HTTP
+
+One shard of 5 million was not measured through HTTP. One of 1 million was, at 800 searches/s with writes, with all servers and the client on four cores of the busy machine. These are
+µs of the node's whole processor time per search, background work included, in three alternated runs of 4 s. The third new run also had 100 answers checked, all of them right.
+
+| Workload | 0.2.0 | Now |
+|---|---|---|
+| Mixed | 842, 864, 829 | 775, 798, 928 |
+| Stale model | 890, 804, 887 | 820, 734, 947 |
+| k = 100 | 1,602, 1,576, 1,519 | 1,544, 1,427, 1,490 |
+| Conjunctions | 1,138, 1,080, 1,093 | 922, 848, 1,023 |
+
+Only conjunctions gained beyond the noise. The index takes about 200 µs even for 5 million rows, so most of that time is outside it, and was not profiled. k = 100 adds about 700 µs,
+where the index alone adds 240 on 5 million rows. Four cores allow 333 µs for 12,000 searches/s, so profile the node's other work next, starting with the texts of the hits.
+
 ## Memory
 
 Of a row's tile map entries, 13.8 have one lane, 4.2 two, 2.9 three or four, and 3.5 more. A row adds 0.96 terms to its partition's table.
