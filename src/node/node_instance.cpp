@@ -151,9 +151,11 @@ proto::MemberReport NodeInstance::collect_report() {
   proto::MemberReport report;
   host_.collect_statuses(report);
   const bool is_overloaded = loop_monitor_.detect_overload(Clock::now());
+  const bool is_slow = suspension_monitor_.is_slow();
   report.mutable_probes()->set_is_responsive(!is_overloaded);
   for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
     status.set_is_node_overloaded(is_overloaded);
+    status.set_is_node_slow(is_slow);
     const ReplicaDataPointer data = host_.find_data(ShardId{status.log().shard()});
     status.set_has_unfinished_restore(data && !data->check_restore_finished());
     if (data) {

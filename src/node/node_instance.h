@@ -14,6 +14,7 @@
 #include "node/loop_monitor.h"
 #include "node/node_options.h"
 #include "node/schema_service.h"
+#include "node/suspension_monitor.h"
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
 #include "replica/passage_service.h"
@@ -39,6 +40,7 @@ class NodeInstance {
   PauseMonitor pause_monitor_;  // Used on the loop's thread.
   EventLoop loop_{"node-loop"};
   LoopMonitor loop_monitor_{loop_};  // Used on the thread of control_.
+  SuspensionMonitor suspension_monitor_;
   RpcServer server_;
   ControlClient control_;
   WallSource wall_source_{control_.get_keys(), [this] { control_.request_heartbeat(); }};

@@ -5,6 +5,7 @@
 #include "controller/planning/lost_nodes.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/restore_recovery.h"
+#include "controller/planning/slow_members.h"
 #include "replication/configuration.h"
 #include "replication/log_survey.h"
 
@@ -75,7 +76,7 @@ ReplicaReports collect_replica_reports(const ClusterModel& model, const ShardSta
 
 ShardPlan plan_shard_configuration(const ClusterModel& model, const ShardState& shard,
                                    const ReplicaReports& reports) {
-  return plan_with_evidence(model, shard, reports, {});
+  return plan_with_evidence(model, shard, mark_slow_members(model, shard, reports), {});
 }
 
 std::string check_recovery_witnesses(const ClusterModel& model, const ShardState& shard,
