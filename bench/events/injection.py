@@ -55,8 +55,14 @@ def restart_nodes(experiment: Experiment) -> None:
 
 def drift_shards(experiment: Experiment) -> None:
     """Holds the repairs until every vector of the shards has drifted, so that they start together."""
-    drift = {"kind": "weights", "stored_fraction": 1, "perturb_stored": True, "hold_repair_seconds": 600}
-    for fault in (drift, {"hold_repair_seconds": 0}):
+    drift: dict[str, object] = {
+        "kind": "weights",
+        "stored_fraction": 1,
+        "perturb_stored": True,
+        "hold_repair_seconds": 600,
+    }
+    release: dict[str, object] = {"hold_repair_seconds": 0}
+    for fault in (drift, release):
         for shard in range(math.ceil(experiment.shard_count * DRIFTED_SHARE)):
             experiment.cluster.send_request("/v1/faults", fault | {"shard": shard})
 
