@@ -36,11 +36,16 @@ class SlowNode : public Scenario, public testing::WithParamInterface<uint64_t> {
     const auto prompt_count = std::make_shared<size_t>(0);
     for (milliseconds time{}; time < duration; time += kTick, now += kTick) {
       for (const std::string& node : nodes) {
-        if (std::ranges::count(slow_nodes, node) != 0 && time % period < suspension) {
+        const bool is_slow = std::ranges::count(slow_nodes, node) != 0;
+        if (is_slow && time % period < suspension) {
           get_node(node).pause_process();
-        } else {
-          get_node(node).resume_process();
-          detectors[node].record_tick(now);
+          continue;
+        }
+        get_node(node).resume_process();
+        detectors[node].record_tick(now);
+        // A real node sends its overdue heartbeat when it resumes. A simulated one counts timer intervals.
+        if (is_slow && time % period == suspension) {
+          get_node(node).send_report();
         }
       }
       const std::string request_id = fmt::format("write-{}", ++write_count);
@@ -108,6 +113,7 @@ TEST_P(SlowNode, is_admitted_again_if_another_node_fails) {
   EXPECT_TRUE(is_admitted(nodes[0]));
   EXPECT_EQ(get_configuration().epoch(), epoch);
   EXPECT_GT(acknowledged_ids.size(), acknowledged_count + 150);
+  run_writes({}, seconds(12));  // Only run_writes() advances the detectors.
   expect_recovery_with(NodeList(acknowledged_ids));
 }
 
