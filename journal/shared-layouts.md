@@ -36,8 +36,9 @@ answers were exact.
 | The same | k = 10, no filter | 439, 391, 439 | 90, 79, 94 | |
 | 2 million, 400 | Mixed | 1,814, 1,964, 1,617 | 206, 212, 226 | 294 and 150 |
 | The same, `--searched-shards 1` (one run) | Mixed | 52 | 190 | |
+| 6.5 million, 13, `--check-count 4`, under a falling load | Mixed | 552, 555, 357 | 216, 171, 158 | 161 and 144 |
 
-**Large shards were not timed, and no memory peak was measured.** The gain of 1.35 is the prototype's, and the peaks above are calculations.
+**Shards of 5 million were not timed, and no memory peak was measured.** The gain of 1.35 is the prototype's, and the peaks above are calculations.
 
 ## Next steps
 
