@@ -46,6 +46,16 @@ One run of all events checked the benchmark itself, with the old binary, 40,000 
 without a fault had a window of 52 ms, so it says nothing about the objective. No search was missed, and 550 checked answers were right. In the burst, 33,369 of
 35,448 writes were accepted, with a median of 0.9 to 1 s, and the searches' p99 was 133 ms. The client and both gateways shared one core.
 
+A second burst ran at 60% of a measured capacity of 1,933 searches/s: old binary, 100,000 passages, eight shards, the same four cores, one run. It accepted 31,769 of
+52,623 writes, missed 2.6% of the searches, and had a p99 of 170 to 1,701 ms. These threads used the most cores during 10 s of it:
+
+| Processes | Cores by thread name |
+|---|---|
+| The three nodes, with a core each | `apply` 0.63, `repair` 0.57, `scan` 0.46, `node-loop` 0.40, RocksDB 0.23 |
+| The two gateways, on one core with the client | `gateway-search` 0.43, `gateway-cluster` 0.20 |
+
+So the gateways' core may have been the limit. The `repair` threads used more than the scans without any drift; what they did was not profiled.
+
 None of these designs has been built or measured:
 
 - **Handover at shutdown.** On SIGTERM, report a flag that `mark_slow_members` treats like `is_node_slow`, and that makes `is_searchable` false at once, because an
