@@ -19,7 +19,7 @@ DASHBOARD_PATH = REPOSITORY / "packaging/grafana/dashboard.json"
 
 @pytest.fixture
 def secured(start_cluster):
-    return SecuredCluster(start_cluster(tls=True))
+    return SecuredCluster(start_cluster(tls=True, zones=3))
 
 
 def issue_certificate(secured, output_directory, *flags):

@@ -110,7 +110,7 @@ def test_gateway_with_unreachable_rpc_address_does_not_delay_an_erasure(start_cl
             "gateway-1", argv=[*cluster.get_process("gateway-1")["argv"], "--advertise", address]
         )
         cluster.start_processes("gateway-1")
-        expected = {"name": "gateway-1", "address": address, "alive": True}
+        expected = {"name": "gateway-1", "address": address, "alive": True, "zone": None}
         wait_until(
             lambda: expected in cluster.client.get_cluster_state()["gateways"], "the gateway is listed"
         )

@@ -18,10 +18,9 @@ bool has_scalar_value(const SearchHit& hit, const UndeclaredField& field) {
          (value->is_number() || value->is_bool() || (value->is_string() && !is_blank(value->get_string())));
 }
 
-Status make_delay_error(const UndeclaredField& field) {
+Status make_delay_error(ErrorCode code, const UndeclaredField& field) {
   return make_error(
-      ErrorCode::kOverloaded,
-      "the check that some passage has the undeclared field \"{}\" cannot end within timeout_ms",
+      code, "the check that some passage has the undeclared field \"{}\" cannot end within timeout_ms",
       abbreviate_text(field.name, kMaxQuotedNameBytes));
 }
 
@@ -42,8 +41,8 @@ Task<Status> SearchFieldCheck::check_fields(const std::vector<UndeclaredField>& 
               std::exchange(*callback, nullptr)(std::move(result));
             }
           };
-      context_.cluster_loop.post_after(deadline - Clock::now(),
-                                       std::bind_front(waiter, make_delay_error(field)));
+      context_.cluster_loop.post_after(
+          deadline - Clock::now(), std::bind_front(waiter, make_delay_error(ErrorCode::kUnavailable, field)));
       add_waiter(field, waiter);
     });
     if (!status) {
@@ -57,7 +56,8 @@ void SearchFieldCheck::add_waiter(const UndeclaredField& field, Waiter waiter) {
   const std::string filter = field.format_existence_filter();
   const MutexLock lock(mutex_);
   if (!waiters_.contains(filter) && waiters_.size() >= kMaxRunningCheckCount) {
-    context_.cluster_loop.post(std::bind_front(std::move(waiter), make_delay_error(field)));
+    context_.cluster_loop.post(
+        std::bind_front(std::move(waiter), make_delay_error(ErrorCode::kOverloaded, field)));
     return;
   }
   const auto [entry, is_new] = waiters_.try_emplace(filter);

@@ -9,7 +9,9 @@ namespace {
 constexpr int kBatchQueueingDelayFactor = 4;
 
 ScanEngineOptions derive_batch_options(ScanEngineOptions options) {
-  options.max_queueing_delay *= kBatchQueueingDelayFactor;
+  options.max_queueing_delay =
+      std::min(options.max_queueing_delay, Duration::max() / kBatchQueueingDelayFactor) *
+      kBatchQueueingDelayFactor;
   return options;
 }
 

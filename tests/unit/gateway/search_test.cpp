@@ -81,7 +81,7 @@ TEST_F(SearchTest, keeps_concurrent_searches_apart) {
 TEST_F(SearchTest, the_check_of_an_undeclared_field_ends_at_the_timeout_and_is_needless_after_a_hit) {
   const JsonResponse unchecked =
       cluster.search({{"query", kQuery}, {"filter", json::object{{"parity", 2}}}, {"timeout_ms", 3000}});
-  EXPECT_EQ(unchecked.status, 429);
+  EXPECT_EQ(unchecked.status, 503);
   EXPECT_THAT(json::serialize(unchecked.body), HasSubstr("undeclared field"));
   for (const int parity : {1, 2}) {
     EXPECT_EQ(
