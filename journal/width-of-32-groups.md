@@ -31,3 +31,8 @@ At 12,000 searches/s, 82 to 89% of the answers were full, and 99% with k = 1. Th
 - **The hosts withheld 0.2 to 4.3 cores from each gateway,** although the gateways used only 2.5 of their 8. So every wake-up of a thread may cost milliseconds. The prototype's gateway has one thread.
 - **Scans without a fence work at this width.** One node query in 200,000 had a conflict, and under 0.04% lacked a floor. Shard 0's group fenced all of its own.
 - The gap between the clients' and the gateways' p99 was not profiled. New TLS connections are the first suspect.
+
+## Second run
+
+The gateway can now fetch only the winners' texts, at the price of a second round trip, and the simulator says that this is slower. Only tunnels can decide between the two.
+The same cluster also shows whether one thread for each gateway, connections that are opened in advance and clients that weigh gateways by latency shorten the tail.
