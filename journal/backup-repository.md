@@ -61,3 +61,13 @@ The gain is that a restore now scales with the nodes. The gateway spends 1.6 µs
 - A split must copy the rows of deleted metadata and the restore state to both children, and a split parent must refuse uploads. A child is uploaded whole once. If it keeps its parent's versions, it
   could use the parent's index as its base, but would keep only the blocks that have none of its sibling's documents.
 - `--only-missing` reads the whole backup. A summary of each pack's metadata values would let it skip packs, but must not reveal those of dropped blocks.
+
+## An ID that is used again
+
+A shard remembered only an ID's last delete. A walled passage that was deleted, written again with the backup's metadata and deleted again therefore came back outside its wall.
+
+| Option | Verdict |
+|---|---|
+| Mark an ID that has been deleted with two different metadata, and always withhold it | Built. It misses a walled passage that is overwritten instead of deleted, which is a known issue. |
+| Hash the text too | After an erasure, someone with the disk could confirm a guessed text. |
+| Hash the version too, and require the backup's | Not built. It covers both cases, but also withholds a passage that was edited harmlessly. Blocks must carry versions, and a restored passage gets a new one. |

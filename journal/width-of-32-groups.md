@@ -36,3 +36,26 @@ At 12,000 searches/s, 82 to 89% of the answers were full, and 99% with k = 1. Th
 
 The gateway can now fetch only the winners' texts, at the price of a second round trip, and the simulator says that this is slower. Only tunnels can decide between the two.
 The same cluster also shows whether one thread for each gateway, connections that are opened in advance and clients that weigh gateways by latency shorten the tail.
+
+Commit `8f52d1c2` on new machines of the same sizes, in three zones, 10 minutes and 59 core-hours. Each run took 10 s at 6,000 searches/s, in the order of the table. None of 1,650 checked answers was wrong.
+
+| Variant | p50 | p99 | Refused | Mean round trip | MB/s into a gateway |
+|---|---|---|---|---|---|
+| Fetch the winners' texts (`--max-spare-texts 48`) | 63 | 213 | 3.5% | 13 | 20 |
+| Texts in the replies (1,000) | 47 | 161 | 0.14% | 14 | 111 |
+| Fetch, with `--threads 1` | 108 | 272 | 39% | 22 | 13 |
+| The bare prototype, three runs of three clients | 19 to 28 | 54 to 97 | | | |
+| Texts in the replies, with `--fan-out-threads 4` | 52 | 156 | 4.3% | 17 | 104 |
+| Fetch, again | 61 | 184 | 8.4% | 13 | 19 |
+
+- **The guess about bytes was wrong.** A sixth of the bytes left the round trip as long as before, and the fetch added 21 ms. Texts are in the replies again by default.
+- **These machines were slower than the first ones.** Even the prototype missed 50 ms, and the hosts again withheld up to 4.8 cores from a gateway. So the two runs cannot be compared, and the gain of the clients' changes is unknown.
+- **The product's p99 was about twice the prototype's in both runs.** One thread is too few for a gateway, although it was not fully busy.
+- Admission refused up to 8% while three quarters of all cores were idle. It takes the hosts' delays for a queue.
+
+## Next steps
+
+- The time that the hosts withhold grows with a machine's wake-ups, or with its size; the runs do not separate the two. Compare 16 four-core and 32 two-core gateways, and a gateway that polls instead of sleeping.
+- Start more gateway and client machines than needed, run the prototype first, and report the withheld time beside each figure. Use the same machines for both.
+- Send fewer messages. The prototype sends 26,000 requests/s with a fixed batch every 10 ms, and has no floor reads or threshold updates. Compare `--batch-interval-ms 10`, and count all packets.
+- Record each gateway's own latency, and the time that a message waits in its socket, to tell the tunnel's delay from the event loop's.

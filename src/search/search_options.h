@@ -34,8 +34,8 @@ struct SearchOptions {
   std::optional<Duration> batch_interval;
   // Replies carry texts unless more than this many of a search's are expected to lose the merge. The search
   // then fetches those of its winners, which costs a round trip and saves bytes and reads. See
-  // journal/one-tier.md.
-  size_t max_spare_text_count = 48;
+  // journal/width-of-32-groups.md.
+  size_t max_spare_text_count = 1000;
   // Further threads that send the calls to nodes and decode the replies. They shorten a wide batch by
   // milliseconds, but each hop can cost as much on a contended host. Set it if gateway-search is saturated.
   // See journal/one-tier.md.

@@ -116,7 +116,18 @@ def test_passage_that_was_walled_after_the_backup_does_not_return_without_its_wa
     assert reader.count_passages() == 601
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard remembers only an ID's last delete")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a shard remembers the metadata only of deletes"
+)
+def test_walled_text_stays_deleted_after_its_passage_was_overwritten(cluster, backup, client_name):
+    passage_id, metadata = f"{client_name}-note-0", {"client": client_name}
+    cluster.client.put_passage(passage_id, "a note", metadata | {"matter": "merger"})
+    cluster.client.put_passage(passage_id, "an unrelated text", metadata)
+    cluster.client.delete_passage(passage_id)
+    restore_missing(cluster, backup, client_name, check=False)
+    assert cluster.client.get_passage(passage_id) is None
+
+
 def test_walled_passage_stays_deleted_after_its_id_was_reused(cluster, backup, client_name):
     passage_id, metadata = f"{client_name}-note-0", {"client": client_name}
     cluster.client.put_passage(passage_id, "a note", metadata | {"matter": "merger"})

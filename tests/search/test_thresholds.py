@@ -42,7 +42,8 @@ def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
         replicas=1,
         nodes=SHARD_COUNT,
         node_threads=1,
-        gateway_argument=arguments + ([] if fetches else ["--max-spare-texts=200", "--fan-out-threads=2"]),
+        gateway_argument=arguments
+        + (["--max-spare-texts=48"] if fetches else ["--max-spare-texts=200", "--fan-out-threads=2"]),
     )
     cluster.client.load_passages(passages)
     queries = [*make_queries(sample_passages, 59, seed=1), BOILERPLATE]

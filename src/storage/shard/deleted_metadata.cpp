@@ -12,6 +12,8 @@ namespace {
 // deleted one, and has zero for the others.
 constexpr uint64_t kRowPassageCount = 256;
 constexpr size_t kHashBytes = sizeof(uint64_t);
+// For an ID that has been deleted with different metadata. It equals no hash, because those are odd.
+constexpr uint64_t kDifferingMetadata = 2;
 
 struct HashPosition {
   Key key;
@@ -56,8 +58,12 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
       row->second = std::move(*stored);
     }
     row->second.resize(std::max(row->second.size(), offset + kHashBytes));
-    row->second.replace(offset, kHashBytes,
-                        Key().append(hash_metadata(previous->id, previous->metadata)).view());
+    const uint64_t hash = hash_metadata(previous->id, previous->metadata);
+    const uint64_t stored_hash =
+        decode_trailing_number(std::string_view(row->second).substr(offset, kHashBytes));
+    row->second.replace(
+        offset, kHashBytes,
+        Key().append(stored_hash == 0 || stored_hash == hash ? hash : kDifferingMetadata).view());
   }
   for (const auto& [key, hashes] : rows) {
     batch.put(Table::kState, Key().append(key), hashes);

@@ -238,6 +238,7 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
 }
 
 TEST_F(CoordinatorTest, a_wide_search_fetches_only_the_texts_of_its_winners_and_a_batch_shares_the_requests) {
+  coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 48});
   widen_cluster();
   run_searches(200);
   EXPECT_EQ(count_full_answers(), 200);
