@@ -58,6 +58,15 @@ tl::expected<proto::WallVerdict::Outcome, proto::StoredWallValues> ShardWallRule
   return verdict->outcome();
 }
 
+proto::StoredWallValues ShardWallRules::predict_values(proto::StoredWallValues values,
+                                                       std::string_view metadata) const {
+  values.set_replaced(select_wall_values(metadata, fields_));
+  if (values.document_size() == 1) {
+    values.set_document(0, values.replaced());
+  }
+  return values;
+}
+
 std::string compute_values_digest(const proto::StoredWallValues& values) {
   // Compact JSON has no line feed.
   std::string text = values.has_replaced() ? values.replaced() : "-";

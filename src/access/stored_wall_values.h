@@ -32,6 +32,9 @@ class ShardWallRules {
   tl::expected<proto::WallVerdict::Outcome, proto::StoredWallValues> find_outcome(
       const proto::Mutation& mutation, const StoredMetadata& stored) const;
 
+  // Returns what the next mutation of an ID probably finds after a put of metadata has replaced values.
+  proto::StoredWallValues predict_values(proto::StoredWallValues values, std::string_view metadata) const;
+
  private:
   WallFields fields_;
   WallRemoval removal_ = WallRemoval::kAllow;

@@ -62,6 +62,16 @@ def test_bulk_lists_every_failed_line_but_limits_the_messages(cluster):
     assert {error["message"] for error in errors[100_000:]} == {"message omitted"}
 
 
+def test_bulk_changes_the_wall_field_of_one_passage_many_times(cluster):
+    admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    admin.declare_field("client")
+    wall = {"name": "ann", "role": "read", "deny": {"client": "acme"}}
+    admin.send_request("POST", "/v1/keys", wall).expect_json()
+    lines = [{"id": "a", "text": "a", "metadata": {"client": f"client-{index}"}} for index in range(20_000)]
+    assert admin.send_bulk(lines).expect_json()["errors"] == []
+    assert admin.get_passage("a")["metadata"] == lines[-1]["metadata"]
+
+
 def test_white_space_after_a_long_line_is_scanned_once(cluster):
     words = "rent " * 400_000
     padding = " " * len(words)

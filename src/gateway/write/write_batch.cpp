@@ -1,8 +1,11 @@
 #include "gateway/write/write_batch.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
+#include "access/stored_wall_values.h"
 #include "access/wall_guard.h"
 #include "common/json.h"
 #include "replication/batch_compression.h"
@@ -106,12 +109,38 @@ Status check_new_metadata(const Caller& caller, std::string_view metadata) {
 
 Status add_wall_verdicts(WallGuard& guard, const proto::WriteResponse& reply, proto::WriteBatch& batch) {
   DRIFTLESS_RETURN_IF_ERROR(expand_batch(batch));
+  absl::flat_hash_map<int64_t, const proto::StoredWallValues*> values_by_index;
   for (const proto::MetadataRefusal& refusal : reply.refusals()) {
-    if (refusal.has_unchecked_values() && std::cmp_less(refusal.index(), batch.mutations_size())) {
-      proto::Mutation& mutation = *batch.mutable_mutations(static_cast<int>(refusal.index()));
+    if (refusal.has_unchecked_values()) {
+      values_by_index[refusal.index()] = &refusal.unchecked_values();
+    }
+  }
+  // The shard asks only about the first undecided mutation of each ID. So that the later ones do not take a
+  // round each, they get verdicts for the stored values and for those of the preceding put.
+  struct UndecidedId {
+    const proto::StoredWallValues* stored_values = nullptr;
+    const proto::Mutation* last_put = nullptr;
+  };
+  absl::flat_hash_map<std::string_view, UndecidedId> undecided_ids;
+  const ShardWallRules rules(batch);
+  for (int index = 0; index < batch.mutations_size(); ++index) {
+    proto::Mutation& mutation = *batch.mutable_mutations(index);
+    const auto add_verdict = [&](const proto::StoredWallValues& values) {
       *mutation.add_wall_verdicts() = guard.decide_mutation(
-          refusal.unchecked_values(),
-          mutation.is_delete() ? std::nullopt : std::optional<std::string_view>(mutation.metadata()));
+          values, mutation.is_delete() ? std::nullopt : std::optional<std::string_view>(mutation.metadata()));
+    };
+    const proto::Mutation* put = mutation.is_delete() ? nullptr : &mutation;
+    if (const auto values = values_by_index.find(index); values != values_by_index.end()) {
+      add_verdict(*values->second);
+      undecided_ids[mutation.id()] = {values->second, put};
+    } else if (const auto id = undecided_ids.find(mutation.id()); id != undecided_ids.end()) {
+      const proto::Mutation* last_put = std::exchange(id->second.last_put, put);
+      if (mutation.wall_verdicts().empty()) {
+        add_verdict(*id->second.stored_values);
+        if (last_put != nullptr) {
+          add_verdict(rules.predict_values(*id->second.stored_values, last_put->metadata()));
+        }
+      }
     }
   }
   compress_batch(batch);
