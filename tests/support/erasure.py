@@ -1,5 +1,6 @@
 """Checks of a running erasure."""
 
+import os
 import re
 import subprocess
 
@@ -33,8 +34,11 @@ def is_erasure_blocked(cluster, *expected_reasons):
 
 def delete_damaged_database(cluster):
     """Run the command that an erasure names for a damaged database."""
-    output = wait_until(
-        lambda: re.search("run `(rm -r .*)` on this node", cluster.run_command("erase").stdout),
-        "the erasure names a command",
-    )
+
+    def find_command():
+        match = re.search("run `(rm -r '(.*)')` on this node", cluster.run_command("erase").stdout)
+        # A node reports the result of its last pass, which may name a directory that has just been moved.
+        return match if match and os.path.lexists(match[2]) else None
+
+    output = wait_until(find_command, "the erasure names a command")
     subprocess.run(output[1], shell=True, check=True)
