@@ -68,6 +68,8 @@ A shard remembered only an ID's last delete. A walled passage that was deleted, 
 
 | Option | Verdict |
 |---|---|
-| Mark an ID that has been deleted with two different metadata, and always withhold it | Built. It misses a walled passage that is overwritten instead of deleted, which is a known issue. |
+| Mark an ID that has been deleted with two different metadata, and always withhold it | Built. Alone, it misses a walled passage that is overwritten instead of deleted. |
 | Hash the text too | After an erasure, someone with the disk could confirm a guessed text. |
 | Hash the version too, and require the backup's | Not built. It covers both cases, but also withholds a passage that was edited harmlessly. Blocks must carry versions, and a restored passage gets a new one. |
+| Hash the metadata of overwritten passages too | Not built. Every amended file has had other metadata, so it would always be withheld, even if the backup is later. |
+| Keep the version of each document's last change of metadata, and compare it with the backup's | Built beside the mark. It costs one row for each changed document, and one number in a shard's index. |

@@ -187,7 +187,11 @@ Result<proto::BackupPackResponse> read_restore_batches(ObjectStore& store,
   return visit_pack_blocks(
              store, index->packs(static_cast<int>(request.pack_index())),
              [&](proto::BackupBlock& block, SpaceId space) { return builder.add_block(block, space); })
-      .map([&] { return builder.finish_response(); });
+      .map([&] {
+        proto::BackupPackResponse response = builder.finish_response();
+        response.set_last_version(index->last_version());
+        return response;
+      });
 }
 
 std::vector<PackPosition> list_pack_positions(const proto::BackupManifestObject& manifest) {

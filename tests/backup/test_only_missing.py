@@ -116,9 +116,6 @@ def test_passage_that_was_walled_after_the_backup_does_not_return_without_its_wa
     assert reader.count_passages() == 601
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a shard remembers the metadata only of deletes"
-)
 def test_walled_text_stays_deleted_after_its_passage_was_overwritten(cluster, backup, client_name):
     passage_id, metadata = f"{client_name}-note-0", {"client": client_name}
     cluster.client.put_passage(passage_id, "a note", metadata | {"matter": "merger"})
@@ -126,6 +123,25 @@ def test_walled_text_stays_deleted_after_its_passage_was_overwritten(cluster, ba
     cluster.client.delete_passage(passage_id)
     restore_missing(cluster, backup, client_name, check=False)
     assert cluster.client.get_passage(passage_id) is None
+
+
+def test_walled_text_stays_deleted_after_the_wall_of_a_later_text_was_lifted(cluster, backup, client_name):
+    passage_id, metadata = f"{client_name}-note-0", {"client": client_name}
+    for text in ("a note", "an unrelated text"):
+        cluster.client.put_passage(passage_id, text, metadata | {"matter": "merger"})
+    cluster.client.put_passage(passage_id, "an unrelated text", metadata)
+    cluster.client.delete_passage(passage_id)
+    assert "not restored" in restore_missing(cluster, backup, client_name, check=False).stderr
+    assert cluster.client.get_passage(passage_id) is None
+
+
+def test_metadata_change_before_the_backup_withholds_nothing(cluster, backup, client_name):
+    cluster.run_command("update", "--filter", f"client={client_name}", "--set", "matter=merger")
+    backup.create_backup(cluster)
+    saved = read_contents(cluster)
+    cluster.run_command("delete", "--filter", f"client={client_name}")
+    restore_missing(cluster, backup, client_name)
+    assert read_contents(cluster) == saved
 
 
 def test_walled_passage_stays_deleted_after_its_id_was_reused(cluster, backup, client_name):

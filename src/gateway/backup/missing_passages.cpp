@@ -115,7 +115,8 @@ RestoreCounts& RestoreCounts::operator+=(const RestoreCounts& other) {
 }
 
 Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& context,
-                                                     proto::RestoreBatch& restore, bool may_remove_walls,
+                                                     proto::RestoreBatch& restore,
+                                                     const proto::MissingRestore& conditions,
                                                      ClientConnection connection) {
   const BatchContents contents = group_passages(restore.batch());
   std::vector<std::string> document_ids;
@@ -130,7 +131,7 @@ Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& conte
   }
   proto::WriteBatch batch;
   batch.set_request_id(request_id);
-  batch.mutable_missing_restore()->set_may_remove_walls(may_remove_walls);
+  *batch.mutable_missing_restore() = conditions;
   const Status status = co_await add_missing_plain_passages(context, restore, contents.plain_passages, batch);
   if (!status) {
     co_return tl::unexpected(status.error());

@@ -12,7 +12,7 @@ struct RestoreCounts {
   uint64_t restored = 0;
   // Missing ones that stay so, because their documents have changed since the backup.
   uint64_t changed = 0;
-  // Likewise, because they were deleted with other metadata than the backup has.
+  // Likewise, because they may have had other metadata since the backup.
   uint64_t withheld = 0;
   // Likewise, because the schema refuses their documents, or those exceed what one write can hold.
   uint64_t refused = 0;
@@ -21,9 +21,10 @@ struct RestoreCounts {
 };
 
 // restore has whole documents. A document gets its missing passages atomically, and only if all its present
-// ones are as in the backup. The result's `matched` is zero.
+// ones are as in the backup. conditions has no documents. The result's `matched` is zero.
 Task<Result<RestoreCounts>> restore_missing_passages(const GatewayContext& context,
-                                                     proto::RestoreBatch& restore, bool may_remove_walls,
+                                                     proto::RestoreBatch& restore,
+                                                     const proto::MissingRestore& conditions,
                                                      ClientConnection connection);
 
 }  // namespace driftless

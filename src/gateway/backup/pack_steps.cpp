@@ -30,6 +30,11 @@ std::vector<std::string> list_reader_addresses(const ClusterView& view) {
   return addresses.empty() ? other_addresses : addresses;
 }
 
+bool is_backup_of_this_cluster(const RepositoryAccess& access, const BackupEntry& backup) {
+  return backup.manifest.cluster_id() ==
+         access.context.topology_source.get_topology().value()->view->settings.cluster_id();
+}
+
 class PackRun {
  public:
   PackRun(const RepositoryAccess& access, const ApiRequest& request, const PackStep& step,
@@ -37,6 +42,7 @@ class PackRun {
       : access_(access),
         step_(step),
         backup_id_(backup.id),
+        is_own_backup_(is_backup_of_this_cluster(access, backup)),
         positions_(list_pack_positions(backup.manifest)),
         addresses_(list_reader_addresses(*access.context.topology_source.get_topology().value()->view)),
         connection_(make_client_connection(request)) {
@@ -105,11 +111,16 @@ class PackRun {
       co_return tl::unexpected(response.error());
     }
     RestoreCounts counts{.matched = response->matched_count(), .refused = response->oversized_count()};
+    proto::MissingRestore conditions;
+    conditions.set_may_remove_walls(step_.may_remove_walls);
+    if (is_own_backup_) {
+      conditions.set_backup_version(response->last_version());
+    }
     for (proto::RestoreBatch& restore : *response->mutable_batches()) {
       Task<Result<RestoreCounts>> write =
           step_.purpose == proto::BackupPackRequest::RESTORE_ALL
               ? write_whole_batch(restore)
-              : restore_missing_passages(access_.context, restore, step_.may_remove_walls, connection_);
+              : restore_missing_passages(access_.context, restore, conditions, connection_);
       const Result<RestoreCounts> written = co_await std::move(write);
       if (!written) {
         co_return written;
@@ -158,6 +169,7 @@ class PackRun {
   const RepositoryAccess& access_;
   const PackStep& step_;
   const std::string backup_id_;
+  const bool is_own_backup_;
   const std::vector<PackPosition> positions_;
   const std::vector<std::string> addresses_;
   ClientConnection connection_;
@@ -191,8 +203,7 @@ Task<Result<json::object>> run_pack_step(const RepositoryAccess& access, const A
   }
   // Only the cluster that has deleted a passage knows its last metadata.
   if (step.purpose == proto::BackupPackRequest::RESTORE_MISSING && step.has_walls && !step.may_remove_walls &&
-      backup->manifest.cluster_id() !=
-          access.context.topology_source.get_topology().value()->view->settings.cluster_id()) {
+      !is_backup_of_this_cluster(access, *backup)) {
     co_return make_error(
         ErrorCode::kConflict,
         "the backup {} is of another cluster, which may have put its passages behind a wall since: "

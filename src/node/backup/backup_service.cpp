@@ -74,7 +74,9 @@ struct BackupService::Upload {
       return backup.add_document(std::move(document));
     }));
     Result<proto::BackupShardIndex> index = backup.finish_index();
-    byte_counter.Increment(index ? static_cast<double>(index->totals().uploaded_bytes()) : 0);
+    DRIFTLESS_RETURN_IF_ERROR(index);
+    index->set_last_version((*view)->get_state().last_version());
+    byte_counter.Increment(static_cast<double>(index->totals().uploaded_bytes()));
     return index;
   }
 

@@ -31,12 +31,18 @@ HashPosition locate_hash(ShardId shard, std::string_view passage_id) {
   return position;
 }
 
+// Its row has one version. No row of hashes has this number after the routing key.
+Key make_change_key(ShardId shard, std::string_view routing_key) {
+  return std::move(
+      Key(shard, StateRow::kDeletedMetadata).append(hash_bytes(routing_key)).append(~uint64_t{0}));
+}
+
 // The seed keeps rows with equal metadata from being linked, or tested without a guess of the ID.
 uint64_t hash_metadata(std::string_view passage_id, std::string_view metadata) {
   return hash_bytes(metadata, hash_bytes(get_routing_key(passage_id), 1)) | 1U;
 }
 
-Result<std::string> read_hashes(const Tables& tables, const Key& key) {
+Result<std::string> read_state_row(const Tables& tables, const Key& key) {
   rocksdb::PinnableSlice value;
   return tables.read_row(Table::kState, key, value).map([&](bool /*exists*/) { return value.ToString(); });
 }
@@ -46,14 +52,18 @@ Result<std::string> read_hashes(const Tables& tables, const Key& key) {
 Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
                                RowBatch& batch) {
   std::map<std::string, std::string> rows;
+  std::map<std::string_view, Version> change_versions;  // By routing key.
   for (const auto& [previous, current, text] : changes) {
     if (current) {
+      if (previous && previous->metadata != current->metadata) {
+        change_versions[get_routing_key(current->id)] = current->version;
+      }
       continue;
     }
     const auto [key, offset] = locate_hash(shard, previous->id);
     const auto [row, is_new] = rows.try_emplace(std::string(key.view()));
     if (is_new) {
-      Result<std::string> stored = read_hashes(tables, key);
+      Result<std::string> stored = read_state_row(tables, key);
       DRIFTLESS_RETURN_IF_ERROR(stored);
       row->second = std::move(*stored);
     }
@@ -68,16 +78,26 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
   for (const auto& [key, hashes] : rows) {
     batch.put(Table::kState, Key().append(key), hashes);
   }
+  for (const auto& [routing_key, version] : change_versions) {
+    batch.put(Table::kState, make_change_key(shard, routing_key), Key().append(version).view());
+  }
   return {};
 }
 
 Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
                                              std::string_view metadata) {
   const HashPosition position = locate_hash(shard, passage_id);
-  return read_hashes(tables, position.key).map([&](std::string_view hashes) {
+  return read_state_row(tables, position.key).map([&](std::string_view hashes) {
     const uint64_t hash =
         decode_trailing_number(hashes.substr(std::min(position.offset, hashes.size()), kHashBytes));
     return hash != 0 && hash != hash_metadata(passage_id, metadata);
+  });
+}
+
+Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard, std::string_view routing_key,
+                                        Version version) {
+  return read_state_row(tables, make_change_key(shard, routing_key)).map([&](std::string_view row) {
+    return decode_trailing_number(row) > version;
   });
 }
 

@@ -1,6 +1,6 @@
-// Remembers a hash of the metadata that each passage had when it was last deleted. A restore into a live
-// cluster can thus tell that a passage was put behind a wall between the backup and its deletion. Private to
-// this module.
+// Remembers a hash of the metadata that each passage had when it was deleted, and the version with which each
+// document's metadata last changed. A restore into a live cluster can thus tell that a passage may have been
+// behind a wall between the backup and its deletion. Private to this module.
 #pragma once
 
 #include <span>
@@ -9,7 +9,7 @@
 
 namespace driftless {
 
-// For the deletions among the changes of one log entry. batch must have no other deletion in their documents.
+// For the changes of one log entry. batch must have no other deletion in their documents.
 [[nodiscard]] Status record_deleted_metadata(const Tables& tables, ShardId shard,
                                              std::span<const PassageChange> changes, RowBatch& batch);
 
@@ -17,5 +17,9 @@ namespace driftless {
 [[nodiscard]] Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard,
                                                            std::string_view passage_id,
                                                            std::string_view metadata);
+
+// Returns whether a passage with this routing key has got other metadata after that version.
+[[nodiscard]] Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard,
+                                                      std::string_view routing_key, Version version);
 
 }  // namespace driftless

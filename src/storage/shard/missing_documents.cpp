@@ -6,6 +6,21 @@
 #include "storage/shard/document_rows.h"
 
 namespace driftless {
+namespace {
+
+Result<bool> may_put_lift_wall(const Tables& tables, ShardId shard, const proto::MissingRestore& restore,
+                               const proto::Mutation& put) {
+  if (restore.may_remove_walls()) {
+    return false;
+  }
+  Result<bool> differs = was_deleted_with_other_metadata(tables, shard, put.id(), put.metadata());
+  if (!differs || *differs || !restore.has_backup_version()) {
+    return differs;
+  }
+  return has_metadata_changed_after(tables, shard, get_routing_key(put.id()), restore.backup_version());
+}
+
+}  // namespace
 
 Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId shard,
                                                 const proto::WriteBatch& write,
@@ -24,10 +39,7 @@ Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId sh
   }
   for (int index = 0; index < write.mutations_size(); ++index) {
     const proto::Mutation& put = write.mutations(index);
-    const Result<bool> may_lift_wall =
-        write.missing_restore().may_remove_walls()
-            ? false
-            : was_deleted_with_other_metadata(tables, shard, put.id(), put.metadata());
+    const Result<bool> may_lift_wall = may_put_lift_wall(tables, shard, write.missing_restore(), put);
     DRIFTLESS_RETURN_IF_ERROR(may_lift_wall);
     if (*may_lift_wall || refusals.contains(index)) {
       skipped.emplace(get_routing_key(put.id()), *may_lift_wall ? kWallFieldOmittedVersion : kRefusedVersion);
