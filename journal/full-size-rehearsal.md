@@ -62,3 +62,9 @@ was still not started. [docs/scaling.md](../docs/scaling.md#measurements) has th
 - The default replica choice spreads only while unspread scans take under 29 ms. One pass over five shards takes about that long even at a low rate, so
   it probably never spread. Forced spreading cut p99 by 14 to 37% below saturation, in one run after a restart, with 13 refusals at 1,500/s. The threshold should
   depend on the replicas per node; that was not built.
+
+## One group at 65 million passages
+
+The fleet of 96 nodes needs each node to load and serve 13 shards of 5 million with 6 cores, 24 GiB of memory and 32 GiB of disk. One large machine hides the
+effects of a small page cache and of a virtual disk. Does one group of three such machines get through the load, how long does it take, and which rate does it then serve?
+The smallest cluster for that has one group, a gateway and a control machine: 26 cores.
