@@ -26,8 +26,6 @@ amended with the declared one. The gateway's usual check therefore decides wheth
 The first version wrote all moves together. With `2.txt` renamed to `3.txt` and `1.txt` to `2.txt`, a failed write of `3.txt` left no document
 with its bytes, and the next sync exposed it. Moves to new IDs now come first. An existing ID needs no such care, since no load lifts its wall.
 
-A file that is renamed and edited between two syncs is a new document, like a version that is saved under another name.
-
 ## Two later gaps
 
 An independent tester (a model) exposed a renamed contract in two more ways.
@@ -37,5 +35,26 @@ An independent tester (a model) exposed a renamed contract in two more ways.
 | The new file could not be opened, so it had no digest, and the sync deleted the old document. The next sync stored the file with only the declared metadata. | While a file without a document has no digest, the sync deletes nothing and overwrites no possible origin. | Stopping the deletes for every refused file: one scan without text would stop them for good. |
 | A wall on `document` named the old ID. The sync exited with 0. | `/v1/files/find` reports `has_wall_on_id`, and the move is refused. That costs one request for each moved document. | Rewriting the wall: a key's wall is fixed, and a load needs only the role `write`. |
 
-The bytes remain the only link. It is lost if a load without `--sync` finds the renamed file first, if a sync finds it half copied, or if it is
-unreadable and has replaced another document's file.
+## A later wall must not lose its file
+
+The bytes were the only link. It was lost if a load without `--sync` found the renamed file first, or if the file was edited, half copied or absent
+for a night. Each fix so far had tried to recognize the new file. The rule now looks at the old document: before its first write, a load stops if a
+document with a later wall has lost its file.
+
+| Option | Outcome |
+|---|---|
+| Detect moves in every load | Not built: covers only unchanged bytes. |
+| Take the old declaration from any current file with the same digest, and ask the gateway whether it would lift a wall | Built and dropped: it missed walls on IDs and loads with other metadata, and hashed every file twice. |
+| Compare the lost document's walls with the declarations of the new files | Not built: a manifest that drops one client and adds another would fail every night. |
+| One digest of all declared fields | Not built: `review=done` would count as a later wall. |
+| Store the declared values | Not built: a value that an update has removed would stay readable. |
+| **A hash of the name and one of the value of each declared field, in `document_digest`** | Chosen. The gateway compares them for the fields that walls use now, so a wall may be created at any time. It costs 12 bytes a field. |
+
+A source without a later wall costs a sync nothing more, and another load one listing, which the gateway skips in a cluster without walls. With a later
+wall, the files are hashed before the first write. A sync completes the unchanged ones in that pass, so it hashes only changed files twice.
+
+The whole load stops, and not only its new files, because a renamed file can also take the name of an open document. A file that is edited in place does not
+stop it: the gateway refuses that one amendment. A walled key cannot be told which hidden documents exist, so it is refused for the whole source.
+
+Not covered, by design: a file outside the source, such as one that is itself an argument, and a file that is renamed and edited while a new file takes its
+name. Both look exactly like a copy. Checking the sources of all directories above an argument would list 30 million documents for each single file.

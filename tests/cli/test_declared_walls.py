@@ -88,7 +88,9 @@ def test_sync_keeps_a_later_wall(workspace, walled_secret):
 def test_sync_by_a_walled_key_deletes_no_hidden_document(workspace, walled_secret):
     (workspace.directory / "room/merger.txt").unlink()
     workspace.write_file("room/notes.txt", "Notes.")
-    result = workspace.load_files("room", "--sync", access="open", api_key=walled_secret)
+    result = workspace.load_files(
+        "room", "--sync", "--allow-wall-removal", access="open", api_key=walled_secret
+    )
     assert "0 deleted" in result.stdout and "merger" not in result.stdout + result.stderr
     assert "room/merger.txt" in workspace.list_documents()
 

@@ -254,8 +254,10 @@ def test_moved_file_that_cannot_be_opened_keeps_its_wall(workspace, has_manifest
     (room / "3.txt").symlink_to("../online.txt")
     other_number = 2 if is_renumbered else 1
     (room / "1.txt").rename(room / f"{other_number}.txt")
+    versions = workspace.list_versions()
     result = sync_files(other_number, 3, check=False)
-    assert result.returncode == 1 and "0 deleted" in result.stdout and "room/3.txt" in result.stderr
+    assert result.returncode == 1 and "the file of room/2.txt is gone" in result.stderr
+    assert workspace.list_versions() == versions
     (workspace.directory / "offline.txt").rename(workspace.directory / "online.txt")
     sync_files(other_number, 3)
     expected_ids = [f"room/{other_number}.txt", "room/3.txt"]
@@ -275,8 +277,12 @@ def test_moved_file_is_refused_if_a_wall_hides_it_by_its_id(workspace, hidden_id
     for _ in range(2):
         result = workspace.load_files("room", "--sync", check=False)
         assert workspace.count_passages(walled_key) == visible_count
-        assert result.returncode == 1 and f"has moved from {hidden_id}, which a wall hides" in result.stderr
-        assert workspace.list_documents().keys() == {"room/mail.eml", "room/mail.eml/a.txt", "room/open.txt"}
+        assert result.returncode == 1 and f"{hidden_id} (a wall names this ID)" in result.stderr
+        assert workspace.list_documents().keys() == {
+            "room/mail.eml",
+            "room/mail.eml/a.txt",
+            "room/public.txt",
+        }
     workspace.load_files("room", "--sync", "--allow-wall-removal")
     assert workspace.list_documents() == {
         "room/new.eml": {"review": "done"},
@@ -285,29 +291,24 @@ def test_moved_file_is_refused_if_a_wall_hides_it_by_its_id(workspace, hidden_id
     }
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only a sync that reads its bytes links a file to its earlier document",
-)
-@pytest.mark.parametrize("first_load", ["without_sync", "half_copied", "unreadable_replacement"])
-def test_moved_file_keeps_its_wall_after_a_load_that_missed_the_move(workspace, first_load):
-    write_files(workspace, "room/secret.txt", "room/public.txt")
-    workspace.load_files("room", access="open")
-    hide_document(workspace, "room/secret.txt")
-    new_id = "room/public.txt" if first_load == "unreadable_replacement" else "room/new.txt"
-    new_path = workspace.directory / new_id
-    staged_path = (workspace.directory / "room/secret.txt").rename(workspace.directory / "staged.txt")
-    if first_load == "unreadable_replacement":
-        new_path.unlink()
-        new_path.symlink_to("../offline.txt")
-    else:
-        new_path.write_text("" if first_load == "half_copied" else staged_path.read_text())
-    flags = [] if first_load == "without_sync" else ["--sync"]
-    workspace.load_files("room", *flags, access="open", check=False)
-    staged_path.replace(new_path)
-    workspace.load_files("room", "--sync", access="open", check=False)
-    assert workspace.list_documents()[new_id] == HIDDEN_METADATA
+def test_sync_deletes_nothing_while_a_new_file_cannot_be_opened(workspace):
+    write_files(workspace, "room/a.txt", "room/b.txt")
+    workspace.load_files("room")
+    (workspace.directory / "room/b.txt").unlink()
+    (workspace.directory / "room/c.txt").symlink_to("../offline.txt")
+    result = workspace.load_files("room", "--sync", check=False)
+    assert result.returncode == 1 and "0 deleted" in result.stdout and "room/c.txt" in result.stderr
+
+
+def test_move_to_a_declared_id_is_refused_if_a_wall_names_the_old_one(workspace):
+    write_files(workspace, "a.txt")
+    workspace.write_file("list.csv", "id,path\nold,a.txt\n")
+    workspace.load_files("--manifest", "list.csv")
+    workspace.create_key("read", document="old")
+    workspace.write_file("list.csv", "id,path\nnew,a.txt\n")
+    assert "has moved from old, which a wall hides" in workspace.expect_refusal(
+        "--manifest", "list.csv", "--sync"
+    )
 
 
 def test_moved_file_that_is_refused_keeps_its_document(workspace):

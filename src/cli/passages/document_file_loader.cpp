@@ -1,5 +1,6 @@
 #include "cli/passages/document_file_loader.h"
 
+#include <filesystem>
 #include <future>
 
 #include "cli/passages/document_adoption.h"
@@ -39,33 +40,106 @@ Status find_other_form_documents(GatewayClient& client, std::span<FileTask> task
   return {};
 }
 
-}  // namespace
-
-Status DocumentFileLoader::begin_sync(const InputFiles& inputs) {
-  for (const InputFile& file : inputs.files) {
-    documents_by_load_id_.try_emplace(file.load_id);
-  }
-  DRIFTLESS_RETURN_IF_ERROR(list_documents());
-  for (const auto& [load_id, documents] : documents_by_load_id_) {
-    origins_.add_documents(documents);
-    for (const auto& [id, digest] : documents) {
-      absent_ids_.insert(id);
+// Whether the file from which document was loaded still exists. Its ID is a path from the current directory,
+// or from one above source_path.
+bool has_existing_file(const StoredFile& document, const std::string& source_path) {
+  namespace fs = std::filesystem;
+  const auto has_file = [&](const fs::path& directory) {
+    std::error_code error;
+    fs::path path = directory / document.id;
+    // The ID of an attachment continues the path of its e-mail.
+    while (!fs::exists(path, error) && path.has_relative_path()) {
+      path = path.parent_path();
+    }
+    return compute_file_source(path) == document.source;
+  };
+  std::error_code error;
+  for (fs::path directory = fs::absolute(source_path, error); directory.has_relative_path();) {
+    directory = directory.parent_path();
+    if (has_file(directory)) {
+      return true;
     }
   }
-  for (const InputFile& file : inputs.skipped_files) {
+  return has_file(".");
+}
+
+}  // namespace
+
+Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
+  if (!is_sync && may_remove_walls_) {
+    return {};
+  }
+  std::map<std::string, const InputFile*> first_files;  // By load ID.
+  for (const InputFile& file : inputs.files) {
+    first_files.try_emplace(file.load_id, &file);
+  }
+  const LaterWalls later_walls = may_remove_walls_ ? LaterWalls::kIgnore
+                                 : is_sync         ? LaterWalls::kCheck
+                                                   : LaterWalls::kOnly;
+  LostFileCheck check(is_sync);
+  for (const auto& [load_id, first_file] : first_files) {
+    Result<LoadedDocuments> documents =
+        load_id.empty() ? LoadedDocuments() : list_loaded_documents(client_, load_id, later_walls);
+    DRIFTLESS_RETURN_IF_ERROR(documents);
+    for (const StoredFile& document : documents->later_wall_documents) {
+      if (!may_remove_walls_) {
+        // Only a sync has to name all files of its source.
+        check.add_document(document, !is_sync && has_existing_file(document, first_file->path));
+      }
+    }
+    if (is_sync) {
+      origins_.add_documents(documents->digests);
+      for (const auto& [id, digest] : documents->digests) {
+        absent_ids_.insert(id);
+      }
+      documents_by_load_id_[load_id] = std::move(documents->digests);
+    }
+  }
+  for (const InputFile& file : is_sync ? inputs.skipped_files : std::span<const InputFile>()) {
     const std::vector<std::string> ids = list_possible_ids(file);
     keep_documents(ids, /*keeps_descendants=*/true);
     std::ranges::for_each(ids, std::bind_front(&FileOrigins::remove_document, &origins_));
+    std::ranges::for_each(ids, std::bind_front(&LostFileCheck::add_skipped_file, &check));
   }
-  return {};
+  if (!check.has_documents()) {
+    return {};
+  }
+  if (is_sync) {
+    changed_files_.emplace();
+  }
+  return survey_files(inputs.files, check).and_then([&] { return check.check_documents(); });
+}
+
+Status DocumentFileLoader::survey_files(std::span<const InputFile> files, LostFileCheck& check) {
+  return read_files(
+      files,
+      [&](FileTask& task) {
+        task.is_survey = true;
+        task.possible_origins = &origins_;
+      },
+      [&](const InputFile& file, FileLines result) {
+        check.add_file(result.survey);
+        if (result.unchanged_count != 0) {
+          unmoved_ids_.push_back(std::move(result.unmoved_id));
+          complete_file(file, std::move(result));
+        } else if (changed_files_) {
+          changed_files_->push_back(file);
+        }
+      });
+}
+
+void DocumentFileLoader::complete_file(const InputFile& file, FileLines result) {
+  unchanged_count_ += result.unchanged_count;
+  send_lines(std::move(result));
+  report_.complete_file(sender_, file.path);
 }
 
 Status DocumentFileLoader::list_documents() {
   for (auto& [load_id, documents] : documents_by_load_id_) {
-    Result<DocumentDigests> listed =
-        load_id.empty() ? DocumentDigests() : list_loaded_documents(client_, load_id);
+    Result<LoadedDocuments> listed =
+        load_id.empty() ? LoadedDocuments() : list_loaded_documents(client_, load_id, LaterWalls::kIgnore);
     DRIFTLESS_RETURN_IF_ERROR(listed);
-    documents = std::move(*listed);
+    documents = std::move(listed->digests);
   }
   return {};
 }
@@ -143,20 +217,14 @@ Status DocumentFileLoader::read_files(std::span<const InputFile> files, const Ta
 
 Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
   std::vector<DeferredFile> deferred_files;
-  std::vector<std::string> unmoved_ids;
-  const auto complete_file = [&](const InputFile& file, FileLines result) {
-    unchanged_count_ += result.unchanged_count;
-    send_lines(std::move(result));
-    report_.complete_file(sender_, file.path);
-  };
   // No lookup finds the document of a broken link, but its ID is among these.
   const auto has_absent_id = [&](const std::vector<std::string>& ids) {
     return std::ranges::any_of(ids, [&](const std::string& id) { return absent_ids_.contains(id); });
   };
   DRIFTLESS_RETURN_IF_ERROR(read_files(
-      files, [&](FileTask& task) { task.possible_origins = &origins_; },
+      changed_files_ ? *changed_files_ : files, [&](FileTask& task) { task.possible_origins = &origins_; },
       [&](const InputFile& file, FileLines result) {
-        unmoved_ids.push_back(std::move(result.unmoved_id));
+        unmoved_ids_.push_back(std::move(result.unmoved_id));
         if (!result.has_digest && !result.has_document && !has_absent_id(result.kept_ids) &&
             unidentified_path_.empty()) {
           unidentified_path_ = file.path;
@@ -167,7 +235,7 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
           deferred_files.push_back({file, std::move(result.deferred_digest), result.has_document});
         }
       }));
-  std::ranges::for_each(unmoved_ids, std::bind_front(&FileOrigins::remove_document, &origins_));
+  std::ranges::for_each(unmoved_ids_, std::bind_front(&FileOrigins::remove_document, &origins_));
 
   // A move to an existing ID overwrites what may be the origin of one to a new ID, which a later sync needs
   // if that move has failed.

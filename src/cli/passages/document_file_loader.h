@@ -22,8 +22,8 @@ class DocumentFileLoader {
         date_order_(date_order),
         may_remove_walls_(may_remove_walls) {}
 
-  // Makes the load a sync. Call it before load_files, and call that once.
-  [[nodiscard]] Status begin_sync(const InputFiles& inputs);
+  // Call it before load_files, and in a sync call that once. Fails if the load may not write anything.
+  [[nodiscard]] Status begin_load(const InputFiles& inputs, bool is_sync);
 
   // Sends the lines of files in their order, but in a sync those of moved files last. An error means that
   // some of the files were not read.
@@ -49,12 +49,15 @@ class DocumentFileLoader {
   using ResultHandler = std::function<void(const InputFile&, FileLines)>;
 
   Status list_documents();
+  // Hashes each file, and completes those that a sync finds unchanged.
+  Status survey_files(std::span<const InputFile> files, LostFileCheck& check);
   Result<std::vector<FileTask>> plan_tasks(std::span<const InputFile> files) const;
   // Calls handle_result in the order of files.
   Status read_files(std::span<const InputFile> files, const TaskAdapter& adapt_task,
                     const ResultHandler& handle_result);
   // Stores each moved file under its new ID, with the metadata that it had.
   Status move_documents(std::span<DeferredFile> deferred_files);
+  void complete_file(const InputFile& file, FileLines result);
   void refuse_file(DeferredFile& deferred, std::string_view reason);
   // Returns the names of the lines.
   std::vector<std::string_view> send_lines(FileLines result);
@@ -69,6 +72,8 @@ class DocumentFileLoader {
   std::set<std::string> absent_ids_;
   std::string unidentified_path_;
   FileOrigins origins_;
+  std::vector<std::string> unmoved_ids_;
+  std::optional<std::vector<InputFile>> changed_files_;  // Set if a sync has surveyed its files.
   uint64_t unchanged_count_ = 0;
   std::deque<std::string> line_names_;  // The sender refers to them.
   ThreadPool readers_{"file-reader", get_core_count()};

@@ -30,7 +30,7 @@ std::string format_stored_digest(std::string_view content_digest, size_t documen
 }
 
 std::string_view get_bytes_digest(std::string_view digest) {
-  return digest.substr(0, digest.find_first_of("./"));
+  return digest.substr(0, digest.find_first_of(".~/"));
 }
 
 }  // namespace driftless

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "access/declared_fields.h"
 #include "cli/passages/document_ids.h"
 #include "cli/passages/file_digest.h"
 #include "common/json.h"
@@ -89,10 +90,23 @@ Status check_file(const FileTask& task, const std::vector<std::string>& ids) {
   return {};
 }
 
+// A declared ID follows its file, which therefore cannot be lost.
+std::string record_declared_fields(const FileTask& task, const json::object& metadata) {
+  if (!task.file->id.empty()) {
+    return "";
+  }
+  // The gateway refuses the line of a file for which this fails.
+  return parse_date_order(task.date_order)
+      .and_then([&](const DateOrderRules& rules) { return serialize_metadata(metadata, rules); })
+      .map(format_declared_fields)
+      .value_or("");
+}
+
 void add_documents(const FileTask& task, const std::vector<std::string>& file_ids,
                    const std::string& content_digest, const FileContents& contents, FileLines& result) {
-  const std::string digest = format_stored_digest(content_digest, contents.documents.size());
   json::object metadata = parse_metadata(task.file->metadata);
+  const std::string digest = format_stored_digest(content_digest + record_declared_fields(task, metadata),
+                                                  contents.documents.size());
   metadata[kSourceField] = task.source;
   if (task.adopt && contents.documents.front().passages) {
     task.adopt(*contents.documents.front().passages, metadata);
@@ -139,6 +153,9 @@ std::vector<std::string> list_file_ids(const InputFile& file, const std::optiona
 
 FileLines build_file_lines(const FileTask& task) {
   FileLines result;
+  if (task.file->is_json_lines) {
+    return result;
+  }
   const std::vector<std::string> ids = list_file_ids(*task.file, task.stored_file);
   const Status status = check_file(task, ids);
   const std::string content_digest =
@@ -152,13 +169,20 @@ FileLines build_file_lines(const FileTask& task) {
     result.unmoved_id = ids.front();
     complete_ids = list_complete_ids(task, ids.front());
   }
+  const bool has_other_origin = complete_ids.empty() && task.possible_origins != nullptr &&
+                                task.possible_origins->has_other_origin(content_digest, result.unmoved_id);
+  if (task.is_survey) {
+    result.survey = {ids.front(), content_digest, !result.unmoved_id.empty(), has_other_origin};
+  }
   if (!complete_ids.empty() && find_stored_digest(task, "").starts_with(content_digest)) {
     result.unchanged_count = complete_ids.size();
     result.kept_ids = std::move(complete_ids);
     return result;
   }
-  if (complete_ids.empty() && task.possible_origins != nullptr &&
-      task.possible_origins->has_other_origin(content_digest, result.unmoved_id)) {
+  if (task.is_survey) {
+    return result;
+  }
+  if (has_other_origin) {
     result.deferred_digest = content_digest;
     return result;
   }

@@ -7,6 +7,7 @@
 
 #include "cli/passages/file_origins.h"
 #include "cli/passages/input_files.h"
+#include "cli/passages/lost_file_check.h"
 #include "cli/passages/stored_files.h"
 
 namespace driftless {
@@ -19,6 +20,7 @@ struct FileTask {
   // For a sync, the documents of the file's load. Null if every document is written.
   const DocumentDigests* loaded_documents = nullptr;
   std::string_view date_order;  // It changes the stored metadata, and so the digest.
+  bool is_survey = false;       // The file is only hashed, and gets no lines.
   // If it has another document with the file's bytes, the file may have moved, and gets no lines yet.
   const FileOrigins* possible_origins = nullptr;
   // Set if the file has moved. Its lines then have this metadata instead of the declared.
@@ -45,12 +47,13 @@ struct FileLines {
   bool has_digest = false;      // False if the file's bytes cannot be read.
   std::string unmoved_id;       // The file's document, if that has its bytes.
   std::string deferred_digest;  // The file's content digest, if it may have moved.
+  FileSurvey survey;
 };
 
 // Returns the IDs of which the file's line changes one.
 std::vector<std::string> list_file_ids(const InputFile& file, const std::optional<StoredFile>& stored_file);
 
-// Reads and converts the file, unless it is unchanged. Blocks. Thread-safe.
+// Reads and converts the file, unless it is unchanged or has JSON Lines. Blocks. Thread-safe.
 FileLines build_file_lines(const FileTask& task);
 
 }  // namespace driftless

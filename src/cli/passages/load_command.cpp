@@ -105,7 +105,7 @@ void add_load_command(CLI::App& app) {
       ->allow_extra_args(false);
   add_date_order_option(*command, options->load.date_order);
   command->add_flag("--allow-wall-removal", options->load.may_remove_walls,
-                    "Replace stored metadata even if that takes a passage out of a wall");
+                    "Load even if that may take a passage out of a wall");
   add_document_options(*command, *options);
   command->parse_complete_callback([options] {
     if (options->load.files.empty() && options->inputs.manifest_path.empty()) {

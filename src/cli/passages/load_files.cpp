@@ -68,7 +68,7 @@ class FileLoader {
                 options.concurrency, std::bind_front(&LoadReport::report_rejection, &report_)) {}
 
   Status load_all_files() {
-    DRIFTLESS_RETURN_IF_ERROR(options_.is_sync ? document_files_.begin_sync(inputs_) : Status());
+    DRIFTLESS_RETURN_IF_ERROR(document_files_.begin_load(inputs_, options_.is_sync));
     for (std::span<const InputFile> files = inputs_.files; !files.empty();) {
       const size_t document_file_count =
           std::ranges::find(files, true, &InputFile::is_json_lines) - files.begin();

@@ -21,6 +21,16 @@ std::string get_string(const json::value& object, std::string_view field) {
   return value == nullptr ? "" : std::string(*value);
 }
 
+StoredFile parse_stored_file(const json::value& file) {
+  const bool has_later_wall = file.as_object().contains("has_later_wall");
+  return {.id = get_string(file, "id"),
+          .digest = get_string(file, "digest"),
+          .has_source = file.at("has_source").as_bool(),
+          .has_wall_on_id = file.as_object().contains("has_wall_on_id"),
+          .has_later_wall = has_later_wall,
+          .source = has_later_wall ? get_string(file, "source") : ""};
+}
+
 }  // namespace
 
 Result<std::vector<std::optional<StoredFile>>> find_stored_files(GatewayClient& client,
@@ -45,11 +55,7 @@ Result<std::vector<std::optional<StoredFile>>> find_stored_files(GatewayClient& 
     DRIFTLESS_RETURN_IF_ERROR(reply);
     for (size_t index = 0; files.size() < end_index; ++index) {
       const json::value& file = reply->at("files").at(index);
-      files.push_back(file.is_null()
-                          ? std::nullopt
-                          : std::optional(StoredFile{get_string(file, "id"), get_string(file, "digest"),
-                                                     file.at("has_source").as_bool(),
-                                                     file.as_object().contains("has_wall_on_id")}));
+      files.push_back(file.is_null() ? std::nullopt : std::optional(parse_stored_file(file)));
     }
   }
   return files;
@@ -68,18 +74,26 @@ Result<json::array> read_stored_passages(GatewayClient& client, const std::strin
   return passages;
 }
 
-Result<DocumentDigests> list_loaded_documents(GatewayClient& client, const std::string& load_id) {
-  DocumentDigests digests;
+Result<LoadedDocuments> list_loaded_documents(GatewayClient& client, const std::string& load_id,
+                                              LaterWalls later_walls) {
+  LoadedDocuments documents;
   json::object request{{"load", load_id}};
+  if (later_walls != LaterWalls::kIgnore) {
+    request["later_walls"] = later_walls == LaterWalls::kOnly ? "only" : "check";
+  }
   do {
     const Result<json::object> reply = post_query(client, "/v1/files/list", format_json(request));
     DRIFTLESS_RETURN_IF_ERROR(reply);
-    for (const json::value& file : reply->at("files").as_array()) {
-      digests.emplace(get_string(file, "id"), get_string(file, "digest"));
+    for (const json::value& element : reply->at("files").as_array()) {
+      StoredFile file = parse_stored_file(element);
+      documents.digests.emplace(file.id, file.digest);
+      if (file.has_later_wall) {
+        documents.later_wall_documents.push_back(std::move(file));
+      }
     }
     request["cursor"] = reply->at("next_cursor");
   } while (!request.at("cursor").is_null());
-  return digests;
+  return documents;
 }
 
 }  // namespace driftless

@@ -24,6 +24,8 @@ struct StoredFile {
   std::string digest;
   bool has_source = true;
   bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
+  bool has_later_wall = false;
+  std::string source;  // Set only with has_later_wall.
 };
 
 // Returns, for each query, the first of its IDs whose document has its source, or else that has none.
@@ -36,8 +38,16 @@ struct StoredFile {
 // By document ID.
 using DocumentDigests = std::map<std::string, std::string>;
 
+// The member later_walls of POST /v1/files/list.
+enum class LaterWalls { kIgnore, kCheck, kOnly };
+
+struct LoadedDocuments {
+  DocumentDigests digests;
+  std::vector<StoredFile> later_wall_documents;
+};
+
 // Returns the visible documents whose kLoadField is load_id.
-[[nodiscard]] Result<DocumentDigests> list_loaded_documents(GatewayClient& client,
-                                                            const std::string& load_id);
+[[nodiscard]] Result<LoadedDocuments> list_loaded_documents(GatewayClient& client, const std::string& load_id,
+                                                            LaterWalls later_walls);
 
 }  // namespace driftless

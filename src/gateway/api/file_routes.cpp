@@ -2,6 +2,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 
+#include "access/wall_guard.h"
 #include "common/json.h"
 #include "gateway/api/json_routes.h"
 #include "gateway/api/routes.h"
@@ -69,6 +70,10 @@ Result<json::array> format_files(const ApiRequest& request, std::span<const Load
       if (file->has_wall_on_id) {
         elements.back().as_object()["has_wall_on_id"] = true;
       }
+      if (file->has_later_wall) {
+        elements.back().as_object()["has_later_wall"] = true;
+        elements.back().as_object()["source"] = file->source;
+      }
     }
   }
   audit.finish_audit();
@@ -134,25 +139,59 @@ Result<LoadCursor> parse_cursor(const json::value& value) {
 }
 
 struct ListRequest {
-  std::string filter;
+  std::string load_filter;
   LoadCursor cursor;
+  bool checks_later_walls = false;
+  bool lists_only_later_walls = false;
 };
 
 Result<ListRequest> parse_list_request(const ApiRequest& request) {
   Result<json::value> body = parse_json(request.http.body);
   DRIFTLESS_RETURN_IF_ERROR(body);
-  if ((!has_members(*body, {"load"}) && !has_members(*body, {"load", "cursor"})) ||
-      !body->at("load").is_string()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the body is {}: expected an object with the string load, and optionally cursor",
-                      abbreviate_json(*body));
+  if (is_json_object(*body)) {
+    body->get_object().emplace("cursor", nullptr);
+    body->get_object().emplace("later_walls", nullptr);
   }
-  Result<LoadCursor> cursor = parse_cursor(body->get_object()["cursor"]);
+  if (!has_members(*body, {"load", "cursor", "later_walls"}) || !body->at("load").is_string()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the body is {}: expected an object with the string load, and optionally cursor and later_walls",
+        abbreviate_json(*body));
+  }
+  const json::value& later_walls = body->at("later_walls");
+  if (!later_walls.is_null() && later_walls != "check" && later_walls != "only") {
+    return make_error(ErrorCode::kInvalidArgument, R"(later_walls is {}: expected "check" or "only")",
+                      abbreviate_json(later_walls));
+  }
+  Result<LoadCursor> cursor = parse_cursor(body->at("cursor"));
   DRIFTLESS_RETURN_IF_ERROR(cursor);
   json::object filter;
   filter[kLoadField] = body->at("load");
-  return ListRequest{combine_filters(format_json(filter), request.caller.mandatory_filter),
-                     std::move(*cursor)};
+  return ListRequest{format_json(filter), std::move(*cursor), !later_walls.is_null(), later_walls == "only"};
+}
+
+// A caller cannot tell whether the file of a hidden document is among those that it loads.
+Task<Status> check_hidden_documents(const GatewayContext& context, const Caller& caller,
+                                    const std::string& load_filter) {
+  for (std::optional<LoadCursor> cursor = LoadCursor(); cursor;) {
+    Result<DocumentIdPage> page = co_await list_document_id_page(context, load_filter, *cursor);
+    if (!page) {
+      co_return tl::unexpected(page.error());
+    }
+    const Result<std::vector<LoadedFile>> files = co_await read_loaded_files(context, page->ids, caller);
+    if (!files) {
+      co_return tl::unexpected(files.error());
+    }
+    if (std::ranges::any_of(*files,
+                            [](const LoadedFile& file) { return !file.is_visible && file.has_later_wall; })) {
+      co_return make_error(
+          ErrorCode::kForbidden,
+          "a wall that no load has declared hides a document of this source from the caller, "
+          "so its renamed file could leave that wall: load with a key that sees the whole source");
+    }
+    cursor = std::move(page->next_cursor);
+  }
+  co_return Status();
 }
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
@@ -161,7 +200,22 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   if (!list) {
     co_return tl::unexpected(list.error());
   }
-  const Result<DocumentIdPage> page = co_await list_document_id_page(context, list->filter, list->cursor);
+  const WallGuard* guard = request.caller.wall_guard.get();
+  const bool has_walls =
+      guard != nullptr && (!guard->get_wall_fields() || !guard->get_wall_fields()->empty());
+  if (list->lists_only_later_walls && !has_walls) {
+    co_return R"({"files":[],"next_cursor":null})";
+  }
+  const bool is_first_page = list->cursor.shard == 0 && list->cursor.after_id.empty();
+  if (list->checks_later_walls && is_first_page && has_walls && guard->is_caller_restricted()) {
+    const Status status = co_await check_hidden_documents(context, request.caller, list->load_filter);
+    if (!status) {
+      co_return tl::unexpected(status.error());
+    }
+  }
+  const std::string filter = co_await run_work(
+      &context.workers, [&] { return combine_filters(list->load_filter, request.caller.mandatory_filter); });
+  const Result<DocumentIdPage> page = co_await list_document_id_page(context, filter, list->cursor);
   if (!page) {
     co_return tl::unexpected(page.error());
   }
@@ -171,14 +225,14 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
     co_return tl::unexpected(files.error());
   }
   co_return co_await run_work(&context.workers, [&] {
-    std::vector<const LoadedFile*> visible_files;
+    std::vector<const LoadedFile*> listed_files;
     for (const LoadedFile& file : *files) {
-      if (file.is_visible) {
-        visible_files.push_back(&file);
+      if (file.is_visible && (file.has_later_wall || !list->lists_only_later_walls)) {
+        listed_files.push_back(&file);
       }
     }
     const std::optional<LoadCursor>& next = page->next_cursor;
-    return format_files(request, visible_files).map([&](json::array elements) {
+    return format_files(request, listed_files).map([&](json::array elements) {
       return format_json(
           json::object{{"files", std::move(elements)},
                        {"next_cursor", next ? json::value(fmt::format("{}:{}", next->shard, next->after_id))

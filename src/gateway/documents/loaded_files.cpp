@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "access/declared_fields.h"
 #include "access/wall_guard.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
@@ -44,6 +45,11 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
       file.digest = digest.is_string() ? digest.get_string().subview() : "";
     }
   }
+  file.has_later_wall =
+      caller.wall_guard && has_declared_fields(file.digest) &&
+      (file.has_wall_on_id || std::ranges::any_of(state.metadata(), [&](const std::string& metadata) {
+         return has_changed_wall_field(file.digest, metadata, caller.wall_guard->get_wall_fields());
+       }));
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ struct LoadedFile {
   std::string digest;
   bool is_visible = true;
   bool has_wall_on_id = false;  // Storing the document under another ID would lift a wall.
+  // Its ID is its file's path, and the metadata that its load declared may not keep its walls under another.
+  bool has_later_wall = false;
 };
 
 // Returns the stored ones among the documents with these IDs, in no order.

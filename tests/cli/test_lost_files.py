@@ -1,0 +1,147 @@
+"""A load stops if a document with a later wall has lost its file, which may have been renamed."""
+
+import pytest
+
+pytestmark = pytest.mark.xdist_group("lost_files")
+
+SECRET_ID = "room/secret.txt"
+MESSAGE = f"the file of {SECRET_ID}"
+
+
+def load_room(workspace, **metadata):
+    workspace.write_file(SECRET_ID, "The terms of the merger.")
+    workspace.write_file("room/public.txt", "The opening hours.")
+    workspace.load_files("room", access="open", **metadata)
+
+
+def hide_secret(workspace, wall="set_field"):
+    """Return a key that sees only room/public.txt."""
+    if wall == "id":
+        return workspace.create_key("read", document=SECRET_ID)
+    change = ["--set", "access=restricted"] if wall == "set_field" else ["--remove", "access"]
+    workspace.run_command("update", "--filter", f"document={SECRET_ID}", *change)
+    if wall == "set_field":
+        return workspace.create_key("read", access="restricted")
+    return workspace.create_key("read", allow={"access": "open"})
+
+
+@pytest.mark.parametrize("wall", ["set_field", "removed_field", "id"])
+def test_renamed_and_edited_file_does_not_leave_its_wall(workspace, wall):
+    load_room(workspace)
+    hide_secret(workspace, wall)
+    (workspace.directory / SECRET_ID).unlink()
+    for name in ("room/new.txt", "room/public.txt"):
+        workspace.write_file(name, "The amended terms of the merger.")
+        for flags in ([], ["--sync"], ["--sync", "--metadata=batch=2"]):
+            message = workspace.expect_refusal("room", *flags, access="open")
+            assert MESSAGE in message and "--allow-wall-removal" in message
+        (workspace.directory / "room/new.txt").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize(
+    "first_load", ["without_sync", "half_copied", "truncated", "absent", "unreadable_replacement"]
+)
+def test_moved_file_keeps_its_wall_after_a_load_that_missed_the_move(workspace, first_load):
+    load_room(workspace)
+    hide_secret(workspace)
+    new_id = "room/public.txt" if first_load == "unreadable_replacement" else "room/new.txt"
+    new_path = workspace.directory / new_id
+    staged_path = (workspace.directory / SECRET_ID).rename(workspace.directory / "staged.txt")
+    if first_load == "unreadable_replacement":
+        new_path.unlink()
+        new_path.symlink_to("../offline.txt")
+    elif first_load != "absent":
+        new_path.write_text(staged_path.read_text()[: {"half_copied": 0, "truncated": 12}.get(first_load)])
+    flags = [] if first_load == "without_sync" else ["--sync"]
+    assert MESSAGE in workspace.expect_refusal("room", *flags, access="open")
+    staged_path.replace(new_path)
+    workspace.load_files("room", "--sync", access="open")
+    assert workspace.list_documents()[new_id] == {"access": "restricted"}
+    new_path.rename(staged_path)
+    workspace.write_file("room/third.txt", "The terms of the merger, amended.")
+    assert f"the file of {new_id}" in workspace.expect_refusal("room", "--sync", access="open")
+
+
+@pytest.mark.parametrize("wall", ["set_field", "id"])
+def test_moved_file_is_found_although_another_has_taken_its_name(workspace, wall):
+    load_room(workspace)
+    hide_secret(workspace, wall)
+    (workspace.directory / SECRET_ID).rename(workspace.directory / "room/new.txt")
+    workspace.write_file(SECRET_ID, "Another contract.")
+    assert MESSAGE in workspace.expect_refusal("room", access="open")
+    workspace.write_file("room/new.txt", "The amended terms of the merger.")
+    (workspace.directory / "room/public.txt").rename(workspace.directory / SECRET_ID)
+    assert MESSAGE in workspace.expect_refusal("room", "--sync", access="open")
+
+
+@pytest.mark.parametrize("remedy", ["delete", "allow"])
+def test_load_continues_after_the_remedy(workspace, remedy):
+    load_room(workspace)
+    hide_secret(workspace)
+    (workspace.directory / SECRET_ID).rename(workspace.directory / "staged.txt")
+    workspace.write_file("room/new.txt", "Another contract.")
+    if remedy == "delete":
+        workspace.run_command("delete", "--filter", f"document={SECRET_ID}")
+    flags = ["--allow-wall-removal"] if remedy == "allow" else []
+    workspace.load_files("room", "--sync", *flags, access="open")
+    assert workspace.list_documents().keys() == {"room/new.txt", "room/public.txt"}
+
+
+def test_walled_caller_is_stopped_without_the_name_of_the_document(workspace):
+    load_room(workspace)
+    hide_secret(workspace)
+    secret = workspace.create_key("write", access="restricted")
+    (workspace.directory / SECRET_ID).rename(workspace.directory / "room/new.txt")
+    for flags in ([], ["--sync"]):
+        message = workspace.expect_refusal("room", *flags, access="open", api_key=secret)
+        assert "a key that sees the whole source" in message and "secret" not in message
+
+
+def test_sync_continues_beside_later_walls_whose_files_have_stayed(workspace):
+    workspace.write_file("room/edited.txt", "The draft.")
+    workspace.write_file("room/removed.txt", "The notes.")
+    load_room(workspace)
+    hide_secret(workspace)
+    workspace.create_key("read", document="room/edited.txt")
+    (workspace.directory / "room/removed.txt").unlink()
+    workspace.write_file("room/edited.txt", "The second draft.")
+    workspace.write_file("room/new.txt", "Another contract.")
+    output = workspace.load_files(".", "--sync", directory="room", access="open").stdout
+    assert "2 acknowledged" in output and "2 documents unchanged, 1 deleted" in output
+
+
+def test_sync_deletes_documents_whose_walls_were_declared(workspace):
+    for name in "abc":
+        workspace.write_file(f"{name}.txt", f"The contract {name}.")
+    header = "path,client,client,signed,Büro,fee\n"
+    values = ",1/3/2024,Zu\u0308rich,1.50\n"
+    flags = ("--manifest", "list.csv", "--sync", "--date-order", "dmy", "--metadata=rank=1.50")
+    workspace.write_file("list.csv", f"{header}a.txt,acme,x{values}b.txt,initech,{values}")
+    workspace.load_files(*flags)
+    workspace.create_key("read", client="acme", signed="2024-03-01", Büro="Bern", fee="2", rank=2)
+    workspace.run_command("update", "--filter", "document=a.txt", "--set", "review=done")
+    workspace.write_file("list.csv", f"{header}c.txt,globex,{values}")
+    assert "2 deleted" in workspace.load_files(*flags).stdout
+
+
+def test_sync_follows_declared_ids_whatever_their_walls_are(workspace):
+    for name in "abc":
+        workspace.write_file(f"{name}.txt", f"The contract {name}.")
+    workspace.write_file("list.csv", f"id,path\n{SECRET_ID},a.txt\nb,b.txt\n")
+    workspace.load_files("--manifest", "list.csv", access="open")
+    hide_secret(workspace)
+    workspace.write_file("list.csv", "id,path\nc,c.txt\n")
+    assert "2 deleted" in workspace.load_files("--manifest", "list.csv", "--sync", access="open").stdout
+
+
+def test_load_of_some_files_needs_the_walled_one_only_to_exist(workspace):
+    load_room(workspace)
+    workspace.write_file("list.csv", f"path\n{SECRET_ID}\nroom/public.txt\n")
+    workspace.load_files("--manifest", "list.csv", access="open")
+    hide_secret(workspace)
+    workspace.load_files("room/public.txt", "--manifest", "list.csv", "--sync", access="open")
+    workspace.write_file("room/new.txt", "Another contract.")
+    workspace.write_file("list.csv", "path\nroom/new.txt\n")
+    workspace.load_files("--manifest", "../list.csv", directory="room", access="open")
+    (workspace.directory / SECRET_ID).unlink()
+    assert MESSAGE in workspace.expect_refusal("--manifest", "list.csv", access="open")
