@@ -86,6 +86,34 @@ bool is_valid_expression(const proto::TextExpression& expression) {
   }
 }
 
+Status set_scope(const boost::json::value& value, TextConditions& conditions) {
+  if (value != "passage" && value != "document") {
+    return make_error(ErrorCode::kInvalidArgument, R"(scope is {}: expected "passage" or "document")",
+                      abbreviate_json(value));
+  }
+  conditions.set_has_document_scope(value == "document");
+  return {};
+}
+
+size_t count_document_terms(const proto::TextExpression& expression) {
+  if (is_document_term(expression)) {
+    return 1;
+  }
+  size_t term_count = expression.has_negation() ? count_document_terms(expression.negation()) : 0;
+  for (const proto::TextExpression& operand :
+       (expression.has_conjunction() ? expression.conjunction() : expression.disjunction()).operands()) {
+    term_count += count_document_terms(operand);
+  }
+  return term_count;
+}
+
+bool can_cross_passages(const proto::TextExpression& expression) {
+  return expression.phrase().words_size() > 1 || expression.has_proximity() ||
+         std::ranges::any_of(expression.conjunction().operands(), can_cross_passages) ||
+         std::ranges::any_of(expression.disjunction().operands(), can_cross_passages) ||
+         (expression.has_negation() && can_cross_passages(expression.negation()));
+}
+
 }  // namespace
 
 Status parse_text_condition(std::string_view field, const boost::json::value& value,
@@ -94,7 +122,9 @@ Status parse_text_condition(std::string_view field, const boost::json::value& va
     return {};
   }
   const CharacterTable& characters = get_word_characters();
-  Status status = field == "match" ? add_match(value, conditions) : add_phrases(field, value, conditions);
+  Status status = field == "scope"   ? set_scope(value, conditions)
+                  : field == "match" ? add_match(value, conditions)
+                                     : add_phrases(field, value, conditions);
   // The table has 1 MiB, and printable ASCII does not use it.
   const auto is_printable_ascii = [](const boost::json::value& element) {
     return !element.is_string() || std::ranges::all_of(element.get_string(), absl::ascii_isprint);
@@ -102,14 +132,23 @@ Status parse_text_condition(std::string_view field, const boost::json::value& va
   if (!std::ranges::all_of(view_elements(value), is_printable_ascii)) {
     DRIFTLESS_RETURN_IF_ERROR(verify_word_characters(characters));
   }
+  if (status && conditions.has_document_scope() &&
+      count_document_terms(conditions.expression()) > kMaxDocumentTermCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      R"(scope is "document", and the text conditions have more terms than the limit of {}. )"
+                      "Terms that are joined by OR count as one",
+                      kMaxDocumentTermCount);
+  }
   return status;
 }
 
-bool can_cross_passages(const proto::TextExpression& expression) {
-  return expression.phrase().words_size() > 1 || expression.has_proximity() ||
-         std::ranges::any_of(expression.conjunction().operands(), can_cross_passages) ||
-         std::ranges::any_of(expression.disjunction().operands(), can_cross_passages) ||
-         (expression.has_negation() && can_cross_passages(expression.negation()));
+bool is_document_term(const proto::TextExpression& expression) {
+  return !expression.has_negation() && !expression.has_conjunction() &&
+         std::ranges::all_of(expression.disjunction().operands(), is_document_term);
+}
+
+bool depends_on_other_passages(const TextConditions& conditions) {
+  return conditions.has_document_scope() || can_cross_passages(conditions.expression());
 }
 
 std::string attach_text_conditions(TextConditions conditions, std::string filter, std::string_view wall) {

@@ -13,6 +13,8 @@ namespace driftless {
 
 inline constexpr size_t kMaxPhraseCount = 64;  // In each of the two lists.
 inline constexpr size_t kMaxPhraseBytes = 4096;
+// A node keeps two bits a passage for each term of a request with document scope.
+inline constexpr size_t kMaxDocumentTermCount = 32;
 // A shorter search could end before a node has reported that it needs too many texts.
 inline constexpr std::chrono::milliseconds kMinTextSearchTimeout{10};
 
@@ -20,15 +22,19 @@ inline constexpr std::chrono::milliseconds kMinTextSearchTimeout{10};
 using TextConditions = proto::TextConditions;
 
 inline bool is_text_condition_field(std::string_view field) {
-  return field == "contains" || field == "excludes" || field == "match";
+  return field == "contains" || field == "excludes" || field == "match" || field == "scope";
 }
 
-// Adds the condition of such a field. value is null, a string or, except for match, a list of strings.
+// Adds the condition of such a field. value is null, a string or, for contains and excludes, a list of
+// strings.
 [[nodiscard]] Status parse_text_condition(std::string_view field, const boost::json::value& value,
                                           TextConditions& conditions);
 
-// Whether a match may continue from one passage of a document into the next.
-bool can_cross_passages(const proto::TextExpression& expression);
+// True for a phrase, a proximity and a disjunction of terms. A document has one if any of its passages does.
+bool is_document_term(const proto::TextExpression& expression);
+
+// Whether the result for a passage may depend on another passage of its document.
+bool depends_on_other_passages(const TextConditions& conditions);
 
 // Between processes, the conditions travel in front of the filter's JSON text: "+", their size in decimal,
 // ":", and their serialized form. filter must already include wall, the caller's mandatory filter. The result

@@ -179,6 +179,8 @@ def test_loads_finds_and_deletes_whole_contracts(start_cluster):
         ]
         assert client.count_passages(recent, contains="and report", excludes=["landlord"]) == 3
         assert client.count_passages(recent, match="repor! NOT landlord") == 3
+        assert client.count_passages(recent, contains="report the tenant") == 2
+        assert client.count_passages(recent, contains="report the tenant", scope="document") == 3
         assert client.search("tenant", match="tenant /9 pays", timeout_ms=TIMEOUT_MS).hits == []
         assert client.count_passages(distinct="document") == 2
         assert client.count_groups("signed", contains="tenant") == [

@@ -1,4 +1,4 @@
-// The flags --contains, --excludes and --match, which search, count and list share.
+// The flags --contains, --excludes, --match and --scope, which search, count and list share.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -11,6 +11,7 @@ struct TextConditionOptions {
   std::vector<std::string> required_phrases;
   std::vector<std::string> excluded_phrases;
   std::optional<std::string> match;
+  std::optional<std::string> scope;
 
   // This object must outlive command.
   void register_flags(CLI::App& command) {
@@ -19,6 +20,8 @@ struct TextConditionOptions {
     command.add_option("--excludes", excluded_phrases, "A phrase that the text must not have; repeatable")
         ->allow_extra_args(false);
     command.add_option("--match", match, "Terms and connectors, such as 'indemnif! /5 negligence'");
+    command.add_option("--scope", scope, "Where the text conditions are decided (default: passage)")
+        ->check(CLI::IsMember({"passage", "document"}));
   }
 
   void add_request_fields(boost::json::object& request) const {
@@ -30,6 +33,9 @@ struct TextConditionOptions {
     }
     if (match) {
       request["match"] = *match;
+    }
+    if (scope) {
+      request["scope"] = *scope;
     }
   }
 };

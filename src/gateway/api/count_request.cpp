@@ -8,8 +8,8 @@
 namespace driftless {
 namespace {
 
-constexpr auto kCountFields =
-    std::to_array<std::string_view>({"filter", "contains", "excludes", "match", "group_by", "distinct"});
+constexpr auto kCountFields = std::to_array<std::string_view>(
+    {"filter", "contains", "excludes", "match", "scope", "group_by", "distinct"});
 
 std::string format_count(const GroupedCount& count, bool has_groups) {
   std::string output = fmt::format(R"({{"count":{})", count.total_count);

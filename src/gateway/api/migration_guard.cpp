@@ -175,10 +175,11 @@ Status check_phrases_are_decidable(const GatewayContext& context, std::string_vi
   }
   const Result<TextConditions> conditions = detach_text_conditions(filter);
   DRIFTLESS_RETURN_IF_ERROR(conditions);
-  if (can_cross_passages(conditions->expression())) {
+  if (depends_on_other_passages(*conditions)) {
     return make_error(ErrorCode::kUnavailable,
                       "the cluster is migrating the data of an earlier release. Until the passages of each "
-                      "document are on one shard, it matches only single words, and neither phrases nor /N");
+                      "document are on one shard, it matches only single words in single passages, without "
+                      "phrases, /N or the scope \"document\"");
   }
   return {};
 }

@@ -23,7 +23,7 @@ class MigrationGuard {
   mutable std::atomic<bool> is_active_ = true;
 };
 
-// Fails with kUnavailable if a match of filter's text conditions could cross two passages, while a document's
+// Fails with kUnavailable if filter's text conditions depend on several passages, while a document's
 // passages are still on different shards. filter is a result of attach_text_conditions().
 [[nodiscard]] Status check_phrases_are_decidable(const GatewayContext& context, std::string_view filter);
 

@@ -92,7 +92,7 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
   // Ignoring a misspelled "filter" would give a wrong answer.
   return make_error(
       ErrorCode::kInvalidArgument,
-      "unknown field {}: expected query, k, filter, contains, excludes, match, collapse, rerank, "
+      "unknown field {}: expected query, k, filter, contains, excludes, match, scope, collapse, rerank, "
       "cursor, allow_partial, priority or timeout_ms",
       abbreviate_json(json::value(field)));
 }

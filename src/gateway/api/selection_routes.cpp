@@ -15,7 +15,7 @@ namespace driftless {
 namespace {
 
 constexpr auto kListFields =
-    std::to_array<std::string_view>({"filter", "contains", "excludes", "match", "limit", "cursor"});
+    std::to_array<std::string_view>({"filter", "contains", "excludes", "match", "scope", "limit", "cursor"});
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await parse_selection(context, request, kListFields);

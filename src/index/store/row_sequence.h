@@ -23,6 +23,13 @@ class RowSequence {
   // True if, moreover, the ID of the row before is X#(N-1).
   bool continues_previous_row(uint32_t row) const { return has_row(&Block::continues_previous_row, row); }
 
+  // A document run is a maximal range of rows in which each but the first continues the previous row. These
+  // return the bounds of the one that has row, among the rows below row_count.
+  uint32_t find_document_run_begin(uint32_t row) const;
+  uint32_t find_document_run_end(uint32_t row, uint32_t row_count) const;
+  // Returns the first row from `row` on that continues a document, or row_count.
+  uint32_t find_continuing_row(uint32_t row, uint32_t row_count) const;
+
   // Calls visit(begin, end) for each maximal range of rows below row_count that has consecutive versions.
   template <typename Visitor>
   void visit_version_runs(uint32_t row_count, const Visitor& visit) const {
@@ -57,6 +64,7 @@ class RowSequence {
                 (row % kBlockRowCount) &
             1) != 0;
   }
+  uint32_t find_next_row(Property property, bool is_set, uint32_t row, uint32_t row_count) const;
   void insert_row(Property property, uint32_t row);
 
   std::vector<Block> blocks_;

@@ -32,7 +32,7 @@ uint32_t compute_cutoff(const IndexQuery& query, const IndexHits& hits) {
 // Whether the footprint may change or delete a passage on which the hits depend.
 bool changes_relevant_passage(const EntryFootprint& footprint, const IndexQuery& query,
                               const IndexHits& hits) {
-  // A phrase continues into the next passage of its document, so a change of that one can make a new hit.
+  // Text conditions may depend on other passages of a document, so a change of one can make a new hit.
   if (has_phrases(query) && footprint.has_partial_document()) {
     return true;
   }
@@ -74,6 +74,9 @@ class CandidateFilter {
   bool may_match(const EntryFootprint::Candidate& candidate) const {
     if (filter_ && !filter_->matches(candidate.attributes)) {
       return false;
+    }
+    if (phrases_ && phrases_->has_document_scope()) {
+      return true;
     }
     const auto refuse_successor = [](TokenGraph& /*graph*/) -> Result<bool> {
       return make_error(ErrorCode::kUnavailable, "the match depends on the next passage");

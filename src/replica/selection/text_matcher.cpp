@@ -1,5 +1,6 @@
 #include "replica/selection/text_matcher.h"
 
+#include "common/metrics.h"
 #include "index/selection.h"
 #include "replica/selection/stored_passages.h"
 #include "words/text/evaluation.h"
@@ -22,7 +23,7 @@ void TextRequest::defer_restriction() {
 }
 
 Result<MatchBounds> TextMatcher::compute_bounds() {
-  const Result<RowBitmap> selected_rows = select_shard_rows(request_.filter);
+  Result<RowBitmap> selected_rows = select_shard_rows(request_.filter);
   DRIFTLESS_RETURN_IF_ERROR(selected_rows);
   Result<RowBitmap> permitted_rows = request_.wall ? select_shard_rows(*request_.wall) : selected_rows;
   DRIFTLESS_RETURN_IF_ERROR(permitted_rows);
@@ -30,10 +31,26 @@ Result<MatchBounds> TextMatcher::compute_bounds() {
   links_ = std::make_unique<PassageLinks>(
       rows_, std::move(*permitted_rows),
       has_deferred_wall ? std::bind_front(&TextMatcher::is_admitted, this) : std::function<bool(ShardRow)>());
-  Result<MatchBounds> bounds = compute_match_bounds(request_.conditions.expression(), rows_, *selected_rows,
-                                                    *data_->store->acquire_word_segments(), *links_,
-                                                    [&] { return request_.budget.check_deadline(); });
-  DRIFTLESS_RETURN_IF_ERROR(bounds && has_deferred_wall ? apply_deferred_wall(*bounds) : Status());
+  const proto::TextExpression& expression = request_.conditions.expression();
+  if (!request_.conditions.has_document_scope()) {
+    return bound_passages(expression, *selected_rows);
+  }
+  // A hidden passage that the filter accepts must not cause reads in its document.
+  MatchBounds selection{std::move(*selected_rows), rows_.create_bitmap()};
+  DRIFTLESS_RETURN_IF_ERROR(request_.wall ? apply_deferred_wall(selection) : Status());
+  Result<MatchBounds> bounds = document_matcher_.emplace(expression, rows_)
+                                   .compute_bounds(selection.matches, links_->get_permitted_rows(),
+                                                   std::bind_front(&TextMatcher::bound_passages, this));
+  DRIFTLESS_RETURN_IF_ERROR(bounds ? apply_deferred_wall(*bounds) : Status());
+  return bounds;
+}
+
+Result<MatchBounds> TextMatcher::bound_passages(const proto::TextExpression& expression,
+                                                const RowBitmap& scope) {
+  Result<MatchBounds> bounds =
+      compute_match_bounds(expression, rows_, scope, *data_->store->acquire_word_segments(), *links_,
+                           [&] { return request_.budget.check_deadline(); });
+  DRIFTLESS_RETURN_IF_ERROR(bounds ? apply_deferred_wall(*bounds) : Status());
   return bounds;
 }
 
@@ -43,19 +60,26 @@ bool TextMatcher::is_admitted(ShardRow row) const {
                                                         ShardRows::get_segment_row(row), cost);
 }
 
-Status TextMatcher::apply_deferred_wall(MatchBounds& bounds) const {
-  // Beyond this many rows in a segment, evaluating its tables is faster.
-  constexpr size_t kMaxTestedRowCount = 512;
-  if (bounds.matches.count_rows() + bounds.candidates.count_rows() <=
-      kMaxTestedRowCount * rows_.get_views().size()) {
-    bounds.matches.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
-    bounds.candidates.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
+Status TextMatcher::apply_deferred_wall(MatchBounds& bounds) {
+  if (request_.deferred_wall.conditions.empty()) {
     return {};
   }
-  return select_shard_rows(request_.deferred_wall).map([&](const RowBitmap& admitted_rows) {
-    bounds.matches.intersect(admitted_rows, /*is_negated=*/false);
-    bounds.candidates.intersect(admitted_rows, /*is_negated=*/false);
-  });
+  // Beyond this many rows in a segment, evaluating its tables is faster.
+  constexpr size_t kMaxTestedRowCount = 512;
+  if (!admitted_rows_) {
+    if (bounds.matches.count_rows() + bounds.candidates.count_rows() <=
+        kMaxTestedRowCount * rows_.get_views().size()) {
+      bounds.matches.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
+      bounds.candidates.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
+      return {};
+    }
+    Result<RowBitmap> admitted_rows = select_shard_rows(request_.deferred_wall);
+    DRIFTLESS_RETURN_IF_ERROR(admitted_rows);
+    admitted_rows_ = std::move(*admitted_rows);
+  }
+  bounds.matches.intersect(*admitted_rows_, /*is_negated=*/false);
+  bounds.candidates.intersect(*admitted_rows_, /*is_negated=*/false);
+  return {};
 }
 
 Result<RowBitmap> TextMatcher::select_shard_rows(const Filter& filter) const {
@@ -65,6 +89,16 @@ Result<RowBitmap> TextMatcher::select_shard_rows(const Filter& filter) const {
 }
 
 Result<std::vector<ShardRow>> TextMatcher::read_matches(std::vector<ShardRow> candidates) const {
+  return document_matcher_
+             ? document_matcher_->read_matches(candidates, std::bind_front(&TextMatcher::read_passages, this))
+             : read_passages(request_.conditions.expression(), std::move(candidates));
+}
+
+Result<std::vector<ShardRow>> TextMatcher::read_passages(const proto::TextExpression& expression,
+                                                         std::vector<ShardRow> candidates) const {
+  static prometheus::Counter& read_counter =
+      get_counter("text_condition_reads_total", "Texts that were read to evaluate text conditions");
+  read_counter.Increment(static_cast<double>(candidates.size()));
   const auto get_version = std::bind_front(&ShardRows::get_version, &rows_);
   const auto check_deadline = [&] { return request_.budget.check_deadline(); };
   DRIFTLESS_RETURN_IF_ERROR(check_deadline());
@@ -82,8 +116,7 @@ Result<std::vector<ShardRow>> TextMatcher::read_matches(std::vector<ShardRow> ca
       return false;
     };
     const Result<bool> is_match = status.and_then(check_deadline).and_then([&] {
-      return evaluate_expression(request_.conditions.expression(), passage.text(), check_successor,
-                                 check_deadline);
+      return evaluate_expression(expression, passage.text(), check_successor, check_deadline);
     });
     if (!is_match) {
       status = tl::unexpected(is_match.error());
@@ -96,7 +129,7 @@ Result<std::vector<ShardRow>> TextMatcher::read_matches(std::vector<ShardRow> ca
   DRIFTLESS_RETURN_IF_ERROR(visit_stored_passages(*data_->store, versions, evaluate_passage));
   DRIFTLESS_RETURN_IF_ERROR(status);
   for (const auto& [row, text] : undecided_passages) {
-    const Result<bool> is_match = evaluate_with_successors(row, text);
+    const Result<bool> is_match = evaluate_with_successors(expression, row, text);
     DRIFTLESS_RETURN_IF_ERROR(is_match);
     if (*is_match) {
       matches.push_back(row);
@@ -105,7 +138,8 @@ Result<std::vector<ShardRow>> TextMatcher::read_matches(std::vector<ShardRow> ca
   return matches;
 }
 
-Result<bool> TextMatcher::evaluate_with_successors(ShardRow row, std::string_view stored_text) const {
+Result<bool> TextMatcher::evaluate_with_successors(const proto::TextExpression& expression, ShardRow row,
+                                                   std::string_view stored_text) const {
   const auto check_deadline = [&] { return request_.budget.check_deadline(); };
   const auto append_successor = [&](TokenGraph& graph) -> Result<bool> {
     const std::optional<ShardRow> successor = links_->find_successor(row);
@@ -120,7 +154,7 @@ Result<bool> TextMatcher::evaluate_with_successors(ShardRow row, std::string_vie
                                  })
         .map([] { return true; });
   };
-  return evaluate_expression(request_.conditions.expression(), stored_text, append_successor, check_deadline);
+  return evaluate_expression(expression, stored_text, append_successor, check_deadline);
 }
 
 }  // namespace driftless

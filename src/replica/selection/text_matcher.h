@@ -4,7 +4,7 @@
 #include "query/filter.h"
 #include "replica/replica_data.h"
 #include "replica/selection/text_budget.h"
-#include "words/rows/match_bounds.h"
+#include "words/rows/document_matcher.h"
 #include "words/text_conditions.h"
 
 namespace driftless {
@@ -31,20 +31,26 @@ class TextMatcher {
 
   // Call it first. The result covers the rows that the filter accepts.
   [[nodiscard]] Result<MatchBounds> compute_bounds();
-  // Reads the texts of visible candidates, and returns the matches among them. Thread-safe.
+  // Reads the texts that decide these visible candidates, and returns the matches among them. Thread-safe.
   [[nodiscard]] Result<std::vector<ShardRow>> read_matches(std::vector<ShardRow> candidates) const;
 
  private:
   Result<RowBitmap> select_shard_rows(const Filter& filter) const;
   bool is_admitted(ShardRow row) const;
-  [[nodiscard]] Status apply_deferred_wall(MatchBounds& bounds) const;
-  Result<bool> evaluate_with_successors(ShardRow row, std::string_view stored_text) const;
+  [[nodiscard]] Status apply_deferred_wall(MatchBounds& bounds);
+  Result<MatchBounds> bound_passages(const proto::TextExpression& expression, const RowBitmap& scope);
+  Result<std::vector<ShardRow>> read_passages(const proto::TextExpression& expression,
+                                              std::vector<ShardRow> candidates) const;
+  Result<bool> evaluate_with_successors(const proto::TextExpression& expression, ShardRow row,
+                                        std::string_view stored_text) const;
 
   const TextRequest& request_;
   const IndexSnapshot& snapshot_;
   ShardRows rows_;
   ReplicaDataPointer data_;
   std::unique_ptr<PassageLinks> links_;
+  std::optional<RowBitmap> admitted_rows_;  // By the deferred wall, once it has been evaluated on all rows.
+  std::optional<DocumentMatcher> document_matcher_;
 };
 
 }  // namespace driftless

@@ -1,6 +1,7 @@
 #include "replica/selection/text_selection.h"
 
-#include "common/metrics.h"
+#include <cmath>
+
 #include "replica/selection/text_matcher.h"
 #include "words/text/characters.h"
 
@@ -60,6 +61,7 @@ Status TextSelection::compute_bounds() {
   std::vector<Result<MatchBounds>> bounds(matchers.size());
   workers_.run_tasks(matchers.size(),
                      [&](size_t index) { bounds[index] = matchers[index]->compute_bounds(); });
+  size_t text_count = 0;
   for (size_t index = 0; index < matchers.size(); ++index) {
     Result<MatchBounds> shard_bounds = std::move(bounds[index]);
     DRIFTLESS_RETURN_IF_ERROR(shard_bounds);
@@ -67,7 +69,9 @@ Status TextSelection::compute_bounds() {
     shard_bounds->candidates.retain_rows([&](ShardRow row) { return rows.is_visible(row); });
     rows.split_segments(shard_bounds->candidates, candidates_);
     rows.split_segments(shard_bounds->matches, matches_);
-    candidate_count_ += shard_bounds->candidates.count_rows();
+    const size_t candidate_count = shard_bounds->candidates.count_rows();
+    candidate_count_ += candidate_count;
+    text_count += shard_bounds->read_count.value_or(candidate_count);
     indexed_match_count_ += shard_bounds->matches.count_rows();
     unindexed_count_ += shard_bounds->unindexed_count;
     for (size_t segment_index = 0; const SegmentView& view : rows.get_views()) {
@@ -75,7 +79,13 @@ Status TextSelection::compute_bounds() {
       segments_.push_back({&view, matchers[index], ShardRows::make_row(segment_index++, 0)});
     }
   }
+  texts_per_candidate_ =
+      static_cast<double>(text_count) / static_cast<double>(std::max<size_t>(1, candidate_count_));
   return {};
+}
+
+size_t TextSelection::estimate_text_count(size_t candidate_count) const {
+  return std::llround(texts_per_candidate_ * static_cast<double>(candidate_count));
 }
 
 double TextSelection::estimate_pick_count(size_t match_count, size_t extra_match_count) const {
@@ -90,12 +100,12 @@ double TextSelection::estimate_pick_count(size_t match_count, size_t extra_match
 bool TextSelection::should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const {
   const auto expected_pick_count =
       static_cast<size_t>(estimate_pick_count(match_count, /*extra_match_count=*/1));
-  return candidate_count_ <=
+  return estimate_text_count(candidate_count_) <=
          kReadsPerPick + reads_per_row * std::max(read_count_ + pick_size, expected_pick_count);
 }
 
 Status TextSelection::check_picks_fit_budget(size_t match_count, size_t reads_per_row) {
-  if (check_read_count(candidate_count_)) {
+  if (check_read_count(estimate_text_count(candidate_count_))) {
     return {};
   }
   std::vector<RowLocation> sample;
@@ -110,7 +120,8 @@ Status TextSelection::check_picks_fit_budget(size_t match_count, size_t reads_pe
   }
   DRIFTLESS_RETURN_IF_ERROR(read_candidates(sample));
   const auto pick_count = static_cast<size_t>(estimate_pick_count(match_count, /*extra_match_count=*/0));
-  return check_read_count(std::min(candidate_count_ + read_count_, reads_per_row * pick_count));
+  return check_read_count(
+      std::min(estimate_text_count(candidate_count_ + read_count_), reads_per_row * pick_count));
 }
 
 Status TextSelection::check_read_count(size_t read_count) const {
@@ -148,7 +159,7 @@ Status TextSelection::read_all_candidates() {
 
 Status TextSelection::read_rows(size_t row_count,
                                 absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows) {
-  DRIFTLESS_RETURN_IF_ERROR(check_read_count(read_count_ + row_count));
+  DRIFTLESS_RETURN_IF_ERROR(check_read_count(estimate_text_count(read_count_ + row_count)));
   std::vector<Batch> round;
   size_t round_row_count = 0;
   for (size_t index = 0; index < segments_.size(); ++index) {
@@ -169,11 +180,8 @@ Status TextSelection::read_rows(size_t row_count,
 }
 
 Status TextSelection::read_batches(std::vector<Batch> batches) {
-  static prometheus::Counter& read_counter =
-      get_counter("text_condition_reads_total", "Texts that were read to evaluate text conditions");
   for (const Batch& batch : batches) {
     read_count_ += batch.shard_rows.size();
-    read_counter.Increment(static_cast<double>(batch.shard_rows.size()));
   }
   const CharacterTable& characters = get_word_characters();
   std::vector<Result<std::vector<ShardRow>>> batch_matches(batches.size());

@@ -68,6 +68,7 @@ class TextSelection {
   // span. The share of matches among the candidates is taken to be that of those read, with extra_match_count
   // more.
   double estimate_pick_count(size_t match_count, size_t extra_match_count) const;
+  size_t estimate_text_count(size_t candidate_count) const;
   Status check_read_count(size_t read_count) const;
   // Calls list_rows(segment_index) for each segment, and reads those rows. row_count is about their total.
   Status read_rows(size_t row_count, absl::FunctionRef<std::vector<uint32_t>(size_t)> list_rows);
@@ -80,7 +81,8 @@ class TextSelection {
   absl::flat_hash_map<const Segment*, size_t> segment_indexes_;
   SegmentRows candidates_;
   SegmentRows matches_;
-  size_t candidate_count_ = 0;  // The unread ones.
+  size_t candidate_count_ = 0;      // The unread ones.
+  double texts_per_candidate_ = 1;  // With document scope, a few texts decide all rows of a document.
   size_t unindexed_count_ = 0;
   size_t indexed_match_count_ = 0;  // Including rows that are not visible.
   size_t read_count_ = 0;

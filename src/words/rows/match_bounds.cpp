@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "words/rows/row_sets.h"
 #include "words/rows/segment_map.h"
 
 namespace driftless {
@@ -18,25 +19,6 @@ struct Bounds {
   RowBitmap lower;
   RowBitmap upper;
 };
-
-RowBitmap subtract_rows(RowBitmap rows, const RowBitmap& other) {
-  rows.intersect(other, /*is_negated=*/true);
-  return rows;
-}
-
-RowBitmap intersect_rows(RowBitmap rows, const RowBitmap& other) {
-  rows.intersect(other, /*is_negated=*/false);
-  return rows;
-}
-
-RowBitmap unite_rows(RowBitmap rows, const RowBitmap& other) {
-  rows.unite(other);
-  return rows;
-}
-
-bool is_empty(const RowBitmap& rows) {
-  return std::ranges::none_of(rows.get_words(), std::identity());
-}
 
 // Each method's result covers its scope, which is a subset of the permitted rows.
 class BoundsEvaluator {
@@ -107,7 +89,7 @@ class BoundsEvaluator {
       }
     }
     unfinished.intersect(scope, /*is_negated=*/false);
-    if (phrase.words_size() > 1 && !is_empty(unfinished)) {
+    if (phrase.words_size() > 1 && !has_no_rows(unfinished)) {
       add_crossing_matches(phrase, unfinished, bounds);
     }
     bounds.upper.unite(bounds.lower);
@@ -132,7 +114,7 @@ class BoundsEvaluator {
 
   RowBitmap evaluate_proximity(const proto::Proximity& proximity, const RowBitmap& scope) {
     RowBitmap first = find_possible_starts(proximity.first());
-    if (is_empty(first)) {
+    if (has_no_rows(first)) {
       return first;
     }
     const RowBitmap second = find_possible_starts(proximity.second());
@@ -166,7 +148,7 @@ class BoundsEvaluator {
     const RowBitmap short_rows = find_short_rows(max_token_count);
     const RowBitmap predecessors = unite_rows(starts, short_rows);
     RowBitmap preceding_rows = rows_.create_bitmap();
-    for (int depth = 0; depth <= kMaxFollowedPassageCount && !is_empty(targets) && has_time(); ++depth) {
+    for (int depth = 0; depth <= kMaxFollowedPassageCount && !has_no_rows(targets) && has_time(); ++depth) {
       RowBitmap linked_rows = rows_.create_bitmap();
       links_.visit_links(predecessors, depth < kMaxFollowedPassageCount ? targets : short_rows,
                          [&](ShardRow row, ShardRow /*successor*/) { linked_rows.insert(row); });

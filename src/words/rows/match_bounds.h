@@ -14,6 +14,8 @@ struct MatchBounds {
   RowBitmap candidates;  // The other rows that may satisfy it. Only their texts decide.
   // The rows that no intact segment indexes. At most that many candidates are due to a missing segment.
   size_t unindexed_count = 0;
+  // The most texts that deciding all candidates takes, unless each candidate takes its own.
+  std::optional<size_t> read_count;
 };
 
 // The result covers selected_rows, which links must permit. Afterwards links has each successor on which the

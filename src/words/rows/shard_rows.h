@@ -27,9 +27,10 @@ class ShardRows {
   RowId get_id(ShardRow row) const { return get_segment(row).get_id(get_segment_row(row)); }
   Version get_version(ShardRow row) const { return get_segment(row).get_version(get_segment_row(row)); }
 
-  RowBitmap create_bitmap() const {
-    return RowBitmap(views_.empty() ? 0 : ((views_.size() - 1) << kRowBits) + views_.back().row_count);
+  ShardRow get_end() const {
+    return views_.empty() ? 0 : make_row(views_.size() - 1, 0) + views_.back().row_count;
   }
+  RowBitmap create_bitmap() const { return RowBitmap(get_end()); }
   RowBitmap join_segments(const SegmentRows& segment_rows) const {
     RowBitmap rows = create_bitmap();
     for (size_t index = 0; index < views_.size(); ++index) {

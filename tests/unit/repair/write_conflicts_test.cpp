@@ -225,6 +225,16 @@ TEST_F(WriteConflicts, phrase_conflicts_with_its_matches_and_with_a_part_of_a_do
   EXPECT_TRUE(conflicts_with({{"contract#1", "fee is due"}}));
 }
 
+TEST_F(WriteConflicts, document_scope_conflicts_with_a_passage_that_lacks_the_phrase) {
+  TextConditions conditions;
+  ASSERT_TRUE(parse_text_condition("contains", "licence fee", conditions));
+  ASSERT_TRUE(parse_text_condition("scope", "document", conditions));
+  IndexQuery query = make_query("fee");
+  query.filter_text = std::make_shared<const std::string>(attach_text_conditions(conditions, "", ""));
+  EXPECT_TRUE(
+      has_conflict(collect_writes({shard_.make_batch({{"plain", "the rent is due"}})}), query, IndexHits()));
+}
+
 TEST_F(WriteConflicts, compressed_write_has_its_candidates) {
   TestShard::Writes writes;
   for (int index = 0; index < 100; ++index) {

@@ -8,6 +8,7 @@
 #include "index/shard_index.h"
 #include "unit/words/plain_scan.h"
 #include "words/index/segment_builder.h"
+#include "words/rows/document_matcher.h"
 #include "words/text/evaluation.h"
 #include "words/text/match_parser.h"
 
@@ -69,8 +70,7 @@ class GeneratedShard {
           [&](const WordSegment::Pointer& segment) { segments.push_back(segment); });
     }
     const ShardRows rows(*snapshot_);
-    RowBitmap permitted_rows = rows.join_segments(select_rows(*snapshot_, {}, TimePoint::max()).value());
-    permitted_rows.retain_rows([&](ShardRow row) { return !is_hidden(rows.get_version(row)); });
+    const RowBitmap permitted_rows = select_permitted_rows(rows);
     RowBitmap selected_rows = permitted_rows;
     selected_rows.retain_rows([&](ShardRow row) { return rows.get_version(row) % 7 != 0; });
     PassageLinks links(rows, permitted_rows);
@@ -92,7 +92,71 @@ class GeneratedShard {
     return counts;
   }
 
+  // Returns the number of matches and of other rows.
+  std::pair<size_t, size_t> check_document_scope(const GeneratedExpression& generated, bool has_filter) {
+    SCOPED_TRACE(generated.match);
+    const proto::TextExpression expression = parse_match(generated.match).value();
+    WordSegmentList segments;
+    for (const std::string& bytes : segment_bytes_) {
+      segments.push_back(WordSegment::open_bytes(bytes).value());
+    }
+    const ShardRows rows(*snapshot_);
+    PassageLinks links(rows, select_permitted_rows(rows));
+    RowBitmap selected_rows = links.get_permitted_rows();
+    selected_rows.retain_rows([&](ShardRow row) { return !has_filter || rows.get_version(row) % 3 == 0; });
+    DocumentMatcher matcher(expression, rows);
+    const auto bound_term = [&](const proto::TextExpression& term, const RowBitmap& scope) {
+      return compute_match_bounds(term, rows, scope, segments, links, ignore_deadline);
+    };
+    const MatchBounds bounds =
+        matcher.compute_bounds(selected_rows, links.get_permitted_rows(), bound_term).value();
+    size_t read_count = 0;
+    const auto read_term = [&](const proto::TextExpression& term, std::vector<ShardRow> candidates) {
+      read_count += candidates.size();
+      std::erase_if(candidates, [&](ShardRow row) { return !evaluate_row(term, rows, links, row); });
+      return Result<std::vector<ShardRow>>(std::move(candidates));
+    };
+    RowBitmap matches = bounds.matches;
+    std::array<std::vector<ShardRow>, 3> batches;
+    bounds.candidates.visit_rows([&](ShardRow row) { batches[generator_.draw_below(3)].push_back(row); });
+    for (const std::vector<ShardRow>& batch : batches) {
+      const std::vector<ShardRow> batch_matches = matcher.read_matches(batch, read_term).value();
+      std::ranges::for_each(batch_matches, std::bind_front(&RowBitmap::insert, &matches));
+    }
+    EXPECT_LE(read_count, bounds.read_count.value());
+    EXPECT_EQ(matches.count_common_rows(selected_rows), matches.count_rows());
+
+    std::map<std::string, std::vector<PassageChain>> chains_by_document;
+    for (const auto& [id, version] : versions_) {
+      if (!is_hidden(version)) {
+        chains_by_document[get_document_key(id)].push_back(list_chain(id));
+      }
+    }
+    std::map<std::string, bool> expected;
+    for (const auto& [key, chains] : chains_by_document) {
+      expected[key] = generated.is_satisfied_by_document(chains);
+    }
+    std::pair<size_t, size_t> counts;
+    selected_rows.visit_rows([&](ShardRow row) {
+      if (const std::string id = rows.get_id(row).format(); rows.is_visible(row)) {
+        EXPECT_EQ(matches.contains(row), expected.at(get_document_key(id))) << id;
+        ++(matches.contains(row) ? counts.first : counts.second);
+      }
+    });
+    return counts;
+  }
+
  private:
+  static std::string get_document_key(const std::string& id) {
+    return id.starts_with('d') ? id.substr(0, id.find('#')) : id;
+  }
+
+  RowBitmap select_permitted_rows(const ShardRows& rows) const {
+    RowBitmap permitted_rows = rows.join_segments(select_rows(*snapshot_, {}, TimePoint::max()).value());
+    permitted_rows.retain_rows([&](ShardRow row) { return !is_hidden(rows.get_version(row)); });
+    return permitted_rows;
+  }
+
   static bool is_hidden(Version version) { return version % 13 == 0; }
 
   void put_passage(const std::string& id) {
@@ -148,6 +212,22 @@ TEST(MatchBoundsTest, generated_expressions_equal_a_plain_scan) {
     }
   }
   EXPECT_GT(match_count, 5000);
+}
+
+TEST(MatchBoundsTest, generated_expressions_with_document_scope_equal_a_plain_scan) {
+  std::pair<size_t, size_t> total_counts;
+  for (uint32_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GeneratedShard shard(seed);
+    TextGenerator generator(seed);
+    for (int count = 0; count < 24 && !HasFailure(); ++count) {
+      const auto counts = shard.check_document_scope(generator.draw_expression(count % 4), count % 3 == 0);
+      total_counts.first += counts.first;
+      total_counts.second += counts.second;
+    }
+  }
+  EXPECT_GT(total_counts.first, 5000);
+  EXPECT_GT(total_counts.second, 5000);
 }
 
 TEST(MatchBoundsTest, a_flipped_bit_in_each_segment_changes_no_result) {

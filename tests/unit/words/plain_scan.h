@@ -27,6 +27,11 @@ using PassageChain = std::vector<const GeneratedPassage*>;
 struct GeneratedExpression {
   std::string match;
   std::function<bool(const PassageChain&)> is_satisfied;
+  // Takes the chain of each passage of a document that the caller may see.
+  std::function<bool(const std::vector<PassageChain>&)> is_satisfied_by_document =
+      [is_satisfied = is_satisfied](const std::vector<PassageChain>& chains) {
+        return std::ranges::any_of(chains, is_satisfied);
+      };
 };
 
 class TextGenerator {
@@ -104,13 +109,19 @@ class TextGenerator {
     }
     const GeneratedExpression left = draw_expression(depth - 1);
     if (kind == 3) {
-      return {fmt::format("NOT ({})", left.match), std::not_fn(left.is_satisfied)};
+      return {fmt::format("NOT ({})", left.match), std::not_fn(left.is_satisfied),
+              std::not_fn(left.is_satisfied_by_document)};
     }
     const GeneratedExpression right = draw_expression(depth - 1);
     return {fmt::format("({}) {} ({})", left.match, kind == 4 ? "AND" : "OR", right.match),
             [=](const PassageChain& chain) {
               return kind == 4 ? left.is_satisfied(chain) && right.is_satisfied(chain)
                                : left.is_satisfied(chain) || right.is_satisfied(chain);
+            },
+            [=](const std::vector<PassageChain>& chains) {
+              return kind == 4
+                         ? left.is_satisfied_by_document(chains) && right.is_satisfied_by_document(chains)
+                         : left.is_satisfied_by_document(chains) || right.is_satisfied_by_document(chains);
             }};
   }
 

@@ -29,6 +29,7 @@ from driftless.models import (
     Metadata,
     Passage,
     Phrases,
+    Scope,
     SearchAnswer,
     StoredPassage,
     Version,
@@ -64,14 +65,16 @@ def make_schema_path(field: str) -> str:
     return "/v1/schema/" + quote(field, safe="")
 
 
-def encode_text_conditions(contains: Phrases, excludes: Phrases, match: str | None) -> JsonObject:
+def encode_text_conditions(
+    contains: Phrases, excludes: Phrases, match: str | None, scope: Scope | None
+) -> JsonObject:
     """Returns the request fields of the text conditions."""
     fields: JsonObject = {
         name: [phrases] if isinstance(phrases, str) else list(phrases)
         for name, phrases in (("contains", contains), ("excludes", excludes))
         if phrases or isinstance(phrases, str)
     }
-    return fields if match is None else fields | {"match": match}
+    return fields | {name: value for name, value in (("match", match), ("scope", scope)) if value is not None}
 
 
 def encode_conditions(conditions: Mapping[str, Condition | None]) -> dict[str, str]:
@@ -140,6 +143,7 @@ class Client(BackupMethods, WallMethods):
         contains: Phrases = (),
         excludes: Phrases = (),
         match: str | None = None,
+        scope: Scope | None = None,
         collapse: bool | str = False,
         rerank: bool = False,
         cursor: str | None = None,
@@ -149,7 +153,8 @@ class Client(BackupMethods, WallMethods):
         """Returns the exact top k over all shards.
 
         Only passages that match filter, and have every phrase of contains and none of excludes, are searched.
-        match adds terms and connectors, such as "indemnif! /5 negligence".
+        match adds terms and connectors, such as "indemnif! /5 negligence". With scope="document", these three
+        are decided on whole documents.
         collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
         With priority="batch", the search yields to interactive ones.
@@ -158,7 +163,7 @@ class Client(BackupMethods, WallMethods):
         """
         options = {"filter": filter, "collapse": collapse or None, "rerank": rerank or None, "cursor": cursor}
         body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_text_conditions(
-            contains, excludes, match
+            contains, excludes, match, scope
         )
         options["priority"] = priority
         body |= {name: value for name, value in options.items() if value is not None}
@@ -274,13 +279,16 @@ class Client(BackupMethods, WallMethods):
         contains: Phrases = (),
         excludes: Phrases = (),
         match: str | None = None,
+        scope: Scope | None = None,
         distinct: str | None = None,
     ) -> int:
         """Counts the passages that satisfy filter and the text conditions, which are those of search.
 
         With distinct, counts the different values that they have in that metadata field instead.
         """
-        body = {"filter": filter, "distinct": distinct} | encode_text_conditions(contains, excludes, match)
+        body = {"filter": filter, "distinct": distinct} | encode_text_conditions(
+            contains, excludes, match, scope
+        )
         return int(self._send_selection("/v1/count", body)["count"])
 
     def count_groups(
@@ -291,11 +299,12 @@ class Client(BackupMethods, WallMethods):
         contains: Phrases = (),
         excludes: Phrases = (),
         match: str | None = None,
+        scope: Scope | None = None,
         distinct: str | None = None,
     ) -> list[Group]:
         """Like count_passages, but for each value of the metadata field group_by. The largest group is first."""
         body = {"filter": filter, "group_by": group_by, "distinct": distinct} | encode_text_conditions(
-            contains, excludes, match
+            contains, excludes, match, scope
         )
         return [convert_reply(Group, group) for group in self._send_selection("/v1/count", body)["groups"]]
 
@@ -306,11 +315,12 @@ class Client(BackupMethods, WallMethods):
         contains: Phrases = (),
         excludes: Phrases = (),
         match: str | None = None,
+        scope: Scope | None = None,
         page_size: int = 1000,
     ) -> Iterator[ListedPassage]:
         """Yields every match, ordered by ID. The caller may edit or delete passages meanwhile."""
         body: JsonObject = {"filter": filter, "limit": page_size} | encode_text_conditions(
-            contains, excludes, match
+            contains, excludes, match, scope
         )
         while True:
             page = self._send_selection("/v1/list", body)

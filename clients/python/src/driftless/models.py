@@ -13,6 +13,7 @@ Metadata = Mapping[str, Scalar | Sequence[Scalar]]
 Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
 # One phrase, or several.
 Phrases = str | Sequence[str]
+Scope = Literal["passage", "document"]
 JsonObject = dict[str, Any]
 # None for an API key with a filter.
 Version = int | None
