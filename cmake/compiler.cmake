@@ -13,6 +13,13 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 add_compile_definitions(DRIFTLESS_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold)
+# A thin archive refers to its object files instead of copying them.
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qcT <TARGET> <LINK_FLAGS> <OBJECTS>")
+set(CMAKE_CXX_ARCHIVE_APPEND "<CMAKE_AR> qT <TARGET> <LINK_FLAGS> <OBJECTS>")
+if(DRIFTLESS_BUILD_TESTS AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # Most of each test program is debug information.
+  add_link_options(LINKER:--compress-debug-sections=zlib)
+endif()
 
 if(DRIFTLESS_SANITIZERS)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 
 import pytest
 
@@ -30,6 +31,15 @@ def extend_timeout_of_long_test(request):
         if request.node.get_closest_marker("long"):
             monkeypatch.setattr(waiting, "DEFAULT_TIMEOUT_S", waiting.LONG_TIMEOUT_S)
         yield
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Only a failed test keeps its files. Those of all tests would take tens of gigabytes."""
+    failure_count = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture(scope="session")
