@@ -12,6 +12,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -25,11 +26,12 @@ KINDS_BY_SUFFIX = {".sst": "tables", ".log": "logs"}
 
 
 class Node:
-    def __init__(self, binary: Path, directory: Path, port: int, idle_seconds: int) -> None:
-        self.binary = binary
+    def __init__(self, directory: Path, options: argparse.Namespace) -> None:
+        self.binary: Path = options.binary
         self.directory = directory
-        self.idle_seconds = idle_seconds
-        self.url = f"http://127.0.0.1:{port}"
+        self.idle_seconds: int = options.idle_seconds
+        self.prints_samples: bool = options.print_samples
+        self.url = f"http://127.0.0.1:{options.base_port}"
 
     def make_command(self, *arguments: object) -> list[str]:
         return [str(self.binary), *map(str, arguments)]
@@ -116,6 +118,9 @@ def measure_step(node: Node, passage_count: int, name: str, run_step: Callable[[
         while not is_finished.wait(1):
             samples.append(node.measure_files())
             memory_samples.append(node.read_anonymous_bytes())
+            if node.prints_samples:
+                mebibytes = {kind: size >> 20 for kind, size in sorted(samples[-1].items())}
+                print(name, len(samples), "memory", memory_samples[-1] >> 20, mebibytes, file=sys.stderr)
 
     sampler = threading.Thread(target=sample_files, daemon=True)
     sampler.start()
@@ -129,15 +134,17 @@ def measure_step(node: Node, passage_count: int, name: str, run_step: Callable[[
     is_finished.set()
     sampler.join()
     sizes = node.measure_files()
+    peak_sizes = max([*samples, sizes], key=collections.Counter.total)
     results = {
         "seconds": seconds,
         "node_seconds": step_processor_seconds,
         "node_seconds_until_idle": node.read_processor_seconds() - start_processor_seconds,
         "peak_memory_bytes": max(memory_samples) / passage_count,
         "memory_bytes": node.read_anonymous_bytes() / passage_count,
-        "peak_bytes": max(sample.total() for sample in [*samples, sizes]) / passage_count,
+        "peak_bytes": peak_sizes.total() / passage_count,
         "bytes": sizes.total() / passage_count,
     } | {kind: size / passage_count for kind, size in sorted(sizes.items())}
+    results |= {f"{kind}_at_peak": size / passage_count for kind, size in sorted(peak_sizes.items())}
     print(name, json.dumps({key: round(value, 1) for key, value in results.items()}), flush=True)
 
 
@@ -155,11 +162,12 @@ def main() -> None:
     parser.add_argument(
         "--command", help="a shell command to run after the restart, such as another benchmark"
     )
+    parser.add_argument("--print-samples", action="store_true", help="MiB of each kind, every second")
     parser.add_argument("--base-port", type=int, default=7700)
     options = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as directory:
-        node = Node(options.binary, Path(directory) / "cluster", options.base_port, options.idle_seconds)
+        node = Node(Path(directory) / "cluster", options)
         layout = [
             f"--shards={options.shards}",
             "--replicas=1",

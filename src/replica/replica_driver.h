@@ -44,7 +44,7 @@ struct ReplicaEnvironment {
   // Purges and writes packs.
   ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2, set_background_priority};
   // Apart from text_pool, because a load waits for its packs but never for its word index.
-  ThreadPool word_pool{"word-index", (options.thread_count + 1) / 2, set_background_priority};
+  ThreadPool word_pool{"word-index", options.thread_count, set_background_priority};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.

@@ -276,6 +276,7 @@ bool LayoutPlanner::start_merge(const WriteActivity& activity) {
   double total_row_count = 0;
   for (InstalledLayout& installed : layouts_) {
     total_row_count += installed.row_count;
+    installed.is_merge_deferred = false;
     if (!has_unrepaired_damage(*installed.layout) && !installed.is_merging) {
       layouts.push_back(&installed);
       candidates.push_back(
@@ -287,12 +288,22 @@ bool LayoutPlanner::start_merge(const WriteActivity& activity) {
       return has_rows_to_compact(view, options_.segment_capacity);
     });
   });
-  const MergePolicy policy{
+  MergePolicy policy{
       .max_row_count = std::max(static_cast<double>(options_.max_layout_row_count),
                                 options_.max_layout_share * total_row_count),
       .small_row_count = kSmallLayoutFlushCount * static_cast<double>(options_.cells.flush_row_count),
-      .is_bulk = activity.is_loading || activity.rows_per_second >= options_.cells.min_bulk_rows_per_second ||
-                 is_compacting};
+      .is_bulk = activity.rows_per_second >= options_.cells.min_bulk_rows_per_second || is_compacting};
+  if (activity.is_loading) {
+    MergePolicy later_policy = policy;
+    later_policy.is_bulk = false;
+    for (const size_t index :
+         later_policy.choose_merge(candidates, [](double /*row_count*/) { return true; })) {
+      layouts[index]->is_merge_deferred = true;
+    }
+    // The memory of a larger merge would be added to that of the load's buffers.
+    policy.max_row_count = static_cast<double>(options_.max_layout_row_count);
+    policy.is_loading = true;
+  }
   const std::vector<size_t> indexes = policy.choose_merge(candidates, [&](double row_count) {
     return !is_merge_paused(row_count) && std::ranges::none_of(jobs_, [&](const LayoutJobPointer& job) {
       return job->kind == LayoutJob::Kind::kMerge &&
@@ -372,10 +383,11 @@ size_t LayoutPlanner::count_rows_awaiting_layout(uint64_t member_id) const {
   size_t row_count = member != members_.end() && unflushed_row_count_ >= options_.cells.flush_row_count
                          ? member->second.count_unflushed_rows()
                          : 0;
-  for (const LayoutJobPointer& job : jobs_) {
-    for (const SegmentRange& range : job->ranges) {
-      row_count +=
-          job->kind == LayoutJob::Kind::kMerge && range.member_id == member_id ? range.get_row_count() : 0;
+  for (const InstalledLayout& installed : layouts_) {
+    if (installed.is_merging || installed.is_merge_deferred) {
+      for (const SegmentRange& range : installed.layout->ranges) {
+        row_count += range.member_id == member_id ? range.get_row_count() : 0;
+      }
     }
   }
   return row_count;

@@ -79,6 +79,7 @@ class LayoutPlanner {
     double initial_row_count;  // LayoutJob::row_count.
     double row_count;          // The same estimate, at the last update.
     bool is_merging = false;
+    bool is_merge_deferred = false;  // Until the end of a load.
   };
 
   void refresh_members(TimePoint now);

@@ -9,6 +9,7 @@ namespace {
 constexpr double kMergeRatio = 8;
 constexpr double kSmallMergeRatio = 32;
 constexpr double kBulkMergeRatio = 0.4;
+constexpr double kLoadMergeRatio = 0.1;
 // Each new partition reads a whole partition of every source.
 constexpr size_t kMaxSourceCount = 16;
 
@@ -29,7 +30,8 @@ std::vector<size_t> MergePolicy::choose_merge(std::span<const MergeCandidate> ca
         range_count += candidates[index].range_count;
       }
     }
-    const double ratio = is_bulk                                ? kBulkMergeRatio
+    const double ratio = is_loading                             ? kLoadMergeRatio
+                         : is_bulk                              ? kBulkMergeRatio
                          : largest.row_count <= small_row_count ? kSmallMergeRatio
                                                                 : kMergeRatio;
     if (indexes.size() > 1 && largest.row_count <= ratio * (row_count - largest.row_count) &&

@@ -26,6 +26,8 @@ struct MergePolicy {
   double small_row_count = 0;
   // Rows arrive in bulk. The policy then leaves more layouts, and rewrites each row a quarter as often.
   bool is_bulk = false;
+  // Nobody searches either, so the number of layouts matters only to the merges after the load.
+  bool is_loading = false;
 };
 
 }  // namespace driftless

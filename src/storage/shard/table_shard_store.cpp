@@ -1,5 +1,7 @@
 #include "storage/shard/table_shard_store.h"
 
+#include <thread>
+
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/parallel.h"
 #include "common/gradual_release.h"
@@ -10,6 +12,7 @@
 #include "storage/shard/snapshot.h"
 #include "storage/shard/write_applier.h"
 #include "storage/storage_migration.h"
+#include "storage/tables/compaction_backlog.h"
 #include "storage/tables/row_cursor.h"
 #include "storage/words/word_store.h"
 
@@ -145,6 +148,7 @@ class TableShardStore final : public ShardStore {
     for (size_t index = 0; index < entries.size();) {
       DRIFTLESS_RETURN_IF_ERROR(decoded_entries[index]);
       DRIFTLESS_RETURN_IF_ERROR(limit_pack_backlog());
+      limit_compaction_backlog();
       proto::ShardState state = get_state();
       // A single put would otherwise write more rows of summaries and state than of its own.
       const size_t group_end =
@@ -154,6 +158,7 @@ class TableShardStore final : public ShardStore {
       std::vector<std::shared_ptr<const TextBlock>> text_blocks;
       for (; index < group_end; ++index) {
         DecodedEntry& decoded = *decoded_entries[index];
+        undelayed_bytes_ += entries[index].payload.size();
         if (index > 0) {
           update_stored_versions(applied_entries.back(), changed_versions, decoded);
         }
@@ -270,6 +275,13 @@ class TableShardStore final : public ShardStore {
     }
     const MutexLock lock(maintenance_mutex_);  // Waits for a pack that another thread is writing.
     return has_pack_backlog() ? texts_.write_next_pack(get_last_version()) : Status();
+  }
+
+  void limit_compaction_backlog() {
+    if (undelayed_bytes_ >= kWriteDelayIntervalBytes) {
+      undelayed_bytes_ = 0;
+      std::this_thread::sleep_for(compute_write_delay(measure_compaction_backlog(tables_)));
+    }
   }
 
   VectorFiles get_vector_files() const {
@@ -389,6 +401,7 @@ class TableShardStore final : public ShardStore {
   VectorFiles vector_files_ GUARDED_BY(state_mutex_);
 
   ChangeCache change_cache_;
+  size_t undelayed_bytes_ = 0;  // Of the entries since the last check of the compactions. Only for apply().
 
   Mutex maintenance_mutex_;
   TextStore texts_{tables_, shard_};

@@ -4,7 +4,8 @@
 
 #include <thread>
 
-#include "index/cells/layout/cell_layout.h"
+#include "index/cells/layout/cell_builder.h"
+#include "index/layout/layout_planner.h"
 #include "index/layout/layout_registry.h"
 #include "index/scan_engine.h"
 #include "unit/index/cell_corpus.h"
@@ -249,6 +250,54 @@ TEST(SharedLayoutsTest, a_layout_has_at_most_its_share_of_a_large_node) {
   node.load_rows(512);
   ASSERT_EQ(node.get_layouts().size(), 2);
   EXPECT_EQ(node.get_layouts()[0].layout->row_count, 7 * 512);
+}
+
+TEST(SharedLayoutsTest, a_layout_of_many_batches_has_every_row_in_full_partitions) {
+  for (const CellDistribution distribution : {CellDistribution::kClustered, CellDistribution::kTied}) {
+    ShardIndexOptions options = kSmallOptions;
+    options.cells.partition_tile_count = 2;
+    TestNode node(3, options, distribution);
+    node.load_rows(10'000);
+    ASSERT_EQ(node.get_layouts().size(), 1);
+    const CellLayout& layout = get_cell_layout(node.get_layouts()[0].layout);
+    EXPECT_EQ(layout.row_count, 30'000);
+    EXPECT_GE(std::ranges::count(layout.partitions, 2, &Partition::tile_count) + 1, layout.partitions.size());
+    node.check_queries(node.get_versions(), 20);
+  }
+}
+
+TEST(SharedLayoutsTest, a_load_defers_merges_and_reports_their_rows_until_it_ends) {
+  const ShardIndexOptions& options = kSmallOptions;
+  LayoutPlanner planner(options);
+  MirroredIndex rows(options);
+  CellCorpus corpus(CellDistribution::kClustered, 16, 1);
+  rows.index.set_scorer(corpus.get_scorer());
+  const auto member = std::make_shared<LayoutMember>();
+  planner.add_member(member);
+  const auto finish_jobs = [&](bool is_loading) {
+    for (bool has_worked = true; std::exchange(has_worked, false);) {
+      planner.update_plan({.rows_per_second = is_loading ? 1000.0 : 0, .is_loading = is_loading},
+                          Clock::now());
+      for (const LayoutJobPointer& job : planner.list_runnable_jobs()) {
+        while (!job->builder->run_step().is_last) {
+        }
+        planner.finish_job(job);
+        has_worked = true;
+      }
+    }
+    return planner.take_changed_layouts()->layouts.size();
+  };
+  for (size_t flush_count = 1; flush_count <= 15; ++flush_count) {
+    for (size_t row = 0; row < options.cells.load_flush_row_count; ++row) {
+      rows.put(fmt::format("{}-{}", flush_count, row), corpus.generate_passage(), "{}", 0);
+    }
+    rows.index.publish();
+    member->add_snapshot(rows.index.peek_snapshot());
+    ASSERT_EQ(finish_jobs(/*is_loading=*/true), flush_count <= 10 ? flush_count : flush_count - 10);
+  }
+  EXPECT_EQ(planner.count_rows_awaiting_layout(member->get_id()), 15 * options.cells.load_flush_row_count);
+  EXPECT_EQ(finish_jobs(/*is_loading=*/false), 1);
+  EXPECT_EQ(planner.count_rows_awaiting_layout(member->get_id()), 0);
 }
 
 TEST(SharedLayoutsTest, a_dropped_shard_leaves_the_layouts_with_its_last_snapshot) {

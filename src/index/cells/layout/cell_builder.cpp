@@ -7,6 +7,8 @@ namespace {
 
 // Bounds the time and memory of one step where passages are long.
 constexpr size_t kMaxPartitionVectorBytes = size_t{16} << 20;
+// An arranged row takes 32 bytes until its partition is built, so a batch has rows for this many partitions.
+constexpr size_t kBatchPartitionCount = 64;
 // Of the time to build a layout.
 constexpr double kArrangementShare = 0.25;
 
@@ -25,6 +27,7 @@ CellBuilder::CellBuilder(std::vector<SegmentRange> ranges, std::vector<SegmentVi
     : scorer_(std::move(scorer)),
       axes_(*scorer_->find_cell_axes()),
       max_tile_count_(std::min(kMaxPartitionTileCount, options.partition_tile_count)),
+      batch_row_count_(kBatchPartitionCount * max_tile_count_ * kTileRowCount),
       layout_(create_layout(std::move(ranges))),
       sources_(*layout_, std::move(segments), std::move(old_layouts), axes_),
       cell_rows_(axes_.cell_count),
@@ -36,19 +39,28 @@ size_t CellBuilder::start_next_phase() {
     return sources_.get_source_count();
   }
   if (phase_ == Phase::kCollect && !has_failed_ && layout_->row_count > 0) {
-    phase_ = Phase::kArrange;
-    return count_arrangement_steps();
+    allocate_slots();
+    if (layout_->row_count > max_tile_count_ * kTileRowCount) {
+      cell_order_ = order_cells(axes_);
+    } else {
+      cell_order_.resize(axes_.cell_count);
+      std::iota(cell_order_.begin(), cell_order_.end(), 0);
+    }
+    batch_cells_ = std::span(cell_order_).first(0);
+    return start_next_batch();
   }
   if (phase_ == Phase::kArrange) {
     phase_ = Phase::kBuild;
-    plan_partitions();
-    allocate_slots();
-    return partition_pieces_.size();
+    if (const size_t partition_count = plan_partitions(); partition_count > 0) {
+      return partition_count;
+    }
   }
   if (phase_ == Phase::kBuild) {
+    release_built_cells();
+    if (!is_last_batch()) {
+      return start_next_batch();
+    }
     phase_ = Phase::kIndexTerms;
-    partition_pieces_.clear();
-    cells_.clear();
     return 1;
   }
   if (phase_ == Phase::kIndexTerms) {
@@ -58,9 +70,28 @@ size_t CellBuilder::start_next_phase() {
   return filter_index_builder_ ? filter_index_builder_->start_next_phase() : 0;
 }
 
-size_t CellBuilder::count_arrangement_steps() const {
+size_t CellBuilder::start_next_batch() {
   constexpr size_t kMinStepRowCount = 4096;
-  return std::clamp<size_t>(layout_->row_count / kMinStepRowCount, 1, axes_.cell_count);
+  phase_ = Phase::kArrange;
+  const std::span<const uint32_t> cells(batch_cells_.data() + batch_cells_.size(),
+                                        cell_order_.data() + cell_order_.size());
+  size_t cell_count = 0;
+  size_t row_count = 0;
+  while (cell_count < cells.size() && row_count < batch_row_count_) {
+    row_count += cell_rows_[cells[cell_count++]].size();
+  }
+  batch_cells_ = cells.first(cell_count);
+  return arrangement_step_count_ = std::clamp<size_t>(row_count / kMinStepRowCount, 1, cell_count);
+}
+
+size_t CellBuilder::arrange_cells(size_t step) {
+  size_t slot_count = 0;
+  for (size_t index = step; index < batch_cells_.size(); index += arrangement_step_count_) {
+    const uint32_t cell = batch_cells_[index];
+    cells_[cell] = sources_.arrange_cell(std::exchange(cell_rows_[cell], {}));
+    slot_count += cells_[cell].slots.size();
+  }
+  return slot_count;
 }
 
 double CellBuilder::run_phase_step(size_t step) {
@@ -79,12 +110,7 @@ double CellBuilder::run_phase_step(size_t step) {
     filter_index_builder_->run_phase_step(step);
     return 0;
   }
-  size_t slot_count = 0;
-  for (size_t cell = step; cell < axes_.cell_count; cell += count_arrangement_steps()) {
-    cells_[cell] = sources_.arrange_cell(std::exchange(cell_rows_[cell], {}));
-    slot_count += cells_[cell].slots.size();
-  }
-  return kArrangementShare * static_cast<double>(slot_count);
+  return kArrangementShare * static_cast<double>(arrange_cells(step));
 }
 
 void CellBuilder::collect_rows(size_t source) {
@@ -100,20 +126,16 @@ void CellBuilder::collect_rows(size_t source) {
 }
 
 // Partitions take the tiles of all cells in order, so only the last one is not full.
-void CellBuilder::plan_partitions() {
-  size_t tile_count = max_tile_count_;
-  size_t vector_bytes = 0;
-  std::vector<uint32_t> cells(axes_.cell_count);
-  std::iota(cells.begin(), cells.end(), 0);
-  for (const uint32_t cell :
-       layout_->row_count > max_tile_count_ * kTileRowCount ? order_cells(axes_) : cells) {
+size_t CellBuilder::plan_partitions() {
+  for (const uint32_t cell : batch_cells_) {
     const std::span<const SourceSlot> slots = cells_[cell].slots;
-    for (size_t first = 0; first < slots.size(); first += kTileRowCount, ++tile_count) {
-      if (tile_count == max_tile_count_ || vector_bytes > kMaxPartitionVectorBytes) {
+    for (size_t first = 0; first < slots.size(); first += kTileRowCount, ++last_tile_count_) {
+      if (partition_pieces_.empty() || last_tile_count_ == max_tile_count_ ||
+          last_vector_bytes_ > kMaxPartitionVectorBytes) {
         partition_pieces_.emplace_back();
-        tile_count = vector_bytes = 0;
+        last_tile_count_ = last_vector_bytes_ = 0;
       }
-      if (tile_count == 0 || first == 0) {
+      if (last_tile_count_ == 0 || first == 0) {
         partition_pieces_.back().push_back({cell, &cells_[cell], slots.subspan(first, 0)});
       }
       const std::span<const SourceSlot> tile =
@@ -121,21 +143,39 @@ void CellBuilder::plan_partitions() {
       std::span<const SourceSlot>& piece_slots = partition_pieces_.back().back().slots;
       piece_slots = {piece_slots.begin(), tile.end()};
       for (const SourceSlot& slot : tile) {
-        vector_bytes += slot.fingerprint.get_size_bytes();
+        last_vector_bytes_ += slot.fingerprint.get_size_bytes();
       }
     }
   }
-  for (const std::vector<CellPiece>& pieces : partition_pieces_) {
-    Partition& partition = layout_->partitions.emplace_back();
-    partition.axis_count = axes_.axis_count;
-    partition.first_tile =
-        layout_->first_tiles.emplace_back(layout_->word_partitions.size() * kWordTileCount);
-    for (const CellPiece& piece : pieces) {
-      partition.tile_count += count_tiles(piece.slots.size());
+  const size_t complete_count = partition_pieces_.size() - (is_last_batch() ? 0 : 1);
+  for (const std::vector<CellPiece>& pieces : std::span(partition_pieces_).first(complete_count)) {
+    add_partition(pieces);
+  }
+  return complete_count;
+}
+
+void CellBuilder::add_partition(std::span<const CellPiece> pieces) {
+  Partition& partition = layout_->partitions.emplace_back();
+  partition.axis_count = axes_.axis_count;
+  partition.first_tile = layout_->first_tiles.emplace_back(layout_->word_partitions.size() * kWordTileCount);
+  for (const CellPiece& piece : pieces) {
+    partition.tile_count += count_tiles(piece.slots.size());
+  }
+  layout_->word_partitions.insert(layout_->word_partitions.end(), partition.count_words(),
+                                  layout_->partitions.size() - 1);
+}
+
+void CellBuilder::release_built_cells() {
+  const size_t built_count = layout_->partitions.size() - first_partition_;
+  partition_pieces_.erase(partition_pieces_.begin(),
+                          partition_pieces_.begin() + static_cast<ptrdiff_t>(built_count));
+  first_partition_ += built_count;
+  for (; released_cell_count_ < cell_order_.size(); ++released_cell_count_) {
+    const uint32_t cell = cell_order_[released_cell_count_];
+    if (!partition_pieces_.empty() && partition_pieces_.front().front().cell == cell) {
+      return;
     }
-    layout_->word_partitions.insert(layout_->word_partitions.end(),
-                                    (partition.tile_count + kWordTileCount - 1) / kWordTileCount,
-                                    layout_->partitions.size() - 1);
+    cells_[cell] = {};
   }
 }
 
@@ -150,7 +190,8 @@ void CellBuilder::allocate_slots() {
 
 size_t CellBuilder::build_partition_at(size_t index) {
   std::unique_ptr<PostingWorkspace> workspace = workspaces_->take_workspace();
-  build_partition(partition_pieces_[index], sources_, *workspace, *layout_, layout_->partitions[index]);
+  build_partition(partition_pieces_[index], sources_, *workspace, *layout_,
+                  layout_->partitions[first_partition_ + index]);
   workspaces_->return_workspace(std::move(workspace));
   size_t slot_count = 0;
   for (const CellPiece& piece : partition_pieces_[index]) {

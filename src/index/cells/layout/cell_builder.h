@@ -1,5 +1,5 @@
-// Builds a CellLayout in steps: one for each source, then for each cell, then for each partition, one
-// for its term directory, and then those of its filter index.
+// Builds a CellLayout in steps: one for each source, then for each cell and each partition of one batch of
+// cells after another, one for its term directory, and then those of its filter index.
 #pragma once
 
 #include "index/cells/filter/filter_index_builder.h"
@@ -29,15 +29,23 @@ class CellBuilder : public BuildJob {
   double run_phase_step(size_t step) override;
 
   void collect_rows(size_t source);
-  size_t count_arrangement_steps() const;
-  void plan_partitions();
   void allocate_slots();
+  // Returns the step count of its arrangement.
+  size_t start_next_batch();
+  bool is_last_batch() const { return &batch_cells_.back() == &cell_order_.back(); }
+  // Returns the slot count of the step's cells.
+  size_t arrange_cells(size_t step);
+  // Returns how many of partition_pieces_ are complete.
+  size_t plan_partitions();
+  void add_partition(std::span<const CellPiece> pieces);
+  void release_built_cells();
   // Returns the partition's slot count.
   size_t build_partition_at(size_t index);
 
   const SpaceScorerPointer scorer_;
   const CellAxes& axes_;
   const size_t max_tile_count_;
+  const size_t batch_row_count_;
   const std::shared_ptr<CellLayout> layout_;
   const SourceRows sources_;
 
@@ -48,7 +56,15 @@ class CellBuilder : public BuildJob {
       cell_rows_;  // Guarded by mutex_ during kCollect, like the layout's row_count.
   std::vector<SourceCell> cells_;
   std::optional<FilterIndexBuilder> filter_index_builder_;
+  std::vector<uint32_t> cell_order_;
+  std::span<const uint32_t> batch_cells_;  // In cell_order_.
+  size_t arrangement_step_count_ = 0;
+  size_t released_cell_count_ = 0;  // In cell_order_.
+  // The partitions from first_partition_ on. The last one may still gain tiles from the next batch.
   std::vector<std::vector<CellPiece>> partition_pieces_;
+  size_t first_partition_ = 0;
+  size_t last_tile_count_ = 0;
+  size_t last_vector_bytes_ = 0;
   const std::shared_ptr<WorkspacePool> workspaces_ = WorkspacePool::acquire_pool();
 };
 
