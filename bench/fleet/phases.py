@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from .deployment import start_servers
 from .loading import wait_for_layouts
 from .machine import PROBE_TIMEOUT_S, Machine, fetch_json, map_concurrently
 from .traffic import (
@@ -206,6 +207,13 @@ def pause_process(machine: Machine, service: str) -> Iterator[None]:
 
 
 @contextlib.contextmanager
+def kill_and_restart(machine: Machine, service: str) -> Iterator[None]:
+    machine.stop_process(service)
+    start_servers(machine)
+    yield
+
+
+@contextlib.contextmanager
 def halve_cores(machine: Machine, service: str) -> Iterator[None]:
     def set_cores(cores: list[int]) -> None:
         for thread in Path(f"/proc/{machine.find_pid(service)}/task").iterdir():
@@ -228,6 +236,7 @@ PHASES: dict[str, Callable[[Machine, str, int], dict[str, Any]]] = {
     "slow-node": measure_node_fault,
     "gateway-loss": measure_gateway_loss,
     "loss": measure_node_fault,
+    "crash": measure_node_fault,
     "external": measure_node_fault,  # The operator causes the fault, such as a network partition.
 }
 # The role whose last machine has the fault, and the fault.
@@ -235,6 +244,7 @@ LOCAL_FAULTS = {
     "slow-node": ("node", halve_cores),
     "gateway-loss": ("gateway", pause_process),
     "loss": ("node", pause_process),
+    "crash": ("node", kill_and_restart),
 }
 
 

@@ -13,7 +13,7 @@ NODE_HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 CLIENT_HOSTS = ["127.0.0.5", "127.0.0.6"]
 ROLES = {"127.0.0.1": ["control", "gateway"], "127.0.0.5": ["gateway", "client"], "127.0.0.6": ["client"]}
 ROLES |= dict.fromkeys(NODE_HOSTS, ["node"])
-PHASES = ["capacity", "writes", "storm", "slow-node", "gateway-loss", "loss"]
+PHASES = ["capacity", "writes", "storm", "slow-node", "gateway-loss", "loss", "crash"]
 
 
 @pytest.fixture
