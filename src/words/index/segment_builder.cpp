@@ -9,6 +9,7 @@
 
 #include "common/hash.h"
 #include "index/multiversioned.h"
+#include "index/store/scratch_vector.h"
 #include "words/index/posting_codec.h"
 #include "words/index/segment_vocabulary.h"
 #include "words/index/terms.h"
@@ -24,33 +25,15 @@ constexpr size_t kMaxTextBytesPerSegment = size_t{96} << 20;
 constexpr size_t kMinPairPassageCount = 32;
 constexpr size_t kSampleCount = 8;
 
-// Separates the runs of successive words in a passage's sequence.
+// Ends each run of successive words.
 constexpr WordId kNoWord = UINT32_MAX;
+// From this passage on, a segment is expected to become full.
+constexpr size_t kReservingPassageCount = 8193;
 
-// Lists in one array, which a counting sort fills.
-template <typename Element>
-class GroupedLists {
- public:
-  // visit_elements(add) calls add(list_index, element) for each element. It runs twice.
-  template <typename Visitor>
-  void assign_elements(size_t list_count, const Visitor& visit_elements) {
-    ends_.assign(list_count + 1, 0);
-    uint32_t* const ends = ends_.data();
-    visit_elements([ends](size_t list_index, Element /*element*/) { ++ends[list_index + 1]; });
-    std::partial_sum(ends_.begin(), ends_.end(), ends_.begin());
-    elements_.resize(ends_.back());
-    Element* const elements = elements_.data();
-    visit_elements(
-        [ends, elements](size_t list_index, Element element) { elements[ends[list_index]++] = element; });
-  }
-
-  std::span<Element> get_list(size_t index) {
-    return {elements_.data() + (index == 0 ? 0 : ends_[index - 1]), elements_.data() + ends_[index]};
-  }
-
- private:
-  std::vector<uint32_t> ends_;
-  std::vector<Element> elements_;
+// One word of a passage.
+struct [[gnu::packed]] WordOccurrence {
+  uint32_t successor;  // 1 plus the ID of the next word, or zero at the end of a run.
+  uint16_t offset;
 };
 
 // offsets do not descend.
@@ -69,6 +52,25 @@ struct EncodedTerm {
   std::string bytes;
 };
 
+// Compares the first 16 bytes as a number, which decides most comparisons without reading the terms.
+std::vector<const EncodedTerm*> sort_terms(std::span<const EncodedTerm> terms) {
+  using Entry = std::pair<std::array<uint64_t, 2>, const EncodedTerm*>;
+  std::vector<Entry> entries;
+  entries.reserve(terms.size());
+  for (const EncodedTerm& term : terms) {
+    std::array<uint64_t, 2> prefix{};
+    term.term.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+    entries.push_back({{__builtin_bswap64(prefix[0]), __builtin_bswap64(prefix[1])}, &term});
+  }
+  std::ranges::sort(entries, [](const Entry& left, const Entry& right) {
+    return std::tie(left.first[0], left.first[1], left.second->term) <
+           std::tie(right.first[0], right.first[1], right.second->term);
+  });
+  std::vector<const EncodedTerm*> sorted_terms(entries.size());
+  std::ranges::transform(entries, sorted_terms.begin(), &Entry::second);
+  return sorted_terms;
+}
+
 // Encodes the ranks of offsets among the passages that have both words, which halves the size of a pair's
 // list. Returns nothing if those are fewer than min_passage_count.
 [[DRIFTLESS_MULTIVERSIONED]] std::optional<std::string> encode_pair_postings(
@@ -77,7 +79,8 @@ struct EncodedTerm {
   constexpr size_t kWordBits = 64;
   std::array<uint16_t, kMaxWordSegmentVersionCount / kWordBits> first_ranks;  // NOLINT(*-member-init)
   size_t common_count = 0;
-  for (size_t index = 0; index < first_word_bits.size(); ++index) {
+  // A bitmap ends with padding.
+  for (size_t index = 0; index < std::min(first_word_bits.size(), first_ranks.size()); ++index) {
     first_ranks[index] = common_count;
     common_count += std::popcount(first_word_bits[index] & second_word_bits[index]);
   }
@@ -111,7 +114,8 @@ class WordSegmentBuilder::State {
     if (graph_.has_alternatives()) {
       add_alternatives(offset);
     }
-    passages_.push_back({offset, hash_bytes(stored_text), sequence_});
+    append_sequence();
+    passages_.push_back({offset, hash_bytes(stored_text), all_words_.size()});
 
     other_lists_[make_term(WordTermKind::kIndexed)].push_back(offset);
     if (const size_t token_count = graph_.compute_min_token_count();
@@ -133,16 +137,16 @@ class WordSegmentBuilder::State {
     const size_t version_count = end - begin_;
     proto::WordSegmentHeader header = make_header(end);
     std::vector<EncodedTerm> terms;
+    sort_occurrences();
     encode_pairs(encode_words(version_count, header.min_pair_passage_count(), terms),
                  header.min_pair_passage_count(), terms);
     for (auto& [term, list] : other_lists_) {
       const std::span<const uint16_t> offsets = remove_duplicates(list);
       terms.push_back({term, offsets.size(), encode_postings(offsets, version_count)});
     }
-    std::ranges::sort(terms, {}, &EncodedTerm::term);
     WordSegmentWriter writer(std::move(header));
-    for (const auto& [term, posting_count, bytes] : terms) {
-      writer.append_term(term, {posting_count, bytes});
+    for (const EncodedTerm* term : sort_terms(terms)) {
+      writer.append_term(term->term, {term->posting_count, term->bytes});
     }
     return verify_word_characters(characters_).map([&] { return writer.take_bytes(); });
   }
@@ -151,13 +155,25 @@ class WordSegmentBuilder::State {
   struct Passage {
     uint16_t offset;
     uint64_t text_hash;
-    std::vector<WordId> sequence;
+    size_t word_end;  // In all_words_.
   };
 
   struct FrequentWord {
     WordId id;
     RowBitmap offsets;
   };
+
+  void append_sequence() {
+    if (passages_.size() == kReservingPassageCount) {
+      all_words_.reserve(all_words_.size() * 9);
+    }
+    sequence_.push_back(kNoWord);
+    all_words_.insert(all_words_.end(), sequence_.begin(), sequence_.end());
+    occurrence_ends_.resize(words_.get_word_count() + 1);
+    for (uint32_t* const counts = occurrence_ends_.data(); const WordId word : sequence_) {
+      ++counts[word + 1];
+    }
+  }
 
   template <typename Visitor>
   void visit_next_tokens(TokenNode node, const Visitor& visit) const {
@@ -199,22 +215,41 @@ class WordSegmentBuilder::State {
     return header;
   }
 
+  // A counting sort by word, which gives both the words' lists and their pairs.
+  void sort_occurrences() {
+    occurrence_ends_[0] = 0;
+    const uint32_t count = std::reduce(occurrence_ends_.begin(), occurrence_ends_.end());
+    std::exclusive_scan(occurrence_ends_.begin(), occurrence_ends_.end(), occurrence_ends_.begin(), 0U);
+    occurrences_.resize(count);
+    uint32_t* const ends = occurrence_ends_.data();
+    WordOccurrence* const occurrences = occurrences_.data();
+    const WordId* const words = all_words_.data();
+    for (size_t position = 0; const Passage& passage : passages_) {
+      for (const size_t end = passage.word_end; position < end; ++position) {
+        if (words[position] != kNoWord) {
+          WordOccurrence* const output = &occurrences[ends[words[position] + 1]++];
+          __builtin_prefetch(output + 1);
+          *output = {words[position + 1] + 1, passage.offset};
+        }
+      }
+    }
+    all_words_ = ScratchVector<WordId>();
+  }
+
+  std::span<const WordOccurrence> get_occurrences(WordId word) const {
+    return {occurrences_.data() + occurrence_ends_[word], occurrences_.data() + occurrence_ends_[word + 1]};
+  }
+
   // Returns the words that at least min_passage_count passages have.
   std::vector<FrequentWord> encode_words(size_t version_count, size_t min_passage_count,
                                          std::vector<EncodedTerm>& terms) const {
-    GroupedLists<uint16_t> lists;
-    lists.assign_elements(words_.get_word_count(), [&](const auto& add_offset) {
-      for (const Passage& passage : passages_) {
-        for (const WordId word : passage.sequence) {
-          if (word != kNoWord) {
-            add_offset(word, passage.offset);
-          }
-        }
-      }
-    });
     std::vector<FrequentWord> frequent_words;
+    ScratchVector<uint16_t> list;
     for (WordId word = 0; word < words_.get_word_count(); ++word) {
-      const std::span<const uint16_t> offsets = remove_duplicates(lists.get_list(word));
+      list.resize(get_occurrences(word).size());
+      std::ranges::transform(get_occurrences(word), list.begin(),
+                             [](WordOccurrence occurrence) { return occurrence.offset; });
+      const std::span<const uint16_t> offsets = remove_duplicates(list);
       terms.push_back({make_term(WordTermKind::kWord, words_.get_word(word)), offsets.size(),
                        encode_postings(offsets, version_count)});
       if (offsets.size() >= min_passage_count) {
@@ -225,54 +260,39 @@ class WordSegmentBuilder::State {
     return frequent_words;
   }
 
-  // Sorts the occurrences by their first word, and then each word's by the second. Unlike a hash table of all
-  // pairs, that stays in the cache.
+  // Sorts each frequent word's occurrences by their successor. Unlike a hash table of all pairs, that stays
+  // in the cache.
   void encode_pairs(std::span<const FrequentWord> frequent_words, size_t min_passage_count,
-                    std::vector<EncodedTerm>& terms) {
-    struct __attribute__((packed)) Successor {
-      uint32_t word_index;
-      uint16_t offset;
-    };
+                    std::vector<EncodedTerm>& terms) const {
     // All other words get the index after the last. Sorting them too is faster than a branch.
     const uint32_t other_index = frequent_words.size();
-    std::vector<uint32_t> indexes(words_.get_word_count() + 1, other_index);
+    std::vector<uint32_t> indexes(words_.get_word_count() + 1, other_index);  // By successor.
     for (uint32_t index = 0; index < other_index; ++index) {
-      indexes[frequent_words[index].id] = index;
+      indexes[frequent_words[index].id + 1] = index;
     }
-    for (Passage& passage : passages_) {
-      for (WordId& word : passage.sequence) {
-        word = indexes[std::min<size_t>(word, words_.get_word_count())];
+    std::vector<uint32_t> list_ends(other_index + 1);  // By index. Zero between words.
+    std::vector<uint32_t> second_indexes(other_index + 2);
+    ScratchVector<uint16_t> lists;
+    for (const FrequentWord& first : frequent_words) {
+      const std::span<const WordOccurrence> occurrences = get_occurrences(first.id);
+      size_t second_count = 0;
+      for (const WordOccurrence occurrence : occurrences) {
+        const uint32_t index = second_indexes[second_count] = indexes[occurrence.successor];
+        second_count += list_ends[index]++ == 0 ? 1 : 0;
       }
-    }
-    GroupedLists<Successor> successors;
-    successors.assign_elements(other_index + 1, [&](const auto& add_successor) {
-      for (const Passage& passage : passages_) {
-        for (size_t position = 1; position < passage.sequence.size(); ++position) {
-          add_successor(passage.sequence[position - 1],
-                        Successor{passage.sequence[position], passage.offset});
-        }
+      for (uint32_t end = 0; const uint32_t index : std::span(second_indexes).first(second_count)) {
+        end += std::exchange(list_ends[index], end);
       }
-    });
-    GroupedLists<uint16_t> lists;
-    std::vector<uint32_t> list_indexes(other_index + 1);  // Plus one, by the second word's index.
-    std::vector<uint32_t> second_indexes;
-    for (uint32_t first_index = 0; first_index < other_index; ++first_index) {
-      for (const Successor successor : successors.get_list(first_index)) {
-        if (list_indexes[successor.word_index] == 0) {
-          second_indexes.push_back(uint32_t{successor.word_index});
-          list_indexes[successor.word_index] = second_indexes.size();
-        }
+      lists.resize(occurrences.size());
+      for (const WordOccurrence occurrence : occurrences) {
+        lists[list_ends[indexes[occurrence.successor]]++] = occurrence.offset;
       }
-      lists.assign_elements(second_indexes.size(), [&](const auto& add_offset) {
-        for (const Successor successor : successors.get_list(first_index)) {
-          add_offset(list_indexes[successor.word_index] - 1, successor.offset);
-        }
-      });
-      for (const uint32_t second_index : std::exchange(second_indexes, {})) {
-        const std::span<uint16_t> list = lists.get_list(std::exchange(list_indexes[second_index], 0) - 1);
-        if (second_index != other_index) {
-          encode_pair(frequent_words[first_index], frequent_words[second_index], remove_duplicates(list),
-                      min_passage_count, terms);
+      for (uint32_t end = 0; const uint32_t index : std::span(second_indexes).first(second_count)) {
+        const uint32_t begin = std::exchange(end, std::exchange(list_ends[index], 0));
+        if (index != other_index) {
+          encode_pair(first, frequent_words[index],
+                      remove_duplicates(std::span(lists).subspan(begin, end - begin)), min_passage_count,
+                      terms);
         }
       }
     }
@@ -292,7 +312,11 @@ class WordSegmentBuilder::State {
   const size_t pair_divisor_;
   size_t text_bytes_ = 0;
   TokenGraph graph_;
-  std::vector<WordId> sequence_;  // Of the current passage.
+  std::vector<WordId> sequence_;     // Of the current passage.
+  ScratchVector<WordId> all_words_;  // The sequences of all passages.
+  // At 1 plus a word's ID: the count of its occurrences, and once they are sorted their end.
+  std::vector<uint32_t> occurrence_ends_ = {0};
+  ScratchVector<WordOccurrence> occurrences_;
   std::vector<Passage> passages_;
   SegmentVocabulary words_;
   absl::flat_hash_map<std::string, std::vector<uint16_t>> other_lists_;  // By term.

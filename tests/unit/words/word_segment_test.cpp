@@ -54,6 +54,18 @@ TEST(PostingCodecTest, decodes_a_gap_of_any_size_among_random_offsets) {
   }
 }
 
+TEST(WordSegmentTest, lists_a_pair_in_every_offset_of_a_full_segment) {
+  WordSegmentBuilder builder(0);
+  for (Version version = 0; version < kMaxWordSegmentVersionCount; ++version) {
+    builder.add_passage(version, version % 3 == 0 ? "net rent" : "rent net");
+  }
+  const WordSegment::Pointer segment =
+      WordSegment::open_bytes(builder.serialize_segment(kMaxWordSegmentVersionCount).value()).value();
+  const OffsetSet offsets = SegmentLookup(*segment).find_phrase(tokenize_phrase("net rent")).candidates;
+  ASSERT_EQ(count_offsets(offsets), kMaxWordSegmentVersionCount / 3 + 1);
+  EXPECT_TRUE(offsets->contains(kMaxWordSegmentVersionCount - 1));
+}
+
 TEST(WordSegmentTest, tells_apart_words_that_share_their_first_bytes) {
   const std::string longest = "indemnificationclauses";
   WordSegmentBuilder builder(0);
