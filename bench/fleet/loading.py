@@ -99,8 +99,9 @@ def record_progress(machine: Machine) -> Iterator[list[tuple[int, int]]]:
         is_finished.set()
 
 
-def wait_for_layouts(machine: Machine, timeout_s: float | None = None) -> None:
-    """Does not wait for lost nodes."""
+def wait_for_layouts(machine: Machine, timeout_s: float | None = None, includes_words: bool = False) -> None:
+    """Does not wait for lost nodes. The word index is complete only while nothing is written."""
+    gauges = "rows_awaiting_layout" + ("|versions_awaiting_word_index" if includes_words else "")
 
     def has_built_layouts(host: str) -> bool:
         name = machine.get_node_name(host)
@@ -110,7 +111,7 @@ def wait_for_layouts(machine: Machine, timeout_s: float | None = None) -> None:
             machine.outages.record_probe(name, False)
             return machine.outages.is_lost(name)
         machine.outages.record_probe(name, True)
-        return not re.search(r"\ndriftless_rows_awaiting_layout [1-9]", metrics)
+        return not re.search(rf"\ndriftless_({gauges}) [1-9]", metrics)
 
     def wait_for_host(host: str) -> None:
         machine.wait_until(lambda: has_built_layouts(host), f"{host} has built its layouts", 0.5, timeout_s)
@@ -143,7 +144,7 @@ def direct_load(machine: Machine) -> None:
     machine.write_result("load", result, is_printed=False)
     try:
         machine.wait_until_verified(machine.count)
-        wait_for_layouts(machine)
+        wait_for_layouts(machine, includes_words=True)
         result["seconds_with_layouts"] = round(time.monotonic() - start_time, 1)
     except TimeoutError as error:
         result["failure"] = repr(error)  # Every passage is acknowledged, so the measurements can follow.

@@ -24,6 +24,12 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kWriteRetryDelay = std::chrono::seconds(10);
 constexpr const char* kExtension = ".words";
 
+prometheus::Gauge& get_backlog_gauge() {
+  static prometheus::Gauge& gauge =
+      get_gauge("versions_awaiting_word_index", "Written versions that the word index does not cover yet");
+  return gauge;
+}
+
 // Returns where the segment that starts at begin should end, while the versions before version_limit exist.
 Version choose_segment_end(Version begin, Version version_limit) {
   for (const Version version_count : kSegmentVersionCounts) {
@@ -74,6 +80,10 @@ std::filesystem::path get_word_directory(const Tables& tables, ShardId shard) {
   return get_word_root(tables) / std::to_string(to_underlying(shard));
 }
 
+WordStore::~WordStore() {
+  get_backlog_gauge().Decrement(reported_backlog_count_);
+}
+
 Status WordStore::open_segments(const ShardStore& store) {
   const std::filesystem::path directory = get_word_directory(tables_, shard_);
   std::map<Version, SegmentPointer> found_segments;
@@ -121,6 +131,7 @@ bool WordStore::poll_due_segment(Version last_version, bool is_node_loading) {
   const MutexLock lock(mutex_);
   if (const TimePoint now = Clock::now(); now >= next_poll_time_) {
     next_poll_time_ = now + kPollInterval;
+    update_backlog_gauge(last_version);
     // While a load runs and nobody asks, small segments would only be replaced.
     const bool is_idle = std::exchange(polled_version_, last_version) == last_version && !is_node_loading;
     if (std::exchange(has_new_request_, false) || is_idle) {
@@ -129,6 +140,15 @@ bool WordStore::poll_due_segment(Version last_version, bool is_node_loading) {
     return find_due_range(last_version).has_value();
   }
   return false;
+}
+
+void WordStore::update_backlog_gauge(Version last_version) {
+  uint64_t indexed_count = 0;
+  for (const SegmentPointer& segment : *segments_) {
+    indexed_count += segment->get_end() - std::max<Version>(segment->get_begin(), 1);
+  }
+  const auto count = static_cast<double>(last_version - std::min(last_version, indexed_count));
+  get_backlog_gauge().Increment(count - std::exchange(reported_backlog_count_, count));
 }
 
 std::optional<VersionRange> WordStore::find_due_range(Version last_version) const {

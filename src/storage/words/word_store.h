@@ -22,6 +22,7 @@ std::filesystem::path get_word_directory(const Tables& tables, ShardId shard);
 class WordStore {
  public:
   WordStore(const Tables& tables, ShardId shard) : tables_(tables), shard_(shard) {}
+  ~WordStore();
 
   // Call it first. Deletes each file that is damaged, or was built from other texts or by another tokenizer.
   [[nodiscard]] Status open_segments(const ShardStore& store);
@@ -40,6 +41,7 @@ class WordStore {
  private:
   using SegmentPointer = std::shared_ptr<const WordSegment>;
 
+  void update_backlog_gauge(Version last_version) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::optional<VersionRange> find_due_range(Version last_version) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns null if the segment cannot be stored now.
   [[nodiscard]] Result<SegmentPointer> build_segment(const ShardView& view, VersionRange range) const;
@@ -61,6 +63,7 @@ class WordStore {
   // Small segments are built for the versions before this one.
   Version small_segment_end_ GUARDED_BY(mutex_) = 0;
   Version polled_version_ GUARDED_BY(mutex_) = 0;
+  double reported_backlog_count_ GUARDED_BY(mutex_) = 0;  // This shard's part of the gauge.
   TimePoint next_poll_time_ GUARDED_BY(mutex_);
   TimePoint next_build_time_ GUARDED_BY(mutex_);  // Later than now after a failed write.
   mutable bool has_new_request_ GUARDED_BY(mutex_) = false;

@@ -1,4 +1,5 @@
 #include "storage/words/word_store.h"
+#include "common/metrics.h"
 
 #include "unit/storage/storage_fixture.h"
 #include "words/index/segment_lookup.h"
@@ -81,6 +82,18 @@ TEST(WordStoreTest, merges_segments_and_deletes_their_files) {
   storage.reopen();
   EXPECT_THAT(storage.list_ranges(), ElementsAre(Pair(0, 8192)));
   EXPECT_EQ(storage.count_files(), 1);
+}
+
+TEST(WordStoreTest, reports_the_versions_without_a_segment) {
+  const prometheus::Gauge& gauge =
+      get_gauge("versions_awaiting_word_index", "Written versions that the word index does not cover yet");
+  WordStorage storage;
+  storage.put_passages(300);
+  storage.store->poll_word_index(/*is_node_loading=*/true);
+  EXPECT_EQ(gauge.Value(), 300);
+  storage.build_segments();
+  storage.store->poll_word_index(/*is_node_loading=*/true);
+  EXPECT_EQ(gauge.Value(), 0);
 }
 
 TEST(WordStoreTest, ends_a_segment_early_if_its_texts_are_long) {
