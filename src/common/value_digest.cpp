@@ -1,6 +1,7 @@
 #include "common/value_digest.h"
 
-#include <openssl/evp.h>
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 #include <array>
 #include <cstring>
@@ -10,11 +11,12 @@
 namespace driftless {
 
 ValueDigest compute_value_digest(std::string_view bytes) {
-  // SHA256() would look the algorithm up in each call, under a lock.
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  std::array<char, EVP_MAX_MD_SIZE> digest;
-  DRIFTLESS_CHECK(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()),
-                             nullptr, algorithm, nullptr) == 1);
+  // Each EVP call allocates, and changes a reference count that all threads share. That triples the time of a
+  // short input.
+  SHA256_CTX context;
+  std::array<char, SHA256_DIGEST_LENGTH> digest;
+  DRIFTLESS_CHECK(SHA256_Init(&context) == 1 && SHA256_Update(&context, bytes.data(), bytes.size()) == 1 &&
+                  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &context) == 1);
   return decode_value_digest({digest.data(), sizeof(ValueDigest)});
 }
 

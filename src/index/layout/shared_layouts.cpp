@@ -44,6 +44,9 @@ void SharedLayouts::update_plan_if_due() {
   WriteActivity activity = load_detector_.update_activity(now);
   is_loading_ = activity.is_loading &= options_.defers_layouts_during_load;
   planner_.update_plan(activity, now);
+  if (activity.is_loading != (workspaces_ != nullptr)) {
+    workspaces_ = activity.is_loading ? WorkspacePool::acquire_pool() : nullptr;
+  }
   install_changed_layouts();
   const std::vector<LayoutJobPointer> jobs = planner_.list_runnable_jobs();
   has_heavy_job_ = std::ranges::any_of(jobs, &LayoutJob::is_heavy);

@@ -6,6 +6,8 @@
 
 namespace driftless {
 
+class WorkspacePool;
+
 // Thread-safe. The maintenance steps of its members do its work. Their writers and searches never wait for
 // it.
 class SharedLayouts {
@@ -44,6 +46,8 @@ class SharedLayouts {
   Mutex mutex_;
   LayoutPlanner planner_ GUARDED_BY(mutex_){options_};
   TimePoint plan_time_ GUARDED_BY(mutex_);
+  // Set during a load, whose flushes would otherwise each start with fresh memory.
+  std::shared_ptr<WorkspacePool> workspaces_ GUARDED_BY(mutex_);
 
   mutable Mutex set_mutex_;
   LayoutSetPointer layout_set_ GUARDED_BY(set_mutex_) = std::make_shared<const LayoutSet>();
