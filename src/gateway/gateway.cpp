@@ -61,7 +61,7 @@ Gateway::Gateway(GatewayOptions options)
       context_{*loops_.front(), cluster_loop_, workers_, search_workers_,  search_client_,
                replica_client_, write_client_, drift_,   topology_source_, control_client_.get_view_store(),
                schema_cache_},
-      search_service_(context_, options_.credentials, options_.search, options_.loop_count),
+      search_service_(context_, options_.credentials, options_.search, options_.loop_count, search_sample_),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials, options_.name),
@@ -92,10 +92,12 @@ Gateway::Gateway(GatewayOptions options)
   control_client_.register_methods(rpc_server_);
   drift_.register_methods(rpc_server_);
   topology_source_.register_methods(rpc_server_, rpc_loop_);
+  sample_loader_.register_methods(rpc_server_);
   register_fault_method(rpc_server_, context_);
 }
 
 Gateway::~Gateway() {
+  sample_loader_.stop();
   for (const std::unique_ptr<EventLoop>& loop : loops_) {
     loop->stop();
   }
@@ -152,6 +154,7 @@ Result<std::string> Gateway::start() {
   DRIFTLESS_RETURN_IF_ERROR(control_client_.start(
       options_.advertised_address.empty() ? *rpc_address : options_.advertised_address));
   node_prober_.start();
+  sample_loader_.start();
   spawn_task(cluster_loop_, run_wall_conversions(context_, key_cache_));
   spawn_task(cluster_loop_, watch_schema(context_));
   return http_address;

@@ -9,6 +9,7 @@
 #include "gateway/access/access_control.h"
 #include "gateway/api/router.h"
 #include "gateway/routing/node_prober.h"
+#include "gateway/sample/sample_loader.h"
 #include "gateway/schema/schema_cache.h"
 #include "gateway/search/search_service.h"
 #include "membership/control_client.h"
@@ -31,6 +32,7 @@ struct GatewayOptions {
   size_t loop_count = 1;
   size_t worker_count = 1;
   SearchOptions search;
+  SampleOptions sample;
   OidcOptions oidc;
 };
 
@@ -67,6 +69,8 @@ class Gateway {
   NodeProber node_prober_;
   SchemaCache schema_cache_;
   GatewayContext context_;
+  SearchSample search_sample_{control_client_.get_keys()};
+  SampleLoader sample_loader_{context_, options_.name, options_.credentials, options_.sample, search_sample_};
   SearchService search_service_;
   KeyCache key_cache_;
   AccessControl access_control_;

@@ -73,6 +73,12 @@ void ErasureService::register_methods(RpcServer& server) {
       });
 }
 
+LogPosition ErasureService::get_erased_position(ShardId shard) {
+  const MutexLock lock(mutex_);
+  const auto entry = completed_pass_.erased_positions.find(shard);
+  return entry == completed_pass_.erased_positions.end() ? LogPosition{} : entry->second;
+}
+
 void ErasureService::stop() {
   {
     const MutexLock lock(mutex_);

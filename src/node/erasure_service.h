@@ -21,6 +21,8 @@ class ErasureService {
   ErasureService(const NodeOptions& options, EventLoop& loop, ReplicaHost& host);
 
   void register_methods(RpcServer& server);
+  // Returns the position up to which the last pass has erased the shard, or zero.
+  LogPosition get_erased_position(ShardId shard);
   // Call it while the loop and the host still run.
   void stop();
 

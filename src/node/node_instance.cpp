@@ -80,6 +80,7 @@ NodeInstance::~NodeInstance() {
   selection_service_.stop();
   schema_service_.stop();
   export_service_.stop();
+  sample_service_.stop();
   field_value_service_.stop();
   scan_engine_.stop();
   text_workers_.stop();
@@ -104,6 +105,7 @@ Result<std::string> NodeInstance::start() {
   erasure_service_.register_methods(server_);
   schema_service_.register_methods(server_);
   export_service_.register_methods(server_);
+  sample_service_.register_methods(server_);
   floor_service_.register_methods(server_);
   migration_service_.register_methods(server_);
   damaged_passage_service_.register_methods(server_);

@@ -13,6 +13,7 @@
 #include "node/floor_service.h"
 #include "node/loop_monitor.h"
 #include "node/node_options.h"
+#include "node/sample_service.h"
 #include "node/schema_service.h"
 #include "node/suspension_monitor.h"
 #include "node/write_service.h"
@@ -61,6 +62,7 @@ class NodeInstance {
   DamagedPassageService damaged_passage_service_{host_, loop_};
   MigrationService migration_service_{host_, loop_, options_.credentials};
   ErasureService erasure_service_{options_, loop_, host_};
+  SampleService sample_service_{host_, erasure_service_};
 };
 
 }  // namespace driftless

@@ -39,6 +39,11 @@ std::optional<HitPosition> find_kth_position(Round& round) {
              : find_position(round.coverage.get_hit_lists(), round.plan.limits.k);
 }
 
+// Such a threshold comes from other replies, so a late one would be little lower.
+bool has_proven_threshold(const ScanPlan& plan) {
+  return plan.limits.threshold && plan.limits.threshold->distance != plan.job->guessed_max_distance;
+}
+
 bool is_large_fetch(const Round& round) {
   return round.kind == RoundKind::kFetch && round.plan.limits.k > kMaxOrdinaryK;
 }
@@ -302,7 +307,7 @@ void CallTable::add_late_threshold(TimePoint now, CallId call_id, const Call& ca
   const auto query_index = static_cast<uint32_t>(&query - call.queries.data());
   if (!call.is_scan || !round.median_latency || query.has_late_threshold ||
       now - round.start_time < kLateThresholdRatio * *round.median_latency ||
-      (*call.plans)[query_index].limits.threshold) {
+      has_proven_threshold((*call.plans)[query_index])) {
     return;
   }
   if (!round.late_threshold) {

@@ -13,13 +13,17 @@ namespace {
 
 // Of each guess. A repeated scan doubles a search's latency, so it has to stay out of the 99th percentile.
 constexpr double kMaxRepetitionProbability = 1e-3;
-// Of a search that needs a fetch although its replies had texts.
-constexpr double kMaxFetchProbability = 0.03;
+// Of a search that needs a fetch although its replies had texts. Counts are integers, so the average is less
+// than half of it.
+constexpr double kMaxFetchProbability = 0.01;
 // The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
 // its round trip.
 constexpr double kMaxSpareTextCount = 192;
 // Only a reply with fewer than k hits shows that its peer has no more.
 constexpr uint32_t kMaxCollapsedScanK = kMaxCollapsedHitCount + 1;
+
+// Follows every ID, which is UTF-8.
+constexpr std::string_view kLastId = "\xff";
 
 // Returns the least count, up to k + 1, such that `share` of the passages holds that many of the top k with
 // at most max_probability.
@@ -40,6 +44,14 @@ uint32_t compute_rare_count(uint32_t k, double share, double max_probability) {
 double count_spare_texts(const ScanLimits& limits, double share) {
   // Few hits reach a threshold.
   return limits.threshold ? 0 : std::max(0.0, limits.text_count - share * limits.k);
+}
+
+void apply_guessed_distance(ScanPlan& plan) {
+  ScanLimits& limits = plan.limits;
+  if (limits.may_guess && plan.job && plan.job->guessed_max_distance) {
+    const HitPosition guess{*plan.job->guessed_max_distance, std::string(kLastId)};
+    limits.threshold = std::min(limits.threshold.value_or(guess), guess);
+  }
 }
 
 }  // namespace
@@ -73,6 +85,14 @@ Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& pr
   return limits;
 }
 
+uint32_t choose_sample_rank(uint32_t k, double sample_share, const RouteTable& routes) {
+  // The sample may have documents of excluded shards. The guess fails only if the sample's document precedes
+  // the k-th hit.
+  const double searched_share = static_cast<double>(std::max<size_t>(routes.searchable_shard_count, 1)) /
+                                static_cast<double>(routes.all_shards->size());
+  return compute_rare_count(k - 1, sample_share / searched_share, kMaxRepetitionProbability);
+}
+
 void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_count) {
   double spare_text_count = 0;
   for (ScanPlan& plan : plans) {
@@ -104,6 +124,8 @@ void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_co
       }
     }
   }
+  // Last, because unlike the threshold of a retry, a guess leaves most of the spare texts.
+  std::ranges::for_each(plans, apply_guessed_distance);
 }
 
 size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_count) {

@@ -17,6 +17,10 @@ ScanLimits plan_scan(const SearchJob& job);
 [[nodiscard]] Result<ScanLimits> plan_repeated_scan(const SearchJob& job, const ScanLimits& previous,
                                                     std::span<const SearchHit> hits);
 
+// Returns the rank, among the documents of a sample with sample_share of all, whose distance is a safe
+// SearchJob::guessed_max_distance.
+uint32_t choose_sample_rank(uint32_t k, double sample_share, const RouteTable& routes);
+
 // Reduces the limits of one call's plans to what a peer with `share` of the searched passages has to return.
 // A search that would get more than max_spare_text_count spare texts from all such peers gets none.
 void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_count = SIZE_MAX);

@@ -59,6 +59,8 @@ struct SearchJob {
   RouteTablePointer routes;
   std::vector<ReplicaName> avoided_replicas;
   EpochFloorsPointer epoch_floors;  // See FloorCheck. If it is null, every shard gets a read fence.
+  // A distance that the k-th hit is unlikely to exceed. Any value gives the same answer.
+  std::optional<uint32_t> guessed_max_distance;
 };
 
 using SearchJobPointer = std::shared_ptr<const SearchJob>;

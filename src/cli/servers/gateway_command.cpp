@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/servers/server_options.h"
+#include "common/concurrency/core_quota.h"
 #include "gateway/gateway.h"
 
 namespace driftless {
@@ -16,6 +17,7 @@ struct GatewayArguments {
   size_t loop_count = std::min<size_t>(get_core_count(), 4);
   size_t worker_count = std::min<size_t>(get_core_count(), 8);
   SearchOptions search;
+  SampleOptions sample{.max_size_bytes = get_memory_limit_bytes() / 4};
   OidcOptions oidc;
 };
 
@@ -74,6 +76,19 @@ void add_search_options(CLI::App& command, SearchOptions& options) {
       ->default_str(std::to_string(options.objective.latency / std::chrono::milliseconds(1)));
 }
 
+void add_sample_options(CLI::App& command, SampleOptions& options) {
+  command
+      .add_option("--sample-share", options.share,
+                  "The share of all documents from which thresholds are guessed (default: 0.02 in a wide and "
+                  "large cluster, and otherwise 0)")
+      ->check(CLI::Range(0.0, 0.5));
+  command
+      .add_option_function<size_t>(
+          "--sample-memory-mib", [&options](size_t count) { options.max_size_bytes = count << 20; },
+          "The most memory for that sample (default: a quarter of the machine's or container's)")
+      ->check(CLI::Range(0, 1 << 24));
+}
+
 void add_oidc_options(CLI::App& command, OidcOptions& options) {
   CLI::Option* issuer = command.add_option("--oidc-issuer", options.rules.issuer,
                                            "URL of an OpenID Connect provider whose tokens are accepted");
@@ -125,6 +140,7 @@ Status run_gateway(GatewayArguments& arguments) {
                    .loop_count = arguments.loop_count,
                    .worker_count = arguments.worker_count,
                    .search = arguments.search,
+                   .sample = arguments.sample,
                    .oidc = arguments.oidc});
   DRIFTLESS_RETURN_IF_ERROR(gateway.start());
   return serve_until_terminated(server, std::bind_front(&Router::dispatch_request, &gateway.get_router()));
@@ -153,6 +169,7 @@ void add_gateway_command(CLI::App& app) {
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   add_search_options(command, arguments->search);
+  add_sample_options(command, arguments->sample);
   add_oidc_options(command, arguments->oidc);
   command.callback([arguments] { exit_on_error(run_gateway(*arguments)); });
 }

@@ -7,6 +7,7 @@
 #include "common/random_id.h"
 #include "gateway/api/routes.h"
 #include "proto/erasure.pb.h"
+#include "proto/search_sample.pb.h"
 #include "rpc/broadcast_call.h"
 
 namespace driftless {
@@ -28,14 +29,20 @@ Task<NodeReplies> request_erasure(RpcClient& client, AddressesByName addresses, 
   });
 }
 
-// Returns the nodes that have erased less of some shard's log than another node. No reply may be an error.
-AddressesByName list_lagging_nodes(const ClusterView& view, const NodeReplies& replies) {
+// No reply may be an error.
+std::map<uint32_t, uint64_t> find_max_positions(const NodeReplies& replies) {
   std::map<uint32_t, uint64_t> max_positions;
   for (const auto& [node, reply] : replies) {
     for (const auto& [shard, position] : reply->erased_positions()) {
       max_positions[shard] = std::max(max_positions[shard], position);
     }
   }
+  return max_positions;
+}
+
+// Returns the nodes that have erased less of some shard's log than another node. No reply may be an error.
+AddressesByName list_lagging_nodes(const ClusterView& view, const NodeReplies& replies) {
+  std::map<uint32_t, uint64_t> max_positions = find_max_positions(replies);
   AddressesByName addresses;
   for (const auto& [node, reply] : replies) {
     for (const auto& [shard, position] : reply->erased_positions()) {
@@ -79,23 +86,47 @@ json::array format_waits(const ClusterView& view, const NodeReplies& replies) {
   return waits;
 }
 
+// A sample is only in memory. A gateway that this request cannot reach deletes it when it next polls the
+// nodes, or fails to.
+Task<json::array> list_sample_waits(RpcClient& client, const ClusterView& view,
+                                    const NodeReplies& node_replies) {
+  using Replies = RepliesByName<proto::SampleErasureResponse>;
+  const std::map<uint32_t, uint64_t> positions = find_max_positions(node_replies);
+  proto::SampleErasureRequest request;
+  request.mutable_erased_positions()->insert(positions.begin(), positions.end());
+  const AddressesByName addresses = view.list_member_addresses(proto::ROLE_GATEWAY);
+  const Replies replies = co_await await_callback<Replies>([&](Callback<void(Replies)> on_replies) {
+    call_peers<proto::SampleErasureResponse>(client, addresses, request, kNodeTimeout, std::move(on_replies));
+  });
+  json::array waits;
+  for (const auto& [name, reply] : replies) {
+    if (reply && !reply->is_erased()) {
+      waits.push_back({{"node", name}, {"shards", json::array()}, {"reason", "deleting its search sample"}});
+    }
+  }
+  co_return waits;
+}
+
 // Also asks the nodes without replicas, whose files may hold the rows of earlier ones.
 Task<json::array> list_node_waits(RpcClient& client, const ClusterView& view, uint64_t erasure_id) {
   const NodeReplies replies =
       co_await request_erasure(client, view.list_member_addresses(proto::ROLE_NODE), erasure_id);
   json::array waits = format_waits(view, replies);
   const AddressesByName lagging_nodes = waits.empty() ? list_lagging_nodes(view, replies) : AddressesByName();
-  if (lagging_nodes.empty()) {
-    co_return waits;
+  if (!lagging_nodes.empty()) {
+    // An entry from before the erasure may have reached these nodes after their pass. All such entries are
+    // committed now, so one more pass, under a derived ID, covers them.
+    NodeReplies second_replies = co_await request_erasure(client, lagging_nodes, ~erasure_id);
+    second_replies.insert(replies.begin(), replies.end());
+    waits = format_waits(view, second_replies);
   }
-  // An entry from before the erasure may have reached these nodes after their pass. All such entries are
-  // committed now, so one more pass, under a derived ID, covers them.
-  NodeReplies second_replies = co_await request_erasure(client, lagging_nodes, ~erasure_id);
-  second_replies.insert(replies.begin(), replies.end());
-  co_return format_waits(view, second_replies);
+  if (waits.empty()) {
+    waits = co_await list_sample_waits(client, view, replies);
+  }
+  co_return waits;
 }
 
-// A gateway or controller holds no passage, so an unreachable one delays an erasure only after an upgrade.
+// A gateway or controller stores no passage, so an unreachable one delays an erasure only after an upgrade.
 Task<json::array> list_retired_model_waits(RpcClient& client, const ClusterView& view) {
   using Replies = RepliesByName<proto::RetiredModelResponse>;
   proto::RetiredModelRequest request;

@@ -42,6 +42,16 @@ void observe_search_times(const SearchTimes& times) {
   }
 }
 
+void observe_sample_search(Duration duration, bool has_guess) {
+  static const auto histograms = get_stage_histograms({"sample"});
+  static prometheus::Counter& guess_counter =
+      get_counter("search_guessed_thresholds_total", "Searches that got a threshold from the search sample.");
+  observe_duration(histograms.front(), duration);
+  if (has_guess) {
+    guess_counter.Increment();
+  }
+}
+
 void count_received_texts(TextSource source, size_t text_count) {
   static constexpr const char* kHelp = "Texts that nodes have sent for searches.";
   static prometheus::Counter& scan_counter = get_counter("search_texts_total", kHelp, {{"source", "scan"}});

@@ -13,6 +13,9 @@ void observe_stage(SearchStage stage, Duration duration);
 // Observes the stages that the search has passed through in a coordinator.
 void observe_search_times(const SearchTimes& times);
 
+// Observes one search of the gateway's sample.
+void observe_sample_search(Duration duration, bool has_guess);
+
 enum class TextSource { kScan, kFetch };
 
 void count_received_texts(TextSource source, size_t text_count);

@@ -4,6 +4,7 @@
 
 #include "gateway/api/search_cursor.h"
 #include "gateway/api/search_json.h"
+#include "gateway/sample/search_sample.h"
 #include "gateway/search/answer_reranking.h"
 #include "gateway/search/search_metrics.h"
 #include "gateway/search/winner_verification.h"
@@ -105,8 +106,9 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
 }  // namespace
 
 SearchService::SearchService(const GatewayContext& context, const RpcCredentials& credentials,
-                             const SearchOptions& options, size_t thread_count)
+                             const SearchOptions& options, size_t thread_count, SearchSample& sample)
     : context_(context),
+      sample_(sample),
       objective_(options.objective),
       driver_(context.search_loop, credentials, options),
       batch_driver_(context.search_loop, credentials, derive_batch_options(options)),
@@ -176,6 +178,7 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
   if (const Status status = embed_query(job); !status) {
     co_return tl::unexpected(status.error());
   }
+  job.guessed_max_distance = sample_.guess_max_distance(job);
   Result<UnverifiedAnswer> result = co_await await_callback<Result<UnverifiedAnswer>>([&](auto on_finished) {
     context_.search_loop.dispatch([this, job, on_finished = std::move(on_finished)]() mutable {
       SearchDriver& driver = job.request->is_batch ? batch_driver_ : driver_;

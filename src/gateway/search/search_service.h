@@ -8,10 +8,12 @@
 
 namespace driftless {
 
+class SearchSample;
+
 class SearchService {
  public:
   SearchService(const GatewayContext& context, const RpcCredentials& credentials,
-                const SearchOptions& options, size_t thread_count);
+                const SearchOptions& options, size_t thread_count, SearchSample& sample);
 
   // Runs on any loop. Fails with kOverloaded, kTimeout, or kUnavailable, which is also the result of a
   // partial answer unless the request allows one, and with kConflict for a cursor from another space.
@@ -37,6 +39,7 @@ class SearchService {
   [[nodiscard]] Status embed_query(SearchJob& job) const;
 
   const GatewayContext& context_;
+  SearchSample& sample_;
   const LatencyObjective objective_;
   // Batch searches share no connection, batch, retry budget or latency estimate with interactive ones.
   // Both run on the search loop.

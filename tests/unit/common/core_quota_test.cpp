@@ -24,5 +24,16 @@ TEST(CoreQuotaTest, takes_the_lowest_quota_of_a_group_and_its_ancestors) {
   EXPECT_EQ(read_quota(), 1);
 }
 
+TEST(CoreQuotaTest, takes_the_lowest_memory_quota) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.get_path();
+  std::filesystem::create_directories(root / "slice/unit");
+  std::ofstream(root / "membership") << "0::/slice/unit\n";
+  std::ofstream(root / "slice/unit/memory.max") << "max\n";
+  EXPECT_EQ(read_memory_quota(root / "membership", root), std::numeric_limits<size_t>::max());
+  std::ofstream(root / "slice/memory.max") << "8589934592\n";
+  EXPECT_EQ(read_memory_quota(root / "membership", root), size_t{8} << 30);
+}
+
 }  // namespace
 }  // namespace driftless

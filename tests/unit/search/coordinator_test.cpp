@@ -32,12 +32,13 @@ class CoordinatorTest : public testing::Test {
     bool has_repeated_scan = false;
   };
 
-  SearchId submit(SearchRequest request) {
+  SearchId submit(SearchRequest request, std::optional<uint32_t> guessed_max_distance = {}) {
     const TimePoint deadline = now + request.timeout;
     const SearchId id =
         coordinator->submit(now, {.request = std::make_shared<SearchRequest>(std::move(request)),
                                   .deadline = deadline,
-                                  .routes = routes});
+                                  .routes = routes,
+                                  .guessed_max_distance = guessed_max_distance});
     submission_times[id] = now;
     return id;
   }
@@ -235,6 +236,46 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
   }
   EXPECT_LE(refusal_count, GetParam() ? 100 : 35);  // A wide search has more calls that can be late.
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
+}
+
+TEST_P(RandomFaultTest, any_guessed_distance_gives_an_exact_answer_under_delays_and_refusals) {
+  if (GetParam()) {
+    widen_cluster();
+  }
+  std::mt19937 generator(1);
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    QueryBehavior behavior{1ms * (1 + generator() % (generator() % 10 == 0 ? 60 : 10))};
+    if (generator() % 8 == 0) {
+      behavior.refusals.push_back({scan.shards->front(), proto::EXCLUSION_DRIFTED});
+    }
+    return behavior;
+  };
+  std::map<SearchId, SearchRequest> requests;
+  for (uint32_t index = 0; index < 500; ++index) {
+    const SearchRequest request{.query = std::to_string(index), .k = 1 + index % 30, .timeout = 5s};
+    requests[submit(request, generator() % 20)] = request;
+    run_for(5ms);
+  }
+  run_for(6s);
+  size_t repeated_count = 0;
+  for (const auto& [id, request] : requests) {
+    expect_exact_answer(id, request);
+    repeated_count += outcomes.at(id).has_repeated_scan ? 1 : 0;
+  }
+  EXPECT_THAT(repeated_count, testing::AllOf(testing::Gt(100), testing::Lt(400)));
+}
+
+TEST_F(CoordinatorTest, a_guess_needs_a_second_scan_only_if_it_is_below_the_kth_distance) {
+  for (const uint32_t k : {5U, 10U, 11U, kPassageCount + 1}) {
+    const SearchRequest request{.query = "a", .k = k};
+    const uint32_t distance = scan_passages("a", k, [](const auto&...) { return true; }).back().distance;
+    for (const uint32_t guess : {distance - 1, distance, distance + 1}) {
+      const SearchId id = submit(request, guess);
+      run_for(1s);
+      expect_exact_answer(id, request);
+      EXPECT_EQ(outcomes.at(id).has_repeated_scan, guess < distance || k > kPassageCount) << k;
+    }
+  }
 }
 
 TEST_F(CoordinatorTest, a_wide_search_fetches_only_the_texts_of_its_winners_and_a_batch_shares_the_requests) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/search/grouped_routes.h"
+
 namespace driftless {
 namespace {
 
@@ -18,10 +20,10 @@ ScanLimits plan_node_scan(const ScanLimits& limits, double share, size_t query_c
 TEST(ScanPlan, asks_for_texts_that_may_lose_the_merge_only_while_a_fetch_would_cost_more) {
   ScanLimits limits = plan_scan(make_job());
   EXPECT_EQ(plan_node_scan(limits, 1, 256).text_count, 10);
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 10).text_count, 2);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 10).text_count, 3);
   EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 0);
   limits.threshold = HitPosition();
-  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 2);
+  EXPECT_EQ(plan_node_scan(limits, 1.0 / 67, 200).text_count, 3);
 }
 
 TEST(ScanPlan, searches_for_many_hits_cost_the_others_of_their_batch_no_fetch) {
@@ -40,6 +42,16 @@ TEST(ScanPlan, asks_a_node_with_fewer_shards_for_fewer_documents_unless_collapse
   EXPECT_EQ(plan_node_scan(plan_repeated_scan(make_job(), limits, {}).value(), 1.0 / 12).max_document_count,
             0);
   EXPECT_EQ(plan_node_scan(plan_scan(make_job({.collapse = true})), 1.0 / 12).max_document_count, 0);
+}
+
+TEST(ScanPlan, takes_a_later_document_of_the_sample_for_more_hits_or_fewer_searchable_shards) {
+  RouteTable routes = make_grouped_routes(30);
+  EXPECT_EQ(choose_sample_rank(1, 0.02, routes), 1);
+  EXPECT_EQ(choose_sample_rank(10, 0.005, routes), 2);
+  EXPECT_EQ(choose_sample_rank(10, 0.02, routes), 3);
+  EXPECT_EQ(choose_sample_rank(100, 0.02, routes), 8);
+  routes.searchable_shard_count /= 2;
+  EXPECT_EQ(choose_sample_rank(10, 0.02, routes), 4);
 }
 
 TEST(ScanPlan, ends_a_reply_with_the_first_hit_of_its_last_document) {

@@ -1,0 +1,16 @@
+// A search on the calling thread that ends at a limit on its work.
+#pragma once
+
+#include "index/query.h"
+#include "index/work_cost.h"
+
+namespace driftless {
+
+class SearchScope;
+
+// Returns a distance within which scope has the query's k hits, or its max_document_count documents. It is
+// that of the last such hit if the search ends within about max_cost. Returns nothing after an error, or if
+// it has found too few.
+std::optional<uint32_t> bound_last_distance(IndexQuery query, const SearchScope& scope, WorkCost max_cost);
+
+}  // namespace driftless
