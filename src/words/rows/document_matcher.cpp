@@ -16,7 +16,7 @@ const auto& get_operands(const proto::TextExpression& expression) {
 std::vector<ShardRow> list_rows(const DocumentRuns& document, const RowBitmap& rows, size_t skipped_count,
                                 size_t max_count) {
   std::vector<ShardRow> listed_rows;
-  for (size_t count = 0; const RowRun run : document) {
+  for (size_t count = 0; const DocumentRun run : document) {
     for (ShardRow row = run.begin; (row = find_first_row(rows, row, run.end)) < run.end; ++row) {
       if (++count > skipped_count + max_count) {
         return listed_rows;
@@ -30,8 +30,8 @@ std::vector<ShardRow> list_rows(const DocumentRuns& document, const RowBitmap& r
 }
 
 bool has_any_row(const DocumentRuns& document, const RowBitmap& rows) {
-  return std::ranges::any_of(document,
-                             [&](RowRun run) { return find_first_row(rows, run.begin, run.end) < run.end; });
+  return std::ranges::any_of(
+      document, [&](DocumentRun run) { return find_first_row(rows, run.begin, run.end) < run.end; });
 }
 
 }  // namespace
@@ -114,10 +114,10 @@ Result<std::vector<ShardRow>> DocumentMatcher::read_matches(std::span<const Shar
                                                             TermReader read_term) const {
   absl::node_hash_map<ShardRow, DocumentRuns> documents;
   std::vector<ShardRow> keys;
-  for (RowRun run; const ShardRow row : candidates) {
+  for (DocumentRun run; const ShardRow row : candidates) {
     if (row < run.begin || row >= run.end) {
       DocumentRuns runs = documents_.list_runs(row);
-      run = runs.size() == 1 ? runs.front() : RowRun();
+      run = runs.size() == 1 ? runs.front() : DocumentRun();
       keys.push_back(runs.front().begin);
       documents.try_emplace(keys.back(), std::move(runs));
     } else {

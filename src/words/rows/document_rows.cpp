@@ -14,7 +14,7 @@ DocumentRows::DocumentRows(ShardRows rows) : rows_(rows) {
     const ShardRow first_row = ShardRows::make_row(index++, 0);
     const RowSequence& sequence = view.segment->get_sequence();
     for (uint32_t row = 0; (row = sequence.find_continuing_row(row, view.row_count)) < view.row_count;) {
-      const RowRun run = find_run(first_row + row);
+      const DocumentRun run = find_run(first_row + row);
       if (!is_first_run(run) && std::ranges::any_of(std::views::iota(run.begin, run.end),
                                                     std::bind_front(&ShardRows::is_visible, &rows_))) {
         scattered_documents_[rows_.get_id(run.begin).stem].runs.push_back(run);
@@ -33,7 +33,7 @@ RowBitmap DocumentRows::expand_rows(const RowBitmap& rows) {
       ++row;
       continue;
     }
-    const RowRun run = find_run(row);
+    const DocumentRun run = find_run(row);
     if (ScatteredDocument* document = find_document(row); document == nullptr) {
       expanded.insert_range(run.begin, run.end);
     } else {
@@ -48,7 +48,7 @@ RowBitmap DocumentRows::expand_rows(const RowBitmap& rows) {
     add_first_runs();
   }
   for (const ScatteredDocument* document : documents) {
-    for (const RowRun run : document->runs) {
+    for (const DocumentRun run : document->runs) {
       expanded.insert_range(run.begin, run.end);
     }
   }
@@ -61,7 +61,7 @@ DocumentRuns DocumentRows::list_runs(ShardRow row) const {
   return document == scattered_documents_.end() ? DocumentRuns{find_run(row)} : document->second.runs;
 }
 
-RowRun DocumentRows::find_run(ShardRow row) const {
+DocumentRun DocumentRows::find_run(ShardRow row) const {
   const SegmentView& view = rows_.get_view(row);
   const RowSequence& sequence = view.segment->get_sequence();
   const uint32_t segment_row = ShardRows::get_segment_row(row);
@@ -69,7 +69,7 @@ RowRun DocumentRows::find_run(ShardRow row) const {
           row - segment_row + sequence.find_document_run_end(segment_row, view.row_count)};
 }
 
-bool DocumentRows::is_first_run(RowRun run) const {
+bool DocumentRows::is_first_run(DocumentRun run) const {
   return !rows_.get_segment(run.begin).get_sequence().continues_document(
              ShardRows::get_segment_row(run.begin)) &&
          rows_.is_visible(run.begin);
@@ -87,7 +87,7 @@ void DocumentRows::add_first_runs() {
   }
   for (size_t index = 0; const SegmentView& view : rows_.get_views()) {
     const ShardRow first_row = ShardRows::make_row(index++, 0);
-    for (RowRun run{first_row, first_row}; run.end < first_row + view.row_count;) {
+    for (DocumentRun run{first_row, first_row}; run.end < first_row + view.row_count;) {
       run = find_run(run.end);
       ScatteredDocument* document = is_first_run(run) ? find_document(run.begin) : nullptr;
       if (document != nullptr && !std::exchange(document->has_first_run, true)) {

@@ -11,13 +11,13 @@
 
 namespace driftless {
 
-struct RowRun {
+struct DocumentRun {
   ShardRow begin = 0;
   ShardRow end = 0;
 };
 
 // They include each visible row of the document, and may include others that are not visible.
-using DocumentRuns = absl::InlinedVector<RowRun, 2>;
+using DocumentRuns = absl::InlinedVector<DocumentRun, 2>;
 
 class DocumentRows {
  public:
@@ -35,8 +35,8 @@ class DocumentRows {
     bool has_first_run = false;  // The one that starts with the visible passage X#0.
   };
 
-  RowRun find_run(ShardRow row) const;
-  bool is_first_run(RowRun run) const;
+  DocumentRun find_run(ShardRow row) const;
+  bool is_first_run(DocumentRun run) const;
   // Returns null unless the row's document is scattered.
   ScatteredDocument* find_document(ShardRow row);
   void add_first_runs();
