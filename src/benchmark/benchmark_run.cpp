@@ -97,6 +97,11 @@ bool run_steps(LoadGenerator& generator, const RunOptions& options, boost::json:
     report["meets_objective"] = meets_objective;
     report["query_kinds"] = format_kinds(kQueryKindNames, total.searches_by_kind, step_duration_s);
     report["filter_kinds"] = format_kinds(kFilterKindNames, total.searches_by_filter_kind, step_duration_s);
+    report["latency_parts"] = format_latency_parts(search_records, begin, step_duration_s);
+    boost::json::array& gateways = report["gateways"].emplace_array();
+    for (const RequestStatistics& statistics : total.searches_by_gateway) {
+      gateways.push_back(statistics.format_json(step_duration_s));
+    }
     report["windows"] = summarize_windows(options.window_s, step_duration_s);
     if (options.timeline_step_s > 0) {
       report["timeline"] = summarize_windows(options.timeline_step_s, step_duration_s);

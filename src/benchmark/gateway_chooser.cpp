@@ -7,9 +7,12 @@ namespace {
 
 constexpr double kSampleWeight = 0.05;
 // The estimate of an avoided gateway fades, so that it is tried again.
-constexpr std::chrono::duration<double> kHalfLife{1};
+constexpr std::chrono::duration<double> kHalfLife{2};
 // Smaller differences do not matter.
 constexpr double kLatencyOffsetMs = 5;
+// A gateway that takes twice as long as the others gets 3% of their traffic. With an exponent of 1 it would
+// get a quarter, and set the p99. See journal/gateway-choice.md.
+constexpr int kLatencyExponent = 4;
 
 }  // namespace
 
@@ -32,7 +35,7 @@ size_t GatewayChooser::start_request(TimePoint now) {
   }
   const auto compute_cost = [&](size_t index) EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return static_cast<double>(open_counts_[index] + 1) *
-           (estimate_latency_ms(now, index) + kLatencyOffsetMs);
+           std::pow(estimate_latency_ms(now, index) + kLatencyOffsetMs, kLatencyExponent);
   };
   size_t best_index = next_index_;
   for (size_t offset = 1; !is_round_robin_ && offset < open_counts_.size(); ++offset) {

@@ -18,6 +18,9 @@ constexpr size_t kMaxErrorMessageCount = 5;
 // The client waits longer than the timeout that it asks for, so that the gateway's own reply arrives.
 constexpr Duration kSearchGracePeriod = seconds(1);
 constexpr Duration kWriteTimeout = seconds(15);
+// Requests are generated once to twice this long before their time, so that only the thread that sends them
+// has to wake up punctually.
+constexpr Duration kLeadTime = milliseconds(25);
 constexpr size_t kRestoreBatchLineCount = 2000;
 constexpr int kRestoreAttemptCount = 30;
 
@@ -88,6 +91,8 @@ void LoadGenerator::open_connections(double searches_per_s) {
 
 TimePoint LoadGenerator::run_phases(Callback<std::optional<LoadPhase>()> get_next_phase) {
   const TimePoint start_time = Clock::now();
+  // A request's key depends on the walls at the time at which it is generated.
+  const Duration lead_time = wall_driver_ ? Duration::zero() : kLeadTime;
   double phase_end_s = 0;
   while (const std::optional<LoadPhase> phase = get_next_phase()) {
     const double requests_per_s = phase->searches_per_s + phase->writes_per_s;
@@ -95,49 +100,72 @@ TimePoint LoadGenerator::run_phases(Callback<std::optional<LoadPhase>()> get_nex
     phase_end_s += phase->duration_s;
     while ((elapsed_s -= std::log(1 - random_.draw_fraction()) / requests_per_s) < phase_end_s) {
       const TimePoint scheduled_time = start_time + convert_seconds(elapsed_s);
-      std::this_thread::sleep_until(scheduled_time);
+      if (scheduled_time - Clock::now() > 2 * lead_time) {
+        std::this_thread::sleep_until(scheduled_time - lead_time);
+      }
       if (random_.draw_fraction() * requests_per_s < phase->searches_per_s) {
-        send_search(scheduled_time);
+        schedule_search(scheduled_time);
       } else {
-        send_write(scheduled_time);
+        schedule_write(scheduled_time);
       }
     }
   }
-  while (searches_in_flight_ + writes_in_flight_ > 0) {
+  while (unfinished_count_ > 0) {
     std::this_thread::sleep_for(milliseconds(1));
   }
   return start_time;
 }
 
-HttpClient& LoadGenerator::get_client(size_t gateway_index) {
-  return *clients_[random_.draw_integer(0, options_.thread_count - 1) * options_.urls.size() + gateway_index];
+HttpClient& LoadGenerator::get_client(size_t thread_index, size_t gateway_index) {
+  return *clients_[thread_index * options_.urls.size() + gateway_index];
 }
 
-void LoadGenerator::send_request(HttpRequest request, Duration timeout,
-                                 Callback<void(const Result<HttpResponse>&)> on_response) {
+void LoadGenerator::schedule_request(RequestRecord& record, std::atomic<size_t>& open_count,
+                                     HttpRequest request, Duration timeout, ResponseCallback on_response) {
+  const size_t thread_index = random_.draw_integer(0, options_.thread_count - 1);
+  ++unfinished_count_;
+  auto finish = [this, &open_count, on_response = std::move(on_response)](
+                    const Result<HttpResponse>& response, TimePoint send_time, size_t gateway_index) mutable {
+    on_response(response, send_time, gateway_index);
+    --open_count;
+    --unfinished_count_;
+  };
+  loops_[thread_index].post_after(record.scheduled_time - Clock::now(),
+                                  [this, thread_index, &record, &open_count, request = std::move(request),
+                                   timeout, finish = std::move(finish)]() mutable {
+                                    if (open_count++ < options_.max_in_flight) {
+                                      send_request(thread_index, record, std::move(request), timeout,
+                                                   std::move(finish));
+                                    } else {
+                                      --open_count;
+                                      --unfinished_count_;
+                                    }
+                                  });
+}
+
+void LoadGenerator::send_request(size_t thread_index, RequestRecord& record, HttpRequest request,
+                                 Duration timeout, ResponseCallback on_response) {
   const TimePoint send_time = Clock::now();
   const size_t index = gateways_.start_request(send_time);
   const bool is_search = request.target == "/v1/search";
-  get_client(index).send(
-      std::move(request), timeout,
-      [this, index, send_time, is_search,
-       on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
-        gateways_.finish_request(Clock::now(), index, /*has_failed=*/!response || response->status >= 500);
-        if (is_search && response && response->status == 200) {
-          gateways_.record_latency(Clock::now(), index, Clock::now() - send_time);
-        }
-        on_response(response);
-      });
+  get_client(thread_index, index)
+      .send(std::move(request), timeout,
+            [this, &record, index, send_time, is_search,
+             on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
+              const TimePoint now = record.reply_time = Clock::now();
+              record.outcome = classify_response(response);
+              gateways_.finish_request(now, index, /*has_failed=*/!response || response->status >= 500);
+              if (is_search && record.outcome == Outcome::kFull) {
+                gateways_.record_latency(now, index, now - send_time);
+              }
+              on_response(response, send_time, index);
+            });
 }
 
-void LoadGenerator::send_search(TimePoint scheduled_time) {
+void LoadGenerator::schedule_search(TimePoint scheduled_time) {
   BenchmarkQuery query = generate_query(corpus_, options_.queries, searches_.size());
   SearchRecord& record = searches_.emplace_back(
       SearchRecord{{scheduled_time}, hash_bytes(query.text), query.kind, query.filter_kind});
-  if (searches_in_flight_ >= options_.max_in_flight) {
-    return;
-  }
-  ++searches_in_flight_;
   HttpRequest request{"POST", "/v1/search",
                       query.format_request_body(options_.timeout_ms, options_.priority == "batch")};
   if (wall_driver_) {
@@ -145,23 +173,25 @@ void LoadGenerator::send_search(TimePoint scheduled_time) {
                    wall_driver_->get_acknowledged_state()};
     request.headers = wall_driver_->make_headers(query.walls.principal);
   }
-  send_request(
-      std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
-      [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
-        record.reply_time = Clock::now();
-        record.outcome = classify_response(response);
-        if (record.outcome == Outcome::kFull) {
-          if (Result<Answer> answer = parse_answer(response->body)) {
-            record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
-            record.excluded_shards = answer->excluded_shards;
-            query.walls.requested = wall_driver_ ? wall_driver_->get_requested_state() : WallState();
-            offer_sample({std::move(query), record.scheduled_time, record.reply_time, std::move(*answer)});
-          } else {
-            record.outcome = Outcome::kError;
-            record_error(answer.error().message);
-          }
+  schedule_request(
+      record, searches_in_flight_, std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
+      [this, &record, query = std::move(query)](const Result<HttpResponse>& response, TimePoint send_time,
+                                                size_t gateway_index) mutable {
+        record.gateway_index = gateway_index;
+        if (record.outcome != Outcome::kFull) {
+          return;
         }
-        --searches_in_flight_;
+        if (Result<Answer> answer = parse_answer(response->body)) {
+          record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
+          record.excluded_shards = answer->excluded_shards;
+          record.latency_parts = divide_latency(record, send_time, answer->took_ms,
+                                                find_header(response->headers, "Server-Timing"));
+          query.walls.requested = wall_driver_ ? wall_driver_->get_requested_state() : WallState();
+          offer_sample({std::move(query), record.scheduled_time, record.reply_time, std::move(*answer)});
+        } else {
+          record.outcome = Outcome::kError;
+          record_error(answer.error().message);
+        }
       });
 }
 
@@ -175,16 +205,12 @@ uint64_t LoadGenerator::draw_written_index() {
       .draw_integer(0, options.passage_count - 1);
 }
 
-void LoadGenerator::send_write(TimePoint scheduled_time) {
+void LoadGenerator::schedule_write(TimePoint scheduled_time) {
   const double choice = random_.draw_fraction();
   WriteRecord& record = writes_.emplace_back(
       WriteRecord{{scheduled_time},
                   choice < kDeleteShare + kEditShare ? draw_written_index() : next_insert_index_++,
                   choice < kDeleteShare ? std::nullopt : PassageState(writes_.size() + 1)});
-  if (writes_in_flight_ >= options_.max_in_flight) {
-    return;
-  }
-  ++writes_in_flight_;
   const Passage passage = corpus_.generate_passage(record.passage_index, record.state.value_or(0));
   HttpRequest request{"DELETE", "/v1/passages/" + encode_percent(passage.id)};
   if (wall_driver_) {
@@ -201,11 +227,8 @@ void LoadGenerator::send_write(TimePoint scheduled_time) {
     append_json_string(request.body, passage.text);
     request.body += '}';
   }
-  send_request(std::move(request), kWriteTimeout, [this, &record](const Result<HttpResponse>& response) {
-    record.reply_time = Clock::now();
-    record.outcome = classify_response(response);
-    --writes_in_flight_;
-  });
+  schedule_request(record, writes_in_flight_, std::move(request), kWriteTimeout,
+                   [](const auto&... /*results*/) {});
 }
 
 Outcome LoadGenerator::classify_response(const Result<HttpResponse>& response) {
@@ -253,10 +276,10 @@ Status LoadGenerator::restore_corpus() {
                   : fmt::format(R"({{"id":"{}","delete":true}})", Corpus::format_id(index));
       body += '\n';
     }
-    Status status = send_bulk(get_client(0), body, headers);
+    Status status = send_bulk(get_client(0, 0), body, headers);
     for (int attempt = 1; !status && attempt < kRestoreAttemptCount; ++attempt) {
       std::this_thread::sleep_for(milliseconds(500));
-      status = send_bulk(get_client(attempt % options_.urls.size()), body, headers);
+      status = send_bulk(get_client(0, attempt % options_.urls.size()), body, headers);
     }
     DRIFTLESS_RETURN_IF_ERROR(status);
   }

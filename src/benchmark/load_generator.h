@@ -71,14 +71,21 @@ class LoadGenerator {
   }
 
  private:
+  using ResponseCallback =
+      Callback<void(const Result<HttpResponse>&, TimePoint send_time, size_t gateway_index)>;
+
   LoadGenerator(const Corpus& corpus, LoadOptions options);
 
-  void send_search(TimePoint scheduled_time);
+  void schedule_search(TimePoint scheduled_time);
   uint64_t draw_written_index();
-  void send_write(TimePoint scheduled_time);
-  HttpClient& get_client(size_t gateway_index);
-  void send_request(HttpRequest request, Duration timeout,
-                    Callback<void(const Result<HttpResponse>&)> on_response);
+  void schedule_write(TimePoint scheduled_time);
+  HttpClient& get_client(size_t thread_index, size_t gateway_index);
+  // Sends the request at its scheduled time, unless open_count is at its limit then, and completes the
+  // record. on_response runs afterwards, and gets the time and the gateway of the request too.
+  void schedule_request(RequestRecord& record, std::atomic<size_t>& open_count, HttpRequest request,
+                        Duration timeout, ResponseCallback on_response);
+  void send_request(size_t thread_index, RequestRecord& record, HttpRequest request, Duration timeout,
+                    ResponseCallback on_response);
   Outcome classify_response(const Result<HttpResponse>& response);
   void record_error(const std::string& message);
   void offer_sample(SampledAnswer sample);
@@ -90,11 +97,12 @@ class LoadGenerator {
   std::unique_ptr<WallDriver> wall_driver_;
   GatewayChooser gateways_;
   RandomStream random_;
-  // A reply's callback completes its record, and then decrements the matching counter.
+  // A reply's callback completes its record, and then decrements the counters.
   std::deque<SearchRecord> searches_;
   std::deque<WriteRecord> writes_;
   std::atomic<size_t> searches_in_flight_ = 0;
   std::atomic<size_t> writes_in_flight_ = 0;
+  std::atomic<size_t> unfinished_count_ = 0;  // Scheduled or in flight.
   uint64_t next_insert_index_;
 
   mutable Mutex mutex_;

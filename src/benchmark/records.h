@@ -1,6 +1,7 @@
 // What the load generator sent and received.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <string>
 #include <vector>
@@ -27,11 +28,18 @@ struct RequestRecord {
   Outcome outcome = Outcome::kDropped;
 };
 
+// The parts of a search's latency, which add up to it. docs/internals/benchmark.md explains them.
+inline constexpr std::array kLatencyPartNames{"client",  "transit", "gateway", "batch",
+                                              "fan_out", "node",    "fetch"};
+using LatencyParts = std::array<uint32_t, kLatencyPartNames.size()>;  // In microseconds.
+
 struct SearchRecord : RequestRecord {
   uint64_t text_hash = 0;
   QueryKind kind = QueryKind::kKeywords;
   FilterKind filter_kind = FilterKind::kNone;
   std::vector<uint32_t> excluded_shards;
+  uint32_t gateway_index = 0;
+  LatencyParts latency_parts{};  // Of an answered search.
 };
 
 // The revision of a passage, or nothing if it does not exist.
@@ -55,6 +63,7 @@ struct Answer {
   uint32_t shard_count = 1;
   std::vector<uint32_t> excluded_shards;
   std::vector<AnswerHit> hits;
+  double took_ms = 0;
 };
 
 struct SampledAnswer {
@@ -72,5 +81,9 @@ struct AnswerLog {
 
 // Parses the body of a successful POST /v1/search.
 [[nodiscard]] Result<Answer> parse_answer(std::string_view body);
+
+// server_timing is the header of the answer. Without one, the gateway's part includes those that follow it.
+LatencyParts divide_latency(const RequestRecord& record, TimePoint send_time, double took_ms,
+                            std::string_view server_timing);
 
 }  // namespace driftless

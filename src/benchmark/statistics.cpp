@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "common/json.h"
@@ -92,6 +93,10 @@ IntervalStatistics::IntervalStatistics(const std::deque<SearchRecord>& search_re
     searches.add_request(record);
     searches_by_kind[to_underlying(record.kind)].add_request(record);
     searches_by_filter_kind[to_underlying(record.filter_kind)].add_request(record);
+    if (record.outcome != Outcome::kDropped) {
+      searches_by_gateway.resize(std::max<size_t>(searches_by_gateway.size(), record.gateway_index + 1));
+      searches_by_gateway[record.gateway_index].add_request(record);
+    }
     text_hashes.insert(record.text_hash);
     shards.insert(record.excluded_shards.begin(), record.excluded_shards.end());
   }
@@ -108,6 +113,32 @@ boost::json::object IntervalStatistics::format_json() const {
           {"writes", writes.format_json(duration_s)},
           {"distinct_query_count", distinct_query_count},
           {"excluded_shards", boost::json::value_from(excluded_shards)}};
+}
+
+boost::json::object format_latency_parts(const std::deque<SearchRecord>& search_records, TimePoint begin,
+                                         double duration_s) {
+  std::vector<const SearchRecord*> records;
+  for (const SearchRecord& record : select_records(search_records, begin, duration_s)) {
+    if (record.outcome == Outcome::kFull || record.outcome == Outcome::kPartial) {
+      records.push_back(&record);
+    }
+  }
+  std::ranges::sort(records, std::greater(),
+                    [](const SearchRecord* record) { return record->reply_time - record->scheduled_time; });
+  const ptrdiff_t tail_count = (std::ssize(records) + 99) / 100;
+  boost::json::object parts;
+  for (size_t part = 0; part < kLatencyPartNames.size() && !records.empty(); ++part) {
+    std::vector<double> values_ms(records.size());
+    std::ranges::transform(records, values_ms.begin(), [part](const SearchRecord* record) {
+      return record->latency_parts[part] / 1000.0;
+    });
+    const double tail_sum_ms = std::reduce(values_ms.begin(), values_ms.begin() + tail_count);
+    parts[kLatencyPartNames[part]] = {
+        {"p50_ms", format_latency(compute_quantile(values_ms, values_ms.size(), 0.5))},
+        {"p99_ms", format_latency(compute_quantile(values_ms, values_ms.size(), 0.99))},
+        {"tail_mean_ms", format_latency(tail_sum_ms / static_cast<double>(tail_count))}};
+  }
+  return parts;
 }
 
 }  // namespace driftless

@@ -41,8 +41,14 @@ struct IntervalStatistics {
   std::array<RequestStatistics, kQueryKindNames.size()> searches_by_kind;
   std::array<RequestStatistics, kFilterKindNames.size()> searches_by_filter_kind;
   RequestStatistics writes;
+  std::vector<RequestStatistics> searches_by_gateway;  // Of the searches that were sent.
   uint64_t distinct_query_count = 0;
   std::vector<uint32_t> excluded_shards;  // Of any partial answer, ascending.
 };
+
+// Returns, for each of kLatencyPartNames, its percentiles over the interval's answered searches, and its mean
+// over the slowest hundredth of them.
+boost::json::object format_latency_parts(const std::deque<SearchRecord>& search_records, TimePoint begin,
+                                         double duration_s);
 
 }  // namespace driftless

@@ -61,7 +61,7 @@ Gateway::Gateway(GatewayOptions options)
       context_{*loops_.front(), cluster_loop_, workers_, search_workers_,  search_client_,
                replica_client_, write_client_, drift_,   topology_source_, control_client_.get_view_store(),
                schema_cache_},
-      search_service_(context_, options_.credentials, options_.search, options_.loop_count, search_sample_),
+      search_service_(context_, options_.credentials, options_.search, loops_, search_sample_),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
       access_control_(make_access_options(options_), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials, options_.name),

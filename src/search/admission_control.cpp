@@ -14,6 +14,9 @@ constexpr double kAllowedDelayShare = 0.2;
 constexpr int kStandingTargetLatencyCount = 5;  // The least duration of a standing queue.
 // Of the target latency. It is the base latency of a gateway whose first searches exceed the target.
 constexpr double kFallbackBaseShare = 0.25;
+// Of the target latency. A longer external delay counts as queueing, because it may be a queue that nobody
+// measures, such as that of a saturated link.
+constexpr double kMaxExternalDelayShare = 2;
 constexpr double kIntervalWeight = 0.25;  // In the moving averages.
 constexpr int kIntervalsPerTargetLatency = 4;
 constexpr double kMaxLimitFactor = 1.1;  // Per interval.
@@ -21,6 +24,12 @@ constexpr double kMaxLimitFactor = 1.1;  // Per interval.
 constexpr size_t kMinClusterLimit = 128;
 // Also the least limit of a gateway, so that an interval can end.
 constexpr size_t kMinSampleCount = 16;
+
+Duration find_median(std::vector<Duration>& samples) {
+  const auto middle = samples.begin() + std::ssize(samples) / 2;
+  std::ranges::nth_element(samples, middle);
+  return samples.empty() ? Duration::zero() : *middle;
+}
 
 }  // namespace
 
@@ -42,11 +51,12 @@ Status AdmissionControl::acquire(size_t gateway_count) {
   return {};
 }
 
-void AdmissionControl::release(TimePoint now, std::optional<Duration> latency) {
+void AdmissionControl::release(TimePoint now, std::optional<Duration> latency, Duration external_delay) {
   --running_count_;
   ++interval_.release_count;
   if (latency) {
     interval_.latencies.push_back(*latency);
+    interval_.external_delays.push_back(external_delay);
   }
   if (interval_.release_count >= kMinSampleCount &&
       now - interval_.start_time >= target_latency_ / kIntervalsPerTargetLatency) {
@@ -57,25 +67,24 @@ void AdmissionControl::release(TimePoint now, std::optional<Duration> latency) {
 void AdmissionControl::finish_interval(TimePoint now) {
   Interval interval = std::exchange(interval_, {.start_time = now, .max_running_count = running_count_});
   const Seconds duration = now - interval.start_time;
-  const auto middle = interval.latencies.begin() + std::ssize(interval.latencies) / 2;
-  std::ranges::nth_element(interval.latencies, middle);
-  const Seconds median = interval.latencies.empty() ? Duration::zero() : *middle;
+  const Seconds median = find_median(interval.latencies);
   update_base_latency(now, interval, median);
+  const Seconds unqueued_latency = update_unqueued_latency(find_median(interval.external_delays));
 
   // By Little's law, this many searches run at a given queueing delay.
   const double throughput = static_cast<double>(interval.latencies.size()) / duration.count();
   const double best_throughput = std::max(throughput, std::exchange(previous_throughput_, throughput));
   const auto compute_running_count = [&](double delay_share) {
-    return best_throughput * (base_latency_ + delay_share * target_latency_).count();
+    return best_throughput * (unqueued_latency + delay_share * target_latency_).count();
   };
   const auto running_count = static_cast<double>(running_count_);
   smoothed_throughput_ = std::lerp(smoothed_throughput_, throughput, kIntervalWeight);
-  const Seconds target = base_latency_ + compute_allowance();
+  const Seconds target = unqueued_latency + compute_allowance();
   const bool is_growing = median > target && interval.arrival_count > interval.latencies.size() &&
                           running_count > compute_running_count(kGrowingDelayShare);
   const bool keeps_growing = std::exchange(was_growing_, is_growing) && is_growing;
   // A gateway's queue can be stable under overload, because the other gateways' refusals make room for it.
-  const bool is_standing = detect_standing_queue(now);
+  const bool is_standing = detect_standing_queue(now, unqueued_latency);
   if (interval.refusal_count == 0 && (keeps_growing || is_standing)) {
     // The cause may be a stall that has ended, so the first cut is mild.
     limit_ = std::min(limit_, compute_running_count(kStandingDelayShare));
@@ -120,8 +129,14 @@ void AdmissionControl::update_base_latency(TimePoint now, const Interval& interv
   }
 }
 
-bool AdmissionControl::detect_standing_queue(TimePoint now) {
-  if (smoothed_median_ - base_latency_ <= kStandingDelayShare * target_latency_) {
+AdmissionControl::Seconds AdmissionControl::update_unqueued_latency(Seconds external_delay) {
+  smoothed_external_delay_ += (external_delay - smoothed_external_delay_) * kIntervalWeight;
+  return std::clamp(std::max(external_delay, smoothed_external_delay_), base_latency_,
+                    base_latency_ + kMaxExternalDelayShare * target_latency_);
+}
+
+bool AdmissionControl::detect_standing_queue(TimePoint now, Seconds unqueued_latency) {
+  if (smoothed_median_ - unqueued_latency <= kStandingDelayShare * target_latency_) {
     long_queue_start_time_.reset();
     return false;
   }

@@ -10,11 +10,14 @@ namespace driftless {
 
 // The queueing delay is the median latency minus the base latency, which searches have while few are running.
 // Refusals begin when that delay is long and either grows or persists. The limit then holds it at an
-// allowance. A slow network, a few expensive searches and the draining backlog of a stall cause no refusals.
+// allowance. A few expensive searches and the draining backlog of a stall cause no refusals. Neither do the
+// delays of a network or of the hosts of virtual machines, which refusals would not shorten.
 // Not thread-safe.
 class AdmissionControl {
  public:
   static constexpr size_t kMaxLimit = 8192;
+  // From this utilization of its busiest thread, or of all its cores, a gateway may have a queue of its own.
+  static constexpr double kBusyUtilization = 0.8;
 
   // Without admits_bursts, the limit starts at its least value, and rises only while it is reached.
   explicit AdmissionControl(const SearchOptions& options, bool admits_bursts = true);
@@ -22,8 +25,9 @@ class AdmissionControl {
   // Fails with kOverloaded at the limit. Each success needs one release. Delay the reply to a refused search
   // by the latency objective, or clients that prefer the fewest open requests would all choose this gateway.
   [[nodiscard]] Status acquire(size_t gateway_count);
-  // latency is unset for a search whose duration does not reflect the load.
-  void release(TimePoint now, std::optional<Duration> latency);
+  // latency is unset for a search whose duration does not reflect the load. external_delay is the part of
+  // it that was spent neither on a node nor in a busy gateway.
+  void release(TimePoint now, std::optional<Duration> latency, Duration external_delay = {});
   double get_limit() const { return limit_; }
 
  private:
@@ -36,12 +40,15 @@ class AdmissionControl {
     size_t refusal_count = 0;
     size_t max_running_count = 0;
     std::vector<Duration> latencies;
+    std::vector<Duration> external_delays;
   };
 
   void finish_interval(TimePoint now);
   void update_base_latency(TimePoint now, const Interval& interval, Seconds median);
+  // Returns the latency that does not count as queueing.
+  Seconds update_unqueued_latency(Seconds external_delay);
   Seconds compute_allowance() const;
-  bool detect_standing_queue(TimePoint now);
+  bool detect_standing_queue(TimePoint now, Seconds unqueued_latency);
 
   const Seconds target_latency_;
   const bool admits_bursts_;
@@ -54,6 +61,7 @@ class AdmissionControl {
   TimePoint last_busy_time_;  // When more searches ran than the least limit.
   Seconds smoothed_median_{};
   Seconds base_latency_{};
+  Seconds smoothed_external_delay_{};
   double previous_throughput_ = 0;  // Per second.
   double smoothed_throughput_ = 0;
 };

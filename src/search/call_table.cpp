@@ -162,7 +162,8 @@ void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies messa
   Call& call = calls_.at(call_id);
   call.load->record_message(now);
   for (QueryReply& reply : message.replies) {
-    if (call.queries.at(reply.query_index).round != nullptr) {
+    if (Round* round = call.queries.at(reply.query_index).round) {
+      round->max_node_time = std::max(round->max_node_time, message.elapsed);
       receive_reply(now, call, std::move(reply));
     }
   }

@@ -87,7 +87,7 @@ void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const Bat
   std::vector<Round*> rounds;
   for (const SearchId id : batch.searches) {
     Search& search = searches_.at(id);
-    search.result.times.batch += end_stage(now, search.stage_start_time);
+    search.result.answer.times.batch += end_stage(now, search.stage_start_time);
     const TimePoint deadline = search.job->deadline - (search.job->deadline - now) / kFetchReserveDivisor;
     rounds.push_back(&calls_.add_round({.search = id,
                                         .plan = {search.job, search.limits, deadline},
@@ -116,7 +116,9 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
   }
   const SearchJob& job = *search.job;
   UnverifiedAnswer& result = search.result;
-  result.times.scan += end_stage(now, search.stage_start_time);
+  SearchAnswer& answer = result.answer;
+  answer.times.scan += end_stage(now, search.stage_start_time);
+  answer.times.node += round.max_node_time;
   result.is_confirmed = round.is_confirmed;
   std::vector<SearchHit> hits = merge_hits(job, round.coverage.get_hit_lists());
   // With collapse by text, each list has all that can win.
@@ -128,13 +130,15 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
       return;
     }
     search.limits = std::move(*limits);
-    result.times.has_repeated_scan = true;
+    answer.times.has_repeated_scan = true;
     queue_.add_search(now, round.search, search.job);
     return;
   }
   result.routes = round.coverage.get_routes();
-  result.answer = {std::move(hits), job.space, static_cast<uint32_t>(result.routes->shards.size()),
-                   std::move(round.exclusions)};
+  answer.hits = std::move(hits);
+  answer.space = job.space;
+  answer.shard_count = result.routes->shards.size();
+  answer.excluded = std::move(round.exclusions);
   complete_texts(now, round.search, search);
 }
 
@@ -170,7 +174,7 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
 }
 
 void SearchCoordinator::finish_fetch(TimePoint now, Search& search, Round& round) {
-  search.result.times.fetch += end_stage(now, search.stage_start_time);
+  search.result.answer.times.fetch += end_stage(now, search.stage_start_time);
   for (FetchedText& text : round.texts) {
     SearchHit& hit = search.result.answer.hits[text.hit_index];
     hit.text = SharedText(std::move(text.content.text));

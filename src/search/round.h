@@ -29,6 +29,7 @@ struct Round {
   std::optional<HitPosition> threshold;    // The hit lists may lack hits after it.
   bool is_confirmed = false;
 
+  Duration max_node_time{};                   // The longest ScanReplies::elapsed.
   std::optional<Duration> median_latency;     // Until half of the shards had answered.
   std::optional<HitPosition> late_threshold;  // For the requests that were open after that.
   TimePoint backoff_end_time;

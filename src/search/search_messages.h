@@ -135,20 +135,11 @@ struct SendFetch {
   Duration timeout{};
 };
 
-// The time that a search has spent in each stage.
-struct SearchTimes {
-  Duration batch{};
-  Duration scan{};
-  Duration fetch{};
-  bool has_repeated_scan = false;
-};
-
 // The hits of a search, with their distances as the nodes have reported them.
 struct UnverifiedAnswer {
   SearchAnswer answer;
   RouteTablePointer routes;   // The table that SearchHit::node refers to.
   bool is_confirmed = false;  // As in QueryReply.
-  SearchTimes times;
 };
 
 // The last action of a search. Errors: kOverloaded, also at the deadline, kInvalidArgument after a rejection,

@@ -92,6 +92,15 @@ inline size_t count_hit_bytes(std::span<const SearchHit> hits) {
   return byte_count;
 }
 
+// The time that a search has spent in each stage.
+struct SearchTimes {
+  Duration batch{};
+  Duration scan{};
+  Duration node{};  // The part of `scan` that the slowest node has reported as its own.
+  Duration fetch{};
+  bool has_repeated_scan = false;
+};
+
 // Exact over all shards that are not excluded.
 struct SearchAnswer {
   std::vector<SearchHit> hits;
@@ -99,6 +108,7 @@ struct SearchAnswer {
   uint32_t shard_count = 0;
   std::vector<ShardExclusion> excluded;  // Ordered by shard.
   std::string next_cursor;               // Empty on the last page.
+  SearchTimes times;
 };
 
 }  // namespace driftless

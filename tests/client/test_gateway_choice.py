@@ -110,4 +110,4 @@ def test_open_requests_weigh_more_on_a_gateway_with_slow_searches(monkeypatch):
     for _ in range(100):
         slow.record_search_latency(0.1)
         fast.record_search_latency(0.01)
-    assert slow.estimate_backlog_s() > 5 * fast.estimate_backlog_s()
+    assert slow.compute_cost() > 5 * fast.compute_cost()

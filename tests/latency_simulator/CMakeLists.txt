@@ -3,7 +3,7 @@ list(FILTER library_sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
 
 add_library(latency_simulator STATIC ${library_sources})
 target_include_directories(latency_simulator PUBLIC ..)
-target_link_libraries(latency_simulator PUBLIC driftless_search driftless_controller)
+target_link_libraries(latency_simulator PUBLIC driftless_search driftless_controller driftless_benchmark)
 
 add_executable(simulate_latency main.cpp)
 target_link_libraries(simulate_latency PRIVATE latency_simulator CLI11::CLI11)

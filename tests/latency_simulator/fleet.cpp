@@ -20,6 +20,9 @@ Fleet::Fleet(Scenario scenario)
   }
   for (size_t index = 0; index < scenario_.gateway_count; ++index) {
     gateways_.push_back(std::make_unique<GatewayModel>(*this));
+    if (index < scenario_.gateway_contentions.size()) {
+      gateways_.back()->get_machine().set_contention(scenario_.gateway_contentions[index]);
+    }
   }
   place_replicas();
   publish_routes();

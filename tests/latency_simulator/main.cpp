@@ -50,8 +50,22 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
       ->check(CLI::PositiveNumber);
   command.add_option("--nodes", scenario->node_count, "All nodes")->check(CLI::Range(3, 100000));
-  command.add_flag("--random-balancing", scenario->has_random_balancing,
-                   "Clients ignore their open searches");
+  const std::map<std::string, Balancing> balancings{{"random", Balancing::kRandom},
+                                                    {"fewest-open", Balancing::kFewestOpen},
+                                                    {"latency", Balancing::kByLatency}};
+  command.add_option("--balancing", scenario->balancing, "How clients choose a gateway")
+      ->transform(CLI::CheckedTransformer(balancings));
+  command
+      .add_option("--gateway-contention", scenario->gateway_contentions,
+                  "Of each gateway's host; the mean is 1")
+      ->delimiter(',')
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option_function<double>(
+          "--core-wakeup-ms",
+          [scenario](double value) { scenario->environment.mean_core_wakeup_delay = 1ms * value; },
+          "Mean wait of an idle core for its host")
+      ->check(CLI::NonNegativeNumber);
   command.add_flag_callback(
       "--no-fence", [scenario] { scenario->has_fence = false; },
       "Nodes answer without a peer's confirmation");

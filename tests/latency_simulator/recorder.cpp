@@ -29,7 +29,8 @@ void Recorder::record_call(const SendScan& call) {
 
 void Recorder::record_stages(const SearchTimes& times) {
   for (const auto& [stage, duration] :
-       {std::pair("batch", times.batch), std::pair("scan", times.scan), std::pair("fetch", times.fetch)}) {
+       {std::pair("batch", times.batch), std::pair("scan", times.scan), std::pair("slowest-node", times.node),
+        std::pair("fetch", times.fetch)}) {
     if (duration != Duration::zero()) {
       stage_latencies[stage].emplace_back(duration);
     }
@@ -64,12 +65,12 @@ std::string Recorder::format_details(Seconds duration) const {
                         compute_quantile_ms(samples, 0.99));
   }
   return text + fmt::format(
-                    "\n  scans/s={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} "
+                    "\n  scans/s={:.0f} updates/s={:.0f} fetches/s={:.0f} texts/s={:.0f} repetitions={} "
                     "retried={:.1f}% "
                     "nodes: scan={:.0f}% other={:.0f}% "
                     "busiest gateway={:.0f}%, thread={:.0f}%",
                     static_cast<double>(scan_count) / duration.count(),
-
+                    static_cast<double>(update_count) / duration.count(),
                     static_cast<double>(fetch_count) / duration.count(),
                     static_cast<double>(text_count) / duration.count(), repetition_count,
                     100 * static_cast<double>(retried_unit_count) / static_cast<double>(first_unit_count),

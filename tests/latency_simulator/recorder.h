@@ -27,6 +27,7 @@ struct Recorder {
   std::map<Outcome, size_t> outcome_counts;
   std::map<std::string, std::vector<Seconds>> stage_latencies;
   size_t scan_count = 0;
+  size_t update_count = 0;
   size_t fetch_count = 0;
   size_t text_count = 0;  // That nodes have sent.
   size_t repetition_count = 0;

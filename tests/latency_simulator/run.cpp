@@ -1,5 +1,6 @@
 #include "latency_simulator/run.h"
 
+#include "benchmark/gateway_chooser.h"
 #include "latency_simulator/fleet.h"
 
 namespace driftless::latency {
@@ -14,6 +15,7 @@ class Run {
   explicit Run(const Scenario& scenario) : fleet_(scenario), query_random_(~scenario.seed) {
     for (size_t index = 0; index < scenario.client_count; ++index) {
       clients_.push_back(fleet_.create_machine(kClientCoreCount, kClientCoreCount));
+      choosers_.emplace_back(scenario.gateway_count, /*is_round_robin=*/false);
     }
   }
 
@@ -34,21 +36,52 @@ class Run {
  private:
   // A load balancer is assumed to avoid a lost gateway at once. Its open searches count as refused.
   // With a client, the result is one of the gateways at which it has the fewest open searches.
-  GatewayModel& select_gateway(Random& random, const Machine* client = nullptr) {
-    std::vector<GatewayModel*> gateways;
+  size_t select_gateway(Random& random, std::optional<size_t> client_index = std::nullopt) {
+    std::vector<size_t> indexes;
     for (size_t index = 0; index < scenario_.gateway_count; ++index) {
       if (fleet_.get_gateway(index).get_machine().is_running()) {
-        gateways.push_back(&fleet_.get_gateway(index));
+        indexes.push_back(index);
       }
     }
-    if (gateways.empty()) {
-      return fleet_.get_gateway(0);
+    if (indexes.empty()) {
+      return 0;
     }
-    std::ranges::rotate(gateways,
-                        gateways.begin() + static_cast<ptrdiff_t>(random.draw_below(gateways.size())));
-    return *std::ranges::min(gateways, {}, [&](const GatewayModel* gateway) {
-      return open_counts_[{client, gateway}];
-    });
+    std::ranges::rotate(indexes, indexes.begin() + static_cast<ptrdiff_t>(random.draw_below(indexes.size())));
+    return std::ranges::min(indexes, {}, [&](size_t index) { return open_counts_[{client_index, index}]; });
+  }
+
+  size_t select_search_gateway(size_t client_index) {
+    if (scenario_.balancing == Balancing::kByLatency) {
+      return choosers_[client_index].start_request(simulation_.get_time_point());
+    }
+    return select_gateway(query_random_, scenario_.balancing == Balancing::kRandom
+                                             ? std::nullopt
+                                             : std::optional(client_index));
+  }
+
+  void send_search(Seconds send_time) {
+    const size_t client_index = search_count_++ % clients_.size();
+    const size_t gateway_index = select_search_gateway(client_index);
+    ++open_counts_[{client_index, gateway_index}];
+    ++unanswered_count_;
+    const auto on_answered = [=, this](Outcome outcome) {
+      --open_counts_[{client_index, gateway_index}];
+      --unanswered_count_;
+      const Seconds latency = simulation_.get_time() - send_time;
+      if (scenario_.balancing == Balancing::kByLatency) {
+        const TimePoint now = simulation_.get_time_point();
+        choosers_[client_index].finish_request(now, gateway_index, /*has_failed=*/false);
+        choosers_[client_index].record_latency(now, gateway_index, std::chrono::round<Duration>(latency));
+      }
+      if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
+        fleet_.get_recorder().record_search(outcome, latency);
+      }
+    };
+    fleet_.get_gateway(gateway_index)
+        .send_search(
+            clients_[client_index],
+            fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
+            on_answered);
   }
 
   void schedule_search(Seconds send_time) {
@@ -56,22 +89,7 @@ class Run {
       return;
     }
     simulation_.schedule_at(send_time, [this, send_time] {
-      Machine& client = clients_[search_count_++ % clients_.size()];
-      GatewayModel& gateway =
-          select_gateway(query_random_, scenario_.has_random_balancing ? nullptr : &client);
-      size_t& open_count = open_counts_[{&client, &gateway}];
-      ++open_count;
-      ++unanswered_count_;
-      gateway.send_search(
-          client,
-          fleet_.get_corpus().draw_query(query_random_, scenario_.traffic, scenario_.scan_costs.cost_sigma),
-          [this, send_time, &open_count](Outcome outcome) {
-            --open_count;
-            --unanswered_count_;
-            if (send_time >= scenario_.warm_up || outcome == Outcome::kWrong) {
-              fleet_.get_recorder().record_search(outcome, simulation_.get_time() - send_time);
-            }
-          });
+      send_search(send_time);
       const double rate_share =
           std::lerp(scenario_.initial_rate_share, 1,
                     2 * send_time < scenario_.warm_up ? 2 * send_time / scenario_.warm_up : 1);
@@ -86,7 +104,7 @@ class Run {
         Seconds(draw_exponential(random) / scenario_.traffic.writes_per_s), [this, &random] {
           const auto shard = static_cast<ShardId>(random.draw_below(scenario_.shard_count));
           fleet_.get_node(fleet_.get_routes().get_route(shard).primary_node.value())
-              .send_write(select_gateway(random).get_machine(), shard);
+              .send_write(fleet_.get_gateway(select_gateway(random)).get_machine(), shard);
           if (simulation_.get_time() < end_time_) {
             schedule_write();
           }
@@ -116,7 +134,8 @@ class Run {
   Simulation& simulation_ = fleet_.get_simulation();
   const Seconds end_time_ = scenario_.warm_up + scenario_.duration;
   std::deque<Machine> clients_;
-  std::map<std::pair<const Machine*, const GatewayModel*>, size_t> open_counts_;  // By client and gateway.
+  std::deque<GatewayChooser> choosers_;                                     // By client.
+  std::map<std::pair<std::optional<size_t>, size_t>, size_t> open_counts_;  // By client and gateway.
   size_t search_count_ = 0;
   Random query_random_;  // Separate, so that a seed gives every design the same queries.
   size_t unanswered_count_ = 0;

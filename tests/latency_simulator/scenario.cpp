@@ -23,7 +23,7 @@ std::map<std::string, Scenario> create_scenarios() {
   width.scan_costs.pass /= 10;
   width.scan_costs.query /= 6;
   Scenario measured = width;
-  measured.has_random_balancing = true;
+  measured.balancing = Balancing::kRandom;
   measured.shard_count = 96;
   measured.node_count = 48;
   measured.gateway_count = 4;
@@ -49,6 +49,13 @@ std::map<std::string, Scenario> create_scenarios() {
   narrow_fleet.node_count = 96;
   narrow_fleet.gateway_count = 8;
   narrow_fleet.scan_costs.query /= 3;
+  // The same width on the machines of its real runs, with a hundredth of the passages.
+  Scenario oversubscribed = narrow_fleet;
+  oversubscribed.environment = kOversubscribedMachines;
+  oversubscribed.has_fence = false;
+  oversubscribed.balancing = Balancing::kByLatency;
+  oversubscribed.gateway_contentions = {8, 6, 5, 2, 2, 1.5, 1, 0.5};
+  oversubscribed.scan_costs.query /= 3;
   return {{"slice", slice},
           {"width", width},
           {"measured", measured},
@@ -56,7 +63,8 @@ std::map<std::string, Scenario> create_scenarios() {
           {"dense-slice", dense_slice},
           {"measured-width", measured_width},
           {"full-size", full_size},
-          {"narrow-fleet", narrow_fleet}};
+          {"narrow-fleet", narrow_fleet},
+          {"oversubscribed", oversubscribed}};
 }
 
 }  // namespace

@@ -19,6 +19,13 @@ enum class Fault : uint8_t {
   kStorm,
 };
 
+// How a client chooses the gateway of a search.
+enum class Balancing : uint8_t {
+  kRandom,
+  kFewestOpen,
+  kByLatency,  // As the benchmark does.
+};
+
 struct Scenario {
   uint64_t seed = 1;
   Environment environment = kBusyTunnelledMachines;
@@ -33,10 +40,11 @@ struct Scenario {
   size_t gateway_core_count = 8;
   size_t gateway_thread_count = 4;
   SearchOptions search;
+  // Of the first gateways, instead of random ones. See Environment::contention_sigma.
+  std::vector<double> gateway_contentions;
 
   size_t client_count = 1;
-  bool has_random_balancing =
-      false;  // Otherwise each client prefers the gateway with its fewest open searches.
+  Balancing balancing = Balancing::kFewestOpen;
   Traffic traffic;
   Seconds warm_up = 1s;
   double initial_rate_share =

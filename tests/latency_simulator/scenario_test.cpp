@@ -83,6 +83,15 @@ TEST(NarrowFleet, answers_in_full_through_one_tier_with_a_lost_and_a_cut_off_nod
   }
 }
 
+TEST(NarrowFleet, refuses_nothing_on_hosts_that_delay_each_wakeup) {
+  Scenario scenario = get_scenarios().at("oversubscribed");
+  scenario.environment.mean_core_wakeup_delay = 1300us;
+  scenario.balancing = Balancing::kFewestOpen;
+  scenario.duration = 1500ms;
+  const Recorder result = run_scenario(scenario);
+  EXPECT_EQ(result.get_share(Outcome::kFull), 1) << result.format_summary();
+}
+
 TEST(Fleet, storm_of_30_shards_excludes_only_those_and_refuses_nothing) {
   Scenario scenario = create_scenario("fleet", 3000, 600ms, {Fault::kStorm});
   scenario.node_count = 400;

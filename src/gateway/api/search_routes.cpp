@@ -5,6 +5,7 @@
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
 #include "gateway/search/field_check.h"
+#include "gateway/search/search_metrics.h"
 #include "gateway/search/search_service.h"
 #include "query/filter_cost.h"
 
@@ -103,8 +104,10 @@ Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& s
     audit_answer(*caller.audit, *answer);
   }
   co_return co_await run_sized_work(context, count_hit_bytes(answer->hits), [&] {
-    return make_json_response(
+    HttpResponse response = make_json_response(
         format_search_answer(*answer, Clock::now() - start_time, caller.may_see_versions(), *memory));
+    response.headers.emplace_back("Server-Timing", format_server_timing(answer->times));
+    return response;
   });
 }
 

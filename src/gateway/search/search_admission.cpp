@@ -4,9 +4,11 @@
 
 namespace driftless {
 
-SearchAdmission::SearchAdmission(EventLoop& loop, const SearchOptions& options)
-    : loop_(loop),
+SearchAdmission::SearchAdmission(std::span<const std::unique_ptr<EventLoop>> loops,
+                                 const SearchOptions& options)
+    : loop_(*loops.front()),
       objective_(options.objective),
+      utilization_(loops),
       ordinary_control_(options),
       large_control_(options),
       batch_admission_(derive_batch_options(options)) {}
@@ -45,14 +47,17 @@ void SearchAdmission::enqueue_batch_search(const SearchRequest& request, BatchAd
   notify_waiters(lock, std::move(decisions));
 }
 
-void SearchAdmission::release(const SearchRequest& request, std::optional<Duration> latency) {
+void SearchAdmission::release(const SearchRequest& request, std::optional<Duration> latency,
+                              Duration node_time) {
   const TimePoint now = Clock::now();
+  const bool is_busy = utilization_.get_max_utilization() >= AdmissionControl::kBusyUtilization;
   MutexLock lock(mutex_);
   if (request.is_batch) {
     batch_admission_.release(now, latency);
     notify_waiters(lock, {});
   } else {
-    select_control(request).release(now, latency);
+    select_control(request).release(now, latency,
+                                    latency && !is_busy ? *latency - node_time : Duration::zero());
     set_search_limit(ordinary_control_.get_limit());
   }
 }

@@ -3,6 +3,7 @@
 
 #include "common/concurrency/coroutine.h"
 #include "common/concurrency/mutex.h"
+#include "gateway/search/gateway_utilization.h"
 #include "search/batch_admission.h"
 #include "search/search_types.h"
 
@@ -11,12 +12,14 @@ namespace driftless {
 // Thread-safe. No batch search starts while interactive ones are being refused.
 class SearchAdmission {
  public:
-  SearchAdmission(EventLoop& loop, const SearchOptions& options);
+  // The first loop is the search loop.
+  SearchAdmission(std::span<const std::unique_ptr<EventLoop>> loops, const SearchOptions& options);
 
   // Fails with kOverloaded. A batch search may wait for half of its timeout. Each success needs one release.
   Task<Status> acquire(const SearchRequest& request, size_t gateway_count);
-  // latency counts from the admission. It is unset if it does not reflect the load.
-  void release(const SearchRequest& request, std::optional<Duration> latency);
+  // latency counts from the admission. It is unset if it does not reflect the load. node_time is the part
+  // of it that was spent on the slowest node.
+  void release(const SearchRequest& request, std::optional<Duration> latency, Duration node_time);
 
  private:
   using Decisions = std::vector<BatchAdmission::Decision>;
@@ -29,6 +32,7 @@ class SearchAdmission {
 
   EventLoop& loop_;
   const LatencyObjective objective_;
+  GatewayUtilization utilization_;
   std::atomic<size_t> gateway_count_ = 1;
   Mutex mutex_;
   // Searches for many hits have a limit of their own, so that they cannot cause the refusal of ordinary ones.

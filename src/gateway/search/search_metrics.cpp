@@ -28,10 +28,10 @@ void observe_stage(SearchStage stage, Duration duration) {
 }
 
 void observe_search_times(const SearchTimes& times) {
-  static const auto histograms = get_stage_histograms({"batch", "scan", "fetch"});
+  static const auto histograms = get_stage_histograms({"batch", "scan", "node", "fetch"});
   static prometheus::Counter& repetition_counter = get_counter(
       "search_repeated_scans_total", "Searches that were scanned again, because a limit was too tight.");
-  for (size_t index = 0; const Duration duration : {times.batch, times.scan, times.fetch}) {
+  for (size_t index = 0; const Duration duration : {times.batch, times.scan, times.node, times.fetch}) {
     if (duration != Duration::zero()) {
       observe_duration(histograms[index], duration);
     }
@@ -50,6 +50,14 @@ void observe_sample_search(Duration duration, bool has_guess) {
   if (has_guess) {
     guess_counter.Increment();
   }
+}
+
+std::string format_server_timing(const SearchTimes& times) {
+  const auto convert_to_ms = [](Duration duration) {
+    return static_cast<double>(duration / std::chrono::microseconds(1)) / 1000;
+  };
+  return fmt::format("batch;dur={}, scan;dur={}, node;dur={}, fetch;dur={}", convert_to_ms(times.batch),
+                     convert_to_ms(times.scan), convert_to_ms(times.node), convert_to_ms(times.fetch));
 }
 
 void count_received_texts(TextSource source, size_t text_count) {

@@ -12,6 +12,8 @@ void observe_stage(SearchStage stage, Duration duration);
 
 // Observes the stages that the search has passed through in a coordinator.
 void observe_search_times(const SearchTimes& times);
+// Returns the value of the header Server-Timing.
+std::string format_server_timing(const SearchTimes& times);
 
 // Observes one search of the gateway's sample.
 void observe_sample_search(Duration duration, bool has_guess);

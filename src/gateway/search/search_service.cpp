@@ -106,15 +106,16 @@ SearchOutcome classify_outcome(const Result<SearchAnswer>& answer) {
 }  // namespace
 
 SearchService::SearchService(const GatewayContext& context, const RpcCredentials& credentials,
-                             const SearchOptions& options, size_t thread_count, SearchSample& sample)
+                             const SearchOptions& options, std::span<const std::unique_ptr<EventLoop>> loops,
+                             SearchSample& sample)
     : context_(context),
       sample_(sample),
       objective_(options.objective),
       driver_(context.search_loop, credentials, options),
       batch_driver_(context.search_loop, credentials, derive_batch_options(options)),
-      admission_(context.search_loop, options),
-      verifiers_("search-verifier", thread_count),
-      batch_verifiers_("batch-verifier", thread_count, set_background_priority) {}
+      admission_(loops, options),
+      verifiers_("search-verifier", loops.size()),
+      batch_verifiers_("batch-verifier", loops.size(), set_background_priority) {}
 
 Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   const TimePoint start_time = Clock::now();
@@ -145,7 +146,8 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
     observe_stage(SearchStage::kTotal, end_time - start_time);
   }
   admission_.release(*shared_request,
-                     reflects_load(answer) ? std::optional(end_time - admission_time) : std::nullopt);
+                     reflects_load(answer) ? std::optional(end_time - admission_time) : std::nullopt,
+                     answer ? answer->times.node : Duration::zero());
   co_return answer;
 }
 
@@ -189,7 +191,7 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
     co_return tl::unexpected(result.error());
   }
   if (!job.request->is_batch) {
-    observe_search_times(result->times);
+    observe_search_times(result->answer.times);
   }
   SearchAnswer& answer = result->answer;
   Status status;

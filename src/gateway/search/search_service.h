@@ -13,7 +13,8 @@ class SearchSample;
 class SearchService {
  public:
   SearchService(const GatewayContext& context, const RpcCredentials& credentials,
-                const SearchOptions& options, size_t thread_count, SearchSample& sample);
+                const SearchOptions& options, std::span<const std::unique_ptr<EventLoop>> loops,
+                SearchSample& sample);
 
   // Runs on any loop. Fails with kOverloaded, kTimeout, or kUnavailable, which is also the result of a
   // partial answer unless the request allows one, and with kConflict for a cursor from another space.

@@ -36,6 +36,13 @@ struct Environment {
   // For a thread that wakes while the scan occupies every core.
   Seconds mean_wakeup_delay = 400us;
   Seconds wakeup_cost = 20us;
+  // A thread that has slept wakes on an idle core, which waits this long for its host, times the machine's
+  // contention.
+  Seconds mean_core_wakeup_delay{};
+  double core_wakeup_sigma = 1.3;
+  // Of the system call, TLS and the RPC layer, on the thread that sends or receives a message.
+  Seconds socket_cost = 8us;
+  Seconds socket_byte_cost{};
 };
 
 // Virtual machines on shared hosts, joined by user-space tunnels.
@@ -69,6 +76,16 @@ inline constexpr Environment kContendedMachines{.one_way_delay = 700us,
                                                 .stall_sigma = 1.1,
                                                 .contention_sigma = 1.2,
                                                 .speed_drift_sigma = 0.15};
+
+// Such machines as they were in the runs of 32 groups, with TLS. Their hosts withheld up to four fifths of
+// the time for which a core was runnable.
+inline constexpr Environment kOversubscribedMachines = [] {
+  Environment environment = kContendedMachines;
+  environment.mean_core_wakeup_delay = 350us;
+  environment.socket_cost = 30us;
+  environment.socket_byte_cost = 2ns;
+  return environment;
+}();
 
 // The same machines on an ordinary network. These values are assumed, not measured.
 inline constexpr Environment kDataCenter{.one_way_delay = 100us,

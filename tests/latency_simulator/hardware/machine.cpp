@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kTunnelIndex = 0;
 constexpr size_t kEventLoopIndex = 1;
 constexpr size_t kFirstPacketIndex = 2;
-// Of the system call and the RPC layer, at each end of a message.
-constexpr Seconds kSocketCost = 8us;
+// A core that has been idle for less still runs on its host.
+constexpr Seconds kCoreHaltDelay = 50us;
 constexpr double kMaxContention = 8;
 
 }  // namespace
@@ -24,9 +24,9 @@ Machine::Machine(Simulation& simulation, const Environment& environment, size_t 
       flow_hash_(speed_random_.draw_below(UINT64_MAX)),
       host_random_(flow_hash_),
       link_delay_(environment.one_way_delay / 2 * draw_lognormal(speed_random_, environment.delay_sigma)),
-      mean_stall_interval_(
-          (core_count == 1 ? environment.mean_single_core_stall_interval : environment.mean_stall_interval) /
-          std::min(kMaxContention, draw_lognormal(host_random_, environment.contention_sigma))),
+      mean_stall_interval_(core_count == 1 ? environment.mean_single_core_stall_interval
+                                           : environment.mean_stall_interval),
+      contention_(std::min(kMaxContention, draw_lognormal(host_random_, environment.contention_sigma))),
       threads_(kFirstPacketIndex + core_count + worker_count),
       mean_speed_(draw_lognormal(speed_random_, environment.speed_sigma)),
       speed_drift_(draw_lognormal(host_random_, environment.speed_drift_sigma)),
@@ -63,7 +63,8 @@ Seconds Machine::add_stalls(Seconds start_time, Seconds duration) {
     const auto [stall_start, stall_end] = stalls_[index];
     end_time += std::max(Seconds::zero(), stall_end - std::max(stall_start, start_time));
     if (index + 1 == stalls_.size()) {
-      const Seconds next_start = stall_end + mean_stall_interval_ * draw_exponential(stall_random_);
+      const Seconds next_start =
+          stall_end + mean_stall_interval_ / contention_ * draw_exponential(stall_random_);
       stalls_.emplace_back(next_start,
                            next_start + environment_.mean_stall_duration *
                                             draw_lognormal(stall_random_, environment_.stall_sigma));
@@ -81,13 +82,18 @@ Machine::Thread& Machine::select_thread(ThreadKind kind) {
 }
 
 Seconds Machine::reserve_thread(Thread& thread, Seconds ready_time, Seconds cost) {
+  // The kernel handles packets in interrupts, which do not wait for the scheduler.
+  const size_t index = &thread - threads_.data();
+  const bool is_scheduled = index < kFirstPacketIndex || index >= kFirstPacketIndex + core_count_;
   if (thread.idle_time < ready_time && is_scanning_) {
     cost += environment_.wakeup_cost;
-    // The kernel handles packets in interrupts, which do not wait for the scheduler.
-    if (const size_t index = &thread - threads_.data();
-        index < kFirstPacketIndex || index >= kFirstPacketIndex + core_count_) {
+    if (is_scheduled) {
       ready_time += environment_.mean_wakeup_delay * draw_exponential(simulation_.get_random());
     }
+  } else if (is_scheduled && thread.idle_time + kCoreHaltDelay < ready_time &&
+             environment_.mean_core_wakeup_delay > Seconds::zero()) {
+    ready_time += environment_.mean_core_wakeup_delay * contention_ *
+                  draw_lognormal(simulation_.get_random(), environment_.core_wakeup_sigma);
   }
   const auto running_count = std::ranges::count_if(threads_, [&](const Thread& other) {
     return &other == &thread || other.idle_time > simulation_.get_time();
@@ -155,7 +161,7 @@ void Machine::send_message(Machine& receiver, size_t size_bytes, Seconds handler
   ++sent_count_;
   Thread& thread = select_thread(kind);
   thread.idle_time = std::max(thread.idle_time, simulation_.get_time());  // It is awake.
-  reserve_thread(thread, simulation_.get_time(), kSocketCost);
+  reserve_thread(thread, simulation_.get_time(), compute_socket_cost(size_bytes));
   Seconds& arrival_time = last_arrival_times_[&receiver];
   const Seconds departure_time = reserve_packet_path(receiver, size_bytes);
   arrival_time =
@@ -164,9 +170,18 @@ void Machine::send_message(Machine& receiver, size_t size_bytes, Seconds handler
   simulation_.schedule_at(arrival_time, [=, this, &receiver, on_received = std::move(on_received)]() mutable {
     simulation_.schedule_at(receiver.reserve_packet_path(*this, size_bytes),
                             [=, &receiver, on_received = std::move(on_received)]() mutable {
-                              receiver.run_task(kind, kSocketCost + handler_cost, std::move(on_received));
+                              receiver.run_task(kind, receiver.compute_socket_cost(size_bytes) + handler_cost,
+                                                std::move(on_received));
                             });
   });
+}
+
+Seconds Machine::compute_socket_cost(size_t size_bytes) const {
+  return environment_.socket_cost + environment_.socket_byte_cost * size_bytes;
+}
+
+Seconds Machine::get_event_loop_time() const {
+  return threads_[kEventLoopIndex].busy_time;
 }
 
 Seconds Machine::get_busiest_thread_time() const {

@@ -33,6 +33,7 @@ class Machine {
   void cut_power() { is_running_ = false; }
   bool is_running() const { return is_running_; }
   void scale_speed(double factor) { mean_speed_ *= factor; }
+  void set_contention(double contention) { contention_ = contention; }
   void add_background_cores(double core_count) { background_core_count_ += core_count; }
 
   TimePoint get_time_point() const { return simulation_.get_time_point(); }
@@ -40,6 +41,7 @@ class Machine {
   Seconds get_scan_time() const { return scan_time_; }
   Seconds get_task_time() const { return task_time_; }
   Seconds get_busiest_thread_time() const;
+  Seconds get_event_loop_time() const;
   uint64_t get_sent_count() const { return sent_count_; }
 
  private:
@@ -54,6 +56,7 @@ class Machine {
   Seconds reserve_packet_path(const Machine& peer, size_t size_bytes);
   // Returns the end of work that starts at start_time and needs duration, with the stalls in between.
   Seconds add_stalls(Seconds start_time, Seconds duration);
+  Seconds compute_socket_cost(size_t size_bytes) const;
   void advance_period();
   double get_speed();
   void charge_quota(Seconds duration);
@@ -69,6 +72,7 @@ class Machine {
   Random host_random_;
   const Seconds link_delay_;
   const Seconds mean_stall_interval_;
+  double contention_;
   // The tunnel, the event loop, one for packets on each core, and the workers.
   std::vector<Thread> threads_;
   absl::flat_hash_map<const Machine*, Seconds> last_arrival_times_;

@@ -75,6 +75,7 @@ void CoordinatorDriver::execute_action(SendScan action) {
 }
 
 void CoordinatorDriver::execute_action(const UpdateScan& action) {
+  ++fleet_.get_recorder().update_count;
   fleet_.get_server(action.address).send_update(open_calls_.at(action.call), action);
 }
 

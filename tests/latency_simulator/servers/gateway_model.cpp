@@ -9,6 +9,7 @@ constexpr size_t kRequestBytes = 500;
 constexpr Seconds kRequestCost = 25us;
 constexpr Seconds kSearchCost = 10us;  // On the event loop.
 constexpr Seconds kWinnerCost = 7us;
+constexpr Seconds kUtilizationInterval = 50ms;
 
 Outcome classify_answer(const Fleet& fleet, const Query& query, const SearchAnswer& answer) {
   if (!Corpus::is_exact(query, answer)) {
@@ -48,6 +49,15 @@ void GatewayModel::send_search(Machine& client, QueryPointer query, OutcomeCallb
       ThreadKind::kWorker);
 }
 
+bool GatewayModel::is_busy() {
+  if (const TimePoint now = machine_.get_time_point(); now - utilization_time_ >= kUtilizationInterval) {
+    const Seconds busy_time = machine_.get_event_loop_time();
+    utilization_ = (busy_time - std::exchange(event_loop_time_, busy_time)) /
+                   (now - std::exchange(utilization_time_, now));
+  }
+  return utilization_ >= AdmissionControl::kBusyUtilization;
+}
+
 void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished) {
   if (!admission_.acquire(fleet_.get_scenario().gateway_count)) {
     get_machine().run_after(fleet_.get_scenario().search.objective.latency,
@@ -63,9 +73,13 @@ void GatewayModel::start_search(QueryPointer query, OutcomeCallback on_finished)
       [this, query, start_time,
        on_finished = std::move(on_finished)](const Result<UnverifiedAnswer>& result) {
         const TimePoint now = get_machine().get_time_point();
-        admission_.release(now, result ? std::optional(now - start_time) : std::nullopt);
         if (result) {
-          fleet_.get_recorder().record_stages(result->times);
+          const SearchTimes& times = result->answer.times;
+          admission_.release(now, now - start_time,
+                             is_busy() ? Duration::zero() : now - start_time - times.node);
+          fleet_.get_recorder().record_stages(times);
+        } else {
+          admission_.release(now, std::nullopt);
         }
         on_finished(result ? classify_answer(fleet_, *query, result->answer) : Outcome::kRefused);
       });

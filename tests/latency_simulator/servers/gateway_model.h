@@ -22,11 +22,15 @@ class GatewayModel {
  private:
   // Runs on the event loop, once the query is embedded.
   void start_search(QueryPointer query, OutcomeCallback on_finished);
+  bool is_busy();
 
   Machine machine_;
   Fleet& fleet_;
   RouteTablePointer routes_;
   AdmissionControl admission_;
+  TimePoint utilization_time_;
+  Seconds event_loop_time_{};  // At utilization_time_.
+  double utilization_ = 0;
   CoordinatorDriver searches_{fleet_, get_machine()};
 };
 

@@ -31,8 +31,10 @@ class BenchmarkRunTest : public testing::Test {
     const boost::json::object answer = {{"hits", hits},
                                         {"space", format_space_id(get_default_model()->get_space())},
                                         {"partial", false},
+                                        {"took_ms", 10},
                                         {"shards", {{"total", 1}, {"excluded", boost::json::array()}}}};
-    return {200, boost::json::serialize(answer)};
+    return {.body = boost::json::serialize(answer),
+            .headers = {{"Server-Timing", "batch;dur=1, scan;dur=6.5, node;dur=2.25, fetch;dur=0"}}};
   }
 
   Status apply_line(const PassageLine& line) {
@@ -81,6 +83,16 @@ TEST_F(BenchmarkRunTest, passes_a_correct_gateway_and_restores_the_corpus) {
   EXPECT_EQ(json.at_pointer("/steps/0/windows").as_array().size(), 2);
   loop.stop();
   EXPECT_TRUE(cluster.rows == ReferenceCluster(corpus).rows);
+}
+
+TEST_F(BenchmarkRunTest, divides_the_latency_by_the_times_that_the_gateway_reports) {
+  const boost::json::value step = run_against_gateway().json.at("steps").at(0);
+  for (const auto& [part, expected_ms] :
+       {std::pair("gateway", 2.5), {"batch", 1}, {"fan_out", 4.25}, {"node", 2.25}, {"fetch", 0}}) {
+    EXPECT_EQ(step.at("latency_parts").at(part).at("tail_mean_ms"), expected_ms) << part;
+  }
+  EXPECT_GT(step.at_pointer("/latency_parts/client/p99_ms").as_double(), 0);
+  EXPECT_EQ(step.at_pointer("/gateways/0"), step.at("searches"));
 }
 
 TEST_F(BenchmarkRunTest, fails_a_gateway_that_loses_deletes) {

@@ -24,10 +24,10 @@ class AdmissionControlTest : public testing::Test {
     Totals totals;
     for (size_t step = 0; step < duration_ms; ++step) {
       now += milliseconds(1);
-      for (size_t count = 0;
-           count < completions_per_ms && !queue.empty() && now - queue.front() >= min_latency;
+      for (size_t count = 0; count < completions_per_ms && !queue.empty() &&
+                             now - queue.front() >= min_latency + external_delay;
            ++count, queue.pop_front()) {
-        control.release(now, now - queue.front());
+        control.release(now, now - queue.front(), is_queue_external ? now - queue.front() : external_delay);
         totals.max_latency = std::max(totals.max_latency, now - queue.front());
         ++totals.completed_count;
       }
@@ -44,6 +44,8 @@ class AdmissionControlTest : public testing::Test {
 
   AdmissionControl control{{}};
   Duration min_latency{};
+  Duration external_delay{};
+  bool is_queue_external = false;
   TimePoint now = Clock::now();
   std::deque<TimePoint> queue;
 };
@@ -131,6 +133,32 @@ TEST_F(AdmissionControlTest, adopts_a_network_that_has_become_slow) {
   min_latency = milliseconds(120);
   simulate(15000, 6, 10);
   EXPECT_EQ(simulate(2000, 6, 10).refused_count, 0);
+}
+
+TEST_F(AdmissionControlTest, refuses_nothing_while_the_hosts_delay_messages) {
+  min_latency = milliseconds(5);
+  for (const int delay_ms : {5, 90, 10, 60, 180, 20, 120}) {
+    external_delay = milliseconds(delay_ms);
+    EXPECT_EQ(simulate(1500, 6, 100).refused_count, 0) << delay_ms;
+  }
+}
+
+TEST_F(AdmissionControlTest, cuts_the_queue_of_the_nodes_behind_slow_hosts) {
+  simulate(1000, 6, 10);
+  external_delay = milliseconds(80);
+  simulate(2000, 20, 10);
+  const Totals overload = simulate(2000, 20, 10);
+  EXPECT_GE(overload.completed_count, 19000);
+  EXPECT_LE(overload.max_latency, external_delay + milliseconds(60));
+}
+
+TEST_F(AdmissionControlTest, bounds_a_queue_outside_the_nodes_and_the_gateway) {
+  is_queue_external = true;
+  simulate(1000, 6, 10);
+  simulate(2000, 20, 10);
+  const Totals overload = simulate(2000, 20, 10);
+  EXPECT_EQ(overload.completed_count, 20000);
+  EXPECT_LE(overload.max_latency, milliseconds(300));
 }
 
 TEST_F(AdmissionControlTest, bounds_the_queue_of_a_stopped_server) {

@@ -167,7 +167,7 @@ class CoordinatorTest : public testing::Test {
     confirmed_count += finish.result && finish.result->is_confirmed ? 1 : 0;
     const Outcome outcome{finish.result.map([](const UnverifiedAnswer& result) { return result.answer; }),
                           now - submission_times.at(finish.search),
-                          finish.result && finish.result->times.has_repeated_scan};
+                          finish.result && finish.result->answer.times.has_repeated_scan};
     EXPECT_TRUE(outcomes.emplace(finish.search, outcome).second);
   }
 

@@ -27,9 +27,11 @@ MAX_BACKOFF_S = 1.0
 AVOIDANCE_S = 5.0
 # A gateway's mean latency gives each search this weight, and halves in this time without one.
 LATENCY_SAMPLE_WEIGHT = 0.05
-LATENCY_HALF_LIFE_S = 1.0
+LATENCY_HALF_LIFE_S = 2.0
 # Smaller differences between latencies do not matter.
 LATENCY_OFFSET_S = 0.005
+# A gateway that takes twice as long as the others then gets too few requests to set the 99th percentile.
+LATENCY_EXPONENT = 4
 # After a cancellation with one of these statuses, the original request changes nothing.
 FINAL_STATUSES = (400, 403, 409, 412, 413)
 
@@ -125,9 +127,11 @@ class Gateway:
         self._mean_latency_s = 0.0
         self._sample_time_s = -math.inf
 
-    def estimate_backlog_s(self) -> float:
+    def compute_cost(self) -> float:
         """The open requests, weighted by the recent latency of searches."""
-        return self.count_open_requests() * (self._estimate_latency_s() + LATENCY_OFFSET_S)
+        return (
+            self.count_open_requests() * (self._estimate_latency_s() + LATENCY_OFFSET_S) ** LATENCY_EXPONENT
+        )
 
     def record_search_latency(self, latency_s: float) -> None:
         mean_s = self._estimate_latency_s()
@@ -313,7 +317,7 @@ class Transport:
             ((first_index + offset) % count for offset in range(count)),
             key=lambda index: (
                 self._gateways[index].get_recent_failure_time(),
-                self._gateways[index].estimate_backlog_s(),
+                self._gateways[index].compute_cost(),
             ),
         )
 
