@@ -38,6 +38,7 @@ int run_command_line(int argc, char** argv) {
   add_repository_commands(app);
   add_erase_command(app);
   add_search_command(app);
+  add_searches_command(app);
   add_selection_commands(app);
   add_schema_commands(app);
   add_document_command(app);

@@ -28,6 +28,7 @@ void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_repository_commands(CLI::App& app);
 void add_search_command(CLI::App& app);
+void add_searches_command(CLI::App& app);
 void add_selection_commands(CLI::App& app);
 void add_schema_commands(CLI::App& app);
 void add_document_command(CLI::App& app);

@@ -51,6 +51,8 @@ struct IndexQuery {
   // From encode_grouping(), or empty. Rows with the same attributes in this field give one hit: the first in
   // the order of results. Rows without the field count singly. `after` and `collapse` are then ignored.
   std::string group_field;
+  // Unless empty, with group_field: the hits are instead the first k / n rows of each of these n groups.
+  std::vector<ValueDigest> group_keys;
   // Unless zero, the hits end with the first hit of this many documents. A plain passage counts as one. It is
   // ignored with collapse or group_field.
   uint32_t max_document_count = 0;

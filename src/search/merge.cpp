@@ -80,6 +80,21 @@ std::vector<SearchHit*> select_distinct_values(const SearchRequest& request, std
   return winners;
 }
 
+std::vector<SearchHit*> select_group_members(const SearchRequest& request, std::span<HitList> lists) {
+  absl::flat_hash_map<ValueDigest, size_t> free_counts;
+  for (const ValueDigest key : request.group_keys) {
+    free_counts[key] = request.k / request.group_keys.size();
+  }
+  std::vector<SearchHit*> winners;
+  for (SearchHit* hit : select_best_hits(lists, request.k * lists.size())) {
+    if (size_t& free_count = free_counts[hit->collapse_key]; free_count != 0) {
+      --free_count;
+      winners.push_back(hit);
+    }
+  }
+  return winners;
+}
+
 }  // namespace
 
 std::vector<SearchHit*> select_best_hits(std::span<HitList> lists, size_t count) {
@@ -105,6 +120,8 @@ std::vector<SearchHit> merge_hits(const SearchJob& job, std::span<HitList> lists
   std::vector<SearchHit*> winners;
   if (request.collapse) {
     winners = select_distinct_texts(job, lists);
+  } else if (!request.group_keys.empty()) {
+    winners = select_group_members(request, lists);
   } else {
     winners =
         request.is_collapsed() ? select_distinct_values(request, lists) : select_best_hits(lists, request.k);

@@ -100,6 +100,11 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_k(limits.k);
     query.set_text_count(limits.text_count);
     query.set_max_document_count(limits.max_document_count);
+    query.set_distance_limit(job->max_distance == UINT32_MAX ? 0 : job->max_distance + 1);
+    for (const ValueDigest key : request.group_keys) {
+      query.add_group_keys(absl::Uint128Low64(key));
+      query.add_group_keys(absl::Uint128High64(key));
+    }
     query.set_collapse(request.collapse);
     query.set_is_batch(request.is_batch);
     query.set_schema_version_limit(request.schema_version ? *request.schema_version + 1 : 0);
@@ -151,7 +156,8 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
   std::vector<DecodedScanQuery> queries;
   queries.reserve(message.queries_size());
   for (const proto::ScanQuery& query : message.queries()) {
-    if (query.k() == 0 || std::cmp_greater(query.filter_number(), message.filters_size())) {
+    if (query.k() == 0 || std::cmp_less(query.k(), query.group_keys_size() / 2) ||
+        std::cmp_greater(query.filter_number(), message.filters_size())) {
       return make_error(ErrorCode::kInvalidArgument, "invalid scan query: k={}, filter_number={}", query.k(),
                         query.filter_number());
     }
@@ -167,6 +173,9 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
     if (query.schema_version_limit() != 0) {
       request.schema_version = query.schema_version_limit() - 1;
     }
+    for (int index = 0; index + 1 < query.group_keys_size(); index += 2) {
+      request.group_keys.push_back(absl::MakeUint128(query.group_keys(index + 1), query.group_keys(index)));
+    }
     if (query.has_after()) {
       request.cursor = {SpaceId{message.space()}, query.after().distance(), query.after().id()};
     }
@@ -174,6 +183,9 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
                        query.vector(),
                        {query.k(), query.text_count(), decode_threshold(query), /*may_guess=*/false,
                         query.max_document_count()}});
+    if (query.distance_limit() != 0) {
+      queries.back().max_distance = query.distance_limit() - 1;
+    }
   }
   for (const proto::WitnessedText& witnessed : message.witnessed_texts()) {
     if (witnessed.query_index() >= queries.size()) {

@@ -21,6 +21,7 @@ struct DecodedScanQuery {
   SearchRequest request;  // With the query's text only if the vector is to be confirmed.
   EncodedVector vector;
   ScanLimits limits;
+  uint32_t max_distance = UINT32_MAX;  // As in SearchJob.
 };
 
 [[nodiscard]] Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanRequest& message);

@@ -48,7 +48,8 @@ double count_spare_texts(const ScanLimits& limits, double share) {
 
 void apply_guessed_distance(ScanPlan& plan) {
   ScanLimits& limits = plan.limits;
-  if (limits.may_guess && plan.job && plan.job->guessed_max_distance) {
+  if (limits.may_guess && plan.job &&
+      plan.job->guessed_max_distance.value_or(UINT32_MAX) < plan.job->max_distance) {
     const HitPosition guess{*plan.job->guessed_max_distance, std::string(kLastId)};
     limits.threshold = std::min(limits.threshold.value_or(guess), guess);
   }
@@ -63,7 +64,7 @@ ScanLimits plan_scan(const SearchJob& job) {
   const uint32_t previous_hit_count = request.cursor ? request.cursor->hit_count : 0;
   return {
       .k = request.is_collapsed() ? std::min(request.k + previous_hit_count, kMaxCollapsedScanK) : request.k,
-      .text_count = previous_hit_count == 0 ? request.k : 0,
+      .text_count = previous_hit_count == 0 && request.content == HitContent::kText ? request.k : 0,
       // Every peer may hold a passage of each collapsed hit.
       .may_guess = !request.is_collapsed()};
 }

@@ -61,6 +61,7 @@ struct SearchJob {
   EpochFloorsPointer epoch_floors;  // See FloorCheck. If it is null, every shard gets a read fence.
   // A distance that the k-th hit is unlikely to exceed. Any value gives the same answer.
   std::optional<uint32_t> guessed_max_distance;
+  uint32_t max_distance = UINT32_MAX;  // From the request's min_score.
 };
 
 using SearchJobPointer = std::shared_ptr<const SearchJob>;
@@ -91,7 +92,8 @@ struct ScanReplies {
 struct TextReference {
   ShardId shard{};
   Version version = 0;
-  uint64_t id_hash = 0;  // Of the hit's ID, which a flipped bit in the index may have changed.
+  uint64_t id_hash = 0;     // Of the hit's ID, which a flipped bit in the index may have changed.
+  bool omits_text = false;  // For HitContent::kMetadata.
 };
 
 struct PassageText {

@@ -40,6 +40,13 @@ struct SearchCursor {
   std::vector<ShardExclusion> excluded;
 };
 
+// What the hits of a search have. Without its text, a hit's distance is not verified.
+enum class HitContent : uint8_t {
+  kNone,
+  kMetadata,  // And a text that has only the page and the clause.
+  kText,      // And the metadata.
+};
+
 struct SearchRequest {
   std::string query;
   uint32_t k = 10;
@@ -49,7 +56,13 @@ struct SearchRequest {
   std::string filter;
   bool collapse = false;       // By text.
   std::string collapse_field;  // From encode_grouping(), or empty.
-  // Set if the two above depend on the schema. A shard with a later one rejects the search.
+  // Unless zero, k counts groups. See search_groups(), which alone reads it.
+  uint32_t hits_per_group = 0;
+  // See IndexQuery::group_keys. The cursor then gives only the space and the excluded shards.
+  std::vector<ValueDigest> group_keys;
+  std::optional<double> min_score;
+  HitContent content = HitContent::kText;
+  // Set if filter or collapse_field depends on the schema. A shard with a later one rejects the search.
   std::optional<uint64_t> schema_version;
   std::optional<SearchCursor> cursor;
   bool allow_partial = true;
@@ -82,6 +95,7 @@ struct SearchHit {
   SharedText metadata;
   double score = 0;  // Set when the distance has been verified.
   std::optional<double> rerank_score;
+  std::optional<uint32_t> group_index;  // With hits_per_group: the rank of its group on the page.
 };
 
 inline size_t count_hit_bytes(std::span<const SearchHit> hits) {

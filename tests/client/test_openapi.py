@@ -129,6 +129,8 @@ def call_passage_operations(api):
     api.call_operation("getPassage", status=404)
     assert api.call_operation("writePassages")["errors"]
     assert api.call_operation("search")["hits"]
+    assert api.call_operation("runSearches")["results"][0]["hits"]
+    assert api.call_operation("runSearches", {"searches": [{"query": " "}]})["results"][0]["error"]
     ranged = {
         "query": "notice",
         "collapse": True,

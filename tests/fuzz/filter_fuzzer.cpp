@@ -24,8 +24,9 @@ Status check_line(std::vector<FieldAttributes>& attributes, const InputLine& lin
   FilterBinder binder(std::make_shared<const Schema>(
       1, std::vector<FieldDeclaration>{{"b", FieldType::parse("date", "dmy").value()},
                                        {"c", FieldType::parse("number").value()}}));
-  if (const auto request = parse_search_request(line.text, R"([{"a":{"none_of":1}}])", binder)) {
-    DRIFTLESS_CHECK(!parse_filter_text(request->filter).value().matches(extract_attributes(R"({"a":1})")));
+  if (const auto search = parse_search_request(line.text, R"([{"a":{"none_of":1}}])", binder)) {
+    DRIFTLESS_CHECK(
+        !parse_filter_text(search->request.filter).value().matches(extract_attributes(R"({"a":1})")));
   }
   if (const auto key = parse_key_definition(line.text, binder)) {
     DRIFTLESS_CHECK(parse_filter_text(build_mandatory_filter(*key)));

@@ -23,6 +23,9 @@ struct SearchOptions {
   std::string cursor;
   bool collapse = false;
   std::optional<std::string> collapse_field;
+  std::optional<int64_t> hits_per_group;
+  std::optional<double> min_score;
+  std::vector<std::string> fields;
   bool rerank = false;
   bool requires_full_answer = false;
   bool prints_json = false;
@@ -76,6 +79,15 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
   request["collapse"] =
       options.collapse_field ? json::value(*options.collapse_field) : json::value(options.collapse);
   request["rerank"] = options.rerank;
+  if (options.hits_per_group) {
+    request["hits_per_group"] = *options.hits_per_group;
+  }
+  if (options.min_score) {
+    request["min_score"] = *options.min_score;
+  }
+  if (!options.fields.empty()) {
+    request["fields"] = json::array(options.fields.begin(), options.fields.end());
+  }
   options.text_conditions.add_request_fields(request);
   if (!options.cursor.empty()) {
     request["cursor"] = options.cursor;
@@ -114,11 +126,20 @@ void add_search_command(CLI::App& app) {
       ->add_option("--collapse-field", options->collapse_field,
                    "Print only the best hit for each value of this metadata field")
       ->excludes("--collapse");
+  command
+      ->add_option("--hits-per-group", options->hits_per_group,
+                   "Print this many hits for each of the k best values")
+      ->needs("--collapse-field");
+  command->add_option("--min-score", options->min_score, "Leave out the hits with a lower score");
   command->add_option("--cursor", options->cursor,
                       "The next_cursor of the previous page, as --json prints it");
   command->add_flag("--require-full", options->requires_full_answer,
                     "Fail instead of printing a partial answer");
   command->add_flag("--json", options->prints_json, "Print the response as JSON");
+  command->add_option("--fields", options->fields, "The members of each hit to print, such as id,score")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs("--json");
   set_client_callback(*command, [options](GatewayClient& client) { return run_search(client, *options); });
 }
 

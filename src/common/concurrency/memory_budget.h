@@ -40,6 +40,11 @@ class MemoryReservation {
   // Ignores the capacity. For memory that is allocated already.
   void resize(size_t byte_count);
 
+  // Returns an empty reservation in the same budget, for a part of the request that runs concurrently.
+  std::shared_ptr<MemoryReservation> create_sibling() const {
+    return std::make_shared<MemoryReservation>(budget_);
+  }
+
   size_t get_byte_count() const { return byte_count_; }
   const MemoryBudget& get_budget() const { return *budget_; }
 

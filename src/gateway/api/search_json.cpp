@@ -1,8 +1,7 @@
 #include "gateway/api/search_json.h"
 
-#include <fmt/compile.h>
-
-#include <iterator>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include "common/json.h"
 #include "common/limits.h"
@@ -20,6 +19,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint32_t kMaxTimeoutMs = 60000;
+constexpr uint32_t kMaxHitsPerGroup = 100;
+constexpr uint32_t kMaxGroupedHitCount = 10000;
 
 Result<std::string> parse_query(const json::value& value) {
   if (!value.is_string()) {
@@ -63,8 +64,19 @@ Result<bool> parse_priority(const json::value& value) {
   return value == "batch";
 }
 
+Result<double> parse_min_score(const json::value& value) {
+  double score = 0;
+  // A number with many digits is not stored as a double.
+  if (!absl::SimpleAtod(format_json(value), &score)) {
+    return make_error(ErrorCode::kInvalidArgument, "min_score is {}: expected a number",
+                      abbreviate_json(value));
+  }
+  return score;
+}
+
 Status parse_field(std::string_view field, const json::value& value, FilterBinder& binder,
-                   SearchRequest& request) {
+                   ApiSearch& search) {
+  SearchRequest& request = search.request;
   if (field == "query") {
     return assign_result(request.query, parse_query(value));
   }
@@ -77,8 +89,14 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
   if (field == "collapse") {
     return parse_collapse(value, binder, request);
   }
-  if (field == "filter" || field == "cursor" || field == "rerank") {
+  if (field == "filter" || field == "cursor" || field == "rerank" || field == "hits_per_group") {
     return {};  // They are read last, because they depend on other input.
+  }
+  if (field == "min_score") {
+    return assign_result(request.min_score, parse_min_score(value));
+  }
+  if (field == "fields") {
+    return assign_result(search.fields, HitFields::parse(value));
   }
   if (field == "allow_partial") {
     return assign_result(request.allow_partial, parse_boolean_field(field, value));
@@ -90,11 +108,11 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
     return assign_result(request.timeout, parse_integer_field(field, value, 1, kMaxTimeoutMs));
   }
   // Ignoring a misspelled "filter" would give a wrong answer.
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "unknown field {}: expected query, k, filter, contains, excludes, match, scope, collapse, rerank, "
-      "cursor, allow_partial, priority or timeout_ms",
-      abbreviate_json(json::value(field)));
+  return make_error(ErrorCode::kInvalidArgument,
+                    "unknown field {}: expected query, k, filter, contains, excludes, match, scope, "
+                    "collapse, hits_per_group, "
+                    "min_score, fields, rerank, cursor, allow_partial, priority or timeout_ms",
+                    abbreviate_json(json::value(field)));
 }
 
 Status parse_rerank(const json::value& value, SearchRequest& request) {
@@ -111,41 +129,41 @@ Status parse_rerank(const json::value& value, SearchRequest& request) {
   return {};
 }
 
-void append_hit(std::string& output, const SearchHit& hit, bool shows_version) {
-  output += R"({"id":)";
-  append_json_string(output, hit.id);
-  std::array<char, 64> numbers;  // Formatting into output would resize it for each piece.
-  const char* numbers_end =
-      fmt::format_to(numbers.data(), FMT_COMPILE(R"(,"distance":{},"score":{})"), hit.distance, hit.score);
-  output.append(numbers.data(), numbers_end - numbers.data());
-  if (hit.rerank_score) {
-    fmt::format_to(std::back_inserter(output), R"(,"rerank_score":{})", *hit.rerank_score);
+Status parse_hits_per_group(const json::value& value, SearchRequest& request) {
+  const Result<uint32_t> count = parse_integer_field("hits_per_group", value, 1, kMaxHitsPerGroup);
+  DRIFTLESS_RETURN_IF_ERROR(count);
+  if (request.collapse_field.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "hits_per_group is {}, but collapse names no field: add the field whose values are the groups",
+        *count);
   }
-  append_version(output, hit.version, shows_version);
-  output += ',';
-  if (hit.copy_count != 0) {
-    fmt::format_to(std::back_inserter(output), R"("copy_count":{},)", hit.copy_count);
+  if (const uint32_t k = request.reranked_hit_count.value_or(request.k); k * *count > kMaxGroupedHitCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "k is {} and hits_per_group is {}: their product may be up to {}", k, *count,
+                      kMaxGroupedHitCount);
   }
-  append_passage_content(output, hit.text.view(), hit.metadata.view());
-  output += '}';
+  request.hits_per_group = *count;
+  return {};
 }
 
 }  // namespace
 
-Result<SearchRequest> parse_search_request(std::string_view body, std::string_view mandatory_filter,
-                                           FilterBinder& binder, const DateOrderRules& date_order) {
+Result<ApiSearch> parse_search_request(std::string_view body, std::string_view mandatory_filter,
+                                       FilterBinder& binder, const DateOrderRules& date_order) {
   Result<json::value> document = parse_json(body);
   DRIFTLESS_RETURN_IF_ERROR(document);
   if (!document->is_object()) {
     return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with the field query",
                       abbreviate_json(*document));
   }
-  SearchRequest request;
+  ApiSearch search;
+  SearchRequest& request = search.request;
   TextConditions text_conditions;
   for (const auto& [field, value] : document->get_object()) {
     DRIFTLESS_RETURN_IF_ERROR(is_text_condition_field(field)
                                   ? parse_text_condition(field, value, text_conditions)
-                                  : parse_field(field, value, binder, request));
+                                  : parse_field(field, value, binder, search));
   }
   if (request.query.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "query is missing: expected text to search for");
@@ -159,6 +177,11 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
       rerank != nullptr && !rerank->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(parse_rerank(*rerank, request));
   }
+  if (const json::value* count = document->get_object().if_contains("hits_per_group");
+      count != nullptr && !count->is_null()) {
+    DRIFTLESS_RETURN_IF_ERROR(parse_hits_per_group(*count, request));
+  }
+  request.content = request.reranked_hit_count ? HitContent::kText : search.fields.get_content();
   if (json::value* filter = document->get_object().if_contains("filter");
       filter != nullptr && !filter->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(
@@ -174,7 +197,29 @@ Result<SearchRequest> parse_search_request(std::string_view body, std::string_vi
                       "timeout_ms is {}: a search with text conditions needs at least {}",
                       request.timeout.count(), kMinTextSearchTimeout.count());
   }
-  return request;
+  return search;
+}
+
+Result<std::vector<std::string>> split_search_list(std::string_view body) {
+  const Result<json::value> document = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(document);
+  const json::value* searches = is_json_object(*document) && document->get_object().size() == 1
+                                    ? document->get_object().if_contains("searches")
+                                    : nullptr;
+  if (searches == nullptr || !searches->is_array()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the body is {}: expected an object with only the list searches",
+                      abbreviate_json(*document));
+  }
+  if (searches->get_array().size() > kMaxListedSearchCount) {
+    return make_error(ErrorCode::kInvalidArgument, "searches has {} elements: the limit is {}",
+                      searches->get_array().size(), kMaxListedSearchCount);
+  }
+  std::vector<std::string> bodies;
+  for (const json::value& search : searches->get_array()) {
+    bodies.push_back(format_json(search));
+  }
+  return bodies;
 }
 
 std::string_view get_exclusion_name(proto::ExclusionReason reason) {
@@ -201,43 +246,6 @@ void append_passage_content(std::string& output, std::string_view text, std::str
   append_text_members(output, text, LayoutSyntax::kTopLevel);
   output += R"(,"metadata":)";
   output += metadata.empty() ? "{}" : metadata;
-}
-
-Result<std::string> format_search_answer(const SearchAnswer& answer, Duration elapsed, bool shows_versions,
-                                         MemoryReservation& memory) {
-  constexpr size_t kOverheadBytes = 160;
-  size_t expected_bytes = kOverheadBytes;
-  for (const SearchHit& hit : answer.hits) {
-    expected_bytes += kOverheadBytes + hit.id.size() + hit.text.size() + hit.metadata.size();
-  }
-  const size_t answer_bytes = memory.get_byte_count();
-  DRIFTLESS_RETURN_IF_ERROR(memory.try_grow(expected_bytes));
-  std::string output;
-  output.reserve(expected_bytes);
-  output += R"({"hits":[)";
-  for (const SearchHit& hit : answer.hits) {
-    output += &hit == answer.hits.data() ? "" : ",";
-    append_hit(output, hit, shows_versions);
-    if (output.size() > expected_bytes) {  // An escaped character takes up to six bytes.
-      DRIFTLESS_RETURN_IF_ERROR(memory.try_resize(answer_bytes + output.size()));
-    }
-  }
-  const auto elapsed_us = std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
-  fmt::format_to(
-      std::back_inserter(output),
-      FMT_COMPILE(
-          R"(],"space":"{}","partial":{},"took_ms":{},"shards":{{"total":{},"searched":{},"excluded":[)"),
-      format_space_id(answer.space), !answer.excluded.empty(), static_cast<double>(elapsed_us) / 1000,
-      answer.shard_count, answer.shard_count - answer.excluded.size());
-  for (const ShardExclusion& exclusion : answer.excluded) {
-    fmt::format_to(std::back_inserter(output), R"({}{{"shard":{},"reason":"{}"}})",
-                   &exclusion == answer.excluded.data() ? "" : ",", to_underlying(exclusion.shard),
-                   get_exclusion_name(exclusion.reason));
-  }
-  output += R"(]},"next_cursor":)";
-  output += answer.next_cursor.empty() ? "null" : '"' + answer.next_cursor + '"';
-  output += '}';
-  return output;
 }
 
 }  // namespace driftless

@@ -1,23 +1,29 @@
-// The JSON forms of POST /v1/search.
+// The JSON form of a search, and the parts that its hits share with other replies.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "gateway/api/search_answer_json.h"
 #include "query/filter_binding.h"
 #include "search/search_types.h"
 
 namespace driftless {
 
-// mandatory_filter is the caller's, and becomes part of the request's filter.
-[[nodiscard]] Result<SearchRequest> parse_search_request(std::string_view body,
-                                                         std::string_view mandatory_filter,
-                                                         FilterBinder& binder,
-                                                         const DateOrderRules& date_order = {});
+inline constexpr size_t kMaxListedSearchCount = 1000;
 
-// Fails if memory cannot grow by the size of the result.
-[[nodiscard]] Result<std::string> format_search_answer(const SearchAnswer& answer, Duration elapsed,
-                                                       bool shows_versions, MemoryReservation& memory);
+struct ApiSearch {
+  SearchRequest request;
+  HitFields fields;
+};
+
+// mandatory_filter is the caller's, and becomes part of the request's filter.
+[[nodiscard]] Result<ApiSearch> parse_search_request(std::string_view body, std::string_view mandatory_filter,
+                                                     FilterBinder& binder,
+                                                     const DateOrderRules& date_order = {});
+
+// Returns the body of each search of a POST /v1/searches.
+[[nodiscard]] Result<std::vector<std::string>> split_search_list(std::string_view body);
 
 // Appends `,"version":...`, with null unless is_shown.
 void append_version(std::string& output, Version version, bool is_shown);

@@ -1,124 +1,235 @@
+#include "common/concurrency/concurrent_tasks.h"
 #include "common/json.h"
+#include "common/text.h"
 #include "gateway/api/migration_guard.h"
 #include "gateway/api/routes.h"
 #include "gateway/api/search_json.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
 #include "gateway/search/field_check.h"
+#include "gateway/search/group_expansion.h"
 #include "gateway/search/search_metrics.h"
 #include "gateway/search/search_service.h"
+#include "gateway/selection/change_audit.h"
 #include "query/filter_cost.h"
+#include "security/rate_limiter.h"
 
 namespace driftless {
 namespace {
 
-void audit_answer(AuditRecord& audit, const SearchAnswer& answer) {
+// The searches of one POST /v1/searches that run at once.
+constexpr size_t kMaxConcurrentSearchCount = 32;
+
+// One search of a request.
+struct SearchCall {
+  const Caller& caller;
+  std::string body;
+  std::string_view date_order;
+  std::stop_token disconnect;
+  std::shared_ptr<MemoryReservation> memory;
+
+  // These are set once the body has been parsed.
+  std::string audited_query;
+  HitFields fields;
+  Duration timeout{};
+};
+
+std::string format_hit_ids(const SearchAnswer& answer) {
   std::string ids = "[";
   for (const SearchHit& hit : answer.hits) {
     ids += ids.size() == 1 ? "" : ",";
     append_json_string(ids, hit.id);
   }
-  audit.add_string("space", format_space_id(answer.space));
-  audit.add_json("partial", answer.excluded.empty() ? "false" : "true");
-  audit.add_json("ids", ids + ']');
+  return ids + ']';
 }
 
-// Searches under the binder's schema, and sets timeout to that of the request.
-Task<Result<SearchAnswer>> attempt_search(const GatewayContext& context, SearchService& search_service,
-                                          ApiRequest& request, FilterBinder& binder, bool is_retry,
-                                          Duration& timeout) {
-  const Caller& caller = request.caller;
-  Result<SearchRequest> search =
-      co_await run_request_parser(context, estimate_search_bytes(request.http.body), [&] {
-        return parse_date_order(join_header_values(request.http.headers, kDateOrderHeader))
-            .and_then([&](const DateOrderRules& date_order) {
-              return parse_search_request(request.http.body, caller.mandatory_filter, binder, date_order);
-            });
-      });
-  if (!search) {
-    co_return tl::unexpected(search.error());
+void audit_search(AuditRecord& audit, const SearchCall& call, const Result<SearchAnswer>& answer) {
+  if (!call.audited_query.empty()) {
+    audit.add_string("query", call.audited_query);
   }
-  if (caller.audit && !is_retry) {
-    caller.audit->add_string("query", search->query);
+  if (answer) {
+    audit.add_string("space", format_space_id(answer->space));
+    audit.add_json("partial", answer->excluded.empty() ? "false" : "true");
+    audit.add_json("ids", format_hit_ids(*answer));
   }
-  if (const Status status = check_phrases_are_decidable(context, search->filter); !status) {
-    co_return tl::unexpected(status.error());
+}
+
+// Returns an element of the audit line's list "searches".
+std::string format_audit_entry(size_t index, const SearchCall& call, const Result<SearchAnswer>& answer) {
+  std::string entry = fmt::format(R"({{"index":{},"query":)", index);
+  append_json_string(entry, call.audited_query);
+  if (!answer) {
+    append_json_string(entry += R"(,"error":)", make_printable(answer.error().message));
+    return entry + '}';
   }
-  timeout = search->timeout;
-  search->is_batch |= caller.has_batch_priority;
-  search->cancellation = request.http.disconnect;
-  search->memory = request.http.response_memory;
-  if (!binder.has_used_schema()) {
+  return fmt::format(R"({},"space":"{}","partial":{},"ids":{}}})", entry, format_space_id(answer->space),
+                     !answer->excluded.empty(), format_hit_ids(*answer));
+}
+
+// Returns an element of "results": the body of the error's response, and its status.
+std::string format_error_result(const Error& error) {
+  const HttpResponse response = make_error_response(error);
+  return fmt::format(R"({{"status":{},{})", response.status, std::string_view(response.body).substr(1));
+}
+
+class SearchHandler {
+ public:
+  SearchHandler(const GatewayContext& context, SearchService& search_service)
+      : context_(context), search_service_(search_service), field_check_(context) {}
+
+  Task<HttpResponse> handle_search(ApiRequest request) {
+    const TimePoint start_time = Clock::now();
+    const std::string date_order = join_header_values(request.http.headers, kDateOrderHeader);
+    SearchCall call{request.caller, std::move(request.http.body), date_order, request.http.disconnect,
+                    request.http.response_memory};
     std::ignore = HttpRequest(std::move(request.http));  // Frees it while it is in the processor's cache.
+    const Result<SearchAnswer> answer = co_await search_with_schema(call);
+    if (request.caller.audit) {
+      audit_search(*request.caller.audit, call, answer);
+    }
+    if (!answer) {
+      co_return make_error_response(answer.error());
+    }
+    Result<std::string> body = co_await format_answer(call, *answer, start_time);
+    HttpResponse response = make_json_response(std::move(body));
+    response.headers.emplace_back("Server-Timing", format_server_timing(answer->times));
+    co_return response;
   }
-  co_return co_await search_service.search(std::move(*search));
-}
 
-// The shards reject a search under an old schema, so the cached one serves until a search fails.
-Task<Result<SearchAnswer>> search_with_schema(const GatewayContext& context, SearchService& search_service,
-                                              SearchFieldCheck& field_check, ApiRequest& request) {
-  const TimePoint start_time = Clock::now();
-  Duration timeout{};
-  FilterBinder binder(context.schema_cache.get_schema());
-  for (bool is_retry = false;; is_retry = true) {
-    Result<SearchAnswer> answer =
-        co_await attempt_search(context, search_service, request, binder, is_retry, timeout);
-    if (answer) {
-      // An excluded shard may have the field.
-      const std::vector<UndeclaredField> fields =
-          list_unknown_fields(context, binder.get_undeclared_fields());
-      if (fields.empty() || !answer->excluded.empty() || !request.caller.mandatory_filter.empty()) {
+  Task<HttpResponse> handle_search_list(ApiRequest request) {
+    const Caller& caller = request.caller;
+    Result<std::vector<std::string>> bodies = co_await run_request_parser(
+        context_, request.http.body.size(), [&] { return split_search_list(request.http.body); });
+    if (!bodies) {
+      co_return make_error_response(bodies.error());
+    }
+    if (caller.rate_limiter && !bodies->empty()) {
+      caller.rate_limiter->charge_requests(bodies->size() - 1);
+    }
+    const std::string date_order = join_header_values(request.http.headers, kDateOrderHeader);
+    MemoryReservation& memory = *request.http.response_memory;
+    ChangeAudit audit(request, "searches");
+    std::vector<std::string> results(bodies->size());
+    const IndexedTask run_search = [&](size_t index) -> Task<Status> {
+      const TimePoint start_time = Clock::now();
+      SearchCall call{caller, std::move((*bodies)[index]), date_order, request.http.disconnect,
+                      memory.create_sibling()};
+      const Result<SearchAnswer> answer = co_await search_with_schema(call);
+      Result<std::string> result = answer.map([](const SearchAnswer&) { return std::string(); });
+      if (answer) {
+        result = co_await format_answer(call, *answer, start_time);
+      }
+      results[index] = result ? std::move(*result) : format_error_result(result.error());
+      if (call.disconnect.stop_requested()) {
+        co_return make_error(ErrorCode::kTimeout, "the client has disconnected");
+      }
+      co_return memory.try_grow(results[index].size()).and_then([&] {
+        return caller.audit ? audit.record_json(format_audit_entry(index, call, answer)) : Status();
+      });
+    };
+    const Status status = co_await run_concurrently(results.size(), kMaxConcurrentSearchCount, run_search);
+    audit.finish_audit();
+    if (!status) {
+      co_return make_error_response(status.error());
+    }
+    co_return co_await run_sized_work(context_, memory.get_byte_count(), [&] {
+      std::string body = R"({"results":[)";
+      body.reserve(body.size() + memory.get_byte_count() + results.size() + 2);
+      for (std::string& result : results) {
+        body.append(&result == results.data() ? "" : ",").append(std::exchange(result, {}));
+      }
+      return make_json_response(std::move(body += "]}"));
+    });
+  }
+
+ private:
+  Task<Result<std::string>> format_answer(const SearchCall& call, const SearchAnswer& answer,
+                                          TimePoint start_time) {
+    return run_sized_work(context_, count_hit_bytes(answer.hits), [&call, &answer, start_time] {
+      return format_search_answer(
+          answer, {call.fields, call.caller.may_see_versions(), Clock::now() - start_time}, *call.memory);
+    });
+  }
+
+  // Searches under the binder's schema.
+  Task<Result<SearchAnswer>> attempt_search(SearchCall& call, FilterBinder& binder) {
+    Result<ApiSearch> search = co_await run_request_parser(context_, estimate_search_bytes(call.body), [&] {
+      return parse_date_order(call.date_order).and_then([&](const DateOrderRules& date_order) {
+        return parse_search_request(call.body, call.caller.mandatory_filter, binder, date_order);
+      });
+    });
+    if (!search) {
+      co_return tl::unexpected(search.error());
+    }
+    SearchRequest& request = search->request;
+    call.audited_query = call.caller.audit ? request.query : "";
+    call.fields = search->fields;
+    call.timeout = request.timeout;
+    if (const Status status = check_phrases_are_decidable(context_, request.filter); !status) {
+      co_return tl::unexpected(status.error());
+    }
+    request.is_batch |= call.caller.has_batch_priority;
+    request.cancellation = call.disconnect;
+    request.memory = call.memory;
+    if (!binder.has_used_schema()) {
+      std::ignore = std::string(std::move(call.body));
+    }
+    if (request.hits_per_group != 0) {
+      co_return co_await search_groups(context_, search_service_, binder.get_schema(), std::move(request));
+    }
+    co_return co_await search_service_.search(std::move(request));
+  }
+
+  // The shards reject a search under an old schema, so the cached one serves until a search fails.
+  Task<Result<SearchAnswer>> search_with_schema(SearchCall& call) {
+    const TimePoint start_time = Clock::now();
+    FilterBinder binder(context_.schema_cache.get_schema());
+    while (true) {
+      Result<SearchAnswer> answer = co_await attempt_search(call, binder);
+      if (answer) {
+        // An excluded shard may have the field.
+        const std::vector<UndeclaredField> fields =
+            list_unknown_fields(context_, binder.get_undeclared_fields());
+        if (fields.empty() || !answer->excluded.empty() || !call.caller.mandatory_filter.empty()) {
+          co_return answer;
+        }
+        const Status status =
+            co_await field_check_.check_fields(fields, answer->hits, start_time + call.timeout);
+        co_return status.map([&] { return std::move(*answer); });
+      }
+      if (answer.error().code != ErrorCode::kInvalidArgument || !binder.has_used_schema() ||
+          !context_.topology_source.get_topology()) {
         co_return answer;
       }
-      const Status status = co_await field_check.check_fields(fields, answer->hits, start_time + timeout);
-      co_return status.map([&] { return std::move(*answer); });
-    }
-    if (answer.error().code != ErrorCode::kInvalidArgument || !binder.has_used_schema() ||
-        !context.topology_source.get_topology()) {
-      co_return answer;
-    }
-    const SchemaPointer used_schema = binder.get_schema();
-    if (context.schema_cache.get_schema() == used_schema) {
-      std::ignore = co_await run_on_cluster_loop(context, refresh_schema(context));
-    }
-    binder = FilterBinder(context.schema_cache.get_schema());
-    if (binder.get_schema() == used_schema) {
-      answer.error().code = answer.error().message == kOldSchemaRejection ? ErrorCode::kUnavailable
-                                                                          : ErrorCode::kInvalidArgument;
-      co_return answer;
+      const SchemaPointer used_schema = binder.get_schema();
+      if (context_.schema_cache.get_schema() == used_schema) {
+        std::ignore = co_await run_on_cluster_loop(context_, refresh_schema(context_));
+      }
+      binder = FilterBinder(context_.schema_cache.get_schema());
+      if (binder.get_schema() == used_schema) {
+        answer.error().code = answer.error().message == kOldSchemaRejection ? ErrorCode::kUnavailable
+                                                                            : ErrorCode::kInvalidArgument;
+        co_return answer;
+      }
     }
   }
-}
 
-Task<HttpResponse> handle_search(const GatewayContext& context, SearchService& search_service,
-                                 const std::shared_ptr<SearchFieldCheck>& field_check, ApiRequest request) {
-  const TimePoint start_time = Clock::now();
-  const Caller& caller = request.caller;
-  const std::shared_ptr<MemoryReservation> memory = request.http.response_memory;
-  const Result<SearchAnswer> answer =
-      co_await search_with_schema(context, search_service, *field_check, request);
-  if (!answer) {
-    co_return make_error_response(answer.error());
-  }
-  if (caller.audit) {
-    audit_answer(*caller.audit, *answer);
-  }
-  co_return co_await run_sized_work(context, count_hit_bytes(answer->hits), [&] {
-    HttpResponse response = make_json_response(
-        format_search_answer(*answer, Clock::now() - start_time, caller.may_see_versions(), *memory));
-    response.headers.emplace_back("Server-Timing", format_server_timing(answer->times));
-    return response;
-  });
-}
+  const GatewayContext& context_;
+  SearchService& search_service_;
+  SearchFieldCheck field_check_;
+};
 
 }  // namespace
 
 void add_search_routes(Router& router, const GatewayContext& context, SearchService& search_service) {
+  const auto handler = std::make_shared<SearchHandler>(context, search_service);
   // A sync of the audit log on a busy disk would exceed the latency objective.
   router.add_route({"POST", "/v1/search", Role::kRead,
-                    std::bind_front(handle_search, std::cref(context), std::ref(search_service),
-                                    std::make_shared<SearchFieldCheck>(context)),
-                    kMaxJsonBodyBytes, AuditDurability::kWritten, RoutePriority::kLatencyCritical});
+                    std::bind_front(&SearchHandler::handle_search, handler), kMaxJsonBodyBytes,
+                    AuditDurability::kWritten, RoutePriority::kLatencyCritical});
+  router.add_route({"POST", "/v1/searches", Role::kRead,
+                    std::bind_front(&SearchHandler::handle_search_list, handler), kMaxJsonBodyBytes,
+                    AuditDurability::kWritten, RoutePriority::kLatencyCritical});
 }
 
 }  // namespace driftless

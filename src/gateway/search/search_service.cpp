@@ -73,6 +73,9 @@ Status check_unreachable_shards(const SearchAnswer& answer, const Topology& topo
 }
 
 Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
+  if (request.min_score) {  // See find_max_distance().
+    std::erase_if(answer.hits, [&](const SearchHit& hit) { return hit.score < *request.min_score; });
+  }
   if (request.cursor) {
     std::ranges::copy(request.cursor->excluded, std::back_inserter(answer.excluded));
     std::ranges::sort(answer.excluded, {}, &ShardExclusion::shard);
@@ -88,6 +91,15 @@ Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer 
     answer.next_cursor = format_cursor(request, answer.space, answer.hits.back(), answer.excluded);
   }
   return answer;
+}
+
+// Returns the greatest distance whose score reaches min_score, or zero if there is none.
+uint32_t find_max_distance(const SpaceScorer& scorer, double min_score) {
+  uint32_t distance = 0;
+  for (uint32_t step = 1U << 31; step != 0; step /= 2) {
+    distance += scorer.compute_score(distance + step) >= min_score ? step : 0;
+  }
+  return distance;
 }
 
 // The latency of an answer that waited for an unreachable shard says nothing about the load.
@@ -222,6 +234,9 @@ Task<Status> SearchService::verify_answer(SearchJob& job, SearchAnswer& answer) 
   // The largest answers go to workers of a lower priority, so that no ordinary search waits behind them.
   const size_t byte_count = count_hit_bytes(answer.hits);
   const bool is_batch = job.request->is_batch;
+  if (job.request->content != HitContent::kText) {
+    co_return verify_hits();
+  }
   if (!is_batch && (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes)) {
     co_return co_await run_sized_work(context_, byte_count, verify_hits);
   }
@@ -265,6 +280,11 @@ Status SearchService::embed_query(SearchJob& job) const {
       context_.drift.embed_verified(job.space, {&query, 1}, TextRole::kQuery, Detector::kQueryWitness);
   DRIFTLESS_RETURN_IF_ERROR(vectors);
   job.vector = vectors->front();
+  if (const std::optional<double> min_score = job.request->min_score) {
+    // Without the model, the verification fails.
+    const ModelBundlePointer model = context_.drift.find_model(job.space);
+    job.max_distance = model ? find_max_distance(*model->get_scorer(), *min_score) : UINT32_MAX;
+  }
   observe_stage(SearchStage::kEmbed, Clock::now() - start_time);
   return {};
 }

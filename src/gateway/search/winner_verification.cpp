@@ -89,7 +89,9 @@ Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<S
     return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded",
                       format_space_id(job.space));
   }
-  const auto mismatches = find_mismatches(context.drift, job, model->get_scorer(), hits);
+  const auto mismatches = job.request->content == HitContent::kText
+                              ? find_mismatches(context.drift, job, model->get_scorer(), hits)
+                              : std::vector<const SearchHit*>();
   observe_stage(SearchStage::kVerify, Clock::now() - start_time);
   DRIFTLESS_RETURN_IF_ERROR(mismatches);
   if (mismatches->empty()) {

@@ -16,6 +16,15 @@ Status ChangeAudit::record_id(std::string_view id) {
   }
   ids_ += ids_.empty() ? "" : ",";
   append_json_string(ids_, id);
+  return write_full_line();
+}
+
+Status ChangeAudit::record_json(std::string_view element) {
+  ids_.append(ids_.empty() ? "" : ",").append(element);
+  return write_full_line();
+}
+
+Status ChangeAudit::write_full_line() {
   if (ids_.size() < kMaxAuditLineBytes) {
     return {};
   }

@@ -13,16 +13,20 @@ class ChangeAudit {
 
   // Writes a line of its own for each MiB of IDs.
   [[nodiscard]] Status record_id(std::string_view id);
+  // The same for an element of another type. Requires an audit record.
+  [[nodiscard]] Status record_json(std::string_view element);
   // Adds the remaining IDs to the request's audit record.
   void finish_audit() const;
 
   uint64_t get_passage_count() const { return passage_count_; }
 
  private:
+  Status write_full_line();
+
   const ApiRequest& request_;
   const std::string_view field_;
   uint64_t passage_count_ = 0;
-  std::string ids_;  // JSON strings, separated by commas.
+  std::string ids_;  // JSON values, separated by commas.
 };
 
 }  // namespace driftless

@@ -1,5 +1,6 @@
 #include "gateway/selection/shard_selection.h"
 
+#include "common/concurrency/concurrent_tasks.h"
 #include "gateway/routing/replica_call.h"
 #include "words/text_conditions.h"
 
@@ -11,27 +12,6 @@ namespace {
 constexpr std::chrono::milliseconds kExpensiveReadLimit{8000};
 constexpr std::chrono::milliseconds kExpensiveReadTimeout = kExpensiveReadLimit + std::chrono::seconds(3);
 constexpr std::chrono::milliseconds kExpensiveReadHedgeDelay{2000};
-
-struct ShardQueue {
-  std::vector<ShardId> shards;
-  size_t next_index = 0;
-  size_t running_count = 0;
-  Status status;
-  Callback<void(Status)> on_done;
-};
-
-Task<> drain_queue(std::shared_ptr<ShardQueue> queue, const ShardVisitor& visit_shard) {
-  while (queue->status && queue->next_index < queue->shards.size()) {
-    const ShardId shard = queue->shards[queue->next_index++];
-    const Status status = co_await visit_shard(shard);
-    if (queue->status) {
-      queue->status = status;
-    }
-  }
-  if (--queue->running_count == 0) {
-    std::exchange(queue->on_done, nullptr)(queue->status);
-  }
-}
 
 }  // namespace
 
@@ -74,22 +54,12 @@ Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
 
 Task<Status> visit_shards(std::vector<ShardId> shards, size_t max_concurrency,
                           const ShardVisitor& visit_shard) {
-  if (shards.empty()) {
-    co_return Status();
-  }
   const auto executor = co_await boost::asio::this_coro::executor;
   if (const RequestScope* scope = find_request_scope(executor)) {
     max_concurrency = std::min(max_concurrency, scope->max_shard_concurrency);
   }
-  co_return co_await await_callback<Status>([&](Callback<void(Status)> on_done) {
-    const auto queue = std::make_shared<ShardQueue>();
-    queue->shards = std::move(shards);
-    queue->running_count = std::min(max_concurrency, queue->shards.size());
-    queue->on_done = std::move(on_done);
-    for (size_t remaining_count = queue->running_count; remaining_count > 0; --remaining_count) {
-      spawn_task(executor, drain_queue(queue, visit_shard));
-    }
-  });
+  const IndexedTask visit_index = [&](size_t index) { return visit_shard(shards[index]); };
+  co_return co_await run_concurrently(shards.size(), max_concurrency, visit_index);
 }
 
 }  // namespace driftless

@@ -20,8 +20,9 @@ HitCollector::HitCollector(const IndexQuery& query, const std::vector<const Segm
     : query_(query),
       max_distance_(static_cast<int32_t>(std::min(query.max_distance, kLargestDistance))),
       hits_(make_hit_set(query)),
-      sweep_(query.group_field.empty() ? nullptr
-                                       : std::make_unique<RareGroupSweep>(query, segments, scorer)) {}
+      sweep_(query.group_field.empty() || !query.group_keys.empty()
+                 ? nullptr
+                 : std::make_unique<RareGroupSweep>(query, segments, scorer)) {}
 
 HitCollector::~HitCollector() = default;
 

@@ -189,9 +189,55 @@ class NearestGroups : public HitSet {
   absl::flat_hash_map<ValueDigest, std::set<HitEntry>::iterator> groups_;  // By group key, except 0.
 };
 
+// The nearest rows of each of some groups.
+class GroupMembers : public HitSet {
+ public:
+  explicit GroupMembers(const IndexQuery& query) {
+    for (const ValueDigest key : query.group_keys) {
+      groups_.try_emplace(key, query.k / query.group_keys.size());
+    }
+  }
+
+  bool add_entry(const HitEntry& entry) override {
+    const auto group = groups_.find(entry.group_key);
+    if (group == groups_.end()) {
+      return true;
+    }
+    const std::optional<int32_t> previous_distance = group->second.get_max_distance();
+    group->second.add_entry(entry);
+    if (const std::optional<int32_t> distance = group->second.get_max_distance();
+        distance != previous_distance) {
+      if (previous_distance) {
+        max_distances_.erase(max_distances_.find(*previous_distance));
+      }
+      max_distances_.insert(*distance);
+    }
+    return true;
+  }
+
+  std::optional<int32_t> get_max_distance() const override {
+    return max_distances_.size() == groups_.size() ? std::optional(*max_distances_.rbegin()) : std::nullopt;
+  }
+
+  Result<std::vector<HitEntry>> list_entries() const override {
+    std::vector<HitEntry> entries;
+    for (const auto& [key, rows] : groups_) {
+      std::ranges::copy(rows.list_entries().value(), std::back_inserter(entries));
+    }
+    return entries;
+  }
+
+ private:
+  absl::flat_hash_map<ValueDigest, NearestRows> groups_;
+  std::multiset<int32_t> max_distances_;  // Of the full groups.
+};
+
 }  // namespace
 
 std::unique_ptr<HitSet> make_hit_set(const IndexQuery& query) {
+  if (!query.group_field.empty() && !query.group_keys.empty()) {
+    return std::make_unique<GroupMembers>(query);
+  }
   if (!query.group_field.empty()) {
     return std::make_unique<NearestGroups>(query.k);
   }

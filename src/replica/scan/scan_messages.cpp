@@ -10,8 +10,9 @@ IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
   if (!request.filter.empty()) {
     query.filter_text = std::make_shared<const std::string>(std::move(request.filter));
   }
+  query.max_distance = scan.max_distance;
   if (scan.limits.threshold) {
-    query.max_distance = scan.limits.threshold->distance;
+    query.max_distance = std::min(query.max_distance, scan.limits.threshold->distance);
   }
   if (request.cursor) {
     query.after = ResultPosition{request.cursor->distance, request.cursor->id};
@@ -21,6 +22,7 @@ IndexQuery convert_scan_query(TimePoint now, DecodedScanQuery scan) {
   query.is_batch = request.is_batch;
   query.collapse = request.collapse;
   query.group_field = request.collapse_field;
+  query.group_keys = std::move(request.group_keys);
   query.schema_version = request.schema_version;
   return query;
 }

@@ -1,29 +1,27 @@
 """The public client."""
 
+import dataclasses
 import ssl
 import time
 import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import fields
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from driftless.backups import BackupMethods
 from driftless.bulk import BulkSender
-from driftless.errors import IncompleteChangeError, PartialAnswerError, RequestError, UnavailableError
+from driftless.errors import DriftlessError, IncompleteChangeError, RequestError, UnavailableError
 from driftless.json_codec import encode_json
 from driftless.models import (
     Condition,
     Default,
     Deletion,
     Document,
-    ExcludedShard,
     FieldDeclaration,
     FieldType,
     Filter,
     Group,
-    Hit,
     JsonObject,
     ListedPassage,
     Metadata,
@@ -34,11 +32,10 @@ from driftless.models import (
     StoredPassage,
     Version,
 )
+from driftless.searches import SEARCH_GRACE_PERIOD_S, SearchListMethods, complete_fields, convert_result
 from driftless.transport import Gateway, Request, Transport
 from driftless.walls import WallMethods
 
-# How much longer than timeout_ms a search waits for a gateway before it tries the next.
-SEARCH_GRACE_PERIOD_S = 2.0
 SELECTION_TIMEOUT_S = 120.0
 DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
@@ -46,14 +43,14 @@ ERASURE_POLL_INTERVAL_S = 0.5
 MAX_PAGE_SIZE = 1000
 MAX_DOCUMENT_READ_COUNT = 5
 
-Model = TypeVar(
-    "Model", ExcludedShard, FieldDeclaration, Group, Hit, ListedPassage, SearchAnswer, StoredPassage
-)
+Model = TypeVar("Model", FieldDeclaration, Group, ListedPassage, StoredPassage)
 
 
 def convert_reply(model: type[Model], reply: JsonObject) -> Model:
     """Ignores the fields that a newer server adds."""
-    return model(**{field.name: reply[field.name] for field in fields(model) if field.name in reply})
+    return model(
+        **{field.name: reply[field.name] for field in dataclasses.fields(model) if field.name in reply}
+    )
 
 
 def make_passage_path(passage_id: str) -> str:
@@ -96,7 +93,7 @@ def encode_header(parameter_name: str, value: str) -> str:
     return value.encode().decode("latin-1")
 
 
-class Client(BackupMethods, WallMethods):
+class Client(BackupMethods, SearchListMethods, WallMethods):
     """A thread-safe client of one cluster.
 
     A request goes to the gateway with the fewest open requests. If that one fails or refuses, it goes to the
@@ -145,6 +142,9 @@ class Client(BackupMethods, WallMethods):
         match: str | None = None,
         scope: Scope | None = None,
         collapse: bool | str = False,
+        hits_per_group: int | None = None,
+        min_score: float | None = None,
+        fields: Sequence[str] | None = None,
         rerank: bool = False,
         cursor: str | None = None,
         priority: Literal["interactive", "batch"] | None = None,
@@ -156,29 +156,33 @@ class Client(BackupMethods, WallMethods):
         match adds terms and connectors, such as "indemnif! /5 negligence". With scope="document", these three
         are decided on whole documents.
         collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
+        With hits_per_group, each of the k best values has that many. Hits below min_score are left out.
+        fields names the members to read beside id, distance, score and version. Others are empty or None.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
         With priority="batch", the search yields to interactive ones.
 
         Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
         """
-        options = {"filter": filter, "collapse": collapse or None, "rerank": rerank or None, "cursor": cursor}
+        options: JsonObject = {
+            "filter": filter,
+            "collapse": collapse or None,
+            "rerank": rerank or None,
+            "cursor": cursor,
+        }
         body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_text_conditions(
             contains, excludes, match, scope
         )
-        options["priority"] = priority
+        options |= {"hits_per_group": hits_per_group, "min_score": min_score, "priority": priority}
+        options["fields"] = complete_fields(fields)
         body |= {name: value for name, value in options.items() if value is not None}
         timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_GRACE_PERIOD_S
         reply = self._transport.send_request(
             Request("POST", "/v1/search", encode_json(body), timeout_s=timeout_s)
         )
-        answer = convert_reply(
-            SearchAnswer, reply | {"hits": [convert_reply(Hit, hit) for hit in reply["hits"]]}
-        )
-        if reply["partial"]:
-            raise PartialAnswerError(
-                answer, [convert_reply(ExcludedShard, shard) for shard in reply["shards"]["excluded"]]
-            )
-        return answer
+        result = convert_result(reply)
+        if isinstance(result, DriftlessError):
+            raise result
+        return result
 
     def get_passage(self, passage_id: str) -> StoredPassage | None:
         """Returns None if the passage does not exist."""

@@ -90,6 +90,8 @@ class Hit:
     """With rerank=True, the value by which the hits are ordered, highest first."""
     page: int | None = None
     clause: str | None = None
+    group_index: int | None = None
+    """With hits_per_group, the rank of the hit's group on its page, from 0."""
 
 
 FieldType = Literal["keyword", "number", "date"]

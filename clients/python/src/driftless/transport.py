@@ -251,7 +251,7 @@ class Transport:
 
     def __init__(self, gateways: Sequence[Gateway], retry_timeout_s: float) -> None:
         self._gateways = gateways
-        self._retry_timeout_s = retry_timeout_s
+        self.retry_timeout_s = retry_timeout_s
         # The gateway that has last answered. It wins a tie, so a single thread keeps its connection.
         self._current_index = random.randrange(len(gateways))
         # The writes with an unknown outcome, which a proxy or the network may still deliver.
@@ -278,7 +278,7 @@ class Transport:
                     self._current_index = index
                 yield attempt
                 delay_s = max(delay_s, attempt.retry_after_s)
-            deadline = min(deadline, time.monotonic() + self._retry_timeout_s)
+            deadline = min(deadline, time.monotonic() + self.retry_timeout_s)
             if time.monotonic() + delay_s > deadline:
                 return
             with self._abandon_on_interrupt(request):
