@@ -38,7 +38,7 @@ int main(int, char** argv) {
     return 1e9 * (std::clock() - start) / CLOCKS_PER_SEC / count;
   };
   const double put_ns = measure_ns(kRowCount, [&](size_t row) {
-    rows.put(format_id(row), {row, row}, "", nullptr);
+    rows.put_row(RowId::parse(format_id(row)), {row, row}, "", nullptr);
   });
   const double size_bytes = (read_resident_bytes() - start_bytes) / kRowCount;
   std::mt19937_64 random(1);

@@ -183,13 +183,28 @@ void ShardIndex::put(const IndexRow& row) {
 
 void ShardIndex::put_rows(std::span<const PreparedRow> rows, const AttributeBatch* attributes) {
   DRIFTLESS_CHECK(attributes == nullptr || attributes->table->get_row_count() == rows.size());
-  MutexLock lock(state_->mutex);
-  const bool has_attributes = attributes != nullptr && state_->rows.try_append_attributes(*attributes);
+  std::vector<RowId> ids(rows.size());
+  std::vector<char> continues_entry(rows.size() + 1);
   for (size_t index = 0; index < rows.size(); ++index) {
-    state_->rows.prefetch_entry(rows[std::min(index + kPrefetchDistance, rows.size() - 1)].id);
+    ids[index] = RowId::parse(rows[index].id);
+    continues_entry[index] =
+        static_cast<char>(index > 0 && IdTable::continues_entry(ids[index - 1], ids[index]));
+  }
+  MutexLock lock(state_->mutex);
+  RowStore& store = state_->rows;
+  const bool has_attributes = attributes != nullptr && store.try_append_attributes(*attributes);
+  bool is_new = false;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (const size_t later = index + kPrefetchDistance; later < rows.size() && continues_entry[later] == 0) {
+      store.get_id_table().prefetch_entry(ids[later]);
+    }
+    // One lookup serves successive passages of a new document.
+    if (continues_entry[index] == 0) {
+      is_new = continues_entry[index + 1] != 0 && !store.get_id_table().has_related_entry(ids[index]);
+    }
     ++state_->unpublished_change_count;
-    state_->rows.put(rows[index].id, rows[index].values, rows[index].vector,
-                     has_attributes ? nullptr : rows[index].attributes);
+    std::invoke(is_new ? &RowStore::insert_row : &RowStore::put_row, store, ids[index], rows[index].values,
+                rows[index].vector, has_attributes ? nullptr : rows[index].attributes);
     // Small tables repeat their attributes, so a load that outruns the maintenance has to help it.
     if (state_->member->missing_row_count == 0 && state_->rows.has_attribute_merge_backlog()) {
       state_->merge_attribute_tables(lock);
@@ -201,7 +216,8 @@ size_t ShardIndex::erase_rows(std::span<const std::string_view> ids) {
   const MutexLock lock(state_->mutex);
   size_t erased_count = 0;
   for (size_t index = 0; index < ids.size(); ++index) {
-    state_->rows.prefetch_entry(ids[std::min(index + kPrefetchDistance, ids.size() - 1)]);
+    state_->rows.get_id_table().prefetch_entry(
+        RowId::parse(ids[std::min(index + kPrefetchDistance, ids.size() - 1)]));
     ++state_->unpublished_change_count;
     erased_count += state_->rows.erase(ids[index]) ? 1 : 0;
   }

@@ -62,6 +62,11 @@ bool IdTable::has_live_row(RowAddress entry) const {
   return false;
 }
 
+bool IdTable::has_related_entry(RowId id) const {
+  const RelatedKey key(id);
+  return partitions_[get_partition_index(key)].contains(key);
+}
+
 std::optional<RowAddress> IdTable::find_row(RowId id) const {
   const Key key(id);
   const Partition& partition = partitions_[get_partition_index(key)];

@@ -32,6 +32,13 @@ class IdTable {
   size_t get_entry_count() const { return entry_count_; }
   void prefetch_entry(RowId id) const;
 
+  // True if id follows previous_id, and one entry can stand for both.
+  static bool continues_entry(RowId previous_id, RowId id) {
+    return id.has_index() && id.index % kEntryRowCount != 0 && previous_id == RowId{id.stem, id.index - 1};
+  }
+  // If it returns false, neither id nor any ID that continues its entry has a live row.
+  bool has_related_entry(RowId id) const;
+
   std::optional<RowAddress> find_row(RowId id) const;
   // Requires the last row of its segment, and that no other live row has its ID.
   void insert_row(RowAddress address, RowId id);
@@ -48,6 +55,10 @@ class IdTable {
     RowId id;
     size_t hash;
   };
+  // Equals each entry with the same stem and multiple of kEntryRowCount.
+  struct RelatedKey : Key {
+    using Key::Key;
+  };
   struct EntryHash {
     using is_transparent = void;
     size_t operator()(const Key& key) const { return key.hash; }
@@ -61,6 +72,10 @@ class IdTable {
     bool operator()(RowAddress left, RowAddress right) const { return left == right; }
     bool operator()(RowAddress entry, const Key& key) const {
       return table->resolve_entry(entry, key.id).has_value();
+    }
+    bool operator()(RowAddress entry, const RelatedKey& key) const {
+      const RowId id = table->get_segment(entry).get_id(entry.row);
+      return id.index / kEntryRowCount == key.id.index / kEntryRowCount && id.stem == key.id.stem;
     }
     const IdTable* table;
   };

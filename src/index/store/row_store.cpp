@@ -65,14 +65,14 @@ bool RowStore::try_append_attributes(const AttributeBatch& batch) {
   return true;
 }
 
-void RowStore::put(std::string_view id, const RowValues& values, std::string_view vector,
-                   RowAttributesPointer attributes) {
-  put_row(RowId::parse(id), values, vector, std::move(attributes));
-}
-
 void RowStore::put_row(RowId id, const RowValues& values, std::string_view vector,
                        RowAttributesPointer attributes) {
   row_count_ -= id_table_.delete_row(id) ? 1 : 0;
+  insert_row(id, values, vector, std::move(attributes));
+}
+
+void RowStore::insert_row(RowId id, const RowValues& values, std::string_view vector,
+                          RowAttributesPointer attributes) {
   const uint32_t row = open_segment().append_row(id, values, vector, std::move(attributes));
   end_position_ = slots_[*append_slot_]->get_position(row + 1);
   id_table_.insert_row({*append_slot_, static_cast<uint16_t>(row)}, id);

@@ -35,9 +35,11 @@ class RowStore {
   // Returns false if the batch does not fit in the open segment. Otherwise the batch's rows must be put next,
   // with null attributes.
   [[nodiscard]] bool try_append_attributes(const AttributeBatch& batch);
-  void put(std::string_view id, const RowValues& values, std::string_view vector,
-           RowAttributesPointer attributes);
-  void prefetch_entry(std::string_view id) const { id_table_.prefetch_entry(RowId::parse(id)); }
+  void put_row(RowId id, const RowValues& values, std::string_view vector, RowAttributesPointer attributes);
+  // The same, if id has no live row.
+  void insert_row(RowId id, const RowValues& values, std::string_view vector,
+                  RowAttributesPointer attributes);
+  const IdTable& get_id_table() const { return id_table_; }
   bool erase(std::string_view id);
   std::optional<StoredRow> find_row(std::string_view id) const;
   // Returns the row of id if its entry in the ID table, its values and its attributes are all intact.
@@ -72,7 +74,6 @@ class RowStore {
  private:
   // Returns the segment of append_slot_, which it creates if there is none.
   Segment& open_segment();
-  void put_row(RowId id, const RowValues& values, std::string_view vector, RowAttributesPointer attributes);
   // First tries the row after the last one found, because repair visits rows in the order of their appends.
   std::optional<RowAddress> find_address(RowId id) const;
   std::optional<uint16_t> choose_slot_to_compact() const;

@@ -14,6 +14,12 @@ namespace {
 
 std::atomic<uint64_t> next_segment_number = 0;
 
+uint32_t compute_row_checksum(RowId id, const RowValues& values) {
+  const std::array<uint64_t, 4> numbers = {id.index, values.version, absl::Uint128High64(values.text_digest),
+                                           absl::Uint128Low64(values.text_digest)};
+  return hash_elements(numbers, hash_bytes(id.stem));
+}
+
 }  // namespace
 
 Segment::Segment(size_t capacity, std::shared_ptr<VectorColumn> vectors)
@@ -35,7 +41,7 @@ uint32_t Segment::append_row(RowId id, const RowValues& values, std::string_view
   vectors_->set_vector(row, vector);
   ids_.append_row(row, id, values.version);
   text_digests_[row] = values.text_digest;
-  row_checksums_[row] = compute_row_checksum(row);
+  row_checksums_[row] = compute_row_checksum(id, values);
   sequence_.append_row(row, id, values.version, row == 0 ? RowId() : get_id(row - 1));
   if (attributes) {
     attributes_.append_row(std::move(attributes));
@@ -51,15 +57,9 @@ void Segment::delete_row(uint32_t row) {
   deleted_bits_[row / kWordBits].fetch_or(uint64_t{1} << (row % kWordBits), std::memory_order_release);
 }
 
-uint32_t Segment::compute_row_checksum(uint32_t row) const {
-  const RowId id = get_id(row);
-  const std::array<uint64_t, 4> values = {id.index, get_version(row), absl::Uint128High64(text_digests_[row]),
-                                          absl::Uint128Low64(text_digests_[row])};
-  return hash_elements(values, hash_bytes(id.stem));
-}
-
 bool Segment::verify_row(uint32_t row) const {
-  const bool is_intact = ids_.is_readable(row) && compute_row_checksum(row) == row_checksums_[row];
+  const bool is_intact =
+      ids_.is_readable(row) && compute_row_checksum(get_id(row), get_values(row)) == row_checksums_[row];
   if (!is_intact) {
     is_damaged_ = true;
   }

@@ -80,7 +80,6 @@ class Segment {
  private:
   static constexpr size_t kWordBits = 64;
 
-  uint32_t compute_row_checksum(uint32_t row) const;
   void discard_damaged_order() const EXCLUSIVE_LOCKS_REQUIRED(sort_mutex_);
 
   uint64_t number_;

@@ -31,7 +31,8 @@ TEST(RowIdTest, is_ordered_and_formatted_as_the_whole_id) {
 class IdTableTest : public testing::TestWithParam<size_t> {
  protected:
   void put_row(const std::string& id) {
-    rows_.put(id, {++last_version_}, std::string(sizeof(Code), 0), std::make_shared<const RowAttributes>());
+    rows_.put_row(RowId::parse(id), {++last_version_}, std::string(sizeof(Code), 0),
+                  std::make_shared<const RowAttributes>());
     versions_[id] = last_version_;
   }
 

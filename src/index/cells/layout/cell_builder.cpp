@@ -61,9 +61,13 @@ size_t CellBuilder::start_next_phase() {
       return start_next_batch();
     }
     phase_ = Phase::kIndexTerms;
-    return 1;
+    if (const size_t step_count = term_directory_builder_.emplace(*layout_).get_step_count();
+        step_count > 0) {
+      return step_count;
+    }
   }
   if (phase_ == Phase::kIndexTerms) {
+    term_directory_builder_->store_directory();
     phase_ = Phase::kIndexAttributes;
     filter_index_builder_.emplace(*layout_, sources_.get_segments());
   }
@@ -103,7 +107,7 @@ double CellBuilder::run_phase_step(size_t step) {
     return (1 - kArrangementShare) * static_cast<double>(build_partition_at(step));
   }
   if (phase_ == Phase::kIndexTerms) {
-    layout_->term_directory.build(*layout_);
+    term_directory_builder_->run_step(step);
     return 0;
   }
   if (phase_ == Phase::kIndexAttributes) {

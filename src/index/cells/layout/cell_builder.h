@@ -1,9 +1,10 @@
 // Builds a CellLayout in steps: one for each source, then for each cell and each partition of one batch of
-// cells after another, one for its term directory, and then those of its filter index.
+// cells after another, and then those of its term directory and its filter index.
 #pragma once
 
 #include "index/cells/filter/filter_index_builder.h"
 #include "index/cells/layout/partition_builder.h"
+#include "index/cells/layout/term_directory_builder.h"
 #include "index/cells/layout/workspace_pool.h"
 #include "index/layout/build_job.h"
 #include "index/shard_index_options.h"
@@ -55,6 +56,7 @@ class CellBuilder : public BuildJob {
   std::vector<std::vector<SourceRow>>
       cell_rows_;  // Guarded by mutex_ during kCollect, like the layout's row_count.
   std::vector<SourceCell> cells_;
+  std::optional<TermDirectoryBuilder> term_directory_builder_;
   std::optional<FilterIndexBuilder> filter_index_builder_;
   std::vector<uint32_t> cell_order_;
   std::span<const uint32_t> batch_cells_;  // In cell_order_.

@@ -3,9 +3,6 @@
 namespace driftless {
 namespace {
 
-// Smaller layouts are soon merged, which unites the copies of a vector by its whole fingerprint.
-constexpr size_t kMinShortFingerprintRowCount = 500'000;
-
 // The arrays of a partition, before they are copied to one allocation.
 struct PartitionArrays {
   std::vector<CellRange> ranges;

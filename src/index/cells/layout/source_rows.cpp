@@ -75,7 +75,9 @@ template <typename GetRow>
 std::pair<CellCoordinates, VectorFingerprint> SourceRows::read_summary(SourceRow row) const {
   if (old_layouts_.empty()) {
     const std::string_view vector = get_vector(row);
-    return {get_cell_coordinates(vector, axes_), VectorFingerprint::compute(vector)};
+    return {get_cell_coordinates(vector, axes_), layout_.row_count < kMinShortFingerprintRowCount
+                                                     ? VectorFingerprint::compute(vector)
+                                                     : VectorFingerprint::compute_short(vector)};
   }
   const Partition& partition = *partitions_[row.partition].partition;
   const CellRange& range = *partition.find_range(row.slot);
@@ -87,18 +89,25 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
   SourceCell cell;
   std::vector<SourceSlot> slots;
   std::vector<CellCoordinates> coordinates;
+  slots.reserve(rows.size());
+  coordinates.reserve(rows.size());
   absl::flat_hash_map<uint64_t, uint32_t> slot_indexes(rows.size());
   for (size_t index = 0; index < rows.size(); ++index) {
     prefetch_vectors(index, rows.size(), [&](size_t later_index) { return rows[later_index]; });
     const auto [row_coordinates, fingerprint] = read_summary(rows[index]);
+    const auto has_same_vector = [&](uint32_t slot_index) {
+      return old_layouts_.empty()
+                 ? get_vector(slots[slot_index].row) == get_vector(rows[index])
+                 : coordinates[slot_index] == row_coordinates && slots[slot_index].fingerprint == fingerprint;
+    };
     // Vectors whose fingerprints collide take the following keys.
     uint64_t key = fingerprint.bits;
     uint32_t slot_index = 0;
     do {
-      slot_index = fingerprint.is_complete() ? slot_indexes.try_emplace(key++, slots.size()).first->second
-                                             : slots.size();
-    } while (slot_index < slots.size() &&
-             (coordinates[slot_index] != row_coordinates || slots[slot_index].fingerprint != fingerprint));
+      slot_index = old_layouts_.empty() || fingerprint.is_complete()
+                       ? slot_indexes.try_emplace(key++, slots.size()).first->second
+                       : slots.size();
+    } while (slot_index < slots.size() && !has_same_vector(slot_index));
     if (slot_index == slots.size()) {
       slots.push_back({.row = rows[index], .fingerprint = fingerprint});
       coordinates.push_back(row_coordinates);
@@ -108,6 +117,9 @@ SourceCell SourceRows::arrange_cell(std::span<const SourceRow> rows) const {
     if (slot.duplicate_list == UINT32_MAX) {
       slot.duplicate_list = cell.duplicate_lists.size();
       cell.duplicate_lists.push_back({slot.row.entry});
+      if (!slot.fingerprint.is_complete()) {
+        slot.fingerprint = VectorFingerprint::compute(get_vector(slot.row));
+      }
     }
     cell.duplicate_lists[slot.duplicate_list].push_back(rows[index].entry);
   }

@@ -10,8 +10,6 @@
 
 namespace driftless {
 
-struct CellLayout;
-
 // A bit for each word of a partition.
 using WordMask = uint16_t;
 static_assert(8 * sizeof(WordMask) == kMaxPartitionWordCount);
@@ -22,9 +20,7 @@ class TermDirectory {
  public:
   // With fewer partitions, the directory would take about as much memory and time as their own tables.
   static constexpr size_t kMinPartitionCount = 4;
-
-  // Requires that the layout's partitions are complete, and allocates from its storage.
-  void build(CellLayout& layout);
+  static constexpr size_t kUnitBits = 8 * sizeof(uint16_t);  // Of a bitmap of partitions.
 
   // The next three methods require it.
   bool is_usable() const { return !bytes_.empty() && !is_damaged(); }
@@ -40,6 +36,7 @@ class TermDirectory {
   bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
 
  private:
+  friend class TermDirectoryBuilder;
   friend class TermDirectoryTestPeer;
 
   PostingTable table_;

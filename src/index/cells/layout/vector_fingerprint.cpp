@@ -12,17 +12,24 @@ namespace {
 constexpr int kMantissaBits = 4;
 constexpr uint64_t kSizeMask = 0xFF;
 constexpr size_t kSizeUnitBytes = 16;
+constexpr int kShortPartBits = 32;
 
 }  // namespace
+
+VectorFingerprint VectorFingerprint::compute_short(std::string_view vector) {
+  static const uint64_t seed = hash_bytes(generate_random_bytes(sizeof(uint64_t)));
+  const size_t unit_count = vector.size() / kSizeUnitBytes;
+  const uint64_t exponent = std::bit_width(unit_count >> kMantissaBits);
+  const uint64_t size_code = std::min(kSizeMask, exponent << kMantissaBits | unit_count >> exponent);
+  return {(hash_bytes(vector, seed) & ~kSizeMask) | size_code, 0};
+}
 
 VectorFingerprint VectorFingerprint::compute(std::string_view vector) {
   static const std::string salt = generate_random_bytes(sizeof(ValueDigest));
   thread_local std::string salted_vector;
   const ValueDigest digest = compute_value_digest(salted_vector.assign(salt).append(vector));
-  const size_t unit_count = vector.size() / kSizeUnitBytes;
-  const uint64_t exponent = std::bit_width(unit_count >> kMantissaBits);
-  const uint64_t size_code = std::min(kSizeMask, exponent << kMantissaBits | unit_count >> exponent);
-  return {(absl::Uint128Low64(digest) & ~kSizeMask) | size_code, absl::Uint128High64(digest)};
+  return {absl::Uint128Low64(digest) << kShortPartBits | compute_short(vector).get_short_part(),
+          absl::Uint128High64(digest)};
 }
 
 size_t VectorFingerprint::get_size_bytes() const {

@@ -7,13 +7,19 @@
 
 namespace driftless {
 
-// Rows of one cell with equal coordinates and complete, equal fingerprints share a slot. Its 120 bits are
-// those of a ValueDigest with a random salt for each process, so nobody can search for a collision.
+// Smaller layouts are soon merged, which unites the copies of a vector by its whole fingerprint.
+inline constexpr size_t kMinShortFingerprintRowCount = 500'000;
+
+// Rows of one cell with equal coordinates and complete, equal fingerprints share a slot. Beside its short
+// part, it has 96 bits of a ValueDigest with a random salt for each process, so nobody can search for a
+// collision.
 //
 // A large layout keeps only the short part for a slot of one row. That suffices for the scrub, but no later
 // row can join that slot.
 struct VectorFingerprint {
   static VectorFingerprint compute(std::string_view vector);
+  // Returns an incomplete one, in a tenth of the time. Its `bits` can serve as a hash of the vector.
+  static VectorFingerprint compute_short(std::string_view vector);
 
   bool is_complete() const { return high_bits != 0; }
   uint32_t get_short_part() const { return static_cast<uint32_t>(bits); }
@@ -21,7 +27,8 @@ struct VectorFingerprint {
   size_t get_size_bytes() const;
   auto operator<=>(const VectorFingerprint&) const = default;
 
-  uint64_t bits;  // A code for the size in the lowest byte, below 56 bits of the digest.
+  // From the lowest bit on: a code for the size in 8 bits, a hash in 24, and 32 bits of the digest.
+  uint64_t bits;
   uint64_t high_bits;
 };
 

@@ -28,9 +28,14 @@ class PostingTable {
   // Visits the terms by ascending hash.
   class Cursor {
    public:
-    explicit Cursor(const PostingTable& table)
-        : table_(&table), offset_(table.bucket_count_ * sizeof(Bucket)) {
+    // Begins at the first term whose hash is at least min_hash.
+    explicit Cursor(const PostingTable& table, uint32_t min_hash = 0)
+        : table_(&table), bucket_index_(uint64_t{min_hash} * table.home_bucket_count_ >> 32) {
       skip_free_entries();
+      offset_ = has_term() ? table.get_bucket(bucket_index_).first_offset : 0;
+      while (has_term() && hash_key(get_key()) < min_hash) {
+        advance();
+      }
     }
 
     bool has_term() const { return bucket_index_ < table_->bucket_count_; }
@@ -53,8 +58,8 @@ class PostingTable {
     }
 
     const PostingTable* table_;
-    size_t offset_;
-    size_t bucket_index_ = 0;
+    size_t bucket_index_;
+    size_t offset_ = 0;
     size_t entry_ = 0;
   };
 
