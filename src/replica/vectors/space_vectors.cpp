@@ -93,6 +93,9 @@ std::shared_ptr<MonitoredEmbedder> SpaceVectors::transform_embedder(
 }
 
 bool SpaceVectors::run_diagnosis_step() {
+  if (is_embedder_trusted_) {
+    return false;
+  }
   MutexLock lock(mutex_);
   if (tracker_.is_embedder_trusted() || is_diagnosing_ || !needs_diagnosis()) {
     return false;
@@ -110,6 +113,9 @@ bool SpaceVectors::run_diagnosis_step() {
 }
 
 bool SpaceVectors::run_reinstall_step() {
+  if (is_embedder_trusted_) {
+    return false;
+  }
   NodeContext& node = replica_->node;
   MutexLock lock(mutex_);
   if (is_diagnosing_ || needs_diagnosis() || !tracker_.begin_reinstall(Clock::now())) {
@@ -337,8 +343,10 @@ void SpaceVectors::record_damage_on_disk(Version version) {
 }
 
 void SpaceVectors::count_damage_on_disk(size_t vector_count) {
-  const MutexLock lock(mutex_);
-  incident_.count_damage_on_disk(vector_count);
+  if (vector_count > 0) {
+    const MutexLock lock(mutex_);
+    incident_.count_damage_on_disk(vector_count);
+  }
 }
 
 void SpaceVectors::note_drift(const DriftEvidence& evidence, bool is_found_on_disk) {
@@ -357,7 +365,7 @@ bool SpaceVectors::run_index_maintenance(MaintenanceScope scope) {
     return false;
   }
   // While damage is still being found, the rows that maintenance would move may be discarded next.
-  if (const MutexLock lock(mutex_); !tracker_.is_embedder_trusted()) {
+  if (!is_embedder_trusted_) {
     return false;
   }
   const bool has_worked = index_.run_maintenance_step(scope);
@@ -389,6 +397,7 @@ bool SpaceVectors::publish() {
   if (tracker_.settle(now)) {
     incident_.close_incident();
   }
+  is_embedder_trusted_ = tracker_.is_embedder_trusted();
   proto::SpaceReport report = tracker_.get_report(replica_->may_repair());
   const proto::ReplicaState state = tracker_.get_state(replica_->may_repair());
   report.set_space(space_state_.space());

@@ -118,6 +118,8 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   IncidentRecorder incident_ GUARDED_BY(mutex_){*replica_, SpaceId{space_state_.space()}};
   uint64_t drift_count_ GUARDED_BY(mutex_) = 0;
   bool is_index_changed_ GUARDED_BY(mutex_) = false;
+  // As of the last publish(). The steps that poll it would otherwise each wait for a batch of a restore.
+  std::atomic<bool> is_embedder_trusted_ = true;
   const std::shared_ptr<PublishedVectors> published_;
 };
 
