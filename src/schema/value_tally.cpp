@@ -11,8 +11,8 @@ Result<uint32_t> ValueKeyTable::add_key(std::string_view key) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "the field of {} has more values among the matches than the limit of {} values and {} MiB: "
-        "narrow the filter",
-        request_field_, max_key_count_, kMaxValueKeyBytes >> 20);
+        "{}",
+        request_field_, max_key_count_, kMaxValueKeyBytes >> 20, remedy_);
   }
   const auto index = static_cast<uint32_t>(keys_.size());
   indexes_.emplace(keys_.emplace_back(key), index);

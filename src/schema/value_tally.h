@@ -12,6 +12,7 @@
 
 namespace driftless {
 
+// Of one reply.
 inline constexpr size_t kMaxGroupCount = 100'000;
 // Bounds both the distinct values and their sum over all groups.
 inline constexpr size_t kMaxDistinctValueCount = 4'000'000;
@@ -21,9 +22,9 @@ inline constexpr size_t kMaxValueKeyBytes = size_t{96} << 20;
 // Numbers the results of make_value_key() from 0, in the order of their first addition.
 class ValueKeyTable {
  public:
-  // request_field names the table in the error that a limit causes.
-  ValueKeyTable(std::string_view request_field, size_t max_key_count)
-      : request_field_(request_field), max_key_count_(max_key_count) {}
+  // request_field and remedy are for the error that a limit causes.
+  ValueKeyTable(std::string_view request_field, std::string_view remedy, size_t max_key_count)
+      : request_field_(request_field), remedy_(remedy), max_key_count_(max_key_count) {}
   ValueKeyTable(const ValueKeyTable&) = delete;
 
   [[nodiscard]] Result<uint32_t> add_key(std::string_view key);
@@ -31,6 +32,7 @@ class ValueKeyTable {
 
  private:
   std::string_view request_field_;
+  std::string_view remedy_;
   size_t max_key_count_;
   std::deque<std::string> keys_;  // Unlike a vector, it never moves them.
   absl::flat_hash_map<std::string_view, uint32_t> indexes_;
@@ -39,6 +41,7 @@ class ValueKeyTable {
 
 struct ValueGroup {
   uint64_t passage_count = 0;
+  uint64_t document_count = 0;             // See proto::DocumentCounting.
   std::vector<uint32_t> distinct_indexes;  // Of the distinct field's values among those passages.
   std::string value;                       // As JSON.
   std::string spelling_id;  // If the key does not give the value: the first passage, by ID, that spells it.
@@ -47,6 +50,10 @@ struct ValueGroup {
 // Not thread-safe. Each method fails with kInvalidArgument beyond a limit.
 class ValueTally {
  public:
+  explicit ValueTally(size_t max_group_count = kMaxGroupCount)
+      : group_keys_("group_by", "request the groups in smaller pages, with limit and cursor",
+                    max_group_count) {}
+
   // Both return the value's index.
   [[nodiscard]] Result<uint32_t> add_group(std::string_view key);
   [[nodiscard]] Result<uint32_t> add_distinct_value(std::string_view key) {
@@ -59,8 +66,8 @@ class ValueTally {
   ValueGroup& get_group(size_t group_index) { return groups_[group_index]; }
 
  private:
-  ValueKeyTable group_keys_{"group_by", kMaxGroupCount};
-  ValueKeyTable distinct_keys_{"distinct", kMaxDistinctValueCount};
+  ValueKeyTable group_keys_;
+  ValueKeyTable distinct_keys_{"distinct", "narrow the filter", kMaxDistinctValueCount};
   std::vector<ValueGroup> groups_;
   absl::flat_hash_set<std::pair<uint32_t, uint32_t>> grouped_values_;
 };

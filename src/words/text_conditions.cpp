@@ -176,4 +176,8 @@ Result<TextConditions> detach_text_conditions(std::string_view& filter) {
   return conditions;
 }
 
+TextConditions read_text_conditions(std::string_view filter) {
+  return has_text_conditions(filter) ? detach_text_conditions(filter).value() : TextConditions();
+}
+
 }  // namespace driftless

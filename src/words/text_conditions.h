@@ -47,5 +47,7 @@ inline bool has_text_conditions(std::string_view filter) {
 
 // Removes the conditions from the front of filter, which leaves its JSON text.
 [[nodiscard]] Result<TextConditions> detach_text_conditions(std::string_view& filter);
+// Returns the conditions of a result of attach_text_conditions() in this process. They may be empty.
+TextConditions read_text_conditions(std::string_view filter);
 
 }  // namespace driftless

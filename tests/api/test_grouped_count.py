@@ -99,6 +99,87 @@ def test_counts_equal_those_of_the_passages(deployment, group_field, distinct_fi
         assert groups == sorted(groups, key=lambda group: -group[1])
 
 
+def list_paged_groups(client, body, limit):
+    """Return the total of each page, and the groups of all."""
+    totals, groups, cursor = set(), [], None
+    while True:
+        page = client.send_request(
+            "POST", "/v1/count", body | {"limit": limit, "cursor": cursor}
+        ).expect_json()
+        assert len(page["groups"]) <= limit
+        totals.add(page["count"])
+        groups += page["groups"]
+        if (cursor := page["next_cursor"]) is None:
+            return totals, groups
+
+
+@pytest.mark.parametrize("distinct_field", [None, "parties"])
+@pytest.mark.parametrize(
+    ("group_field", "limit"), [("contract", 70), ("year", 5), ("parties", 7), ("mixed", 1)]
+)
+def test_pages_have_each_group_once(deployment, group_field, limit, distinct_field):
+    client = deployment[0].client
+    for selection in SELECTIONS:
+        body = selection | {"group_by": group_field, "distinct": distinct_field}
+        whole = client.send_request("POST", "/v1/count", body).expect_json()
+        totals, groups = list_paged_groups(client, body, limit)
+        assert totals == {whole["count"]}
+        assert sorted(groups, key=lambda group: -group["count"]) == whole["groups"]
+
+
+def test_rejects_a_page_without_groups_and_a_foreign_cursor(deployment):
+    def send_count(**body):
+        return deployment[0].client.send_request("POST", "/v1/count", body)
+
+    assert "group_by" in send_count(limit=5).expect_error(400)
+    assert "100000" in send_count(group_by="year", limit=100_001).expect_error(400)
+    cursor = send_count(group_by="year", limit=5).expect_json()["next_cursor"]
+    assert len(send_count(group_by="year", cursor=cursor).expect_json()["groups"]) == 10
+    assert "same group_by" in send_count(group_by="parties", cursor=cursor).expect_error(400)
+
+
+def test_documents_are_counted_once_beside_plain_passages_that_name_them(start_cluster):
+    client = start_cluster(shards=24, nodes=1).client
+    generator = random.Random(2)
+    passages = [
+        {
+            "id": f"d{document}#{index}",
+            "text": "Sold.",
+            "metadata": {"part": [index % 3, generator.randrange(5)]},
+        }
+        for document in range(300)
+        for index in range(generator.randint(1, 4))
+    ]
+    passages[400:] = generator.sample(passages[400:], len(passages) - 400)
+    plain_passages = [
+        {
+            "id": f"note{index}",
+            "text": "Sold.",
+            "metadata": {"document": f"d{index * 7}", "part": [index % 6]},
+        }
+        for index in range(60)
+    ]
+    stored = []
+    for added in (passages, plain_passages):
+        client.load_passages(added)
+        stored += [(each["metadata"].get("document") or each["id"].partition("#")[0], each) for each in added]
+        documents_by_part = defaultdict(set)
+        for document, passage in stored:
+            for part in passage["metadata"]["part"]:
+                documents_by_part[part].add(document)
+        document_ids = {document for document, _ in stored}
+        assert client.count_passages(distinct="document") == len(document_ids)
+        assert client.count_passages({"part": 4}, distinct="document") == len(documents_by_part[4])
+        assert list_paged_groups(client, {"group_by": "part", "distinct": "document"}, 2) == (
+            {len(document_ids)},
+            [{"value": part, "count": len(documents_by_part[part])} for part in sorted(documents_by_part)],
+        )
+        groups = list_paged_groups(client, {"group_by": "document", "distinct": "document"}, 100)[1]
+        assert sorted((group["value"], group["count"]) for group in groups) == sorted(
+            (each, 1) for each in document_ids
+        )
+
+
 def test_command_prints_groups_as_lines_or_json(deployment):
     cluster, passages = deployment
     total_count, groups = count_expected(passages, {}, "year", "contract")
@@ -129,8 +210,9 @@ def test_rejects_a_field_that_is_no_name(deployment):
 
 
 @pytest.mark.parametrize("shard_count", [1, 4])
-def test_refuses_more_groups_than_the_limit(start_cluster, shard_count):
-    client = start_cluster(shards=shard_count, nodes=1).client
+def test_more_groups_than_the_limit_need_pages(start_cluster, shard_count):
+    cluster = start_cluster(shards=shard_count, nodes=1)
+    client = cluster.client
     client.load_passages(
         [
             {
@@ -148,3 +230,5 @@ def test_refuses_more_groups_than_the_limit(start_cluster, shard_count):
     client.put_passage("last", "Sold.", {"serial": -1})
     assert "100000" in client.send_request("POST", "/v1/count", {"group_by": "serial"}).expect_error(400)
     assert client.count_passages(distinct="serial") == 100_001
+    lines = cluster.run_command("count", "--group-by", "serial").stdout.splitlines()
+    assert lines == [f"1\t{serial}" for serial in range(-1, 100_000)]

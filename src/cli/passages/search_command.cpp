@@ -3,7 +3,10 @@
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/passages/csv_table.h"
+#include "cli/passages/format_options.h"
 #include "cli/passages/text_condition_options.h"
+#include "common/text.h"
 
 namespace driftless {
 namespace {
@@ -28,7 +31,8 @@ struct SearchOptions {
   std::vector<std::string> fields;
   bool rerank = false;
   bool requires_full_answer = false;
-  bool prints_json = false;
+  bool has_highlights = false;
+  std::string format = "text";
 };
 
 // Returns "  clause 8.1, page 12", or the part of it that the hit has.
@@ -43,6 +47,36 @@ std::string format_location(const json::object& hit) {
   return location;
 }
 
+// Returns the start of the hit's text or, if it has highlights, all of it with those in double brackets.
+std::string format_excerpt(const json::object& hit) {
+  std::string_view text = hit.at("text").as_string();
+  if (!hit.contains("highlights")) {
+    return abbreviate_text(text, kExcerptBytes);
+  }
+  std::string excerpt;
+  int64_t offset = 0;
+  const auto copy_until = [&](const json::value& end_offset) -> std::string& {
+    const std::string_view rest = text;
+    for (; offset < end_offset.as_int64() && !text.empty(); ++offset) {
+      consume_code_point(text);
+    }
+    return excerpt.append(rest.substr(0, rest.size() - text.size()));
+  };
+  for (const json::value& highlight : hit.at("highlights").as_array()) {
+    copy_until(highlight.at("start")) += "[[";
+    copy_until(highlight.at("end")) += "]]";
+  }
+  return excerpt.append(text);
+}
+
+Status write_hit_table(const json::value& answer) {
+  CsvTable table = CsvTable::create_for_passages(/*has_scores=*/true);
+  for (const json::value& hit : answer.at("hits").as_array()) {
+    table.add_passage(hit.as_object());
+  }
+  return write_output_file("-", [&](OutputWriter write_bytes) { return table.write_rows(write_bytes); });
+}
+
 void print_answer(const json::object& answer) {
   size_t rank = 0;
   for (const json::value& hit : answer.at("hits").as_array()) {
@@ -55,7 +89,7 @@ void print_answer(const json::object& answer) {
                    ? ""
                    : fmt::format("  rerank score {:.4f}", rerank_score->to_number<double>()),
                copy_count == nullptr ? "" : fmt::format("  copies {}", copy_count->as_int64()),
-               make_printable(abbreviate_text(hit.at("text").as_string(), kExcerptBytes)));
+               make_printable(format_excerpt(hit.as_object())));
   }
   const json::value& shards = answer.at("shards");
   for (const json::value& excluded : shards.at("excluded").as_array()) {
@@ -68,6 +102,9 @@ void print_answer(const json::object& answer) {
 }
 
 Status run_search(GatewayClient& client, const SearchOptions& options) {
+  if (!options.fields.empty() && options.format != "json") {
+    return make_error(ErrorCode::kInvalidArgument, "--fields requires --json");
+  }
   const auto filter = parse_filter_expressions("--filter", options.filters, options.skips_unreadable);
   DRIFTLESS_RETURN_IF_ERROR(filter);
   json::object request{{"query", options.query},
@@ -75,10 +112,13 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
                        {"filter", *filter},
                        {"timeout_ms", options.timeout_ms},
                        {"priority", options.priority},
-                       {"allow_partial", !options.requires_full_answer}};
+                       {"allow_partial", !options.requires_full_answer && options.format != "csv"}};
   request["collapse"] =
       options.collapse_field ? json::value(*options.collapse_field) : json::value(options.collapse);
   request["rerank"] = options.rerank;
+  if (options.has_highlights) {
+    request["highlight"] = true;
+  }
   if (options.hits_per_group) {
     request["hits_per_group"] = *options.hits_per_group;
   }
@@ -94,13 +134,17 @@ Status run_search(GatewayClient& client, const SearchOptions& options) {
   }
   const auto response = client.send({"POST", "/v1/search", json::serialize(request)});
   DRIFTLESS_RETURN_IF_ERROR(response);
-  return parse_json(response->body).map([&](const json::value& answer) {
-    if (options.prints_json) {
-      fmt::print("{}\n", response->body);
-    } else {
-      print_answer(answer.as_object());
-    }
-  });
+  const Result<json::value> answer = parse_json(response->body);
+  DRIFTLESS_RETURN_IF_ERROR(answer);
+  if (options.format == "csv") {
+    return write_hit_table(*answer);
+  }
+  if (options.format == "json") {
+    fmt::print("{}\n", response->body);
+  } else {
+    print_answer(answer->as_object());
+  }
+  return {};
 }
 
 }  // namespace
@@ -135,11 +179,12 @@ void add_search_command(CLI::App& app) {
                       "The next_cursor of the previous page, as --json prints it");
   command->add_flag("--require-full", options->requires_full_answer,
                     "Fail instead of printing a partial answer");
-  command->add_flag("--json", options->prints_json, "Print the response as JSON");
+  command->add_flag("--highlight", options->has_highlights,
+                    "Print whole texts, with [[matched words]] in brackets");
+  add_format_options(*command, options->format);
   command->add_option("--fields", options->fields, "The members of each hit to print, such as id,score")
       ->delimiter(',')
-      ->allow_extra_args(false)
-      ->needs("--json");
+      ->allow_extra_args(false);
   set_client_callback(*command, [options](GatewayClient& client) { return run_search(client, *options); });
 }
 

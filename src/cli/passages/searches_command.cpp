@@ -4,6 +4,8 @@
 
 #include "cli/client/client_options.h"
 #include "cli/commands.h"
+#include "cli/passages/csv_table.h"
+#include "cli/standard_streams.h"
 #include "common/json.h"
 #include "schema/line_reader.h"
 
@@ -20,14 +22,25 @@ struct SearchesOptions {
   std::string file;
   std::string priority = "batch";
   int64_t timeout_ms = 10'000;
+  std::string format = "json";
 };
 
-// Sends searches in their order, and prints each result on a line.
+// Sends searches in their order, and prints each result on a line, or all hits in one table.
 class SearchListSender {
  public:
-  explicit SearchListSender(GatewayClient& client) : client_(client) {}
+  SearchListSender(GatewayClient& client, bool writes_csv) : client_(client) {
+    if (writes_csv) {
+      table_ = CsvTable::create_for_passages(/*has_scores=*/true, /*has_queries=*/true);
+    }
+  }
 
-  Status add_search(const json::value& search) {
+  Status add_search(json::object search) {
+    if (table_) {
+      // A table has all members of a hit, and cannot show that an answer is partial.
+      search.erase("fields");
+      search["allow_partial"] = false;
+      queries_.push_back(search["query"]);
+    }
     byte_count_ += searches_.emplace_back(format_json(search)).size();
     return searches_.size() < kMaxRequestSearchCount && byte_count_ < kFullRequestBytes ? Status()
                                                                                         : send_searches();
@@ -35,6 +48,10 @@ class SearchListSender {
 
   Status finish() {
     DRIFTLESS_RETURN_IF_ERROR(searches_.empty() ? Status() : send_searches());
+    if (table_) {
+      DRIFTLESS_RETURN_IF_ERROR(
+          write_output_file("-", [&](OutputWriter write_bytes) { return table_->write_rows(write_bytes); }));
+    }
     return error_count_ == 0 ? Status()
                              : make_error(ErrorCode::kInvalidArgument, "{} of {} searches failed",
                                           error_count_, result_count_);
@@ -51,20 +68,38 @@ class SearchListSender {
     for (const json::value& result : reply->at("results").as_array()) {
       ++result_count_;
       error_count_ += result.as_object().count("error");
-      fmt::print("{}\n", format_json(result));
+      if (table_) {
+        add_rows(result.as_object());
+      } else {
+        fmt::print("{}\n", format_json(result));
+      }
     }
     return {};
   }
 
+  void add_rows(const json::object& result) {
+    if (const json::value* error = result.if_contains("error")) {
+      print_diagnostic("search {} failed: {}\n", result_count_,
+                       make_printable(error->at("message").as_string()));
+      return;
+    }
+    for (json::value hit : result.at("hits").as_array()) {
+      hit.as_object()["query"] = queries_.at(result_count_ - 1);
+      table_->add_passage(hit.as_object());
+    }
+  }
+
   GatewayClient& client_;
   std::vector<std::string> searches_;
+  std::optional<CsvTable> table_;
+  json::array queries_;  // Of all searches, with table_.
   size_t byte_count_ = 0;
   size_t result_count_ = 0;
   size_t error_count_ = 0;
 };
 
 Status run_searches(GatewayClient& client, const SearchesOptions& options) {
-  SearchListSender sender(client);
+  SearchListSender sender(client, options.format == "csv");
   const auto add_line = [&](const InputLine& line) -> Status {
     Result<json::value> search = parse_json(line.text);
     if (!search || !is_json_object(*search)) {
@@ -73,7 +108,7 @@ Status run_searches(GatewayClient& client, const SearchesOptions& options) {
     }
     search->get_object().emplace("priority", options.priority);
     search->get_object().emplace("timeout_ms", options.timeout_ms);
-    return sender.add_search(*search);
+    return sender.add_search(std::move(search->get_object()));
   };
   return visit_file_lines(options.file, add_line).and_then([&] { return sender.finish(); });
 }
@@ -93,6 +128,10 @@ void add_searches_command(CLI::App& app) {
       ->check(CLI::IsMember({"interactive", "batch"}))
       ->capture_default_str();
   command->add_option("--timeout-ms", options->timeout_ms, "For the searches that give none")
+      ->capture_default_str();
+  command
+      ->add_option("--format", options->format, "One result on each line, or CSV with one row for each hit")
+      ->check(CLI::IsMember({"json", "csv"}))
       ->capture_default_str();
   set_client_callback(*command, [options](GatewayClient& client) { return run_searches(client, *options); });
 }

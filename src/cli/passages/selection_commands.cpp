@@ -1,15 +1,14 @@
 // count, list, delete and update, which select passages by a filter.
 #include <CLI/CLI.hpp>
-#include <future>
 
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/commands.h"
+#include "cli/passages/format_options.h"
 #include "cli/passages/metadata_options.h"
+#include "cli/passages/selection_output.h"
 #include "cli/passages/text_condition_options.h"
 #include "cli/standard_streams.h"
-#include "common/files/output_file.h"
-#include "common/limits.h"
 #include "common/passages/document_id.h"
 #include "schema/date_order.h"
 
@@ -124,38 +123,6 @@ Status send_change(GatewayClient& client, const char* path, std::string_view par
   return {};
 }
 
-struct CountOptions {
-  std::optional<std::string> group_field;
-  std::optional<std::string> distinct_field;
-  bool prints_json = false;
-};
-
-Status print_count(const CountOptions& options, GatewayClient& client, json::object request) {
-  if (options.group_field) {
-    request["group_by"] = *options.group_field;
-  }
-  if (options.distinct_field) {
-    request["distinct"] = *options.distinct_field;
-  }
-  const Result<json::object> response = client.request_json({"POST", "/v1/count", format_json(request)});
-  DRIFTLESS_RETURN_IF_ERROR(response);
-  std::string lines;
-  if (options.prints_json || !options.group_field) {
-    lines = format_json(options.prints_json ? *response : response->at("count")) + '\n';
-  } else {
-    for (const json::value& group : response->at("groups").as_array()) {
-      const json::value& value = group.at("value");
-      lines += fmt::format("{}\t{}\n", group.at("count").as_int64(),
-                           value.is_string() ? make_printable(value.get_string()) : format_json(value));
-    }
-    if (lines.empty() && response->at("count").as_int64() > 0) {
-      print_diagnostic("warning: no counted passage has the --group-by field \"{}\"\n",
-                       make_printable(*options.group_field));
-    }
-  }
-  return write_output_file("-", [&](OutputWriter write_bytes) { return write_bytes(lines); });
-}
-
 void add_count_command(CLI::App& app) {
   auto options = std::make_shared<CountOptions>();
   CLI::App* command = add_read_command(app, "count", "Print the number of passages that match a filter",
@@ -166,7 +133,25 @@ void add_count_command(CLI::App& app) {
                       "Print a count, a tab and the value for each value of this metadata field");
   command->add_option("--distinct", options->distinct_field,
                       "Count the distinct values of this metadata field instead of passages");
-  command->add_flag("--json", options->prints_json, "Print the response as JSON");
+  add_format_options(*command, options->format);
+}
+
+void add_list_command(CLI::App& app) {
+  auto options = std::make_shared<ListOptions>();
+  CLI::App* command = add_read_command(app, "list", "Print the passages that match a filter",
+                                       [options](GatewayClient& client, json::object request) {
+                                         return print_list(*options, client, std::move(request));
+                                       });
+  command->add_option("--limit", options->limit, "Most passages to print (default: all)")
+      ->check(CLI::PositiveNumber);
+  CLI::Option* sort =
+      command->add_option("--sort", options->sort_field, "Order by this declared field, and then by ID");
+  command->add_flag("--descending", options->is_descending, "Start with the largest value")->needs(sort);
+  command->add_flag("--highlight", options->has_highlights,
+                    "Add the offsets of the matched words to each JSON line");
+  command->add_option("--format", options->format, "JSON Lines, or CSV for a spreadsheet")
+      ->check(CLI::IsMember({"json", "csv"}))
+      ->capture_default_str();
 }
 
 Status delete_passages(GatewayClient& client, const json::object& request) {
@@ -221,46 +206,11 @@ void add_update_command(CLI::App& app) {
   add_date_order_option(*command, options->date_order);
 }
 
-Status write_passage_lines(const json::object& page, OutputWriter write_bytes) {
-  std::string lines;
-  for (const json::value& passage : page.at("passages").as_array()) {
-    append_json(lines, passage);
-    lines += '\n';
-  }
-  return write_bytes(lines);
-}
-
-// Each page is written while the next one is fetched.
-Status write_pages(GatewayClient& client, json::object request, uint64_t remaining_count,
-                   OutputWriter write_bytes) {
-  std::future<Status> written = std::async(std::launch::deferred, [] { return Status(); });
-  do {
-    request["limit"] = std::min(remaining_count, kMaxResultCount);
-    const auto fetch_page = [&] { return client.request_json({"POST", "/v1/list", format_json(request)}); };
-    // Without retries of the first page, a wrong URL fails at once.
-    Result<json::object> page =
-        request.contains("cursor") ? retry_transient_errors(fetch_page) : fetch_page();
-    DRIFTLESS_RETURN_IF_ERROR(written.get());
-    DRIFTLESS_RETURN_IF_ERROR(page);
-    remaining_count -= page->at("passages").as_array().size();
-    request["cursor"] = page->at("next_cursor");
-    written = std::async(std::launch::async, write_passage_lines, std::move(*page), write_bytes);
-  } while (remaining_count != 0 && !request["cursor"].is_null());
-  return written.get();
-}
-
 }  // namespace
 
 void add_selection_commands(CLI::App& app) {
   add_count_command(app);
-  auto limit = std::make_shared<uint64_t>(std::numeric_limits<uint64_t>::max());
-  add_read_command(app, "list", "Print the passages that match a filter as JSON Lines, ordered by ID",
-                   [limit](GatewayClient& client, const json::object& request) {
-                     return write_output_file(
-                         "-", std::bind_front(write_pages, std::ref(client), request, *limit));
-                   })
-      ->add_option("--limit", *limit, "Most passages to print (default: all)")
-      ->check(CLI::PositiveNumber);
+  add_list_command(app);
   add_change_command(app, "delete", "Delete the passages that match a filter", delete_passages);
   add_update_command(app);
 }

@@ -8,6 +8,7 @@
 #include "embedding/fitting/term_fitting.h"
 #include "embedding/model/anchor_texts.h"
 #include "embedding/model/model_contents.h"
+#include "embedding/model/stop_words.h"
 #include "embedding/pipeline.h"
 #include "embedding/split_mix.h"
 #include "embedding/vector_encoder.h"
@@ -21,12 +22,6 @@ constexpr size_t kMaxSampleBytes = size_t{96} << 20;
 constexpr size_t kPassagesPerProgressReport = 500000;
 // Larger values prune better and rank worse: journal/cell-space.md.
 constexpr double kVarianceExponent = 0.34;
-
-// The vocabulary of an unfitted model.
-constexpr std::array<std::string_view, 36> kEnglishStopWords = {
-    "a",   "all",   "an",   "and",  "any", "are",  "as",  "at",    "be",    "by",   "for",  "from",
-    "has", "have",  "if",   "in",   "is",  "it",   "its", "may",   "of",    "on",   "or",   "other",
-    "s",   "shall", "such", "that", "the", "this", "to",  "under", "which", "will", "with", "would"};
 
 struct SampledText {
   uint64_t input_index;

@@ -4,22 +4,40 @@
 #include "gateway/api/selection_request.h"
 #include "gateway/selection/grouped_count.h"
 #include "gateway/selection/passage_listing.h"
+#include "schema/value_tally.h"
 
 namespace driftless {
 namespace {
 
 constexpr auto kCountFields = std::to_array<std::string_view>(
-    {"filter", "contains", "excludes", "match", "scope", "group_by", "distinct"});
+    {"filter", "contains", "excludes", "match", "scope", "group_by", "distinct", "limit", "cursor"});
 
-std::string format_count(const GroupedCount& count, bool has_groups) {
+Result<GroupedCountRequest> parse_count_request(Selection& selection) {
+  if (selection.group_field.empty() && !selection.other_fields.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is set and group_by is not: only groups have pages",
+                      std::string_view(selection.other_fields.begin()->key()));
+  }
+  const Result<uint32_t> limit = parse_page_limit(
+      selection, selection.other_fields.contains("cursor") ? kMaxGroupCount : 0, kMaxGroupCount);
+  DRIFTLESS_RETURN_IF_ERROR(limit);
+  return parse_page_cursor(selection).map([&](std::string after_key) {
+    return GroupedCountRequest{std::move(selection.filter), selection.group_field, selection.distinct_field,
+                               *limit, std::move(after_key)};
+  });
+}
+
+std::string format_count(const GroupedCount& count, const Selection& selection) {
   std::string output = fmt::format(R"({{"count":{})", count.total_count);
-  if (has_groups) {
+  if (!selection.group_field.empty()) {
     output += R"(,"groups":[)";
     for (const GroupedCount::Group& group : count.groups) {
       fmt::format_to(std::back_inserter(output), R"({}{{"value":{},"count":{}}})",
                      &group == count.groups.data() ? "" : ",", group.value, group.count);
     }
     output += ']';
+  }
+  if (!selection.other_fields.empty()) {
+    output += R"(,"next_cursor":)" + format_next_cursor(selection, count.last_key);
   }
   return output + '}';
 }
@@ -28,22 +46,18 @@ std::string format_count(const GroupedCount& count, bool has_groups) {
 
 Task<Result<std::string>> serve_count(const GatewayContext& context, const ApiRequest& request) {
   Result<Selection> selection = co_await parse_selection(context, request, kCountFields);
-  const Result<GroupedCountRequest> parsed = selection.map([](Selection& count) {
-    return GroupedCountRequest{std::move(count.filter), std::move(count.group_field),
-                               std::move(count.distinct_field)};
-  });
+  const Result<GroupedCountRequest> parsed = selection.and_then(parse_count_request);
   if (!parsed) {
     co_return tl::unexpected(parsed.error());
   }
   if (parsed->group_field.empty() && parsed->distinct_field.empty()) {
     const Result<uint64_t> match_count = co_await count_passages(context, parsed->filter);
-    co_return match_count.map([](uint64_t total_count) { return format_count({total_count}, false); });
+    co_return match_count.map([&](uint64_t total_count) { return format_count({total_count}, *selection); });
   }
   MemoryReservation& memory = *request.http.response_memory;
   const Result<GroupedCount> count = co_await count_groups(context, *parsed, memory);
   co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return count.map(
-        [&](const GroupedCount& groups) { return format_count(groups, !parsed->group_field.empty()); });
+    return count.map([&](const GroupedCount& groups) { return format_count(groups, *selection); });
   });
 }
 

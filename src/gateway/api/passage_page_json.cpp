@@ -6,7 +6,8 @@
 namespace driftless {
 
 std::string format_passage_page(const PassagePage& page, const Caller& caller, const ShardMap& shard_map,
-                                std::string_view other_members_json) {
+                                std::string_view other_members_json,
+                                std::span<const std::string> passage_members) {
   constexpr size_t kSyntaxBytes = 64;
   std::string output = R"({"passages":[)";
   // Growing by steps would copy the page about twice. The quarter more is for escapes.
@@ -24,6 +25,9 @@ std::string format_passage_page(const PassagePage& page, const Caller& caller, c
     append_json_string(output, passage.id());
     output += ',';
     append_passage_content(output, passage.text(), passage.metadata());
+    if (!passage_members.empty()) {
+      output += passage_members[&passage - page.passages.data()];
+    }
     // It tells `load` that the version is no column of an export.
     output += fmt::format(R"(,"shard":{})", to_underlying(shard_map.find_passage_shard(passage.id())));
     append_version(output, passage.version(), caller.may_see_versions());

@@ -10,6 +10,7 @@
 #include "common/passages/layout_json.h"
 #include "common/passages/stored_text.h"
 #include "gateway/api/search_json.h"
+#include "words/text/highlighter.h"
 
 namespace driftless {
 namespace {
@@ -43,7 +44,7 @@ void append_content(std::string& output, const SearchHit& hit, HitFields fields)
   }
 }
 
-void append_hit(std::string& output, const SearchHit& hit, const AnswerFormat& format) {
+Status append_hit(std::string& output, const SearchHit& hit, const AnswerFormat& format) {
   const HitFields fields = format.fields;
   const size_t start_offset = output.size();
   if (fields.has_field(HitFields::kId)) {
@@ -71,10 +72,14 @@ void append_hit(std::string& output, const SearchHit& hit, const AnswerFormat& f
     fmt::format_to(std::back_inserter(output), R"(,"group_index":{})", *hit.group_index);
   }
   append_content(output, hit, fields);
+  if (format.highlighter != nullptr) {
+    DRIFTLESS_RETURN_IF_ERROR(append_highlights(output, *format.highlighter, hit.text.view()));
+  }
   // The brace replaces the first comma, if there is one.
   output.resize(std::max(output.size(), start_offset + 1));
   output[start_offset] = '{';
   output += '}';
+  return {};
 }
 
 }  // namespace
@@ -120,7 +125,7 @@ Result<std::string> format_search_answer(const SearchAnswer& answer, const Answe
   output += R"({"hits":[)";
   for (const SearchHit& hit : answer.hits) {
     output += &hit == answer.hits.data() ? "" : ",";
-    append_hit(output, hit, format);
+    DRIFTLESS_RETURN_IF_ERROR(append_hit(output, hit, format));
     if (output.size() > expected_bytes) {  // An escaped character takes up to six bytes.
       DRIFTLESS_RETURN_IF_ERROR(memory.try_resize(answer_bytes + output.size()));
     }

@@ -8,6 +8,8 @@
 
 namespace driftless {
 
+class Highlighter;
+
 // The members of a hit that a reply has.
 class HitFields {
  public:
@@ -40,9 +42,10 @@ struct AnswerFormat {
   HitFields fields;
   bool shows_versions = true;
   Duration elapsed{};
+  Highlighter* highlighter = nullptr;  // Optional.
 };
 
-// Fails if memory cannot grow by the size of the result.
+// Fails if memory cannot grow by the size of the result, or if the highlighter fails.
 [[nodiscard]] Result<std::string> format_search_answer(const SearchAnswer& answer, const AnswerFormat& format,
                                                        MemoryReservation& memory);
 

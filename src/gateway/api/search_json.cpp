@@ -98,6 +98,9 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
   if (field == "fields") {
     return assign_result(search.fields, HitFields::parse(value));
   }
+  if (field == "highlight") {
+    return assign_result(search.has_highlights, parse_boolean_field(field, value));
+  }
   if (field == "allow_partial") {
     return assign_result(request.allow_partial, parse_boolean_field(field, value));
   }
@@ -110,8 +113,8 @@ Status parse_field(std::string_view field, const json::value& value, FilterBinde
   // Ignoring a misspelled "filter" would give a wrong answer.
   return make_error(ErrorCode::kInvalidArgument,
                     "unknown field {}: expected query, k, filter, contains, excludes, match, scope, "
-                    "collapse, hits_per_group, "
-                    "min_score, fields, rerank, cursor, allow_partial, priority or timeout_ms",
+                    "collapse, hits_per_group, min_score, fields, highlight, rerank, cursor, allow_partial, "
+                    "priority or timeout_ms",
                     abbreviate_json(json::value(field)));
 }
 
@@ -181,7 +184,8 @@ Result<ApiSearch> parse_search_request(std::string_view body, std::string_view m
       count != nullptr && !count->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(parse_hits_per_group(*count, request));
   }
-  request.content = request.reranked_hit_count ? HitContent::kText : search.fields.get_content();
+  request.content =
+      request.reranked_hit_count || search.has_highlights ? HitContent::kText : search.fields.get_content();
   if (json::value* filter = document->get_object().if_contains("filter");
       filter != nullptr && !filter->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(

@@ -15,6 +15,7 @@ inline constexpr size_t kMaxListedSearchCount = 1000;
 struct ApiSearch {
   SearchRequest request;
   HitFields fields;
+  bool has_highlights = false;
 };
 
 // mandatory_filter is the caller's, and becomes part of the request's filter.

@@ -13,6 +13,8 @@
 #include "gateway/selection/change_audit.h"
 #include "query/filter_cost.h"
 #include "security/rate_limiter.h"
+#include "words/text/highlighter.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {
@@ -32,6 +34,7 @@ struct SearchCall {
   std::string audited_query;
   HitFields fields;
   Duration timeout{};
+  std::unique_ptr<Highlighter> highlighter;
 };
 
 std::string format_hit_ids(const SearchAnswer& answer) {
@@ -145,10 +148,13 @@ class SearchHandler {
  private:
   Task<Result<std::string>> format_answer(const SearchCall& call, const SearchAnswer& answer,
                                           TimePoint start_time) {
-    return run_sized_work(context_, count_hit_bytes(answer.hits), [&call, &answer, start_time] {
-      return format_search_answer(
-          answer, {call.fields, call.caller.may_see_versions(), Clock::now() - start_time}, *call.memory);
-    });
+    return run_sized_work(context_, call.highlighter ? SIZE_MAX : count_hit_bytes(answer.hits),
+                          [&call, &answer, start_time] {
+                            return format_search_answer(answer,
+                                                        {call.fields, call.caller.may_see_versions(),
+                                                         Clock::now() - start_time, call.highlighter.get()},
+                                                        *call.memory);
+                          });
   }
 
   // Searches under the binder's schema.
@@ -165,6 +171,9 @@ class SearchHandler {
     call.audited_query = call.caller.audit ? request.query : "";
     call.fields = search->fields;
     call.timeout = request.timeout;
+    if (search->has_highlights) {
+      call.highlighter = std::make_unique<Highlighter>(read_text_conditions(request.filter), request.query);
+    }
     if (const Status status = check_phrases_are_decidable(context_, request.filter); !status) {
       co_return tl::unexpected(status.error());
     }

@@ -19,25 +19,47 @@ namespace json = boost::json;
 
 constexpr size_t kCursorChecksumDigits = 16;
 
-Result<std::string> parse_list_cursor(const json::value& cursor) {
-  if (std::string bytes; cursor.is_string() &&
-                         absl::WebSafeBase64Unescape(cursor.get_string().c_str(), &bytes) &&
-                         format_list_cursor(bytes.erase(0, kCursorChecksumDigits)) == cursor.get_string()) {
-    return bytes;
+std::string encode_cursor(const Selection& selection, std::string_view position) {
+  const std::string order = selection.order ? selection.order->SerializeAsString() : selection.group_field;
+  const uint64_t checksum = order.empty() ? hash_bytes(position) : hash_bytes(position, hash_bytes(order));
+  return absl::WebSafeBase64Escape(fmt::format("{:0{}x}{}", checksum, kCursorChecksumDigits, position));
+}
+
+Result<proto::ListOrder> parse_order(const json::value& value, FilterBinder& binder) {
+  const json::object* members = is_json_object(value) ? &value.get_object() : nullptr;
+  const json::value* field = members != nullptr ? members->if_contains("field") : &value;
+  const json::value* direction = members != nullptr ? members->if_contains("direction") : nullptr;
+  if (field == nullptr || !field->is_string() ||
+      (direction != nullptr && *direction != "asc" && *direction != "desc") ||
+      (members != nullptr && members->size() != (direction != nullptr ? 2 : 1))) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        R"(sort is {}: expected a field's name, or {{"field": NAME, "direction": "asc" or "desc"}})",
+        abbreviate_json(value));
   }
-  return make_error(ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of a list request",
-                    abbreviate_json(cursor));
+  binder.mark_schema_used();
+  const FieldType& type = binder.get_schema()->get_type(field->get_string());
+  if (type.get_kind() == FieldKind::kUndeclared) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "sort names the field {}, which is not declared: set its type with `driftless schema set`, or "
+        "omit sort for the order of IDs",
+        abbreviate_json(*field));
+  }
+  proto::ListOrder order;
+  order.set_field(binder.bind_grouping(field->get_string()));
+  order.set_kind(std::string(type.get_kind_name()));
+  order.set_format(type.get_format());
+  order.set_is_descending(direction != nullptr && *direction == "desc");
+  return order;
 }
 
 Status parse_field(std::string_view field, const json::value& value, const DateOrderRules& date_order,
                    FilterBinder& binder, Selection& selection) {
-  if (field == "limit") {
-    return parse_integer_field(field, value, 1, kMaxResultCount).map([&](uint32_t limit) {
-      selection.limit = limit;
+  if (field == "sort") {
+    return parse_order(value, binder).map([&](proto::ListOrder order) {
+      selection.order = std::move(order);
     });
-  }
-  if (field == "cursor") {
-    return parse_list_cursor(value).map([&](const std::string& id) { selection.after_id = id; });
   }
   if (field == "filter") {
     return binder.bind_filter(value, date_order).map([&](std::string text) {
@@ -53,6 +75,9 @@ Status parse_field(std::string_view field, const json::value& value, const DateO
         binder.bind_grouping(value.get_string());
     selection.audit_fields.emplace_back(field, format_json(value));
     return {};
+  }
+  if (field == "highlight") {
+    return parse_boolean_field(field, value).map([&](bool is_set) { selection.has_highlights = is_set; });
   }
   if (field == "dry_run" || field == "confirm") {
     return parse_boolean_field(field, value).map([&](bool is_set) {
@@ -123,9 +148,26 @@ Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiR
   });
 }
 
-std::string format_list_cursor(std::string_view last_id) {
-  return absl::WebSafeBase64Escape(
-      fmt::format("{:0{}x}{}", hash_bytes(last_id), kCursorChecksumDigits, last_id));
+Result<uint32_t> parse_page_limit(const Selection& selection, uint32_t default_limit, uint32_t max_limit) {
+  const json::value* limit = selection.other_fields.if_contains("limit");
+  return limit == nullptr ? default_limit : parse_integer_field("limit", *limit, 1, max_limit);
+}
+
+Result<std::string> parse_page_cursor(const Selection& selection) {
+  const json::value* cursor = selection.other_fields.if_contains("cursor");
+  if (std::string bytes;
+      cursor == nullptr ||
+      (cursor->is_string() && absl::WebSafeBase64Unescape(cursor->get_string().c_str(), &bytes) &&
+       encode_cursor(selection, bytes.erase(0, kCursorChecksumDigits)) == cursor->get_string())) {
+    return bytes;
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of a {}", abbreviate_json(*cursor),
+      selection.group_field.empty() ? "list request with the same sort" : "count with the same group_by");
+}
+
+std::string format_next_cursor(const Selection& selection, std::string_view position) {
+  return position.empty() ? "null" : fmt::format(R"("{}")", encode_cursor(selection, position));
 }
 
 Task<Result<Selection>> parse_selection(const GatewayContext& context, const ApiRequest& request,

@@ -7,6 +7,7 @@
 
 #include "gateway/api/router.h"
 #include "gateway/gateway_context.h"
+#include "proto/selection.pb.h"
 #include "query/filter_binding.h"
 
 namespace driftless {
@@ -20,8 +21,8 @@ struct Selection {
   // From encode_grouping(), or empty.
   std::string group_field;
   std::string distinct_field;
-  uint32_t limit = 100;
-  std::string after_id;
+  std::optional<proto::ListOrder> order;
+  bool has_highlights = false;
   bool is_dry_run = false;
   bool is_confirmed = false;
   std::vector<std::pair<std::string, std::string>> audit_fields;  // With their JSON, until they are recorded.
@@ -37,6 +38,14 @@ Task<Result<Selection>> parse_selection(const GatewayContext& context, const Api
 Task<Result<Selection>> bind_selection(const GatewayContext& context, const ApiRequest& request,
                                        std::span<const std::string_view> fields);
 
-std::string format_list_cursor(std::string_view last_id);
+// Returns the field `limit`, or default_limit if it is absent.
+[[nodiscard]] Result<uint32_t> parse_page_limit(const Selection& selection, uint32_t default_limit,
+                                                uint32_t max_limit);
+
+// Returns the position in the field `cursor`, or empty text if that is absent.
+[[nodiscard]] Result<std::string> parse_page_cursor(const Selection& selection);
+// Returns the JSON of a next_cursor, which is null for an empty position. It is valid only for the
+// selection's group_by and sort.
+std::string format_next_cursor(const Selection& selection, std::string_view position);
 
 }  // namespace driftless

@@ -10,30 +10,51 @@
 #include "gateway/api/selection_request.h"
 #include "gateway/selection/passage_listing.h"
 #include "words/text/characters.h"
+#include "words/text/highlighter.h"
+#include "words/text_conditions.h"
 
 namespace driftless {
 namespace {
 
-constexpr auto kListFields =
-    std::to_array<std::string_view>({"filter", "contains", "excludes", "match", "scope", "limit", "cursor"});
+constexpr uint32_t kDefaultListLimit = 100;
+constexpr auto kListFields = std::to_array<std::string_view>(
+    {"filter", "contains", "excludes", "match", "scope", "sort", "highlight", "limit", "cursor"});
+
+Result<std::string> format_list_page(const Selection& selection, const PassagePage& page,
+                                     const Caller& caller, const ShardMap& shard_map) {
+  std::vector<std::string> highlights;
+  if (selection.has_highlights) {
+    Highlighter highlighter(read_text_conditions(selection.filter), "");
+    for (const proto::StoredPassage& passage : page.passages) {
+      DRIFTLESS_RETURN_IF_ERROR(append_highlights(highlights.emplace_back(), highlighter, passage.text()));
+    }
+  }
+  const std::string next_cursor =
+      format_next_cursor(selection, page.is_last ? "" : page.positions[page.passages.size() - 1]);
+  return format_passage_page(page, caller, shard_map, R"("next_cursor":)" + next_cursor, highlights);
+}
 
 Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
   const Result<Selection> selection = co_await parse_selection(context, request, kListFields);
   if (!selection) {
     co_return tl::unexpected(selection.error());
   }
+  const Result<uint32_t> limit = parse_page_limit(*selection, kDefaultListLimit, kMaxResultCount);
+  const Result<std::string> position =
+      limit.and_then([&](uint32_t /*limit*/) { return parse_page_cursor(*selection); });
+  if (!position) {
+    co_return tl::unexpected(position.error());
+  }
   MemoryReservation& memory = *request.http.response_memory;
   const auto page =
-      co_await list_passages(context, selection->filter, selection->after_id, selection->limit, memory);
+      co_await list_passages(context, selection->filter, *position, *limit, memory, selection->order);
   if (!page) {
     co_return tl::unexpected(page.error());
   }
-  const std::string next_cursor =
-      page->is_last ? "null" : fmt::format(R"("{}")", format_list_cursor(page->passages.back().id()));
-  co_return co_await run_sized_work(context, memory.get_byte_count(), [&] {
-    return format_passage_page(*page, request.caller, context.topology_source.get_shard_map(),
-                               R"("next_cursor":)" + next_cursor);
-  });
+  co_return co_await run_sized_work(
+      context, selection->has_highlights ? SIZE_MAX : memory.get_byte_count(), [&] {
+        return format_list_page(*selection, *page, request.caller, context.topology_source.get_shard_map());
+      });
 }
 
 }  // namespace

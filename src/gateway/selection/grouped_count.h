@@ -14,6 +14,9 @@ struct GroupedCountRequest {
   // From encode_grouping(), or empty.
   std::string group_field;
   std::string distinct_field;
+  // Unless zero, the count has one page of at most this many groups, whose keys follow after_key.
+  uint32_t group_limit = 0;
+  std::string after_key;
 };
 
 // With a distinct_field, each count is of its values. Otherwise it is of passages.
@@ -24,7 +27,9 @@ struct GroupedCount {
   };
 
   uint64_t total_count = 0;
-  std::vector<Group> groups;  // The largest first, and then in the order of their values.
+  // A page is ordered by key. Otherwise the largest is first, and the keys break ties.
+  std::vector<Group> groups;
+  std::string last_key;  // Of a page that is not the last.
 };
 
 // Covers all shards, or fails. memory grows with the values. The context must have a topology.

@@ -13,6 +13,8 @@ namespace driftless {
 struct PassagePage {
   std::vector<proto::StoredPassage> passages;  // Empty only if is_last.
   bool is_last = true;
+  // Of a list: where it continues after each of the passages. There may be further ones.
+  std::vector<std::string> positions;
 };
 
 // Returns the passages of a non-empty prefix of versions, about 256 KiB at most.

@@ -1,7 +1,6 @@
 #include "gateway/selection/passage_listing.h"
 
 #include <algorithm>
-#include <cmath>
 #include <map>
 
 #include "gateway/selection/shard_selection.h"
@@ -24,6 +23,10 @@ struct ShardMatches {
 };
 using MatchesByShard = std::map<ShardId, ShardMatches>;
 
+const std::string& get_position(const proto::SelectedPassage* passage) {
+  return passage->position().empty() ? passage->id() : passage->position();
+}
+
 std::vector<proto::SelectedPassage*> sort_matches(MatchesByShard& matches) {
   std::vector<proto::SelectedPassage*> sorted;
   for (auto& [shard, shard_matches] : matches) {
@@ -31,7 +34,7 @@ std::vector<proto::SelectedPassage*> sort_matches(MatchesByShard& matches) {
       sorted.push_back(&passage);
     }
   }
-  std::ranges::sort(sorted, {}, &proto::SelectedPassage::id);
+  std::ranges::sort(sorted, {}, get_position);
   return sorted;
 }
 
@@ -43,9 +46,9 @@ std::vector<ShardId> raise_short_limits(MatchesByShard& matches, size_t match_co
     if (!shard_matches.may_have_more()) {
       continue;
     }
-    const size_t known_count = std::ranges::upper_bound(sorted, shard_matches.passages.back().id(), {},
-                                                        &proto::SelectedPassage::id) -
-                               sorted.begin();
+    const size_t known_count =
+        std::ranges::upper_bound(sorted, get_position(&shard_matches.passages.back()), {}, get_position) -
+        sorted.begin();
     if (known_count < match_count) {
       shard_matches.limit += match_count - known_count;
       shards.push_back(shard);
@@ -55,42 +58,44 @@ std::vector<ShardId> raise_short_limits(MatchesByShard& matches, size_t match_co
 }
 
 PassagePage build_page(MatchesByShard& matches, uint32_t limit) {
-  std::optional<std::string> last_complete_id;  // Some shard may have unreported matches after it.
+  std::optional<std::string> last_complete_position;  // Some shard may have unreported matches after it.
   for (const auto& [shard, shard_matches] : matches) {
     if (shard_matches.may_have_more() &&
-        (!last_complete_id || shard_matches.passages.back().id() < *last_complete_id)) {
-      last_complete_id = shard_matches.passages.back().id();
+        (!last_complete_position || get_position(&shard_matches.passages.back()) < *last_complete_position)) {
+      last_complete_position = get_position(&shard_matches.passages.back());
     }
   }
   const std::vector<proto::SelectedPassage*> sorted = sort_matches(matches);
-  PassagePage page{.is_last = !last_complete_id && sorted.size() <= limit};
+  PassagePage page{.is_last = !last_complete_position && sorted.size() <= limit};
   for (proto::SelectedPassage* match : sorted) {
-    if (page.passages.size() == limit || (last_complete_id && match->id() > *last_complete_id)) {
+    if (page.passages.size() == limit ||
+        (last_complete_position && get_position(match) > *last_complete_position)) {
       break;
     }
+    page.positions.push_back(get_position(match));
     page.passages.emplace_back().set_id(std::move(*match->mutable_id()));
     page.passages.back().set_version(match->version());
   }
   return page;
 }
 
-}  // namespace
-
-Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const std::string& filter,
-                                           const std::string& after_id, uint32_t limit) {
+Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const proto::SelectRequest& request,
+                                           uint32_t limit) {
   const ShardMap shard_map = context.topology_source.get_shard_map();
   std::vector<ShardId> shards(shard_map.get_shards().begin(), shard_map.get_shards().end());
-  // Plain passages are hashed to shards, so a shard's share of the page hardly ever exceeds this bound. The
-  // shards whose documents do exceed it are asked again from the start, so that no document has two versions.
-  const double mean_count = (limit + 1.0) / static_cast<double>(shards.size());
+  // The shards whose documents exceed this share of the page are asked again from the start, so that no
+  // document has two versions.
   MatchesByShard matches;
   for (const ShardId shard : shards) {
-    matches[shard].limit = std::min<uint32_t>(limit + 1, mean_count + 6 * std::sqrt(mean_count) + 6);
+    matches[shard].limit = estimate_shard_share(limit + 1, shards.size());
   }
   size_t received_count = 0;
   const ShardVisitor select_matches = [&](ShardId shard) -> Task<Status> {
     ShardMatches& shard_matches = matches.at(shard);
-    auto reply = co_await select_in_shard(context, shard, filter, after_id, shard_matches.limit);
+    proto::SelectRequest shard_request = request;
+    shard_request.set_limit(shard_matches.limit);
+    const Result<std::string> payload = co_await send_selection(context, shard, std::move(shard_request));
+    Result<proto::SelectResponse> reply = payload.and_then(parse_message<proto::SelectResponse>);
     co_return reply.map([&](proto::SelectResponse& response) {
       received_count += response.passages_size();
       shard_matches.passages.assign(std::make_move_iterator(response.mutable_passages()->begin()),
@@ -106,6 +111,8 @@ Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const 
   co_return co_await run_work(choose_queue(),
                               [&] { return status.map([&] { return build_page(matches, limit); }); });
 }
+
+}  // namespace
 
 Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::string& filter) {
   uint64_t match_count = 0;
@@ -135,9 +142,15 @@ Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std
 }
 
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
-                                        const std::string& after_id, uint32_t limit,
-                                        MemoryReservation& memory) {
-  Result<PassagePage> page = co_await list_passage_ids(context, filter, after_id, limit);
+                                        const std::string& after_position, uint32_t limit,
+                                        MemoryReservation& memory, std::optional<proto::ListOrder> order) {
+  proto::SelectRequest request;
+  request.set_filter(filter);
+  request.set_after_id(after_position);
+  if (order) {
+    *request.mutable_order() = std::move(*order);
+  }
+  Result<PassagePage> page = co_await list_passage_ids(context, request, limit);
   if (!page) {
     co_return page;
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/selection/passage_fetch.h"
+#include "proto/selection.pb.h"
 
 namespace driftless {
 
@@ -11,13 +12,12 @@ Task<Result<uint64_t>> count_passages(const GatewayContext& context, const std::
 // Stops at the first shard that has a match.
 Task<Result<bool>> has_matching_passage(const GatewayContext& context, const std::string& filter);
 
-// Returns the IDs and versions of up to `limit` matches after after_id, ordered by ID.
-Task<Result<PassagePage>> list_passage_ids(const GatewayContext& context, const std::string& filter,
-                                           const std::string& after_id, uint32_t limit);
-
-// The same with texts and metadata. A page of large passages ends early. memory grows by the texts.
+// Returns up to `limit` matches after after_position, which is empty or from an earlier page. They are
+// ordered by `order` if it has a value, and then by ID. A page of large passages ends early. memory grows by
+// the texts.
 Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std::string& filter,
-                                        const std::string& after_id, uint32_t limit,
-                                        MemoryReservation& memory);
+                                        const std::string& after_position, uint32_t limit,
+                                        MemoryReservation& memory,
+                                        std::optional<proto::ListOrder> order = std::nullopt);
 
 }  // namespace driftless

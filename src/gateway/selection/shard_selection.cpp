@@ -1,5 +1,7 @@
 #include "gateway/selection/shard_selection.h"
 
+#include <cmath>
+
 #include "common/concurrency/concurrent_tasks.h"
 #include "gateway/routing/replica_call.h"
 #include "words/text_conditions.h"
@@ -7,18 +9,24 @@
 namespace driftless {
 namespace {
 
-// For a selection with text conditions or groups. The limit stays below the 10 s for which a replaced text
-// remains readable, and the timeout leaves time for a node's refusal to arrive.
+// For a selection with text conditions, groups or an order. The limit stays below the 10 s for which a
+// replaced text remains readable, and the timeout leaves time for a node's refusal to arrive.
 constexpr std::chrono::milliseconds kExpensiveReadLimit{8000};
 constexpr std::chrono::milliseconds kExpensiveReadTimeout = kExpensiveReadLimit + std::chrono::seconds(3);
 constexpr std::chrono::milliseconds kExpensiveReadHedgeDelay{2000};
 
 }  // namespace
 
+uint32_t estimate_shard_share(uint32_t item_count, size_t shard_count) {
+  const double mean_count = item_count / static_cast<double>(shard_count);
+  return std::min<uint32_t>(item_count, mean_count + 6 * std::sqrt(mean_count) + 6);
+}
+
 Task<Result<std::string>> send_selection(const GatewayContext& context, ShardId shard,
                                          proto::SelectRequest request) {
   const bool is_expensive = has_text_conditions(request.filter()) || !request.group_field().empty() ||
-                            !request.distinct_field().empty() || request.lists_documents();
+                            !request.distinct_field().empty() || request.lists_documents() ||
+                            request.has_order();
   request.set_shard(to_underlying(shard));
   request.set_space(to_underlying(context.topology_source.get_topology().value()->search_space));
   request.set_is_expensive(is_expensive);

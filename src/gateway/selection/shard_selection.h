@@ -14,6 +14,10 @@ inline constexpr std::chrono::milliseconds kShardReadHedgeDelay{250};
 
 inline constexpr size_t kMaxConcurrentReadCount = 64;
 
+// Returns a bound that one shard's share of item_count items hardly ever exceeds, if they are hashed to
+// shards.
+uint32_t estimate_shard_share(uint32_t item_count, size_t shard_count);
+
 // Completes the request with the space and the timeout. Returns the serialized proto::SelectResponse.
 Task<Result<std::string>> send_selection(const GatewayContext& context, ShardId shard,
                                          proto::SelectRequest request);

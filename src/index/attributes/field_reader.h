@@ -10,7 +10,8 @@ namespace driftless {
 // Not thread-safe. It is fastest for ascending rows, where it decodes each attribute once per table.
 class FieldReader {
  public:
-  // Takes a result of make_value_key(), and returns the same number for equal keys.
+  static constexpr uint32_t kNoValue = UINT32_MAX - 1;
+  // Takes a result of make_value_key(), and returns the same number for equal keys, or kNoValue to skip it.
   using KeyNumbering = std::function<Result<uint32_t>(std::string_view value_key)>;
 
   // field is from encode_grouping(), and must outlive the reader. A row has no values in the empty field.
@@ -25,7 +26,6 @@ class FieldReader {
 
  private:
   static constexpr uint32_t kNotDecoded = UINT32_MAX;
-  static constexpr uint32_t kNoValue = UINT32_MAX - 1;
 
   void open_table(const AttributeTable& table);
   void read_run(uint32_t run);

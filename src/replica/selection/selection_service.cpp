@@ -2,6 +2,7 @@
 
 #include "index/store/segment.h"
 #include "replica/selection/document_listing.h"
+#include "replica/selection/row_listing.h"
 #include "replica/selection/text_selection.h"
 #include "replica/selection/value_counting.h"
 #include "words/text_conditions.h"
@@ -16,32 +17,55 @@ constexpr size_t kRequestOverheadBytes = 4096;
 constexpr size_t kListGrowthFactor = 4;
 constexpr size_t kReadsPerListedRow = 4;
 
-// Returns rows that include the request's result, and are all matches.
 Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShard& shard,
                                         const proto::SelectRequest& request, const TextBudget& budget) {
   Result<TextSelection> selection = TextSelection::create(workers, {shard}, request.filter(), budget);
   DRIFTLESS_RETURN_IF_ERROR(selection);
-  // A list reads the candidates in the order of their IDs, until its page is full.
-  std::string after_id = request.after_id();
-  for (size_t read_count = request.limit();
-       read_count != 0 && !selection->should_read_all(request.limit(), read_count, kReadsPerListedRow);
-       read_count *= kListGrowthFactor) {
-    const std::vector<SelectedRow> rows =
-        list_visible_rows(*shard.snapshot, selection->get_candidates(), after_id, read_count);
-    std::vector<RowLocation> locations(rows.size());
-    std::ranges::transform(rows, locations.begin(), &SelectedRow::location);
-    DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(locations));
-    const std::vector<SelectedRow> page =
-        list_visible_rows(*shard.snapshot, selection->get_matches(), request.after_id(), request.limit());
-    if (rows.size() < read_count || (page.size() == request.limit() && page.back().id <= rows.back().id)) {
-      return selection->get_matches();
-    }
-    after_id = rows.back().id.format();
-  }
   return selection->read_all_candidates().map([&] { return selection->get_matches(); });
 }
 
-// Returns nothing for a filter with text conditions, which select_text_matches() parses.
+// Reads the candidates in the order of the list, until its page is full.
+Result<std::vector<ListedRow>> list_text_matches(TextWorkers& workers, const SelectedShard& shard,
+                                                 const proto::SelectRequest& request,
+                                                 const TextBudget& budget) {
+  Result<TextSelection> selection = TextSelection::create(workers, {shard}, request.filter(), budget);
+  DRIFTLESS_RETURN_IF_ERROR(selection);
+  const auto list_page = [&] {
+    return list_rows(*shard.snapshot, selection->get_matches(), request, request.after_id(), request.limit(),
+                     budget.deadline);
+  };
+  std::string after_position = request.after_id();
+  for (size_t read_count = request.limit();
+       !selection->should_read_all(request.limit(), read_count, kReadsPerListedRow);
+       read_count *= kListGrowthFactor) {
+    const Result<std::vector<ListedRow>> rows = list_rows(
+        *shard.snapshot, selection->get_candidates(), request, after_position, read_count, budget.deadline);
+    DRIFTLESS_RETURN_IF_ERROR(rows);
+    std::vector<RowLocation> locations(rows->size());
+    std::ranges::transform(*rows, locations.begin(), &ListedRow::location);
+    DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(locations));
+    Result<std::vector<ListedRow>> page = list_page();
+    if (!page || rows->size() < read_count ||
+        (page->size() == request.limit() && page->back().position <= rows->back().position)) {
+      return page;
+    }
+    after_position = rows->back().position;
+  }
+  return selection->read_all_candidates().and_then(list_page);
+}
+
+Result<std::vector<ListedRow>> list_filter_matches(const IndexSnapshot& snapshot, const Filter& filter,
+                                                   const proto::SelectRequest& request, TimePoint deadline) {
+  if (!request.has_order()) {
+    return list_matching_rows(snapshot, filter, request.after_id(), request.limit(), deadline)
+        .map(format_positions);
+  }
+  return select_rows(snapshot, filter, deadline).and_then([&](const SegmentRows& rows) {
+    return list_rows(snapshot, rows, request, request.after_id(), request.limit(), deadline);
+  });
+}
+
+// Returns nothing for a filter with text conditions, which TextSelection parses.
 Result<std::optional<Filter>> parse_metadata_filter(const ReplicaHost& host,
                                                     const proto::SelectRequest& request, TimePoint deadline) {
   if (!request.lists_documents() && has_text_conditions(request.filter())) {
@@ -76,16 +100,15 @@ Status list_matches(TextWorkers& workers, const SelectedShard& shard, const prot
       list_documents(*shard.snapshot, rows, request, response);
     });
   }
-  const Result<std::vector<SelectedRow>> page =
-      filter
-          ? list_matching_rows(*shard.snapshot, *filter, request.after_id(), request.limit(), budget.deadline)
-          : select_text_matches(workers, shard, request, budget).map([&](const SegmentRows& rows) {
-              return list_visible_rows(*shard.snapshot, rows, request.after_id(), request.limit());
-            });
+  Result<std::vector<ListedRow>> page =
+      filter ? list_filter_matches(*shard.snapshot, *filter, request, budget.deadline)
+             : list_text_matches(workers, shard, request, budget);
   DRIFTLESS_RETURN_IF_ERROR(page);
-  for (const auto& [id, location] : *page) {
+  for (auto& [position, location] : *page) {
     proto::SelectedPassage& passage = *response.add_passages();
-    passage.set_id(id.format());
+    passage.set_id(request.has_order() ? location.segment->get_verified_id(location.row).format()
+                                       : std::exchange(position, {}));
+    passage.set_position(std::move(position));
     passage.set_version(location.segment->get_version(location.row));
   }
   return {};
@@ -110,7 +133,8 @@ Result<std::string> select_passages(TextWorkers& workers, const ReplicaDataPoint
   DRIFTLESS_RETURN_IF_ERROR(
       request.limit() == 0 ? count_matches(workers, shard, *data->store, request, *filter, budget, response)
                            : list_matches(workers, shard, request, *filter, budget, response));
-  DRIFTLESS_RETURN_IF_ERROR(*filter && request.group_field().empty() && request.distinct_field().empty()
+  DRIFTLESS_RETURN_IF_ERROR(*filter && request.group_field().empty() && request.distinct_field().empty() &&
+                                    !request.has_order()
                                 ? verify_filtered_selection(*snapshot->index, **filter)
                                 : verify_selection(*snapshot->index, /*uses_attributes=*/true));
   if (!snapshot->is_still_verified() || data->is_discarded) {

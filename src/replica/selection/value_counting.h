@@ -7,8 +7,8 @@
 
 namespace driftless {
 
-// Sets the response's groups and distinct_keys from those of the rows that are not deleted. May block on the
-// disk.
+// Sets the response's groups and distinct values from those of the rows that are not deleted. May block on
+// the disk.
 [[nodiscard]] Status count_values(const IndexSnapshot& snapshot, const ShardStore& store,
                                   const SegmentRows& rows, const proto::SelectRequest& request,
                                   TimePoint deadline, proto::SelectResponse& response);

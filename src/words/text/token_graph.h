@@ -21,12 +21,22 @@ inline constexpr std::string_view kBarrierToken = "\x01";
 
 using TokenNode = uint32_t;
 
+// Offsets in code points.
+struct TextRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  auto operator<=>(const TextRange&) const = default;
+};
+
 // Reuses its buffers between texts.
 class TokenGraph {
  public:
   void clear();
   // Appends the tokens of a stored text. No token continues from the passage before.
   void append_passage(std::string_view stored_text);
+  // Replaces the tokens by those of a stored text, and returns the range of each in that text. It is slower.
+  std::vector<TextRange> locate_tokens(std::string_view stored_text);
 
   TokenNode get_last_node() const { return static_cast<TokenNode>(token_offsets_.size() - 1); }
   // Returns the token from node to node + 1.

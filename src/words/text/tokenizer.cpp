@@ -67,7 +67,9 @@ bool is_letter_byte(char byte) {
 
 class TokenGraph::Tokenizer {
  public:
-  explicit Tokenizer(TokenGraph& graph) : graph_(graph), byte_count_(graph.token_offsets_.back()) {}
+  // token_ranges is null, or gets an element for each token of an empty graph.
+  explicit Tokenizer(TokenGraph& graph, std::vector<TextRange>* token_ranges = nullptr)
+      : graph_(graph), token_ranges_(token_ranges), byte_count_(graph.token_offsets_.back()) {}
 
   void read_passage(std::string_view stored_text) {
     const std::string_view text = remove_margins(stored_text);
@@ -113,6 +115,10 @@ class TokenGraph::Tokenizer {
   }
 
   void read_text(std::string_view text) {
+    while (token_ranges_ != nullptr && !text.empty()) {
+      read_character(consume_code_point(text));
+      record_character();
+    }
     while (!text.empty()) {
       if (state_ == State::kBetweenTokens && !hyphenated_word_) {
         read_plain_words(text);
@@ -120,6 +126,15 @@ class TokenGraph::Tokenizer {
       if (!text.empty()) {
         read_character(consume_code_point(text));
       }
+    }
+  }
+
+  void record_character() {
+    const uint32_t begin = code_point_count_++;
+    token_ranges_->resize(graph_.get_last_node() + (state_ == State::kBetweenTokens ? 0 : 1),
+                          {begin, begin + 1});
+    if (state_ == State::kInWord || state_ == State::kAfterUnspaced) {
+      token_ranges_->back().end = begin + 1;
     }
   }
 
@@ -335,7 +350,9 @@ class TokenGraph::Tokenizer {
 
   const CharacterTable& characters_ = get_word_characters();
   TokenGraph& graph_;
-  size_t byte_count_;  // Including those of the unfinished token.
+  std::vector<TextRange>* const token_ranges_;
+  uint32_t code_point_count_ = 0;  // Only with token_ranges_.
+  size_t byte_count_;              // Including those of the unfinished token.
   State state_ = State::kBetweenTokens;
   int32_t digit_separator_ = 0;
   std::vector<int32_t> marks_;
@@ -346,6 +363,13 @@ class TokenGraph::Tokenizer {
 
 void TokenGraph::append_passage(std::string_view stored_text) {
   Tokenizer(*this).read_passage(stored_text);
+}
+
+std::vector<TextRange> TokenGraph::locate_tokens(std::string_view stored_text) {
+  std::vector<TextRange> ranges;
+  clear();
+  Tokenizer(*this, &ranges).read_passage(stored_text);
+  return ranges;
 }
 
 }  // namespace driftless

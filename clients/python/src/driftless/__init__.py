@@ -2,6 +2,7 @@
 
 from driftless.backups import Backup, RestoreResult
 from driftless.client import Client
+from driftless.csv_export import write_csv
 from driftless.errors import (
     BulkError,
     DriftlessError,
@@ -17,6 +18,7 @@ from driftless.models import (
     ExcludedShard,
     FieldDeclaration,
     Group,
+    Highlight,
     Hit,
     LineError,
     ListedPassage,
@@ -36,6 +38,7 @@ __all__ = [
     "ExcludedShard",
     "FieldDeclaration",
     "Group",
+    "Highlight",
     "Hit",
     "IncompleteChangeError",
     "LineError",
@@ -49,4 +52,5 @@ __all__ = [
     "UnavailableError",
     "UnknownOutcomeError",
     "Wall",
+    "write_csv",
 ]

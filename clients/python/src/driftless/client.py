@@ -32,7 +32,13 @@ from driftless.models import (
     StoredPassage,
     Version,
 )
-from driftless.searches import SEARCH_GRACE_PERIOD_S, SearchListMethods, complete_fields, convert_result
+from driftless.searches import (
+    SEARCH_GRACE_PERIOD_S,
+    SearchListMethods,
+    complete_fields,
+    convert_highlights,
+    convert_result,
+)
 from driftless.transport import Gateway, Request, Transport
 from driftless.walls import WallMethods
 
@@ -41,6 +47,7 @@ DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
 ERASURE_POLL_INTERVAL_S = 0.5
 MAX_PAGE_SIZE = 1000
+MAX_GROUP_PAGE_SIZE = 100_000
 MAX_DOCUMENT_READ_COUNT = 5
 
 Model = TypeVar("Model", FieldDeclaration, Group, ListedPassage, StoredPassage)
@@ -48,6 +55,7 @@ Model = TypeVar("Model", FieldDeclaration, Group, ListedPassage, StoredPassage)
 
 def convert_reply(model: type[Model], reply: JsonObject) -> Model:
     """Ignores the fields that a newer server adds."""
+    reply = convert_highlights(reply)
     return model(
         **{field.name: reply[field.name] for field in dataclasses.fields(model) if field.name in reply}
     )
@@ -145,6 +153,7 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         hits_per_group: int | None = None,
         min_score: float | None = None,
         fields: Sequence[str] | None = None,
+        highlight: bool = False,
         rerank: bool = False,
         cursor: str | None = None,
         priority: Literal["interactive", "batch"] | None = None,
@@ -158,6 +167,7 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
         With hits_per_group, each of the k best values has that many. Hits below min_score are left out.
         fields names the members to read beside id, distance, score and version. Others are empty or None.
+        With highlight, each hit has the ranges of its matched words.
         With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
         With priority="batch", the search yields to interactive ones.
 
@@ -166,6 +176,7 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         options: JsonObject = {
             "filter": filter,
             "collapse": collapse or None,
+            "highlight": highlight or None,
             "rerank": rerank or None,
             "cursor": cursor,
         }
@@ -307,10 +318,15 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         distinct: str | None = None,
     ) -> list[Group]:
         """Like count_passages, but for each value of the metadata field group_by. The largest group is first."""
-        body = {"filter": filter, "group_by": group_by, "distinct": distinct} | encode_text_conditions(
-            contains, excludes, match, scope
-        )
-        return [convert_reply(Group, group) for group in self._send_selection("/v1/count", body)["groups"]]
+        body: JsonObject = {
+            "filter": filter,
+            "group_by": group_by,
+            "distinct": distinct,
+            "limit": MAX_GROUP_PAGE_SIZE,
+        }
+        body |= encode_text_conditions(contains, excludes, match, scope)
+        groups = (convert_reply(Group, group) for group in self._read_pages("/v1/count", body, "groups"))
+        return sorted(groups, key=lambda group: -group.count)
 
     def list_passages(
         self,
@@ -320,19 +336,23 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         excludes: Phrases = (),
         match: str | None = None,
         scope: Scope | None = None,
+        sort: str | None = None,
+        descending: bool = False,
+        highlight: bool = False,
         page_size: int = 1000,
     ) -> Iterator[ListedPassage]:
-        """Yields every match, ordered by ID. The caller may edit or delete passages meanwhile."""
-        body: JsonObject = {"filter": filter, "limit": page_size} | encode_text_conditions(
-            contains, excludes, match, scope
-        )
-        while True:
-            page = self._send_selection("/v1/list", body)
-            for passage in page["passages"]:
-                yield convert_reply(ListedPassage, passage)
-            if page["next_cursor"] is None:
-                return
-            body["cursor"] = page["next_cursor"]
+        """Yields every match, ordered by the declared field sort, if it is given, and then by ID.
+
+        The caller may edit or delete passages meanwhile, but should not change the field sort.
+        """
+        if descending and sort is None:
+            raise ValueError("descending=True needs sort, the name of a declared field")
+        body: JsonObject = {"filter": filter, "limit": page_size, "highlight": highlight or None}
+        body |= encode_text_conditions(contains, excludes, match, scope)
+        if sort is not None:
+            body["sort"] = {"field": sort, "direction": "desc" if descending else "asc"}
+        for passage in self._read_pages("/v1/list", body, "passages"):
+            yield convert_reply(ListedPassage, passage)
 
     def delete_passages(
         self,
@@ -416,6 +436,14 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         return self._transport.send_request(
             Request("POST", path, encode_json(body), timeout_s=SELECTION_TIMEOUT_S)
         )
+
+    def _read_pages(self, path: str, body: JsonObject, member: str) -> Iterator[JsonObject]:
+        while True:
+            page = self._send_selection(path, body)
+            yield from page[member]
+            if page["next_cursor"] is None:
+                return
+            body = body | {"cursor": page["next_cursor"]}
 
     def _send_change(self, path: str, body: JsonObject, idempotency_key: str | None) -> JsonObject:
         """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""

@@ -36,6 +36,14 @@ class Passage:
 
 
 @dataclass(frozen=True)
+class Highlight:
+    """text[start:end] is a matched word or phrase."""
+
+    start: int
+    end: int
+
+
+@dataclass(frozen=True)
 class ListedPassage(Passage):
     """write_passages() keeps its page, its clause and its layout."""
 
@@ -46,6 +54,7 @@ class ListedPassage(Passage):
     """The number of the clause in which it starts, such as "8.1"."""
     layout: Mapping[str, list[int]] | None = None
     """The positions of page margins within a text that release 0.2.0 has stored."""
+    highlights: list[Highlight] | None = None
 
 
 @dataclass(frozen=True)
@@ -92,6 +101,7 @@ class Hit:
     clause: str | None = None
     group_index: int | None = None
     """With hits_per_group, the rank of the hit's group on its page, from 0."""
+    highlights: list[Highlight] | None = None
 
 
 FieldType = Literal["keyword", "number", "date"]

@@ -8,7 +8,7 @@ from typing import Any
 
 from driftless.errors import DriftlessError, PartialAnswerError, RequestError, UnavailableError
 from driftless.json_codec import encode_json
-from driftless.models import ExcludedShard, Hit, JsonObject, SearchAnswer
+from driftless.models import ExcludedShard, Highlight, Hit, JsonObject, SearchAnswer
 from driftless.transport import Request, Transport, is_retryable
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
@@ -27,7 +27,14 @@ def complete_fields(names: Sequence[str] | None) -> list[str] | None:
     return None if names is None else ["id", "distance", "score", "version", *names]
 
 
+def convert_highlights(passage: JsonObject) -> JsonObject:
+    if "highlights" not in passage:
+        return passage
+    return passage | {"highlights": [Highlight(each["start"], each["end"]) for each in passage["highlights"]]}
+
+
 def convert_hit(hit: JsonObject) -> Hit:
+    hit = convert_highlights(hit)
     values: JsonObject = {"text": "", "metadata": {}}
     return Hit(**values | {name: hit[name] for name in HIT_FIELDS if name in hit})
 

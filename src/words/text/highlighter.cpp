@@ -1,0 +1,126 @@
+#include "words/text/highlighter.h"
+
+#include "embedding/model/stop_words.h"
+#include "words/text/phrase.h"
+
+namespace driftless {
+namespace {
+
+// About a second. A thousand usual hits with the most terms take a third of that.
+constexpr size_t kMaxStepCount = 100'000'000;
+
+std::vector<TextRange> merge_overlaps(std::vector<TextRange> ranges) {
+  std::ranges::sort(ranges);
+  std::vector<TextRange> merged;
+  for (const TextRange range : ranges) {
+    if (!merged.empty() && range.begin < merged.back().end) {
+      merged.back().end = std::max(merged.back().end, range.end);
+    } else {
+      merged.push_back(range);
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+Highlighter::Highlighter(const proto::TextConditions& conditions, std::string_view query)
+    : has_document_scope_(conditions.has_document_scope()) {
+  add_phrases(conditions.expression(), /*is_negated=*/false);
+  const proto::Phrase query_phrase = tokenize_phrase(phrases_.empty() ? query : "");
+  for (const proto::PhraseWord& word : query_phrase.words()) {
+    if (std::ranges::count(kEnglishStopWords, word.token()) == 0 && word.token() != kBarrierToken) {
+      query_words_.insert(word.token());
+    }
+  }
+}
+
+void Highlighter::add_phrases(const proto::TextExpression& expression, bool is_negated) {
+  if (expression.has_negation()) {
+    add_phrases(expression.negation(), !is_negated);
+  }
+  for (const proto::TextExpression& operand :
+       (expression.has_conjunction() ? expression.conjunction() : expression.disjunction()).operands()) {
+    add_phrases(operand, is_negated);
+  }
+  if (!is_negated) {
+    if (expression.has_phrase()) {
+      phrases_.push_back(expression.phrase());
+    }
+    std::ranges::copy(expression.proximity().first(), std::back_inserter(phrases_));
+    std::ranges::copy(expression.proximity().second(), std::back_inserter(phrases_));
+  }
+}
+
+Result<std::vector<TextRange>> Highlighter::find_ranges(std::string_view stored_text) {
+  const std::vector<TextRange> tokens = graph_.locate_tokens(stored_text);
+  std::vector<TextRange> ranges;
+  std::vector<TextRange> unfinished_ranges;
+  for (TokenNode start = 0; start < tokens.size(); ++start) {
+    graph_.visit_tokens(start, [&](std::string_view token, TokenNode end) {
+      if (query_words_.contains(absl::string_view(token.data(), token.size()))) {
+        ranges.push_back({tokens[start].begin, tokens[end - 1].end});
+      }
+    });
+    for (const proto::Phrase& phrase : phrases_) {
+      bool is_unfinished = false;
+      if (const std::optional<TokenNode> end = find_phrase_end(phrase, start, is_unfinished)) {
+        ranges.push_back({tokens[start].begin, tokens[*end - 1].end});
+      } else if (is_unfinished) {
+        unfinished_ranges.push_back({tokens[start].begin, tokens.back().end});
+      }
+    }
+    if (step_count_ > kMaxStepCount) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "highlight needs more than the limit of {} comparisons of words: ask for fewer passages, or "
+          "use fewer or shorter phrases",
+          kMaxStepCount);
+    }
+  }
+  // A passage that matches without a whole phrase has one that continues in the next passage.
+  return merge_overlaps(std::move(ranges.empty() && !has_document_scope_ ? unfinished_ranges : ranges));
+}
+
+std::optional<TokenNode> Highlighter::find_phrase_end(const proto::Phrase& phrase, TokenNode start,
+                                                      bool& is_unfinished) {
+  nodes_.assign(1, start);
+  for (const proto::PhraseWord& word : phrase.words()) {
+    const auto consume_token = [&](TokenNode node) {
+      ++step_count_;
+      is_unfinished = is_unfinished || node == graph_.get_last_node();
+      graph_.visit_tokens(node, [&](std::string_view token, TokenNode end) {
+        if ((word.is_prefix() ? token.starts_with(word.token()) : token == word.token()) &&
+            std::ranges::count(next_nodes_, end) == 0) {
+          next_nodes_.push_back(end);
+        }
+      });
+    };
+    next_nodes_.clear();
+    for (const TokenNode node : nodes_) {
+      if (node == start) {
+        consume_token(node);
+      } else {
+        graph_.visit_skip_closure(node, consume_token);
+      }
+    }
+    if (next_nodes_.empty()) {
+      return std::nullopt;
+    }
+    nodes_.swap(next_nodes_);
+  }
+  return std::ranges::min(nodes_);
+}
+
+Status append_highlights(std::string& output, Highlighter& highlighter, std::string_view stored_text) {
+  return highlighter.find_ranges(stored_text).map([&](const std::vector<TextRange>& ranges) {
+    output += R"(,"highlights":[)";
+    for (const TextRange& range : ranges) {
+      fmt::format_to(std::back_inserter(output), R"({}{{"start":{},"end":{}}})",
+                     &range == ranges.data() ? "" : ",", range.begin, range.end);
+    }
+    output += ']';
+  });
+}
+
+}  // namespace driftless
