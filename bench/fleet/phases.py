@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import time
@@ -12,7 +13,7 @@ from typing import Any
 
 from .deployment import start_servers
 from .loading import wait_for_layouts
-from .machine import PROBE_TIMEOUT_S, Machine, fetch_json, map_concurrently
+from .machine import PROBE_TIMEOUT_S, Machine, fetch_json, fetch_text, map_concurrently
 from .traffic import (
     START_DELAY_S,
     make_run_command,
@@ -263,9 +264,19 @@ def wait_until_healthy(machine: Machine, timeout_s: float) -> None:
     def wait_for_full_answer(host: str) -> None:
         machine.wait_until(lambda: is_full_or_lost(host), f"{host} gives a full answer", timeout_s=timeout_s)
 
+    def wait_for_sample(host: str) -> None:
+        url = machine.get_url("gateway", host) + "/metrics"
+        machine.wait_until(
+            lambda: not re.search(r"\ndriftless_search_sample_loading [1-9]", fetch_text(url)),
+            f"{host} has loaded its sample",
+            1,
+            timeout_s,
+        )
+
     machine.wait_until_verified(timeout_s=timeout_s)
     map_concurrently(wait_for_full_answer, machine.gateway_hosts)
     wait_for_layouts(machine, timeout_s)
+    map_concurrently(wait_for_sample, machine.list_live_gateways())
 
 
 def send_phases(machine: Machine) -> None:

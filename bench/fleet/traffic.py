@@ -44,7 +44,11 @@ def summarize_step(step: dict[str, Any]) -> dict[str, Any]:
     fields = ("p50_ms", "p99_ms", "answered_p50_ms", "answered_p99_ms", "full_share", "full_per_s")
     misses = ("partial", "refused", "timeout", "error", "dropped")
     return {
-        **{field: step[field] for field in ("rate", "generator_count", "failed_clients") if field in step},
+        **{
+            field: step[field]
+            for field in ("rate", "generator_count", "failed_clients", "latency_parts")
+            if field in step
+        },
         **{field: step["searches"][field] for field in (*fields, *misses)},
         "answered_p99_ms_by_window": [window["searches"]["answered_p99_ms"] for window in step["windows"]],
         "excluded_shards": step["excluded_shards"],
