@@ -1,6 +1,7 @@
 #include "cli/passages/csv_table.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 
 #include <regex>
 
