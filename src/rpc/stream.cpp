@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <charconv>
 #include <list>
@@ -131,7 +132,7 @@ class SocketStream final : public Stream {
 
   PeerCertificate get_peer_certificate() override {
     if constexpr (kIsTls) {
-      return classify_peer_certificate(*socket_.get_tls_stream().native_handle());
+      return classify_peer_certificate(socket_.get_connection());
     }
     return PeerCertificate::kNone;
   }
@@ -251,47 +252,47 @@ Stream* open_stream(tcp::socket socket, const TlsContextPointer& tls, const std:
   std::string peer =
       expected_host.empty() ? socket.remote_endpoint(ignored).address().to_string() : expected_host;
   auto handshake = std::make_shared<Handshake>(asio::steady_timer(socket.get_executor(), kHandshakeTimeout));
-  handshake->stream = std::make_unique<SocketStream<TlsSocket>>(TlsSocket(std::move(socket), tls->context));
-  auto& tls_socket = handshake->stream->get_socket().get_tls_stream();
-  if (!expected_host.empty()) {
+  handshake->stream =
+      std::make_unique<SocketStream<TlsSocket>>(TlsSocket(std::move(socket), *tls->context.native_handle()));
+  TlsSocket& tls_socket = handshake->stream->get_socket();
+  if (expected_host.empty()) {
+    SSL_set_accept_state(&tls_socket.get_connection());
+  } else {
+    SSL_set_connect_state(&tls_socket.get_connection());
     // Both accept a name or an IP address.
-    DRIFTLESS_CHECK(SSL_set1_host(tls_socket.native_handle(), expected_host.c_str()) == 1);
-    SSL_set_tlsext_host_name(tls_socket.native_handle(), expected_host.c_str());
+    DRIFTLESS_CHECK(SSL_set1_host(&tls_socket.get_connection(), expected_host.c_str()) == 1);
+    SSL_set_tlsext_host_name(&tls_socket.get_connection(), expected_host.c_str());
   }
   handshake->timer.async_wait([handshake](SystemError) {
     if (handshake->stream) {
       handshake->stream->close();
     }
   });
-  tls_socket.async_handshake(
-      expected_host.empty() ? asio::ssl::stream_base::server : asio::ssl::stream_base::client,
-      [handshake, tls, peer = std::move(peer), on_opened = std::move(on_opened)](SystemError error) mutable {
-        auto stream = std::move(handshake->stream);
-        handshake->timer.cancel();
-        if (!error) {
-          const SSL& connection = *stream->get_socket().get_tls_stream().native_handle();
-          const PeerValidity validity{get_peer_expiry_time(connection),
-                                      tls->watch_peer_certificate(connection)};
-          if (const Status status = validity.check_certificate(); !status) {
-            tls->report_handshake_failure(peer, status.error().message);
-            on_opened(
-                make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", status.error().message));
-            return;
-          }
-          stream->set_validity(validity);
-          on_opened(std::move(stream));
-          return;
-        }
-        const auto verification =
-            SSL_get_verify_result(stream->get_socket().get_tls_stream().native_handle());
-        const std::string reason =
-            verification == X509_V_OK ? error.message() : X509_verify_cert_error_string(verification);
-        // The other categories are closed connections, such as a load balancer's TCP checks.
-        if (error.category() == asio::error::get_ssl_category()) {
-          tls->report_handshake_failure(peer, reason);
-        }
-        on_opened(make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", reason));
-      });
+  tls_socket.run_handshake([handshake, tls, peer = std::move(peer),
+                            on_opened = std::move(on_opened)](SystemError error) mutable {
+    auto stream = std::move(handshake->stream);
+    handshake->timer.cancel();
+    if (!error) {
+      const SSL& connection = stream->get_socket().get_connection();
+      const PeerValidity validity{get_peer_expiry_time(connection), tls->watch_peer_certificate(connection)};
+      if (const Status status = validity.check_certificate(); !status) {
+        tls->report_handshake_failure(peer, status.error().message);
+        on_opened(make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", status.error().message));
+        return;
+      }
+      stream->set_validity(validity);
+      on_opened(std::move(stream));
+      return;
+    }
+    const auto verification = SSL_get_verify_result(&stream->get_socket().get_connection());
+    const std::string reason =
+        verification == X509_V_OK ? error.message() : X509_verify_cert_error_string(verification);
+    // The other categories are closed connections, such as a load balancer's TCP checks.
+    if (error.category() == asio::error::get_ssl_category()) {
+      tls->report_handshake_failure(peer, reason);
+    }
+    on_opened(make_error(ErrorCode::kUnavailable, "TLS handshake failed: {}", reason));
+  });
   return handshake->stream.get();
 }
 

@@ -1,6 +1,12 @@
 #include "rpc/tls_socket.h"
 
+#include <openssl/err.h>
+
 #include <boost/asio/post.hpp>
+#include <boost/asio/ssl/error.hpp>
+
+#include "common/result.h"
+#include "rpc/receive_buffer.h"
 
 namespace driftless {
 namespace {
@@ -9,86 +15,179 @@ namespace asio = boost::asio;
 
 // Encrypting this much delays the loop's other work by about 0.1 ms.
 constexpr size_t kMaxWriteBytes = size_t{256} << 10;
+// Enough for the headers and tags of that many bytes.
+constexpr size_t kWriteOverheadBytes = 1024;
 
 }  // namespace
 
-size_t TlsSocket::Transport::read_some(asio::mutable_buffer buffer, SystemError& error) {
-  const size_t byte_count = input.get_data().copy(static_cast<char*>(buffer.data()), buffer.size());
-  input.consume(byte_count);
-  error = byte_count == 0 ? asio::error::would_block : SystemError();
-  return byte_count;
+// The encrypted bytes, and the BIO through which OpenSSL reaches them.
+struct TlsSocket::Records {
+  BIO* create_bio() {
+    static const BIO_METHOD* const kMethod = [] {
+      BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "driftless records");
+      BIO_meth_set_read_ex(method, read_input);
+      BIO_meth_set_write_ex(method, append_output);
+      BIO_meth_set_ctrl(method,
+                        [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+      return method;
+    }();
+    BIO* bio = BIO_new(kMethod);
+    DRIFTLESS_CHECK(bio != nullptr);
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    return bio;
+  }
+
+  static int read_input(BIO* bio, char* data, size_t size, size_t* read_bytes) {
+    ReceiveBuffer& buffer = static_cast<Records*>(BIO_get_data(bio))->input;
+    *read_bytes = buffer.get_data().copy(data, size);
+    buffer.consume(*read_bytes);
+    BIO_clear_retry_flags(bio);
+    if (*read_bytes == 0) {
+      BIO_set_retry_read(bio);
+    }
+    return *read_bytes == 0 ? 0 : 1;
+  }
+
+  static int append_output(BIO* bio, const char* data, size_t size, size_t* written_bytes) {
+    static_cast<Records*>(BIO_get_data(bio))->output.append(data, size);
+    *written_bytes = size;
+    return 1;
+  }
+
+  ReceiveBuffer input;
+  std::string output;
+};
+
+TlsSocket::TlsSocket(Socket socket, SSL_CTX& context)
+    : socket_(std::move(socket)),
+      records_(std::make_unique<Records>()),
+      connection_(SSL_new(&context), SSL_free) {
+  DRIFTLESS_CHECK(connection_ != nullptr);
+  // A gateway has thousands of idle connections.
+  SSL_set_mode(connection_.get(), SSL_MODE_RELEASE_BUFFERS);
+  BIO* bio = records_->create_bio();
+  SSL_set_bio(connection_.get(), bio, bio);
 }
 
-size_t TlsSocket::Transport::write_some(asio::const_buffer buffer, SystemError& error) {
-  output.append(static_cast<const char*>(buffer.data()), buffer.size());
-  error = {};
-  return buffer.size();
+TlsSocket::TlsSocket(TlsSocket&&) noexcept = default;
+TlsSocket::~TlsSocket() = default;
+
+TlsSocket::SystemError TlsSocket::convert_error(int result) const {
+  switch (SSL_get_error(connection_.get(), result)) {
+    case SSL_ERROR_WANT_READ:
+      return asio::error::would_block;
+    case SSL_ERROR_ZERO_RETURN:
+      return asio::error::eof;
+    default:
+      const auto code = static_cast<int>(ERR_get_error());
+      return code != 0 ? SystemError(code, asio::error::get_ssl_category())
+                       : SystemError(asio::ssl::error::unspecified_system_error);
+  }
+}
+
+template <typename Handler>
+void TlsSocket::receive_records(Handler on_received) {
+  const std::span<char> space = records_->input.prepare_read();
+  socket_.async_read_some(
+      asio::buffer(space.data(), space.size()),
+      [this, on_received = std::move(on_received)](SystemError error, size_t byte_count) mutable {
+        records_->input.commit_read(byte_count);
+        on_received(error);
+      });
+}
+
+template <typename Handler>
+void TlsSocket::send_records(Handler on_sent) {
+  // A read may add a protocol message to the output meanwhile, which the next write sends.
+  auto output = std::make_unique<std::string>(std::exchange(records_->output, {}));
+  const asio::const_buffer buffer = asio::buffer(*output);
+  write_buffers(socket_, buffer,
+                [output = std::move(output), on_sent = std::move(on_sent)](
+                    SystemError error, size_t) mutable { on_sent(error); });
+}
+
+void TlsSocket::run_handshake(Callback<void(SystemError)> on_finished) {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(connection_.get());
+  const SystemError error = result == 1 ? SystemError() : convert_error(result);
+  // After a failure, the output is the alert that tells the peer why.
+  send_records([this, error, on_finished = std::move(on_finished)](SystemError write_error) mutable {
+    if (error != asio::error::would_block) {
+      on_finished(error ? error : write_error);
+    } else if (write_error) {
+      on_finished(write_error);
+    } else {
+      receive_records([this, on_finished = std::move(on_finished)](SystemError read_error) mutable {
+        read_error ? on_finished(read_error) : run_handshake(std::move(on_finished));
+      });
+    }
+  });
 }
 
 size_t TlsSocket::decrypt_input(std::span<char> buffer, SystemError& error) {
   size_t byte_count = 0;
-  while (byte_count < buffer.size() && !read_error_) {
-    byte_count +=
-        stream_.read_some(asio::buffer(buffer.data() + byte_count, buffer.size() - byte_count), read_error_);
+  while (byte_count < buffer.size() && !read_error_ &&
+         (!records_->input.get_data().empty() || SSL_pending(connection_.get()) != 0)) {
+    size_t record_bytes = 0;
+    ERR_clear_error();
+    const int result =
+        SSL_read_ex(connection_.get(), buffer.data() + byte_count, buffer.size() - byte_count, &record_bytes);
+    read_error_ = result == 1 ? SystemError() : convert_error(result);
+    byte_count += result == 1 ? record_bytes : 0;
   }
-  error = byte_count == 0 ? read_error_ : SystemError();
   if (read_error_ == asio::error::would_block) {
     read_error_ = {};
   }
+  error = byte_count != 0 ? SystemError() : read_error_ ? read_error_ : asio::error::would_block;
   return byte_count;
 }
 
 void TlsSocket::read_some(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read) {
   SystemError error = asio::error::operation_aborted;
-  const size_t byte_count = lowest_layer().is_open() ? decrypt_input(buffer, error) : 0;
+  const size_t byte_count = socket_.is_open() ? decrypt_input(buffer, error) : 0;
   if (error == asio::error::would_block) {
-    receive_input(buffer, std::move(on_read));
+    receive_and_decrypt(buffer, std::move(on_read));
   } else {
-    asio::post(stream_.get_executor(), std::bind_front(std::move(on_read), error, byte_count));
+    asio::post(socket_.get_executor(), std::bind_front(std::move(on_read), error, byte_count));
   }
 }
 
-void TlsSocket::receive_input(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read) {
-  const std::span<char> space = stream_.next_layer().input.prepare_read();
-  auto on_received = [this, buffer, on_read = std::move(on_read)](SystemError error,
-                                                                  size_t received_bytes) mutable {
-    stream_.next_layer().input.commit_read(received_bytes);
+void TlsSocket::receive_and_decrypt(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read) {
+  receive_records([this, buffer, on_read = std::move(on_read)](SystemError error) mutable {
     const size_t byte_count = error ? 0 : decrypt_input(buffer, error);
     if (error == asio::error::would_block) {
-      receive_input(buffer, std::move(on_read));
+      receive_and_decrypt(buffer, std::move(on_read));
     } else {
       on_read(error, byte_count);
     }
-  };
-  stream_.next_layer().socket.async_read_some(asio::buffer(space.data(), space.size()),
-                                              std::move(on_received));
+  });
 }
 
 void TlsSocket::write(std::string_view head, std::string_view body, Callback<void(SystemError)> on_written) {
-  Transport& transport = stream_.next_layer();
-  SystemError error;
-  while (!error && head.size() + body.size() != 0 && transport.output.size() < kMaxWriteBytes) {
-    const size_t byte_count = stream_.write_some(std::array{asio::buffer(head), asio::buffer(body)}, error);
-    const size_t head_bytes = std::min(byte_count, head.size());
-    head.remove_prefix(head_bytes);
-    body.remove_prefix(byte_count - head_bytes);
+  size_t free_bytes = std::min(head.size() + body.size(), kMaxWriteBytes);
+  records_->output.reserve(free_bytes + kWriteOverheadBytes);
+  ERR_clear_error();
+  for (std::string_view* part : {&head, &body}) {
+    const size_t byte_count = std::min(part->size(), free_bytes);
+    if (byte_count == 0) {
+      continue;
+    }
+    if (const int result = SSL_write(connection_.get(), part->data(), static_cast<int>(byte_count));
+        result <= 0) {
+      asio::post(socket_.get_executor(), std::bind_front(std::move(on_written), convert_error(result)));
+      return;
+    }
+    part->remove_prefix(byte_count);
+    free_bytes -= byte_count;
   }
-  if (error) {
-    asio::post(stream_.get_executor(), std::bind_front(std::move(on_written), error));
-    return;
-  }
-  // A read may add a protocol message to transport.output meanwhile, which the next write sends.
-  auto records = std::make_unique<std::string>(std::exchange(transport.output, {}));
-  const asio::const_buffer buffer = asio::buffer(*records);
-  write_buffers(transport.socket, buffer,
-                [this, head, body, records = std::move(records), on_written = std::move(on_written)](
-                    SystemError write_error, size_t) mutable {
-                  if (write_error || head.size() + body.size() == 0) {
-                    on_written(write_error);
-                  } else {
-                    write(head, body, std::move(on_written));
-                  }
-                });
+  send_records([this, head, body, on_written = std::move(on_written)](SystemError error) mutable {
+    if (error || head.size() + body.size() == 0) {
+      on_written(error);
+    } else {
+      write(head, body, std::move(on_written));
+    }
+  });
 }
 
 }  // namespace driftless

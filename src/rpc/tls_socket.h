@@ -1,64 +1,55 @@
 // TLS that moves many records in each iteration of its event loop.
 #pragma once
 
+#include <openssl/ssl.h>
+
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
+#include <memory>
 #include <span>
 #include <string>
 
 #include "common/types.h"
-#include "rpc/receive_buffer.h"
 
 namespace driftless {
 
-// Asio's asynchronous TLS operations move one record of 16 KiB in each iteration, which is less than a busy
-// node's iteration sends to a peer. So only the handshake uses them. Afterwards, its synchronous operations
-// encrypt and decrypt in memory. The rules of Stream apply.
+// OpenSSL reads and writes this class's buffers directly. Asio's TLS stream would move one record of 16 KiB
+// in each iteration, and copy it twice more. The rules of Stream apply. An error of TLS itself has the
+// category boost::asio::error::get_ssl_category().
 class TlsSocket {
  public:
   using Socket = boost::asio::ip::tcp::socket;
   using SystemError = boost::system::error_code;
 
-  // The names of these members are those of Asio's stream concepts.
-  struct Transport {
-    using lowest_layer_type = Socket::lowest_layer_type;
-    using executor_type = Socket::executor_type;
+  TlsSocket(Socket socket, SSL_CTX& context);
+  TlsSocket(TlsSocket&&) noexcept;
+  ~TlsSocket();
 
-    explicit Transport(Socket connected_socket) : socket(std::move(connected_socket)) {}
-    lowest_layer_type& lowest_layer() { return socket.lowest_layer(); }
-    executor_type get_executor() { return socket.get_executor(); }
+  SSL& get_connection() { return *connection_; }
+  // The name is that of Asio's sockets.
+  Socket& lowest_layer() { return socket_; }
 
-    void async_read_some(const auto& buffers, auto&& handler) {
-      socket.async_read_some(buffers, std::forward<decltype(handler)>(handler));
-    }
-    void async_write_some(const auto& buffers, auto&& handler) {
-      socket.async_write_some(buffers, std::forward<decltype(handler)>(handler));
-    }
-    // Fails with would_block if input is empty.
-    size_t read_some(boost::asio::mutable_buffer buffer, SystemError& error);
-    size_t write_some(boost::asio::const_buffer buffer, SystemError& error);
-
-    Socket socket;
-    ReceiveBuffer input;
-    std::string output;
-  };
-
-  TlsSocket(Socket socket, boost::asio::ssl::context& context) : stream_(std::move(socket), context) {}
-
-  // For the handshake and the certificates.
-  boost::asio::ssl::stream<Transport>& get_tls_stream() { return stream_; }
-  Socket::lowest_layer_type& lowest_layer() { return stream_.lowest_layer(); }
-
+  // Call SSL_set_accept_state or SSL_set_connect_state first.
+  void run_handshake(Callback<void(SystemError)> on_finished);
   void read_some(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read);
   void write(std::string_view head, std::string_view body, Callback<void(SystemError)> on_written);
 
  private:
+  struct Records;
+
+  // result is that of a failed call of OpenSSL. Returns would_block if the call needs more input.
+  SystemError convert_error(int result) const;
   // Returns the decrypted byte count. Sets error only if that is zero.
   size_t decrypt_input(std::span<char> buffer, SystemError& error);
-  void receive_input(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read);
+  void receive_and_decrypt(std::span<char> buffer, Callback<void(SystemError, size_t)> on_read);
+  template <typename Handler>
+  void receive_records(Handler on_received);
+  template <typename Handler>
+  void send_records(Handler on_sent);
 
-  boost::asio::ssl::stream<Transport> stream_;
+  Socket socket_;
+  std::unique_ptr<Records> records_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> connection_;
   // Met after some bytes, which are delivered first.
   SystemError read_error_;
 };

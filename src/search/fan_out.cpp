@@ -69,7 +69,8 @@ BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJo
       result.deferred_sets.push_back({set, skipped_replicas,
                                       avoided_replicas != 0
                                           ? proto::EXCLUSION_DRIFTED
-                                          : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE)});
+                                          : route.expected_exclusion.value_or(proto::EXCLUSION_UNREACHABLE),
+                                      chooser.take_expiring_refusals(now, routes, set) & ~avoided_replicas});
     }
   }
   for (const auto& [node, sets] : chooser.assign_shards(now, routes, candidates, query_count)) {
@@ -88,8 +89,8 @@ void send_first_requests(TimePoint now, CallTable& calls, const BatchTargets& ba
   for (uint32_t index = 0; index < rounds.size(); ++index) {
     Round& round = *rounds[index];
     round.query_locations.reserve(targets.size());
-    for (const auto& [set, skipped_replicas, reason] : batch_targets.deferred_sets) {
-      round.coverage.defer_set(set, skipped_replicas, reason);
+    for (const auto& [set, skipped_replicas, reason, probed_replicas] : batch_targets.deferred_sets) {
+      round.coverage.defer_set(set, skipped_replicas & ~(index == 0 ? probed_replicas : 0), reason);
     }
     if (!round.is_confirmed && !targets.empty()) {
       witnessed_indexes[to_underlying(round.search) % targets.size()].push_back(index);

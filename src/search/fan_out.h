@@ -17,6 +17,7 @@ struct BatchTargets {
     ShardSetId set{};
     ReplicaMask skipped_replicas = 0;
     proto::ExclusionReason reason = proto::EXCLUSION_UNREACHABLE;
+    ReplicaMask probed_replicas = 0;  // Skipped ones that the batch's first search asks nevertheless.
   };
 
   std::vector<Target> targets;

@@ -9,6 +9,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMaxCachedTableCount = 8;
+constexpr int kConfirmedRefusalFactor = 3;
 
 using NodeSet = absl::InlinedVector<uint32_t, 8>;
 using LoadList = absl::InlinedVector<const PeerLoad*, 8>;
@@ -171,27 +172,48 @@ void ReplicaChooser::record_refusal(TimePoint now, const RouteTable& routes, Sha
   refusals.push_back({load, shard, now});
 }
 
-ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardSetId set) {
-  const ShardSetId group = routes.get_group(set);
+std::span<ReplicaChooser::Refusal> ReplicaChooser::find_refusals(TimePoint now, const RouteTable& routes,
+                                                                 ShardSetId group) {
   const std::span<const ShardId> shards = routes.get_shards(group);
   const auto entry = refusals_.empty() ? refusals_.end() : refusals_.find(shards.front());
   if (entry == refusals_.end()) {
-    return 0;
+    return {};
   }
-  std::vector<Refusal>& refusals = entry->second;
+  const Duration max_age = objective_.get_stall_timeout() *
+                           (routes.get_route(group).is_reported_unverified() ? kConfirmedRefusalFactor : 1);
   // The group may have had more shards in an earlier route table.
-  std::erase_if(refusals, [&](const Refusal& refusal) {
-    return now - refusal.time >= objective_.get_stall_timeout() ||
-           !std::ranges::binary_search(shards, refusal.shard);
+  std::erase_if(entry->second, [&](const Refusal& refusal) {
+    return now - refusal.time >= max_age || !std::ranges::binary_search(shards, refusal.shard);
   });
-  const ShardRoute& route = routes.get_route(group);
-  ReplicaMask replicas = 0;
-  for (const uint32_t node : route.replica_nodes) {
-    const bool has_refused = std::ranges::count(refusals, &get_load(routes, node), &Refusal::node) != 0;
-    replicas |= has_refused ? route.get_replica_bit(node) : 0;
-  }
-  if (refusals.empty()) {
+  if (entry->second.empty()) {
     refusals_.erase(entry);
+    return {};
+  }
+  return entry->second;
+}
+
+ReplicaMask ReplicaChooser::get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardSetId set) {
+  const ShardRoute& route = routes.get_route(set);
+  ReplicaMask replicas = 0;
+  for (const Refusal& refusal : find_refusals(now, routes, routes.get_group(set))) {
+    for (const uint32_t node : route.replica_nodes) {
+      replicas |= refusal.node == &get_load(routes, node) ? route.get_replica_bit(node) : 0;
+    }
+  }
+  return replicas;
+}
+
+ReplicaMask ReplicaChooser::take_expiring_refusals(TimePoint now, const RouteTable& routes, ShardSetId set) {
+  const ShardRoute& route = routes.get_route(set);
+  ReplicaMask replicas = 0;
+  for (Refusal& refusal : find_refusals(now, routes, routes.get_group(set))) {
+    if (now - refusal.time < objective_.get_stall_timeout() * kConfirmedRefusalFactor - objective_.latency ||
+        std::exchange(refusal.is_being_renewed, true)) {
+      continue;
+    }
+    for (const uint32_t node : route.replica_nodes) {
+      replicas |= refusal.node == &get_load(routes, node) ? route.get_replica_bit(node) : 0;
+    }
   }
   return replicas;
 }

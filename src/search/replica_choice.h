@@ -48,15 +48,20 @@ class ReplicaChooser {
   // An old failure of a node suffices if the controller, too, reports that the shard cannot answer.
   ReplicaMask find_down_replicas(TimePoint now, const RouteTable& routes, ShardSetId set);
 
-  // For the stall timeout, the other replicas of the shard's group are preferred.
+  // For the stall timeout, the other replicas of the shard's group are preferred. The refusal of a shard that
+  // the controller reports as unverified counts three times as long.
   void record_refusal(TimePoint now, const RouteTable& routes, ShardId shard, uint32_t node);
   ReplicaMask get_refusing_replicas(TimePoint now, const RouteTable& routes, ShardSetId set);
+  // Returns the replicas whose refusal will expire soon, each once. If one search asks them now, the others
+  // need not wait for them then.
+  ReplicaMask take_expiring_refusals(TimePoint now, const RouteTable& routes, ShardSetId set);
 
  private:
   struct Refusal {
     const PeerLoad* node = nullptr;
     ShardId shard{};
     TimePoint time;
+    bool is_being_renewed = false;
   };
   struct TableLoads {
     uint64_t serial_number = 0;
@@ -65,6 +70,8 @@ class ReplicaChooser {
 
   ShardCandidates prefer_accepting_replicas(TimePoint now, const RouteTable& routes,
                                             ShardCandidates candidates);
+  // Drops the group's expired refusals, and returns the others.
+  std::span<Refusal> find_refusals(TimePoint now, const RouteTable& routes, ShardSetId group);
   PeerLoad& check_node(TimePoint now, const RouteTable& routes, uint32_t node);
 
   const LatencyObjective objective_;

@@ -16,9 +16,9 @@ constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts. Counts are integers, so the average is less
 // than half of it.
 constexpr double kMaxFetchProbability = 0.01;
-// The texts of one reply that are expected to lose the merge. More cost the gateway as much as a fetch, with
-// its round trip.
-constexpr double kMaxSpareTextCount = 192;
+// The texts of one reply that are expected to lose the merge. Only a busy gateway has batches with more, and
+// there a fetch costs less than their bytes. See journal/search-handoffs.md.
+constexpr double kMaxSpareTextCount = 96;
 // Only a reply with fewer than k hits shows that its peer has no more.
 constexpr uint32_t kMaxCollapsedScanK = kMaxCollapsedHitCount + 1;
 

@@ -20,6 +20,7 @@ class SearchAdmission {
   // latency counts from the admission. It is unset if it does not reflect the load. node_time is the part
   // of it that was spent on the slowest node.
   void release(const SearchRequest& request, std::optional<Duration> latency, Duration node_time);
+  double get_utilization() const { return utilization_.get_max_utilization(); }
 
  private:
   using Decisions = std::vector<BatchAdmission::Decision>;

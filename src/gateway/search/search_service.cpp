@@ -15,6 +15,8 @@ namespace {
 // A larger answer would delay the small ones of its event loop, and saturate the loop beside an idle core.
 // See journal/gateway-time.md.
 constexpr size_t kMaxInlineVerificationBytes = size_t{32} << 10;
+// Below this, the two handoffs to a verifier and back delay searches more.
+constexpr double kMaxInlineVerificationUtilization = 0.5;
 
 bool is_retryable(const Error& error) {
   return error.code != ErrorCode::kInvalidArgument && error.code != ErrorCode::kOverloaded &&
@@ -237,7 +239,8 @@ Task<Status> SearchService::verify_answer(SearchJob& job, SearchAnswer& answer) 
   if (job.request->content != HitContent::kText) {
     co_return verify_hits();
   }
-  if (!is_batch && (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes)) {
+  if (!is_batch && (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes ||
+                    admission_.get_utilization() < kMaxInlineVerificationUtilization)) {
     co_return co_await run_sized_work(context_, byte_count, verify_hits);
   }
   co_return co_await await_callback<Status>([&](auto on_verified) {
