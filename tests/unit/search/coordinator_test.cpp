@@ -388,6 +388,33 @@ TEST_F(CoordinatorTest, a_search_does_not_wait_for_the_last_refusal_of_a_repairi
               testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_REPAIRING}));
 }
 
+TEST_F(CoordinatorTest, single_searches_renew_the_refusals_of_a_repairing_shard_and_notice_its_return) {
+  routes->shards[0].verified_replicas = 0;
+  routes->shards[0].expected_exclusion = proto::EXCLUSION_REPAIRING;
+  routes->summarize_shards();
+  bool is_repairing = true;
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    return is_repairing && scan.shards->front() == ShardId{0}
+               ? QueryBehavior{10ms, {{ShardId{0}, proto::EXCLUSION_REPAIRING}}}
+               : QueryBehavior{10ms};
+  };
+  const auto search_each_millisecond = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      submit({.query = std::to_string(index)});
+      run_for(1ms);
+    }
+  };
+  search_each_millisecond(50);
+  retried_query_count = 0;
+  search_each_millisecond(1000);
+  EXPECT_LE(retried_query_count, 3 * 4);
+  EXPECT_EQ(count_full_answers(), 0);
+  is_repairing = false;
+  search_each_millisecond(500);
+  run_for(100ms);
+  EXPECT_GE(count_full_answers(), 200);
+}
+
 TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
     routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;
