@@ -40,6 +40,9 @@ Node::~Node() {
   if (supervisor_.joinable()) {
     supervisor_.join();
   }
+  if (instance_) {
+    instance_->hand_over_shards();
+  }
   instance_.reset();
   record_shutdown(options_.data_directory);
 }

@@ -143,6 +143,7 @@ ControlClientOptions NodeInstance::make_control_options() {
           },
       .on_current_view =
           [this](TimePoint heartbeat_time) {
+            handover_.record_current_view(heartbeat_time);
             loop_.post([this, heartbeat_time] { pause_monitor_.record_current_view(heartbeat_time); });
           },
       .on_rebuild_grant = [this] { loop_.post([this] { host_.handle_rebuild_grant(); }); },
@@ -154,10 +155,12 @@ proto::MemberReport NodeInstance::collect_report() {
   host_.collect_statuses(report);
   const bool is_overloaded = loop_monitor_.detect_overload(Clock::now());
   const bool is_slow = suspension_monitor_.is_slow();
+  const proto::NodePhase phase = update_phase(report);
   report.mutable_probes()->set_is_responsive(!is_overloaded);
   for (proto::ReplicaStatus& status : *report.mutable_replicas()) {
     status.set_is_node_overloaded(is_overloaded);
     status.set_is_node_slow(is_slow);
+    status.set_node_phase(phase);
     const ReplicaDataPointer data = host_.find_data(ShardId{status.log().shard()});
     status.set_has_unfinished_restore(data && !data->check_restore_finished());
     if (data) {
@@ -167,6 +170,17 @@ proto::MemberReport NodeInstance::collect_report() {
   floor_service_.add_to_report(report);
   drift_.add_to_report(report);
   return report;
+}
+
+proto::NodePhase NodeInstance::update_phase(const proto::MemberReport& report) {
+  if (handover_.is_started()) {
+    return proto::NODE_PHASE_STOPPING;
+  }
+  warm_up_tracker_.record_report(report, vector_manager_.get_last_heavy_work_time(), Clock::now());
+  if (warm_up_tracker_.is_waiting_for_merges()) {
+    vector_manager_.start_deferred_merges();
+  }
+  return warm_up_tracker_.is_warming_up() ? proto::NODE_PHASE_WARMING_UP : proto::NODE_PHASE_RUNNING;
 }
 
 void NodeInstance::apply_view(const ClusterViewPointer& view, std::span<const ShardId> changed_shards) {

@@ -15,7 +15,9 @@
 #include "node/node_options.h"
 #include "node/sample_service.h"
 #include "node/schema_service.h"
+#include "node/shutdown_handover.h"
 #include "node/suspension_monitor.h"
+#include "node/warm_up_tracker.h"
 #include "node/write_service.h"
 #include "repair/vector_manager.h"
 #include "replica/passage_service.h"
@@ -31,10 +33,13 @@ class NodeInstance {
 
   // Returns the bound RPC address.
   [[nodiscard]] Result<std::string> start();
+  // Call it before the process exits. See ShutdownHandover.
+  void hand_over_shards() { handover_.hand_over_shards(control_, options_.name); }
 
  private:
   ControlClientOptions make_control_options();
   proto::MemberReport collect_report();
+  proto::NodePhase update_phase(const proto::MemberReport& report);
   void apply_view(const ClusterViewPointer& view, std::span<const ShardId> changed_shards);
 
   const NodeOptions options_;
@@ -42,6 +47,8 @@ class NodeInstance {
   EventLoop loop_{"node-loop"};
   LoopMonitor loop_monitor_{loop_};  // Used on the thread of control_.
   SuspensionMonitor suspension_monitor_;
+  WarmUpTracker warm_up_tracker_;  // Used on the thread of control_.
+  ShutdownHandover handover_;
   RpcServer server_;
   ControlClient control_;
   WallSource wall_source_{control_.get_keys(), [this] { control_.request_heartbeat(); }};

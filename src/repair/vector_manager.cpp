@@ -5,6 +5,7 @@
 #include <map>
 #include <thread>
 
+#include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
@@ -94,6 +95,17 @@ class VectorManager::State {
     return replica;
   }
 
+  TimePoint get_last_heavy_work_time() const { return last_heavy_step_time_; }
+
+  void start_deferred_merges() {
+    const SpaceId space = get_active_space();
+    for (const auto& replica : list_replicas()) {
+      if (replica->acquire_snapshot(space)) {  // The replicas share their layouts.
+        return;
+      }
+    }
+  }
+
   void stop() {
     {
       const MutexLock lock(mutex_);
@@ -155,7 +167,7 @@ class VectorManager::State {
     const bool is_poller = scope == MaintenanceScope::kAll;
     set_thread_name(scope == MaintenanceScope::kHeavy ? "repair-idle" : "repair");
     if (options_.is_throttled) {
-      set_background_priority();
+      set_idle_priority();
     }
     MutexLock lock(mutex_);
     while (!node_.is_stopping) {
@@ -333,6 +345,14 @@ void VectorManager::set_spaces(const proto::SpaceSettings& settings) {
 std::shared_ptr<VectorReplica> VectorManager::open_replica(std::shared_ptr<ShardStore> store,
                                                            VectorReplicaHooks hooks) {
   return state_->open_replica(std::move(store), std::move(hooks));
+}
+
+TimePoint VectorManager::get_last_heavy_work_time() const {
+  return state_->get_last_heavy_work_time();
+}
+
+void VectorManager::start_deferred_merges() {
+  state_->start_deferred_merges();
 }
 
 void VectorManager::stop() {

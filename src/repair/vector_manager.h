@@ -46,6 +46,11 @@ class VectorManager {
   // in progress. The shard's previous replica, if any, must have been closed.
   std::shared_ptr<VectorReplica> open_replica(std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks);
 
+  // Returns when the workers last advanced the restore of a large replica or a large merge.
+  TimePoint get_last_heavy_work_time() const;
+  // Ends the deferral of layouts, as a search does. Never blocks.
+  void start_deferred_merges();
+
   // Joins the threads and closes the replicas. Call it before DriftService::stop(). Destroy this object only
   // after that, and after every use of its replicas.
   void stop();

@@ -4,6 +4,7 @@ The tests assert the promises and progress. With `-s` they also print availabili
 on the machine.
 """
 
+import signal
 import time
 
 import numpy as np
@@ -45,6 +46,22 @@ def test_searches_and_writes_continue_without_one_node(
             workload.wait_for_progress(write_count=WRITE_COUNT)
             cluster.wait_until_verified()
     print_availability(failure, workload.history, start_time)
+    workload.check_promises(embedders_by_space, SHARD_COUNT)
+
+
+def test_a_node_hands_over_its_shards_before_it_exits(loaded_cluster, sample_passages, embedders_by_space):
+    cluster = loaded_cluster
+    with Workload(cluster.urls, sample_passages, **LOAD) as workload:
+        workload.wait_for_progress()
+        start_time = time.monotonic()
+        for node in cluster.list_names("node"):
+            cluster.kill_processes(node, signal_number=signal.SIGTERM)
+            assert f"handed over {SHARD_COUNT} of {SHARD_COUNT} shards" in cluster.read_log(node)
+            workload.wait_for_progress(write_count=WRITE_COUNT)
+            cluster.start_processes(node)
+            workload.wait_for_progress(write_count=WRITE_COUNT)
+            cluster.wait_until_verified()
+    print_availability("rolling restart", workload.history, start_time)
     workload.check_promises(embedders_by_space, SHARD_COUNT)
 
 

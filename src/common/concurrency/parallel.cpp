@@ -5,6 +5,7 @@
 #include <memory>
 #include <system_error>
 
+#include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
 
 namespace driftless {
@@ -50,7 +51,7 @@ class ParallelLoop {
 ThreadPool* get_shared_pool(size_t thread_count) {
   try {
     if (has_background_priority()) {
-      static ThreadPool pool("parallel-bg", thread_count);
+      static ThreadPool pool("parallel-bg", thread_count, adopt_idle_priority);
       return &pool;
     }
     static ThreadPool pool("parallel", thread_count);

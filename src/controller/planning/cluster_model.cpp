@@ -20,17 +20,25 @@ proto::ReplicaState compare_with_reference(const proto::SpaceReport* report) {
   return report->measured_space() == 0 ? proto::REPLICA_UNVERIFIED : proto::REPLICA_DRIFTED;
 }
 
-// A replica whose disk hangs stops serving searches while a searchable majority remains without it.
-void withdraw_hung_replicas(const ClusterModel& model, proto::ShardRoute& route) {
-  const auto is_healthy = [&](const proto::ReplicaRoute& replica) {
-    return is_searchable(replica) && !model.members.at(replica.node()).has_hung_disk;
+// A replica is withdrawn from searches if its disk hangs or its node is warming up, while a searchable
+// majority remains without it. If its node is stopping, one other replica is enough.
+void withdraw_impaired_replicas(const ClusterModel& model, proto::ShardRoute& route) {
+  const auto get_phase = [&](const proto::ReplicaRoute& replica) {
+    return model.find_replica(replica.node(), ShardId{route.shard()})->node_phase();
   };
-  if (std::ranges::count_if(route.replicas(), is_healthy) < int64_t{route.majority()}) {
-    return;
-  }
+  const auto is_healthy = [&](const proto::ReplicaRoute& replica) {
+    return is_searchable(replica) && !model.members.at(replica.node()).has_hung_disk &&
+           get_phase(replica) == proto::NODE_PHASE_RUNNING;
+  };
+  const int64_t healthy_count = std::ranges::count_if(route.replicas(), is_healthy);
   for (proto::ReplicaRoute& replica : *route.mutable_replicas()) {
-    if (is_searchable(replica) && !is_healthy(replica)) {
+    if (!is_searchable(replica) || is_healthy(replica)) {
+      continue;
+    }
+    const proto::NodePhase phase = get_phase(replica);
+    if (healthy_count >= (phase == proto::NODE_PHASE_STOPPING ? 1 : int64_t{route.majority()})) {
       replica.set_state(proto::REPLICA_UNVERIFIED);
+      replica.set_is_indexing(phase == proto::NODE_PHASE_WARMING_UP);
     }
   }
 }
@@ -163,7 +171,7 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
     replica.set_is_indexing(replica.is_serving() && report != nullptr && report->is_indexing());
   }
-  withdraw_hung_replicas(*this, route);
+  withdraw_impaired_replicas(*this, route);
   return route;
 }
 

@@ -20,7 +20,7 @@ ReplicaReports mark_slow_members(const ClusterModel& model, const ShardState& sh
     if (status == nullptr || status->log().incarnation() != member.incarnation()) {
       continue;
     }
-    if (status->is_node_slow()) {
+    if (status->is_node_slow() || status->node_phase() == proto::NODE_PHASE_STOPPING) {
       slow_nodes.push_back(member.node());
     } else if (member.is_in_sync() &&
                std::ranges::count(primary->second.stalled_nodes(), member.node()) == 0) {

@@ -1,4 +1,4 @@
-// Keeps the nodes that report ReplicaStatus.is_node_slow out of the in-sync set.
+// Keeps the nodes that report ReplicaStatus.is_node_slow or NODE_PHASE_STOPPING out of the in-sync set.
 #pragma once
 
 #include "controller/planning/cluster_model.h"

@@ -6,6 +6,7 @@
 #include "backup/packs/shard_backup.h"
 #include "backup/restore_batches.h"
 #include "backup/store/repository_location.h"
+#include "common/concurrency/idle_class.h"
 #include "common/metrics.h"
 #include "node/backup/shard_documents.h"
 #include "replica/replica_host.h"
@@ -90,8 +91,8 @@ struct BackupService::Upload {
 BackupService::BackupService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
     : host_(host),
       loop_(loop),
-      upload_pool_("backup-upload", std::max(thread_count, kMinThreadCount), set_background_priority),
-      object_pool_("backup-object", std::max(thread_count, kMinThreadCount), set_background_priority) {}
+      upload_pool_("backup-upload", std::max(thread_count, kMinThreadCount), set_idle_priority),
+      object_pool_("backup-object", std::max(thread_count, kMinThreadCount), set_idle_priority) {}
 
 void BackupService::stop() {
   stop_source_.request_stop();
