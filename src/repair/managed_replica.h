@@ -53,7 +53,7 @@ class ManagedReplica final : public VectorReplica {
     const std::shared_ptr<SpaceVectors> vectors;
     Scrubber scrubber;
     DigestBackfill backfill;
-    VectorCopier copier;
+    DonorTable donors;
     Mutex mutex;
     std::vector<std::shared_ptr<VectorRewrite>> rewrites GUARDED_BY(mutex);
   };

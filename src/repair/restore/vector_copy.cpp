@@ -35,39 +35,55 @@ void store_matching_vectors(SpaceVectors& vectors, const proto::VectorCopyRespon
 
 }  // namespace
 
-void VectorCopier::copy_vectors(SpaceVectors& vectors, std::vector<PassageRecord>& records) {
-  ReplicaContext& replica = vectors.get_replica();
-  if (!replica.node.may_copy_vectors || records.empty()) {
-    return;
-  }
-  const ReplicaRole role = replica.get_role();
-  bool ranks_before_self = true;
-  for (const size_t member :
-       role.get_ranking().rank_members(records.front().version / VersionSet::kChunkSize)) {
-    if (member == role.member_index) {
-      ranks_before_self = false;
-      continue;
-    }
-    const std::string& address = role.peer_addresses[member < role.member_index ? member : member - 1];
-    if (records.size() < kMinCopyCount || !should_ask_donor(address, ranks_before_self)) {
-      continue;
-    }
-    proto::VectorCopyRequest request;
-    request.set_shard(to_underlying(replica.shard));
-    request.set_space(to_underlying(vectors.get_space()));
-    for (const PassageRecord& record : records) {
-      request.add_versions(record.version);
-    }
-    const auto response =
-        replica.node.rpc.call_blocking<proto::VectorCopyResponse>(address, request, kCopyTimeout);
-    record_reply(address, response);
-    if (response && !response->versions().empty()) {
-      store_matching_vectors(vectors, *response, records);
-    }
+VectorCopy::VectorCopy(SpaceVectors& vectors, DonorTable& donors, std::vector<PassageRecord> records)
+    : vectors_(vectors),
+      donors_(donors),
+      records_(std::move(records)),
+      role_(vectors.get_replica().get_role()) {
+  if (vectors.get_replica().node.may_copy_vectors && !records_.empty()) {
+    ranked_members_ = role_.get_ranking().rank_members(records_.front().version / VersionSet::kChunkSize);
+    send_next_request();
   }
 }
 
-bool VectorCopier::should_ask_donor(const std::string& address, bool ranks_before_self) {
+void VectorCopy::send_next_request() {
+  while (!has_open_request() && next_rank_ < ranked_members_.size() && records_.size() >= kMinCopyCount) {
+    const size_t member = ranked_members_[next_rank_++];
+    if (member == role_.member_index) {
+      has_passed_own_rank_ = true;
+      continue;
+    }
+    donor_address_ = role_.peer_addresses[member < role_.member_index ? member : member - 1];
+    if (!donors_.should_ask_donor(donor_address_, !has_passed_own_rank_)) {
+      continue;
+    }
+    proto::VectorCopyRequest request;
+    request.set_shard(to_underlying(vectors_.get_replica().shard));
+    request.set_space(to_underlying(vectors_.get_space()));
+    for (const PassageRecord& record : records_) {
+      request.add_versions(record.version);
+    }
+    const auto promise = std::make_shared<std::promise<Result<proto::VectorCopyResponse>>>();
+    reply_ = promise->get_future();
+    vectors_.get_replica().node.rpc.call<proto::VectorCopyResponse>(
+        donor_address_, request, kCopyTimeout,
+        [promise](Result<proto::VectorCopyResponse> response) { promise->set_value(std::move(response)); });
+  }
+}
+
+std::vector<PassageRecord> VectorCopy::finish_copy() {
+  for (; has_open_request(); send_next_request()) {
+    // The call has a timeout, and its loop stops only after the workers.
+    const Result<proto::VectorCopyResponse> response = reply_.get();
+    donors_.record_reply(donor_address_, response);
+    if (response && !response->versions().empty()) {
+      store_matching_vectors(vectors_, *response, records_);
+    }
+  }
+  return std::move(records_);
+}
+
+bool DonorTable::should_ask_donor(const std::string& address, bool ranks_before_self) {
   const TimePoint now = Clock::now();
   const MutexLock lock(mutex_);
   Donor& donor = donors_[address];
@@ -81,8 +97,7 @@ bool VectorCopier::should_ask_donor(const std::string& address, bool ranks_befor
   return true;
 }
 
-void VectorCopier::record_reply(const std::string& address,
-                                const Result<proto::VectorCopyResponse>& response) {
+void DonorTable::record_reply(const std::string& address, const Result<proto::VectorCopyResponse>& response) {
   const TimePoint now = Clock::now();
   const MutexLock lock(mutex_);
   donors_[address] = {response ? TimePoint() : now + kDonorRetryDelay,

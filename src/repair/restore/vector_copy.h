@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <future>
 #include <vector>
 
 #include "common/concurrency/mutex.h"
@@ -10,12 +11,11 @@
 
 namespace driftless {
 
-// The receiving side. Thread-safe.
-class VectorCopier {
+// What a replica knows about the peers that it copies from. Thread-safe.
+class DonorTable {
  public:
-  // Stores those of the peers' vectors that match the digests of the records, which are pending, ascending
-  // and in one claimed chunk. Removes their records. Blocks on the peers.
-  void copy_vectors(SpaceVectors& vectors, std::vector<PassageRecord>& records);
+  bool should_ask_donor(const std::string& address, bool ranks_before_self);
+  void record_reply(const std::string& address, const Result<proto::VectorCopyResponse>& response);
 
  private:
   struct Donor {
@@ -24,11 +24,33 @@ class VectorCopier {
     TimePoint next_speculation_time;
   };
 
-  bool should_ask_donor(const std::string& address, bool ranks_before_self);
-  void record_reply(const std::string& address, const Result<proto::VectorCopyResponse>& response);
-
   Mutex mutex_;
   absl::flat_hash_map<std::string, Donor> donors_ GUARDED_BY(mutex_);
+};
+
+// The receiving side, for the pending records of one claimed chunk. Not thread-safe.
+class VectorCopy {
+ public:
+  // Sends the first request, if a donor is worth asking. The records ascend.
+  VectorCopy(SpaceVectors& vectors, DonorTable& donors, std::vector<PassageRecord> records);
+
+  bool has_open_request() const { return reply_.valid(); }
+  // Stores those of the peers' vectors that match their digests, and returns the other records. Blocks on the
+  // peers.
+  std::vector<PassageRecord> finish_copy();
+
+ private:
+  void send_next_request();
+
+  SpaceVectors& vectors_;
+  DonorTable& donors_;
+  std::vector<PassageRecord> records_;
+  const ReplicaRole role_;
+  std::vector<size_t> ranked_members_;
+  size_t next_rank_ = 0;
+  bool has_passed_own_rank_ = false;
+  std::string donor_address_;  // Of the open request.
+  std::future<Result<proto::VectorCopyResponse>> reply_;
 };
 
 // The donor's side: serves a VectorCopyRequest.

@@ -1,6 +1,7 @@
 #include "repair/restore/vector_restore.h"
 
 #include <algorithm>
+#include <list>
 #include <numeric>
 
 #include "common/hash.h"
@@ -10,24 +11,43 @@
 namespace driftless {
 namespace {
 
+// A step opens this many ranges before it waits for a donor, so that its work covers the round trips.
+constexpr size_t kMaxOpenRangeCount = 6;
+
 // The restoration of one claimed range. Versions that it does not complete stay pending.
 class RangeRestorer {
  public:
-  RangeRestorer(SpaceVectors& vectors, const ShardView& view) : vectors_(vectors), view_(view) {}
-
-  // Returns false if the range has to be tried again later. Fails if the store cannot be read.
-  Result<bool> restore(VersionRange range, std::span<const Version> claimed, VectorCopier& copier) {
+  // Indexes the intact stored vectors, and asks a donor for the others.
+  RangeRestorer(SpaceVectors& vectors, DonorTable& donors, VersionRange range,
+                std::span<const Version> claimed)
+      : vectors_(vectors), range_(range) {
+    if (!view_) {
+      return;
+    }
     auto unrestored = load_stored_vectors(range, claimed);
-    DRIFTLESS_RETURN_IF_ERROR(unrestored);
-    if (!unrestored->empty() && !vectors_.get_trusted_embedder()) {
-      return false;
+    if (!unrestored) {
+      vectors_.get_replica().report_source_damage(unrestored.error());
+    } else if (unrestored->empty() || vectors_.get_trusted_embedder()) {
+      copy_.emplace(vectors_, donors, std::move(*unrestored));
     }
-    copier.copy_vectors(vectors_, *unrestored);
-    if (auto is_restored = unrestored->empty() ? true : reembed(*unrestored); !is_restored || !*is_restored) {
-      return is_restored;
+  }
+
+  bool is_waiting_for_donor() const { return copy_ && copy_->has_open_request(); }
+
+  // Copies or embeds the remaining vectors, and releases the range.
+  void finish_range() {
+    const Result<bool> is_restored = copy_ ? reembed(copy_->finish_copy()) : false;
+    if (!is_restored) {
+      vectors_.get_replica().report_source_damage(is_restored.error());
+    } else if (*is_restored) {
+      vectors_.count_damage_on_disk(damaged_count_);
     }
-    vectors_.count_damage_on_disk(damaged_count_);
-    return true;
+    vectors_.update_tracker([&](RepairTracker& tracker) {
+      tracker.get_pending().release(range_);
+      if (!is_restored.value_or(false)) {
+        tracker.postpone(Clock::now());
+      }
+    });
   }
 
  private:
@@ -45,7 +65,7 @@ class RangeRestorer {
     unrestored.reserve(claimed.size());
     auto next_claimed = claimed.begin();
     DRIFTLESS_RETURN_IF_ERROR(
-        view_.visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
+        view_->visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
           while (next_claimed != claimed.end() && *next_claimed < record.version) {
             dead.push_back(*next_claimed++);
           }
@@ -73,7 +93,7 @@ class RangeRestorer {
     vectors_.update_tracker([&](RepairTracker& tracker) {
       for (const Version version : dead) {
         if (tracker.get_pending().complete(version)) {
-          tracker.require_position(LogPosition{view_.get_state().applied_position()});
+          tracker.require_position(LogPosition{view_->get_state().applied_position()});
         }
       }
       for (const Version version : undigested) {
@@ -86,7 +106,7 @@ class RangeRestorer {
   // Appends each record to rows if its new vector matches its digest, and otherwise to disputed.
   Status embed_unit(MonitoredEmbedder& embedder, std::span<const PassageRecord> records,
                     std::vector<VectorRow>& rows, PassageBatch& disputed) {
-    const Result<std::vector<std::string>> texts = view_.read_texts(records);
+    const Result<std::vector<std::string>> texts = view_->read_texts(records);
     DRIFTLESS_RETURN_IF_ERROR(texts);
     std::vector<const PassageRecord*> record_pointers(records.size());
     std::iota(record_pointers.begin(), record_pointers.end(), records.data());
@@ -102,7 +122,11 @@ class RangeRestorer {
     return {};
   }
 
+  // Returns false if the range has to be tried again later. Fails if the store cannot be read.
   Result<bool> reembed(std::span<const PassageRecord> records) {
+    if (records.empty()) {
+      return true;
+    }
     const auto embedder = vectors_.get_trusted_embedder();
     if (!embedder) {
       return false;
@@ -132,41 +156,42 @@ class RangeRestorer {
   }
 
   SpaceVectors& vectors_;
-  const ShardView& view_;
+  const VersionRange range_;
+  // It is created after the claim, so it is at least as new as every claimed version.
+  const std::shared_ptr<const ShardView> view_ = vectors_.create_view();
+  std::optional<VectorCopy> copy_;  // Unset if the range has to be tried again later.
   size_t damaged_count_ = 0;
 };
 
 }  // namespace
 
-bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier) {
+bool run_restore_step(SpaceVectors& vectors, DonorTable& donors) {
   ReplicaContext& replica = vectors.get_replica();
   const ChunkRanking ranking = replica.get_role().get_ranking();
-  std::optional<VersionRange> range;
-  std::vector<Version> claimed;
-  vectors.update_tracker([&](RepairTracker& tracker) {
-    range = tracker.claim_pending(replica.may_repair(), Clock::now(), ranking);
-    if (range) {
-      claimed = tracker.get_pending().list_claimed(*range);
+  std::list<RangeRestorer> waiting_restorers;
+  size_t range_count = 0;
+  do {
+    std::optional<VersionRange> range;
+    std::vector<Version> claimed;
+    vectors.update_tracker([&](RepairTracker& tracker) {
+      range = tracker.claim_pending(replica.may_repair(), Clock::now(), ranking);
+      if (range) {
+        claimed = tracker.get_pending().list_claimed(*range);
+      }
+    });
+    if (!range) {
+      break;
     }
-  });
-  if (!range) {
-    return false;
-  }
-
-  // The view is created after the claim, so it is at least as new as every claimed version.
-  const auto view = vectors.create_view();
-  const Result<bool> is_restored =
-      view ? RangeRestorer(vectors, *view).restore(*range, claimed, copier) : false;
-  if (!is_restored) {
-    replica.report_source_damage(is_restored.error());
-  }
-  vectors.update_tracker([&](RepairTracker& tracker) {
-    tracker.get_pending().release(*range);
-    if (!is_restored.value_or(false)) {
-      tracker.postpone(Clock::now());
+    if (RangeRestorer& restorer = waiting_restorers.emplace_back(vectors, donors, *range, claimed);
+        !restorer.is_waiting_for_donor()) {
+      restorer.finish_range();
+      waiting_restorers.pop_back();
     }
-  });
-  return true;
+  } while (++range_count < kMaxOpenRangeCount && !waiting_restorers.empty());
+  for (RangeRestorer& restorer : waiting_restorers) {
+    restorer.finish_range();
+  }
+  return range_count > 0;
 }
 
 }  // namespace driftless

@@ -6,8 +6,8 @@
 
 namespace driftless {
 
-// Restores one range of pending versions from the disk, another replica or their texts. Returns false if none
-// can be restored now. Several threads may call it at once.
-bool run_restore_step(SpaceVectors& vectors, VectorCopier& copier);
+// Restores a few ranges of pending versions from the disk, another replica or their texts. Returns false if
+// none can be restored now. Several threads may call it at once.
+bool run_restore_step(SpaceVectors& vectors, DonorTable& donors);
 
 }  // namespace driftless
