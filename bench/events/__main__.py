@@ -13,6 +13,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+from bench.fleet.sampler import TICKS_PER_S
+
 from .injection import EVENTS, Experiment
 from .local_cluster import NODE_COUNT, LocalCluster, wait_until
 
@@ -20,6 +22,8 @@ CAPACITY_SHARE = 0.6
 WINDOW_S = 5
 MAX_P99_MS = 50
 MAX_MISSED_SHARE = 0.001
+THREAD_NAME_COUNT = 6  # The busiest are reported.
+WARM_UP_S = 2  # Of unreported traffic, while the connections open.
 MARGIN_S = 2  # Of traffic before each event, and after the recovery.
 
 
@@ -36,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=15, help="seconds of each failure and of the burst")
     parser.add_argument("--check-count", type=int, default=200, help="answers to check for each event")
     parser.add_argument("--base-port", type=int, default=7700)
+    parser.add_argument("--directory", type=Path, help="keeps the loaded cluster there for later runs")
     arguments = parser.parse_args()
     if (core_count := len(os.sched_getaffinity(0))) <= NODE_COUNT * arguments.node_cores:
         parser.error(f"--node-cores={arguments.node_cores} leaves none of {core_count} cores to the gateways")
@@ -48,14 +53,14 @@ class Benchmark:
         self._corpus_options = [*arguments.files, "--profile=mixed", f"--count={arguments.count}"]
 
     def load_corpus(self) -> None:
-        command = self._cluster.build_command("bench", "corpus", *self._corpus_options)
+        command = self._cluster.build_command("bench", "corpus", "--documents", *self._corpus_options)
         with subprocess.Popen(command, stdout=subprocess.PIPE) as corpus:
-            self._cluster.run_command("load", "-", stdin=corpus.stdout)
-        time.sleep(10)  # The nodes build their layouts after the last write.
-        wait_until(self._cluster.is_verified)
+            self._cluster.run_command("load", "--documents", "-", stdin=corpus.stdout)
 
     def find_rate(self) -> int:
-        with self._start_traffic("--find-capacity", "--duration=3", "--check-count=0") as traffic:
+        with self._start_traffic(
+            "--find-capacity", "--rate=4000", "--duration=3", "--check-count=0"
+        ) as traffic:
             capacity = json.loads(traffic.communicate()[0])["capacity_per_s"]
         if not capacity:
             sys.exit(f"no rate has p99 <= {MAX_P99_MS} ms: use an idle machine, or set --rate")
@@ -63,14 +68,15 @@ class Benchmark:
         return round(CAPACITY_SHARE * float(capacity))
 
     def measure_event(self, event: str, rate: int) -> dict[str, Any]:
-        answer_log, start_time = self._experiment.directory / "answers", time.time() + 5
+        answer_log, start_time = self._experiment.directory / "answers", time.time() + 3 + WARM_UP_S
         burst_s = self._experiment.duration_s if event == "write_burst" else 0
         models = {self._experiment.models[0]}
         with self._start_traffic(
             f"--rate={rate}",
-            "--warmup=0",
-            f"--start-time={start_time}",
+            f"--warmup={WARM_UP_S}",
+            f"--start-time={start_time - WARM_UP_S}",
             f"--window={WINDOW_S}",
+            "--timeline-step=1",
             f"--duration={WINDOW_S * (1 + (MARGIN_S + burst_s) // WINDOW_S)}",
             "--extend-until-input",
             f"--burst-start={MARGIN_S}",
@@ -79,14 +85,17 @@ class Benchmark:
             f"--answer-log={answer_log}",
         ) as traffic:
             time.sleep(start_time + MARGIN_S - time.time())
+            start_thread_ticks = self._cluster.read_thread_ticks()
             EVENTS[event](self._experiment)
             end_time = time.time()
             time.sleep(1)  # The controller learns of the event's last step with a heartbeat.
             wait_until(self._cluster.is_verified)
             recovery_s = time.time() - end_time
+            thread_ticks = self._cluster.read_thread_ticks() - start_thread_ticks
             time.sleep(MARGIN_S)
             step = json.loads(traffic.communicate(b"\n")[0])["steps"][0]
-        checks = [self._check_answers(answer_log, model) for model in models | {self._experiment.models[0]}]
+        models = models | {self._experiment.models[0]} if self._arguments.check_count else set()
+        checks = [self._check_answers(answer_log, model) for model in models]
         return {
             "event": event,
             "rate": rate,
@@ -94,6 +103,11 @@ class Benchmark:
             "event_s": round(end_time - start_time - MARGIN_S, 1),
             "recovery_s": round(recovery_s, 1),
             **summarize_step(step, allows_partial=event == "drift_storm"),
+            "full_answers_after_s": round(max(find_last_partial_time(step) - end_time, 0), 1),
+            "core_s": {
+                name: round(ticks / TICKS_PER_S)
+                for name, ticks in thread_ticks.most_common(THREAD_NAME_COUNT)
+            },
             "checked_count": sum(check["checked"] for check in checks),
             "wrong_count": sum(check["wrong"] for check in checks),
             "wrong_examples": [example for check in checks for example in check["examples"]],
@@ -101,7 +115,9 @@ class Benchmark:
 
     def _start_traffic(self, *options: str) -> subprocess.Popen[bytes]:
         urls = ",".join(self._cluster.list_urls())
-        command = self._cluster.build_command("bench", "run", *self._corpus_options, "--url", urls, *options)
+        command = self._cluster.build_command(
+            "bench", "run", *self._corpus_options, "--url", urls, "--threads=4", *options
+        )
         return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def _check_answers(self, answer_log: Path, model: Path) -> Any:
@@ -109,6 +125,11 @@ class Benchmark:
         # It prints its report even if an answer is wrong, or none is in the model's space.
         command = self._cluster.build_command("bench", "check", *options)
         return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)["check"]
+
+
+def find_last_partial_time(step: dict[str, Any]) -> float:
+    points = [point for point in step["timeline"] if point["searches"]["partial"]]
+    return float(step["start_unix_s"] + (points[-1]["start_s"] + points[-1]["duration_s"] if points else 0))
 
 
 def summarize_step(step: dict[str, Any], allows_partial: bool) -> dict[str, Any]:
@@ -135,13 +156,17 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         binary, models = arguments.binary.resolve(), [model.resolve() for model in arguments.models]
-        cluster = LocalCluster(binary, directory / "cluster", arguments.base_port, arguments.node_cores)
+        cluster_directory = (arguments.directory or directory) / "cluster"
+        is_loaded = cluster_directory.exists()
+        cluster = LocalCluster(binary, cluster_directory, arguments.base_port, arguments.node_cores)
         benchmark = Benchmark(
             arguments, Experiment(cluster, directory, models, arguments.shards, arguments.duration)
         )
         try:
             cluster.start_cluster(models[0], arguments.shards)
-            benchmark.load_corpus()
+            if not is_loaded:
+                benchmark.load_corpus()
+            wait_until(cluster.is_idle)
             rate = arguments.rate or benchmark.find_rate()
             for event in arguments.events:
                 figures = benchmark.measure_event(event, rate)

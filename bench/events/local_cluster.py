@@ -1,5 +1,7 @@
 """A cluster of `driftless cluster up`, with each node on cores of its own."""
 
+import collections
+import contextlib
 import json
 import os
 import select
@@ -12,7 +14,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from bench.fleet.sampler import TICKS_PER_S, read_task_time
+
 NODE_COUNT = 3
+MAX_IDLE_CORES = 1
 
 
 def wait_until(condition: Callable[[], bool], timeout_s: float = 900) -> None:
@@ -101,6 +106,24 @@ class LocalCluster:
 
     def is_verified(self) -> bool:
         return {replica["state"] for replica in self.list_replicas()} == {"verified"}
+
+    def is_idle(self) -> bool:
+        """Takes two seconds. The nodes build layouts and word indexes after a load or a start."""
+        start_ticks = self.read_thread_ticks()
+        time.sleep(2)
+        return (
+            self.read_thread_ticks() - start_ticks
+        ).total() < 2 * MAX_IDLE_CORES * TICKS_PER_S and self.is_verified()
+
+    def read_thread_ticks(self) -> collections.Counter[str]:
+        """Returns the processor ticks of all running processes, by thread name."""
+        ticks: collections.Counter[str] = collections.Counter()
+        for entry in self._read_manifest()["processes"]:
+            with contextlib.suppress(OSError):
+                for thread in Path(f"/proc/{entry['pid']}/task").iterdir():
+                    name, seconds = read_task_time(thread)
+                    ticks[name] += round(seconds * TICKS_PER_S)
+        return ticks
 
     def _get_pid(self, name: str) -> int:
         return int(
