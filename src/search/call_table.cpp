@@ -13,6 +13,9 @@ constexpr size_t kMaxLargeFetchesPerPeer = 8;
 
 // Until a request has taken this many times as long as most others, its reply is probably on its way.
 constexpr double kLateThresholdRatio = 1.2;
+// A node whose last request took less than this part of a round's median latency has no queue. If its reply
+// is late, the network has delayed it, and would delay a threshold too.
+constexpr double kMinQueuedNodeRatio = 0.5;
 
 void lower_threshold(std::optional<HitPosition>& threshold, uint32_t distance, const std::string& id) {
   if (!threshold || std::tie(distance, id) < std::tie(threshold->distance, threshold->id)) {
@@ -161,6 +164,9 @@ void CallTable::receive_replies(TimePoint now, CallId call_id, ScanReplies messa
   detect_own_stall(now);
   Call& call = calls_.at(call_id);
   call.load->record_message(now);
+  if (call.is_scan) {
+    call.load->record_node_time(message.elapsed);
+  }
   for (QueryReply& reply : message.replies) {
     if (Round* round = call.queries.at(reply.query_index).round) {
       round->max_node_time = std::max(round->max_node_time, message.elapsed);
@@ -308,6 +314,7 @@ void CallTable::add_late_threshold(TimePoint now, CallId call_id, const Call& ca
   const auto query_index = static_cast<uint32_t>(&query - call.queries.data());
   if (!call.is_scan || !round.median_latency || query.has_late_threshold ||
       now - round.start_time < kLateThresholdRatio * *round.median_latency ||
+      call.load->get_last_node_time() < kMinQueuedNodeRatio * *round.median_latency ||
       has_proven_threshold((*call.plans)[query_index])) {
     return;
   }

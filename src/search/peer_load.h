@@ -38,12 +38,16 @@ class PeerLoad {
   // The units are answered, refused or cancelled.
   void release_units(size_t unit_count) { open_unit_count_ -= unit_count; }
   void record_message(TimePoint now);
+  // node_time is ScanReplies::elapsed, which excludes the network.
+  void record_node_time(Duration node_time) { last_node_time_ = node_time; }
   // Call it once for each request.
   void record_end(TimePoint now, const Status& status);
   // This process has not run for `duration` until now. That time does not count as the peer's silence.
   void record_own_stall(TimePoint now, Duration duration);
 
   Duration get_mean_latency() const { return Duration(std::llround(latency_ns_.get_value())); }
+  // Returns Duration::max() before the first reply.
+  Duration get_last_node_time() const { return last_node_time_; }
   // Returns the recent mean, or more if the peer is silent or has failed.
   Duration get_latency(TimePoint now) const;
   double get_usual_unit_count() const { return concurrent_unit_count_.get_value(); }
@@ -74,6 +78,7 @@ class PeerLoad {
   const LatencyObjective objective_;
   MovingAverage latency_ns_;
   MovingAverage concurrent_unit_count_;
+  Duration last_node_time_ = Duration::max();
   size_t open_unit_count_ = 0;
   size_t open_request_count_ = 0;
   TimePoint last_sample_time_;

@@ -192,7 +192,7 @@ def test_sample_stays_within_its_memory(start_cluster, passages):
     copies = [
         passage | {"id": f"copy-{number}-{passage['id']}"} for number in range(8) for passage in passages
     ]
-    client = start_cluster(gateway_argument=["--sample-share=0.5", "--sample-memory-mib=1"]).client
+    client = start_cluster(shards=10, gateway_argument=["--sample-share=0.5", "--sample-memory-mib=1"]).client
     client.load_passages(copies)
     wait_for_sample(client)
     assert 2**19 < read_metric(client, "sample_bytes") < 1.1 * 2**20

@@ -21,6 +21,8 @@ constexpr Duration kPollTimeout = 1s;
 constexpr Duration kMaxUnconfirmedAge = 60s;
 constexpr Duration kPageTimeout = 5s;
 constexpr Duration kRetryDelay = 10s;
+// While a part is built, it takes about this many times its final size.
+constexpr size_t kLoadPeakFactor = 3;
 
 // Returns the addresses of the verified replicas, in random order.
 std::vector<std::string> list_verified_addresses(const Topology& topology, ShardId shard) {
@@ -184,7 +186,8 @@ size_t SampleLoader::get_available_bytes(ShardId replaced_shard) const {
   for (const PlannedShard& planned : plan_) {
     used_bytes += planned.part && planned.source.shard != replaced_shard ? planned.part->size_bytes : 0;
   }
-  return options_.max_size_bytes - std::min(options_.max_size_bytes, used_bytes);
+  return std::min(options_.max_size_bytes / kLoadPeakFactor,
+                  options_.max_size_bytes - std::min(options_.max_size_bytes, used_bytes));
 }
 
 std::optional<SampleSource> SampleLoader::plan_load(const PlannedShard& planned) const {

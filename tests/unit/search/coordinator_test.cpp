@@ -21,6 +21,7 @@ constexpr uint32_t kPassageCount = 400;
 struct QueryBehavior {
   Duration latency = 10ms;
   std::vector<ShardExclusion> refusals;
+  Duration network_delay{};  // Part of the latency.
 };
 
 // A coordinator in front of scripted nodes, on a simulated clock. The query's text seeds the distances.
@@ -136,7 +137,8 @@ class CoordinatorTest : public testing::Test {
             entry != late_max_distances.end()) {
           std::erase_if(reply.hits, [&](const SearchHit& hit) { return hit.distance > entry->second; });
         }
-        coordinator->receive_scan_replies(now, scan.call, {.replies = {reply}});
+        coordinator->receive_scan_replies(now, scan.call,
+                                          {{reply}, behavior.latency - behavior.network_delay});
       });
       end_time = std::max(end_time, now + behavior.latency);
     }
@@ -315,6 +317,21 @@ TEST_F(CoordinatorTest, a_slow_node_gets_the_threshold_of_the_other_replies_unle
               testing::ElementsAre(testing::Pair(testing::_, other_hits.back().distance)));
   expect_exact_answer(id, request);
   EXPECT_FALSE(outcomes.at(id).has_repeated_scan);
+}
+
+TEST_F(CoordinatorTest, a_node_gets_a_late_threshold_beside_a_guess_unless_only_its_network_is_slow) {
+  for (const Duration network_delay : {0ms, 13ms}) {
+    get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+      return scan.shards->front() == ShardId{0} ? QueryBehavior{14ms, {}, network_delay}
+                                                : QueryBehavior{10ms};
+    };
+    for (size_t index = 0; index < 20; ++index) {
+      late_max_distances.clear();
+      submit({.query = "a"}, /*guessed_max_distance=*/100);
+      run_for(20ms);
+    }
+    EXPECT_EQ(late_max_distances.size(), network_delay == 0ms ? 1 : 0);
+  }
 }
 
 TEST_F(CoordinatorTest, an_idle_gateway_waits_for_no_timer) {
