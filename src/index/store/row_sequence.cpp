@@ -8,6 +8,7 @@ namespace driftless {
 void RowSequence::append_row(uint32_t row, RowId id, Version version, RowId previous_id) {
   if (std::exchange(last_version_, version) + 1 != version) {
     insert_row(&Block::starts_version_run, row);
+    last_version_run_begin_.store(row, std::memory_order_relaxed);
   }
   if (!id.has_index() || id.index == 0) {
     return;

@@ -1,6 +1,7 @@
 // How each row of a segment relates to the row before it.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <vector>
@@ -34,7 +35,8 @@ class RowSequence {
   template <typename Visitor>
   void visit_version_runs(uint32_t row_count, const Visitor& visit) const {
     uint32_t begin = 0;
-    for (uint32_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
+    const uint32_t end = std::min(row_count, last_version_run_begin_.load(std::memory_order_relaxed) + 1);
+    for (uint32_t first_row = 0; first_row < end; first_row += kBlockRowCount) {
       uint64_t bits = blocks_[first_row / kBlockRowCount].starts_version_run.load(std::memory_order_relaxed);
       for (; bits != 0; bits &= bits - 1) {
         if (const uint32_t row = first_row + std::countr_zero(bits); row > begin && row < row_count) {
@@ -69,6 +71,7 @@ class RowSequence {
 
   std::vector<Block> blocks_;
   Version last_version_ = 0;
+  std::atomic<uint32_t> last_version_run_begin_ = 0;
 };
 
 }  // namespace driftless

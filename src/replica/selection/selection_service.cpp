@@ -15,7 +15,7 @@ constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 constexpr size_t kRequestOverheadBytes = 4096;
 
 constexpr size_t kListGrowthFactor = 4;
-constexpr size_t kReadsPerListedRow = 4;
+constexpr PickCost kListPickCost{.fixed_read_count = 2048, .reads_per_row = 4};
 
 Result<SegmentRows> select_text_matches(TextWorkers& workers, const SelectedShard& shard,
                                         const proto::SelectRequest& request, const TextBudget& budget) {
@@ -36,7 +36,7 @@ Result<std::vector<ListedRow>> list_text_matches(TextWorkers& workers, const Sel
   };
   std::string after_position = request.after_id();
   for (size_t read_count = request.limit();
-       !selection->should_read_all(request.limit(), read_count, kReadsPerListedRow);
+       !selection->should_read_all(request.limit(), read_count, kListPickCost);
        read_count *= kListGrowthFactor) {
     const Result<std::vector<ListedRow>> rows = list_rows(
         *shard.snapshot, selection->get_candidates(), request, after_position, read_count, budget.deadline);

@@ -23,9 +23,9 @@ void TextRequest::defer_restriction() {
 }
 
 Result<MatchBounds> TextMatcher::compute_bounds() {
-  Result<RowBitmap> selected_rows = select_shard_rows(request_.filter);
+  Result<ShardRowSet> selected_rows = select_shard_rows(request_.filter);
   DRIFTLESS_RETURN_IF_ERROR(selected_rows);
-  Result<RowBitmap> permitted_rows = request_.wall ? select_shard_rows(*request_.wall) : selected_rows;
+  Result<ShardRowSet> permitted_rows = request_.wall ? select_shard_rows(*request_.wall) : selected_rows;
   DRIFTLESS_RETURN_IF_ERROR(permitted_rows);
   const bool has_deferred_wall = !request_.deferred_wall.conditions.empty();
   links_ = std::make_unique<PassageLinks>(
@@ -36,9 +36,9 @@ Result<MatchBounds> TextMatcher::compute_bounds() {
     return bound_passages(expression, *selected_rows);
   }
   // A hidden passage that the filter accepts must not cause reads in its document.
-  MatchBounds selection{std::move(*selected_rows), rows_.create_bitmap()};
+  MatchBounds selection{std::move(*selected_rows)};
   DRIFTLESS_RETURN_IF_ERROR(request_.wall ? apply_deferred_wall(selection) : Status());
-  Result<MatchBounds> bounds = document_matcher_.emplace(expression, rows_)
+  Result<MatchBounds> bounds = document_matcher_.emplace(expression, rows_, run_tasks_)
                                    .compute_bounds(selection.matches, links_->get_permitted_rows(),
                                                    std::bind_front(&TextMatcher::bound_passages, this));
   DRIFTLESS_RETURN_IF_ERROR(bounds ? apply_deferred_wall(*bounds) : Status());
@@ -46,10 +46,10 @@ Result<MatchBounds> TextMatcher::compute_bounds() {
 }
 
 Result<MatchBounds> TextMatcher::bound_passages(const proto::TextExpression& expression,
-                                                const RowBitmap& scope) {
-  Result<MatchBounds> bounds =
-      compute_match_bounds(expression, rows_, scope, *data_->store->acquire_word_segments(), *links_,
-                           [&] { return request_.budget.check_deadline(); });
+                                                const ShardRowSet& scope) {
+  Result<MatchBounds> bounds = compute_match_bounds(
+      expression, rows_, scope, *data_->store->acquire_word_segments(), *links_,
+      [&] { return request_.budget.check_deadline(); }, run_tasks_);
   DRIFTLESS_RETURN_IF_ERROR(bounds ? apply_deferred_wall(*bounds) : Status());
   return bounds;
 }
@@ -69,22 +69,30 @@ Status TextMatcher::apply_deferred_wall(MatchBounds& bounds) {
   if (!admitted_rows_) {
     if (bounds.matches.count_rows() + bounds.candidates.count_rows() <=
         kMaxTestedRowCount * rows_.get_views().size()) {
-      bounds.matches.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
-      bounds.candidates.retain_rows(std::bind_front(&TextMatcher::is_admitted, this));
+      bounds.matches = bounds.matches.filter_rows(std::bind_front(&TextMatcher::is_admitted, this));
+      bounds.candidates = bounds.candidates.filter_rows(std::bind_front(&TextMatcher::is_admitted, this));
       return {};
     }
-    Result<RowBitmap> admitted_rows = select_shard_rows(request_.deferred_wall);
+    Result<ShardRowSet> admitted_rows = select_shard_rows(request_.deferred_wall);
     DRIFTLESS_RETURN_IF_ERROR(admitted_rows);
     admitted_rows_ = std::move(*admitted_rows);
   }
-  bounds.matches.intersect(*admitted_rows_, /*is_negated=*/false);
-  bounds.candidates.intersect(*admitted_rows_, /*is_negated=*/false);
+  bounds.matches = intersect_rows(bounds.matches, *admitted_rows_);
+  bounds.candidates = intersect_rows(bounds.candidates, *admitted_rows_);
   return {};
 }
 
-Result<RowBitmap> TextMatcher::select_shard_rows(const Filter& filter) const {
+Result<ShardRowSet> TextMatcher::select_shard_rows(const Filter& filter) const {
+  if (filter.conditions.empty()) {
+    ShardRowSetBuilder all_rows(rows_);
+    for (size_t index = 0; const SegmentView& view : rows_.get_views()) {
+      const ShardRow begin = ShardRows::make_row(index++, 0);
+      all_rows.insert_range(begin, begin + view.row_count);
+    }
+    return all_rows.take_rows();
+  }
   return select_rows(snapshot_, filter, request_.budget.deadline).map([&](const SegmentRows& rows) {
-    return rows_.join_segments(rows);
+    return ShardRowSet(rows_.join_segments(rows));
   });
 }
 

@@ -21,11 +21,16 @@ struct TextRequest {
   void defer_restriction();
 };
 
-// request and snapshot must outlive it. Its methods block on the disk.
+// The target of run_tasks, request and snapshot must outlive it. Its methods block on the disk.
 class TextMatcher {
  public:
-  TextMatcher(const TextRequest& request, const IndexSnapshot& snapshot, ReplicaDataPointer data)
-      : request_(request), snapshot_(snapshot), rows_(snapshot), data_(std::move(data)) {}
+  TextMatcher(TaskRunner run_tasks, const TextRequest& request, const IndexSnapshot& snapshot,
+              ReplicaDataPointer data)
+      : run_tasks_(run_tasks),
+        request_(request),
+        snapshot_(snapshot),
+        rows_(snapshot),
+        data_(std::move(data)) {}
 
   const ShardRows& get_rows() const { return rows_; }
 
@@ -35,21 +40,22 @@ class TextMatcher {
   [[nodiscard]] Result<std::vector<ShardRow>> read_matches(std::vector<ShardRow> candidates) const;
 
  private:
-  Result<RowBitmap> select_shard_rows(const Filter& filter) const;
+  Result<ShardRowSet> select_shard_rows(const Filter& filter) const;
   bool is_admitted(ShardRow row) const;
   [[nodiscard]] Status apply_deferred_wall(MatchBounds& bounds);
-  Result<MatchBounds> bound_passages(const proto::TextExpression& expression, const RowBitmap& scope);
+  Result<MatchBounds> bound_passages(const proto::TextExpression& expression, const ShardRowSet& scope);
   Result<std::vector<ShardRow>> read_passages(const proto::TextExpression& expression,
                                               std::vector<ShardRow> candidates) const;
   Result<bool> evaluate_with_successors(const proto::TextExpression& expression, ShardRow row,
                                         std::string_view stored_text) const;
 
+  TaskRunner run_tasks_;
   const TextRequest& request_;
   const IndexSnapshot& snapshot_;
   ShardRows rows_;
   ReplicaDataPointer data_;
   std::unique_ptr<PassageLinks> links_;
-  std::optional<RowBitmap> admitted_rows_;  // By the deferred wall, once it has been evaluated on all rows.
+  std::optional<ShardRowSet> admitted_rows_;  // By the deferred wall, once it has been evaluated on all rows.
   std::optional<DocumentMatcher> document_matcher_;
 };
 

@@ -14,6 +14,9 @@ constexpr uint32_t kProbeGrowthFactor = 4;
 constexpr uint32_t kMaxProbeSize = 4096;
 // A probe uses the engine's threads, and only one of them.
 constexpr size_t kReadsPerProbedRow = 24;
+// The first probe is small, and its rows are read only until there are enough matches.
+constexpr PickCost kFirstProbeCost{.fixed_read_count = 32, .reads_per_row = 1};
+constexpr PickCost kProbeCost{.fixed_read_count = 2048, .reads_per_row = kReadsPerProbedRow};
 
 bool has_text_conditions(const IndexQuery& query) {
   return query.filter_text && driftless::has_text_conditions(*query.filter_text);
@@ -47,6 +50,21 @@ bool are_hits_final(const IndexQuery& query, const IndexHits& hits, uint32_t min
          hits.back().distance < min_unread_distance;
 }
 
+// Reads the first of rows in growing steps, until match_count of them match. Returns how many it has read.
+Result<size_t> read_until_matched(TextSelection& selection, std::span<const RowLocation> rows,
+                                  size_t match_count) {
+  const size_t initial_match_count = selection.get_read_match_count();
+  size_t read_count = 0;
+  while (read_count < rows.size() && selection.get_read_match_count() - initial_match_count < match_count) {
+    // The further half usually covers the rows that tie with the last hit.
+    const size_t step =
+        std::min(rows.size() - read_count, std::max(read_count, match_count + match_count / 2 + 1));
+    DRIFTLESS_RETURN_IF_ERROR(selection.read_candidates(rows.subspan(read_count, step)));
+    read_count += step;
+  }
+  return read_count;
+}
+
 // Reads the candidates from the nearest on, until the matches among them give the final hits. Blocks.
 Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
                                  const std::vector<SelectedShard>& shards, IndexQuery query,
@@ -66,14 +84,24 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
     return hits.get();
   };
 
-  for (IndexQuery probe = make_probe(query);
-       !selection->should_read_all(query.k, probe.k, kReadsPerProbedRow); probe = make_probe(probe)) {
+  IndexQuery probe = make_probe(query);
+  for (bool reads_all = selection->should_read_all(query.k, query.k, kFirstProbeCost); !reads_all;
+       probe = make_probe(probe), reads_all = selection->should_read_all(query.k, probe.k, kProbeCost)) {
     const Result<IndexHits> nearest = search_rows(probe, selection->get_candidates());
     DRIFTLESS_RETURN_IF_ERROR(nearest);
     std::vector<RowLocation> rows(nearest->size());
     std::ranges::transform(*nearest, rows.begin(), &IndexHit::location);
-    DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(rows));
-    Result<IndexHits> hits = search_rows(query, selection->get_matches());
+    const Result<size_t> read_count = read_until_matched(*selection, rows, query.k);
+    DRIFTLESS_RETURN_IF_ERROR(read_count);
+    if (*read_count < rows.size()) {
+      Result<IndexHits> hits = search_rows(query, selection->get_matches());
+      if (!hits || are_hits_final(query, *hits, (*nearest)[*read_count].distance)) {
+        return hits;
+      }
+      DRIFTLESS_RETURN_IF_ERROR(selection->read_candidates(std::span(rows).subspan(*read_count)));
+    }
+    Result<IndexHits> hits =
+        selection->has_matches() ? search_rows(query, selection->get_matches()) : IndexHits();
     if (!hits || nearest->size() < probe.k || are_hits_final(query, *hits, nearest->back().distance)) {
       return hits;
     }

@@ -12,8 +12,6 @@ constexpr size_t kMaxBatchRowCount = 512;
 // A round of batches takes some 10 ms. Between rounds, other requests get the threads.
 constexpr size_t kRoundRowsPerCore = 8 * kMaxBatchRowCount;
 
-// A pick passes over the index, which costs about as much as reading this many texts.
-constexpr size_t kReadsPerPick = 2048;
 constexpr size_t kSampleSize = 256;
 
 Result<std::shared_ptr<const TextRequest>> parse_request(std::string_view filter_text,
@@ -56,7 +54,8 @@ Status TextSelection::compute_bounds() {
       return make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}",
                         to_underlying(shard.shard));
     }
-    matchers.push_back(std::make_shared<TextMatcher>(*request_, *shard.snapshot, std::move(data)));
+    matchers.push_back(std::make_shared<TextMatcher>(workers_.get_task_runner(), *request_, *shard.snapshot,
+                                                     std::move(data)));
   }
   std::vector<Result<MatchBounds>> bounds(matchers.size());
   workers_.run_tasks(matchers.size(),
@@ -66,10 +65,11 @@ Status TextSelection::compute_bounds() {
     Result<MatchBounds> shard_bounds = std::move(bounds[index]);
     DRIFTLESS_RETURN_IF_ERROR(shard_bounds);
     const ShardRows& rows = matchers[index]->get_rows();
-    shard_bounds->candidates.retain_rows([&](ShardRow row) { return rows.is_visible(row); });
-    rows.split_segments(shard_bounds->candidates, candidates_);
-    rows.split_segments(shard_bounds->matches, matches_);
-    const size_t candidate_count = shard_bounds->candidates.count_rows();
+    const ShardRowSet candidates =
+        shard_bounds->candidates.filter_rows([&](ShardRow row) { return rows.is_visible(row); });
+    candidates.split_segments(rows, candidates_);
+    shard_bounds->matches.split_segments(rows, matches_);
+    const size_t candidate_count = candidates.count_rows();
     candidate_count_ += candidate_count;
     text_count += shard_bounds->read_count.value_or(candidate_count);
     indexed_match_count_ += shard_bounds->matches.count_rows();
@@ -97,11 +97,11 @@ double TextSelection::estimate_pick_count(size_t match_count, size_t extra_match
   return total_count * static_cast<double>(match_count) / std::max(1.0, expected_match_count);
 }
 
-bool TextSelection::should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const {
+bool TextSelection::should_read_all(size_t match_count, size_t pick_size, PickCost cost) const {
   const auto expected_pick_count =
       static_cast<size_t>(estimate_pick_count(match_count, /*extra_match_count=*/1));
   return estimate_text_count(candidate_count_) <=
-         kReadsPerPick + reads_per_row * std::max(read_count_ + pick_size, expected_pick_count);
+         cost.fixed_read_count + cost.reads_per_row * std::max(read_count_ + pick_size, expected_pick_count);
 }
 
 Status TextSelection::check_picks_fit_budget(size_t match_count, size_t reads_per_row) {
@@ -151,8 +151,7 @@ Status TextSelection::read_all_candidates() {
   }
   return read_rows(std::exchange(candidate_count_, 0), [&](size_t index) {
     std::vector<uint32_t> rows;
-    std::exchange(candidates_[index], RowBitmap(segments_[index].view->row_count))
-        .visit_rows([&](uint32_t row) { rows.push_back(row); });
+    std::exchange(candidates_[index], RowBitmap()).visit_rows([&](uint32_t row) { rows.push_back(row); });
     return rows;
   });
 }
@@ -194,7 +193,11 @@ Status TextSelection::read_batches(std::vector<Batch> batches) {
     DRIFTLESS_RETURN_IF_ERROR(batch_matches[index]);
     read_match_count_ += batch_matches[index]->size();
     for (const ShardRow row : *batch_matches[index]) {
-      matches_[batches[index].segment_index].insert(ShardRows::get_segment_row(row));
+      RowBitmap& matches = matches_[batches[index].segment_index];
+      if (matches.get_words().empty()) {
+        matches = RowBitmap(segments_[batches[index].segment_index].view->row_count);
+      }
+      matches.insert(ShardRows::get_segment_row(row));
     }
   }
   return {};

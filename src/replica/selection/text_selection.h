@@ -21,6 +21,12 @@ struct SelectedShard {
   IndexSnapshotPointer snapshot;
 };
 
+// The cost of picking candidates in the order of a result, in texts that are read in storage order.
+struct PickCost {
+  size_t fixed_read_count = 0;
+  size_t reads_per_row = 0;
+};
+
 // Used on one of the workers' threads. A method fails with kInvalidArgument if it needs more texts than the
 // budget allows, and with kOverloaded if the node is too busy or its word index is incomplete.
 class TextSelection {
@@ -29,15 +35,15 @@ class TextSelection {
   [[nodiscard]] static Result<TextSelection> create(TextWorkers& workers, std::vector<SelectedShard> shards,
                                                     std::string_view filter, TextBudget budget);
 
-  // Both cover the segments of all shards, in order.
+  // Both cover the segments of all shards, in order. The bitmap of a segment may have no size.
   const SegmentRows& get_candidates() const { return candidates_; }
   const SegmentRows& get_matches() const { return matches_; }
   bool has_matches() const { return indexed_match_count_ + read_match_count_ > 0; }
+  size_t get_read_match_count() const { return read_match_count_; }
 
-  // Picking candidates in the order of a result may reach match_count matches early, but a picked row costs
-  // as much as reads_per_row texts that are read in storage order. Returns true if the share of matches so
-  // far promises no gain from picking pick_size rows or more.
-  bool should_read_all(size_t match_count, size_t pick_size, size_t reads_per_row) const;
+  // Picking candidates in the order of a result may reach match_count matches early. Returns true if the
+  // share of matches so far promises no gain from picking pick_size rows or more.
+  bool should_read_all(size_t match_count, size_t pick_size, PickCost cost) const;
 
   // Call it before the first pick. It fails if the budget covers neither all candidates nor the picks that
   // give match_count matches, at the share of matches in a fixed sample of the candidates.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 
 #include "common/concurrency/parallel.h"
 #include "common/concurrency/work_queue.h"
@@ -46,6 +47,8 @@ class TextWorkers {
     run_in_parallel(pool_, core_count_ - 1, task_count, 1, [&](size_t index, size_t) { run_task(index); });
   }
 
+  const auto& get_task_runner() const { return task_runner_; }
+
   const ReplicaHost& get_host() const { return host_; }
   size_t get_core_count() const { return core_count_; }
   void stop() {
@@ -61,6 +64,8 @@ class TextWorkers {
   const size_t core_count_;
   std::atomic<size_t> request_count_ = 0;
   ThreadPool pool_;  // For run_tasks.
+  const std::function<void(size_t, absl::FunctionRef<void(size_t)>)> task_runner_ =
+      std::bind_front(&TextWorkers::run_tasks, this);
   WorkQueue request_queue_;
 };
 

@@ -181,6 +181,18 @@ OffsetSet SegmentLookup::find_indexed_passages() const {
   return offsets;
 }
 
+OffsetSet SegmentLookup::find_unindexed_offsets() const {
+  // Each lookup of a term verifies the header.
+  if (segment_.get_header().passage_count() == segment_.get_version_count()) {
+    return std::nullopt;
+  }
+  RowBitmap offsets(segment_.get_version_count(), /*is_full=*/true);
+  if (const OffsetSet indexed_offsets = find_indexed_passages()) {
+    offsets.intersect(*indexed_offsets, /*is_negated=*/true);
+  }
+  return offsets;
+}
+
 OffsetSet SegmentLookup::find_short_passages(size_t max_token_count) const {
   if (max_token_count > kMaxLengthTermTokenCount) {
     return find_indexed_passages();

@@ -28,6 +28,8 @@ class SegmentLookup {
   explicit SegmentLookup(const WordSegment& segment) : segment_(segment) {}
 
   OffsetSet find_indexed_passages() const;
+  // Returns the other offsets of its range.
+  OffsetSet find_unindexed_offsets() const;
   // Includes each passage with a path of at most max_token_count tokens.
   OffsetSet find_short_passages(size_t max_token_count) const;
   // Returns the passages that start with a word of phrase other than its first.

@@ -2,7 +2,6 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "words/rows/row_sets.h"
 #include "words/text_conditions.h"
 
 namespace driftless {
@@ -13,11 +12,11 @@ const auto& get_operands(const proto::TextExpression& expression) {
 }
 
 // Returns up to max_count of the document's rows that are in `rows`, after the first skipped_count.
-std::vector<ShardRow> list_rows(const DocumentRuns& document, const RowBitmap& rows, size_t skipped_count,
+std::vector<ShardRow> list_rows(const DocumentRuns& document, const ShardRowSet& rows, size_t skipped_count,
                                 size_t max_count) {
   std::vector<ShardRow> listed_rows;
   for (size_t count = 0; const DocumentRun run : document) {
-    for (ShardRow row = run.begin; (row = find_first_row(rows, row, run.end)) < run.end; ++row) {
+    for (ShardRow row = run.begin; (row = rows.find_first_row(row, run.end)) < run.end; ++row) {
       if (++count > skipped_count + max_count) {
         return listed_rows;
       }
@@ -29,41 +28,38 @@ std::vector<ShardRow> list_rows(const DocumentRuns& document, const RowBitmap& r
   return listed_rows;
 }
 
-bool has_any_row(const DocumentRuns& document, const RowBitmap& rows) {
+bool has_any_row(const DocumentRuns& document, const ShardRowSet& rows) {
   return std::ranges::any_of(
-      document, [&](DocumentRun run) { return find_first_row(rows, run.begin, run.end) < run.end; });
+      document, [&](DocumentRun run) { return rows.find_first_row(run.begin, run.end) < run.end; });
 }
 
 }  // namespace
 
-Result<MatchBounds> DocumentMatcher::compute_bounds(const RowBitmap& selected_rows,
-                                                    const RowBitmap& permitted_rows, TermBounder bound_term) {
-  RowBitmap scope = std::ranges::equal(selected_rows.get_words(), permitted_rows.get_words())
-                        ? permitted_rows
-                        : intersect_rows(documents_.expand_rows(selected_rows), permitted_rows);
-  if (std::ranges::any_of(rows_.get_views(), [](const SegmentView& view) {
-        return view.deletion_count > 0 || view.is_hidden;
-      })) {
-    scope.retain_rows([&](ShardRow row) { return rows_.is_visible(row); });
-  }
+Result<MatchBounds> DocumentMatcher::compute_bounds(const ShardRowSet& selected_rows,
+                                                    const ShardRowSet& permitted_rows,
+                                                    TermBounder bound_term) {
+  const ShardRowSet scope =
+      selected_rows.count_rows() == permitted_rows.count_rows()
+          ? permitted_rows
+          : intersect_rows(documents_.expand_rows(selected_rows, run_tasks_), permitted_rows);
   Result<Bounds> bounds = bound_expression(expression_, scope, bound_term);
   DRIFTLESS_RETURN_IF_ERROR(bounds);
-  const RowBitmap undecided_rows = subtract_rows(std::move(bounds->upper), bounds->lower);
+  const ShardRowSet undecided_rows = subtract_rows(bounds->upper, bounds->lower);
   size_t read_count = 0;
   for (const auto& [expression, evidence] : evidence_) {
-    read_count += evidence.candidates.count_common_rows(undecided_rows);
+    read_count += intersect_rows(evidence.candidates, undecided_rows).count_rows();
   }
-  return MatchBounds{intersect_rows(std::move(bounds->lower), selected_rows),
+  return MatchBounds{intersect_rows(bounds->lower, selected_rows),
                      intersect_rows(undecided_rows, selected_rows), unindexed_count_, read_count};
 }
 
-// Both sets of the result have all or none of each document's rows in scope.
+// Both sets of the result have all or none of each document's visible rows in scope.
 Result<DocumentMatcher::Bounds> DocumentMatcher::bound_expression(const proto::TextExpression& expression,
-                                                                  const RowBitmap& scope,
+                                                                  const ShardRowSet& scope,
                                                                   TermBounder bound_term) {
   if (!is_document_term(expression)) {
     return bound_operands(expression, scope, bound_term).map([&](Bounds bounds) {
-      if (std::ranges::equal(bounds.lower.get_words(), bounds.upper.get_words())) {
+      if (bounds.lower.count_rows() == bounds.upper.count_rows()) {
         erase_evidence(expression);
         evidence_[&expression] = {bounds.lower};
       }
@@ -73,15 +69,17 @@ Result<DocumentMatcher::Bounds> DocumentMatcher::bound_expression(const proto::T
   Result<MatchBounds> passages = bound_term(expression, scope);
   DRIFTLESS_RETURN_IF_ERROR(passages);
   unindexed_count_ += passages->unindexed_count;
-  RowBitmap lower = intersect_rows(documents_.expand_rows(passages->matches), scope);
-  RowBitmap candidates = subtract_rows(std::move(passages->candidates), lower);
-  RowBitmap upper = unite_rows(intersect_rows(documents_.expand_rows(candidates), scope), lower);
-  evidence_[&expression] = {lower, has_no_rows(candidates) ? RowBitmap() : std::move(candidates)};
-  return Bounds{std::move(lower), std::move(upper)};
+  const ShardRowSet lower = intersect_rows(documents_.expand_rows(passages->matches, run_tasks_), scope);
+  const ShardRowSet candidates = subtract_rows(passages->candidates, lower).filter_rows([&](ShardRow row) {
+    return rows_.is_visible(row);
+  });
+  evidence_[&expression] = {lower, candidates};
+  return Bounds{lower,
+                unite_rows(intersect_rows(documents_.expand_rows(candidates, run_tasks_), scope), lower)};
 }
 
 Result<DocumentMatcher::Bounds> DocumentMatcher::bound_operands(const proto::TextExpression& expression,
-                                                                const RowBitmap& scope,
+                                                                const ShardRowSet& scope,
                                                                 TermBounder bound_term) {
   if (expression.has_negation()) {
     return bound_expression(expression.negation(), scope, bound_term).map([&](const Bounds& bounds) {
@@ -89,15 +87,14 @@ Result<DocumentMatcher::Bounds> DocumentMatcher::bound_operands(const proto::Tex
     });
   }
   const bool is_conjunction = expression.has_conjunction();
-  Bounds bounds =
-      is_conjunction ? Bounds{scope, scope} : Bounds{rows_.create_bitmap(), rows_.create_bitmap()};
+  Bounds bounds = is_conjunction ? Bounds{scope, scope} : Bounds();
   for (const proto::TextExpression& operand : get_operands(expression)) {
     Result<Bounds> operand_bounds =
         bound_expression(operand, is_conjunction ? bounds.upper : scope, bound_term);
     DRIFTLESS_RETURN_IF_ERROR(operand_bounds);
     const auto combine_rows = is_conjunction ? intersect_rows : unite_rows;
-    bounds = {combine_rows(std::move(operand_bounds->lower), bounds.lower),
-              combine_rows(std::move(operand_bounds->upper), bounds.upper)};
+    bounds = {combine_rows(operand_bounds->lower, bounds.lower),
+              combine_rows(operand_bounds->upper, bounds.upper)};
   }
   return bounds;
 }
@@ -185,8 +182,7 @@ Result<DocumentMatcher::Documents> DocumentMatcher::extract_term_matches(const p
   Documents matches;
   Documents undecided_documents;
   for (const DocumentRuns* document : std::exchange(documents, {})) {
-    Documents& others = evidence.candidates.get_words().empty() ? documents : undecided_documents;
-    (has_any_row(*document, evidence.matches) ? matches : others).push_back(document);
+    (has_any_row(*document, evidence.matches) ? matches : undecided_documents).push_back(document);
   }
   // One match decides a document, so each round reads one more of its candidates than all rounds before.
   for (size_t read_count = 0; !undecided_documents.empty(); read_count = 2 * read_count + 1) {

@@ -16,19 +16,19 @@ class DocumentMatcher {
  public:
   // Bounds the passages of scope that satisfy term. The result has only permitted rows.
   using TermBounder =
-      absl::FunctionRef<Result<MatchBounds>(const proto::TextExpression& term, const RowBitmap& scope)>;
+      absl::FunctionRef<Result<MatchBounds>(const proto::TextExpression& term, const ShardRowSet& scope)>;
   // Reads visible candidates of term, and returns the matches among them.
   using TermReader = absl::FunctionRef<Result<std::vector<ShardRow>>(const proto::TextExpression& term,
                                                                      std::vector<ShardRow> candidates)>;
 
-  // expression must outlive it.
-  DocumentMatcher(const proto::TextExpression& expression, ShardRows rows)
-      : expression_(expression), rows_(rows), documents_(rows) {}
+  // expression and the target of run_tasks must outlive it.
+  DocumentMatcher(const proto::TextExpression& expression, ShardRows rows, TaskRunner run_tasks)
+      : expression_(expression), rows_(rows), run_tasks_(run_tasks), documents_(rows, run_tasks) {}
 
   // Call it first. The result covers selected_rows, a subset of permitted_rows, and its candidates are the
   // rows of the undecided documents.
-  [[nodiscard]] Result<MatchBounds> compute_bounds(const RowBitmap& selected_rows,
-                                                   const RowBitmap& permitted_rows, TermBounder bound_term);
+  [[nodiscard]] Result<MatchBounds> compute_bounds(const ShardRowSet& selected_rows,
+                                                   const ShardRowSet& permitted_rows, TermBounder bound_term);
 
   // Returns those of the visible candidates whose documents match. Thread-safe.
   [[nodiscard]] Result<std::vector<ShardRow>> read_matches(std::span<const ShardRow> candidates,
@@ -37,19 +37,19 @@ class DocumentMatcher {
  private:
   // lower is a subset of the rows of the matching documents, and upper a superset.
   struct Bounds {
-    RowBitmap lower;
-    RowBitmap upper;
+    ShardRowSet lower;
+    ShardRowSet upper;
   };
   // What read_matches() needs of a subexpression that the word index has decided, or of a term.
   struct Evidence {
-    RowBitmap matches;     // The rows of the documents that certainly match.
-    RowBitmap candidates;  // The passages to read in the others. It has no size if there are none.
+    ShardRowSet matches;     // The rows of the documents that certainly match.
+    ShardRowSet candidates;  // The passages to read in the others.
   };
   using Documents = std::vector<const DocumentRuns*>;
 
-  Result<Bounds> bound_expression(const proto::TextExpression& expression, const RowBitmap& scope,
+  Result<Bounds> bound_expression(const proto::TextExpression& expression, const ShardRowSet& scope,
                                   TermBounder bound_term);
-  Result<Bounds> bound_operands(const proto::TextExpression& expression, const RowBitmap& scope,
+  Result<Bounds> bound_operands(const proto::TextExpression& expression, const ShardRowSet& scope,
                                 TermBounder bound_term);
   void erase_evidence(const proto::TextExpression& expression);
 
@@ -61,6 +61,7 @@ class DocumentMatcher {
 
   const proto::TextExpression& expression_;
   ShardRows rows_;
+  TaskRunner run_tasks_;
   DocumentRows documents_;
   absl::flat_hash_map<const proto::TextExpression*, Evidence> evidence_;
   size_t unindexed_count_ = 0;

@@ -5,30 +5,40 @@
 #include <ranges>
 #include <utility>
 
-#include "words/rows/row_sets.h"
-
 namespace driftless {
 
-DocumentRows::DocumentRows(ShardRows rows) : rows_(rows) {
-  for (size_t index = 0; const SegmentView& view : rows_.get_views()) {
-    const ShardRow first_row = ShardRows::make_row(index++, 0);
-    const RowSequence& sequence = view.segment->get_sequence();
-    for (uint32_t row = 0; (row = sequence.find_continuing_row(row, view.row_count)) < view.row_count;) {
-      const DocumentRun run = find_run(first_row + row);
-      if (!is_first_run(run) && std::ranges::any_of(std::views::iota(run.begin, run.end),
-                                                    std::bind_front(&ShardRows::is_visible, &rows_))) {
-        scattered_documents_[rows_.get_id(run.begin).stem].runs.push_back(run);
-      }
-      row = run.end - first_row;
-    }
+DocumentRows::DocumentRows(ShardRows rows, TaskRunner run_tasks) : rows_(rows) {
+  std::vector<std::vector<DocumentRun>> runs(rows_.get_views().size());
+  visit_in_parallel(run_tasks, runs.size(), [&](size_t index) { runs[index] = list_later_runs(index); });
+  for (const DocumentRun run : runs | std::views::join) {
+    scattered_documents_[rows_.get_id(run.begin).stem].runs.push_back(run);
   }
 }
 
-RowBitmap DocumentRows::expand_rows(const RowBitmap& rows) {
-  RowBitmap expanded = rows_.create_bitmap();
+// Returns the runs that have a visible passage X#N, and are not the first of their document.
+std::vector<DocumentRun> DocumentRows::list_later_runs(size_t segment_index) const {
+  const SegmentView& view = rows_.get_views()[segment_index];
+  const RowSequence& sequence = view.segment->get_sequence();
+  const ShardRow first_row = ShardRows::make_row(segment_index, 0);
+  std::vector<DocumentRun> runs;
+  for (uint32_t row = 0; (row = sequence.find_continuing_row(row, view.row_count)) < view.row_count;) {
+    // Its predecessor, if it has one in this run, is X#0.
+    const uint32_t begin = row - (row > 0 && sequence.continues_previous_row(row) ? 1 : 0);
+    const uint32_t end = sequence.find_document_run_end(row, view.row_count);
+    if ((begin == row || !is_row_visible(view, begin)) &&
+        std::ranges::any_of(std::views::iota(begin, end), std::bind_front(is_row_visible, std::cref(view)))) {
+      runs.push_back({first_row + begin, first_row + end});
+    }
+    row = end;
+  }
+  return runs;
+}
+
+ShardRowSet DocumentRows::expand_rows(const ShardRowSet& rows, TaskRunner run_tasks) {
+  ShardRowSetBuilder expanded(rows_);
   absl::flat_hash_set<const ScatteredDocument*> documents;
   const ShardRow end = rows_.get_end();
-  for (ShardRow row = 0; (row = find_first_row(rows, row, end)) < end;) {
+  for (ShardRow row = 0; (row = rows.find_first_row(row, end)) < end;) {
     if (!rows_.is_visible(row)) {
       ++row;
       continue;
@@ -45,14 +55,14 @@ RowBitmap DocumentRows::expand_rows(const RowBitmap& rows) {
     row = run.end;
   }
   if (!std::ranges::all_of(documents, &ScatteredDocument::has_first_run)) {
-    add_first_runs();
+    add_first_runs(run_tasks);
   }
   for (const ScatteredDocument* document : documents) {
     for (const DocumentRun run : document->runs) {
       expanded.insert_range(run.begin, run.end);
     }
   }
-  return expanded;
+  return expanded.take_rows();
 }
 
 DocumentRuns DocumentRows::list_runs(ShardRow row) const {
@@ -81,20 +91,23 @@ DocumentRows::ScatteredDocument* DocumentRows::find_document(ShardRow row) {
   return document == scattered_documents_.end() ? nullptr : &document->second;
 }
 
-void DocumentRows::add_first_runs() {
+void DocumentRows::add_first_runs(TaskRunner run_tasks) {
   if (std::exchange(has_all_first_runs_, true)) {
     return;
   }
-  for (size_t index = 0; const SegmentView& view : rows_.get_views()) {
-    const ShardRow first_row = ShardRows::make_row(index++, 0);
-    for (DocumentRun run{first_row, first_row}; run.end < first_row + view.row_count;) {
-      run = find_run(run.end);
+  // A document has one first run at most, so no two tasks change the same one.
+  visit_in_parallel(run_tasks, rows_.get_views().size(), [&](size_t index) {
+    const SegmentView& view = rows_.get_views()[index];
+    const ShardRow first_row = ShardRows::make_row(index, 0);
+    for (uint32_t row = 0; row < view.row_count;) {
+      const uint32_t end = view.segment->get_sequence().find_document_run_end(row, view.row_count);
+      const DocumentRun run{first_row + std::exchange(row, end), first_row + end};
       ScatteredDocument* document = is_first_run(run) ? find_document(run.begin) : nullptr;
       if (document != nullptr && !std::exchange(document->has_first_run, true)) {
         document->runs.push_back(run);
       }
     }
-  }
+  });
 }
 
 }  // namespace driftless

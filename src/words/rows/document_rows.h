@@ -7,7 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include "words/rows/shard_rows.h"
+#include "words/rows/shard_row_set.h"
 
 namespace driftless {
 
@@ -21,10 +21,10 @@ using DocumentRuns = absl::InlinedVector<DocumentRun, 2>;
 
 class DocumentRows {
  public:
-  explicit DocumentRows(ShardRows rows);
+  DocumentRows(ShardRows rows, TaskRunner run_tasks);
 
   // Returns the runs of each document that has a visible row in rows.
-  RowBitmap expand_rows(const RowBitmap& rows);
+  ShardRowSet expand_rows(const ShardRowSet& rows, TaskRunner run_tasks);
 
   // row is visible, and in a result of expand_rows(). All rows of a document give the same runs. Thread-safe.
   DocumentRuns list_runs(ShardRow row) const;
@@ -39,7 +39,8 @@ class DocumentRows {
   bool is_first_run(DocumentRun run) const;
   // Returns null unless the row's document is scattered.
   ScatteredDocument* find_document(ShardRow row);
-  void add_first_runs();
+  std::vector<DocumentRun> list_later_runs(size_t segment_index) const;
+  void add_first_runs(TaskRunner run_tasks);
 
   ShardRows rows_;
   absl::flat_hash_map<std::string_view, ScatteredDocument> scattered_documents_;  // By ID.

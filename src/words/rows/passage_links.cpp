@@ -27,7 +27,7 @@ void join_rows(const ShardRows& rows, std::span<const ShardRow> hashed_rows,
 
 }  // namespace
 
-void PassageLinks::visit_links(const RowBitmap& predecessors, const RowBitmap& successors,
+void PassageLinks::visit_links(const ShardRowSet& predecessors, const ShardRowSet& successors,
                                absl::FunctionRef<void(ShardRow, ShardRow)> visitor) {
   std::vector<ShardRow> unlinked_successors;
   successors.visit_rows([&](ShardRow row) {

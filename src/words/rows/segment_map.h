@@ -2,9 +2,15 @@
 #pragma once
 
 #include "words/index/segment_lookup.h"
-#include "words/rows/shard_rows.h"
+#include "words/rows/shard_row_set.h"
 
 namespace driftless {
+
+// The rows of some offsets of one segment. Few are listed, and many keep the form of offsets.
+struct MappedOffsets {
+  std::vector<ShardRow> rows;
+  OffsetSet offsets;
+};
 
 // One word segment, and the rows with versions in its range.
 class MappedSegment {
@@ -15,8 +21,10 @@ class MappedSegment {
   void add_run(ShardRow first_row, Version first_version, uint32_t row_count);
 
   // False only if none of its rows is in rows.
-  bool may_have_any(const RowBitmap& rows) const;
-  void insert_rows(const OffsetSet& offsets, RowBitmap& rows) const;
+  bool may_have_any(const ShardRowSet& rows) const;
+  // The first step can run for all segments in parallel.
+  MappedOffsets map_offsets(OffsetSet offsets) const;
+  void insert_rows(const MappedOffsets& offsets, ShardRowSetBuilder& rows) const;
 
  private:
   // Successive rows with successive versions.
@@ -27,10 +35,15 @@ class MappedSegment {
   };
 
   const WordSegment* segment_;
-  std::vector<Run> runs_;
+  std::vector<Run> runs_;  // By row.
+};
+
+struct SegmentMap {
+  std::vector<MappedSegment> segments;
+  ShardRowSet unmapped_rows;  // Their versions are outside the ranges of the segments.
 };
 
 // Omits the damaged segments. The others must outlive the result.
-std::vector<MappedSegment> map_segments(const WordSegmentList& segments, const ShardRows& rows);
+SegmentMap map_segments(const WordSegmentList& segments, const ShardRows& rows, TaskRunner run_tasks);
 
 }  // namespace driftless

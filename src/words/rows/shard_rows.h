@@ -1,5 +1,7 @@
-// The rows of one index snapshot in a single numbering, so that a set of them is one bitmap.
+// The rows of one index snapshot in a single numbering.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <span>
 
@@ -11,6 +13,22 @@ namespace driftless {
 
 // The index of the row's segment in the snapshot, and then kRowBits of row.
 using ShardRow = uint32_t;
+
+// Calls run_task with each index below task_count, on any threads, and returns when all calls have.
+using TaskRunner = absl::FunctionRef<void(size_t task_count, absl::FunctionRef<void(size_t)> run_task)>;
+
+// Calls visit with each index below segment_count. The work on one segment is too short for a task of its
+// own.
+inline void visit_in_parallel(TaskRunner run_tasks, size_t segment_count,
+                              absl::FunctionRef<void(size_t)> visit) {
+  constexpr size_t kSegmentsPerTask = 4;
+  run_tasks((segment_count + kSegmentsPerTask - 1) / kSegmentsPerTask, [&](size_t task_index) {
+    const size_t end = std::min(segment_count, (task_index + 1) * kSegmentsPerTask);
+    for (size_t index = task_index * kSegmentsPerTask; index < end; ++index) {
+      visit(index);
+    }
+  });
+}
 
 // The snapshot must outlive it.
 class ShardRows {
@@ -37,14 +55,6 @@ class ShardRows {
       rows.insert_shifted(segment_rows[index], make_row(index, 0));
     }
     return rows;
-  }
-  // Appends one bitmap for each segment.
-  void split_segments(const RowBitmap& rows, SegmentRows& output) const {
-    for (size_t index = 0; index < views_.size(); ++index) {
-      const size_t row_count = views_[index].row_count;
-      output.emplace_back(row_count).insert_bits(
-          std::as_bytes(rows.get_words()).subspan(make_row(index, 0) / 8, (row_count + 7) / 8));
-    }
   }
 
  private:

@@ -85,9 +85,7 @@ class Evaluator {
         graph_.visit_tokens(node, offer_token);
       }
     } else {
-      for (TokenNode node = 0, end = passage_end_; node < end; ++node) {
-        offer_token(graph_.get_token(node), node + 1);
-      }
+      graph_.visit_similar_tokens(word.token(), word.is_prefix(), passage_end_, offer_token);
     }
     count_steps(passage_end_);
     return continue_phrase(std::move(ends), phrase, 1);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <optional>
 #include <string>
 #include <utility>
 
 #include "common/text.h"
+#include "index/intrinsics.h"
 
 namespace driftless {
 namespace {
@@ -24,6 +26,20 @@ bool is_space(char32_t character) {
 // Every line break starts with such a byte.
 bool may_start_line_break(char byte) {
   return static_cast<uint8_t>(byte) < ' ' || byte == '\xC2' || byte == '\xE2';
+}
+
+// Returns the offset of the first byte that may start a line break, or the size of text.
+size_t find_possible_line_break(std::string_view text) {
+  size_t offset = 0;
+  for (; offset + sizeof(__m128i) <= text.size(); offset += sizeof(__m128i)) {
+    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&text[offset]));
+    const __m128i is_control = _mm_cmpeq_epi8(bytes & _mm_set1_epi8('\xE0'), _mm_setzero_si128());
+    const __m128i is_lead = _mm_cmpeq_epi8(bytes | _mm_set1_epi8(0x20), _mm_set1_epi8('\xE2'));
+    if (const auto bits = static_cast<uint32_t>(_mm_movemask_epi8(is_control | is_lead)); bits != 0) {
+      return offset + std::countr_zero(bits);
+    }
+  }
+  return std::find_if(text.begin() + offset, text.end(), may_start_line_break) - text.begin();
 }
 
 class LabelFinder {
@@ -45,7 +61,7 @@ class LabelFinder {
         read_character(code_point, range);
       }
       if (is_ordinary_line_) {
-        rest.remove_prefix(std::ranges::find_if(rest, may_start_line_break) - rest.begin());
+        rest.remove_prefix(find_possible_line_break(rest));
       }
     }
     if (labels_.size() < max_count) {

@@ -59,6 +59,24 @@ class TokenGraph {
     }
   }
 
+  // Calls visit(token, end_node) for the tokens before `end` that may equal word or, with is_prefix, start
+  // with it. It omits the joins.
+  template <typename Visitor>
+  void visit_similar_tokens(std::string_view word, bool is_prefix, TokenNode end,
+                            const Visitor& visit) const {
+    const char* const bytes = bytes_.data();
+    const uint32_t* const offsets = token_offsets_.data();
+    const size_t max_excess = is_prefix ? UINT32_MAX : 0;
+    const char first_byte = word.front();
+    for (TokenNode node = 0; node < end; ++node) {
+      // One branch, which is rarely taken.
+      if (static_cast<int>(bytes[offsets[node]] == first_byte) &
+          static_cast<int>(offsets[node + 1] - offsets[node] - word.size() <= max_excess)) {
+        visit(get_token(node), node + 1);
+      }
+    }
+  }
+
   // Calls visit once with node, and with each node that skips alone reach from it.
   template <typename Visitor>
   void visit_skip_closure(TokenNode node, const Visitor& visit) const {

@@ -3,12 +3,15 @@
 #include <utf8proc.h>
 
 #include <array>
+#include <bit>
+#include <cstring>
 #include <optional>
 #include <ranges>
 #include <utility>
 
 #include "common/passages/stored_text.h"
 #include "common/text.h"
+#include "index/intrinsics.h"
 #include "words/text/characters.h"
 #include "words/text/page_labels.h"
 #include "words/text/token_graph.h"
@@ -38,15 +41,45 @@ constexpr std::array<char, 256> kWordBytes = [] {
   return bytes;
 }();
 
-// False for the ASCII letters and digits, and for the bytes that only ever separate words.
-constexpr std::array<bool, 256> kNeedsRule = [] {
-  std::array<bool, 256> needs_rule{};
-  for (size_t byte = 0; byte < needs_rule.size(); ++byte) {
-    needs_rule[byte] = (byte < ' ' && byte != '\n') || byte >= 0x7F ||
-                       std::string_view("$%,-.").find(static_cast<char>(byte)) != std::string_view::npos;
+// The classes of the next 64 bytes of a text, with one bit for each byte.
+struct ByteBlock {
+  static constexpr size_t kSize = 64;
+  static constexpr size_t kVectorBytes = sizeof(__m128i);
+
+  // The bytes after the end of text need a rule.
+  ByteBlock(std::string_view text, bool follows_digit) {
+    std::array<char, kSize> padded_text{};
+    const char* const input = text.size() >= kSize ? text.data() : padded_text.data();
+    text.copy(padded_text.data(), text.size() >= kSize ? 0 : text.size());
+    uint64_t digit_separators = 0;
+    for (size_t offset = 0; offset < kSize; offset += kVectorBytes) {
+      const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(input + offset));
+      const __m128i lowered = bytes | _mm_set1_epi8(0x20);
+      _mm_storeu_si128(reinterpret_cast<__m128i*>(&lowercase[offset]), lowered);
+      const auto find_byte = [&](char byte) { return _mm_cmpeq_epi8(bytes, _mm_set1_epi8(byte)); };
+      const auto get_bits = [&](__m128i mask) {
+        return static_cast<uint64_t>(_mm_movemask_epi8(mask)) << offset;
+      };
+      digits |= get_bits(find_range(bytes, '0', '9'));
+      word_bytes |= get_bits(find_range(lowered, 'a', 'z'));
+      digit_separators |= get_bits(find_byte('.') | find_byte(','));
+      rule_bytes |= get_bits(~(find_range(bytes, ' ', '~') | find_byte('\n')) | find_byte('$') |
+                             find_byte('%') | find_byte('-'));
+    }
+    word_bytes |= digits;
+    rule_bytes |= digit_separators & (digits << 1 | (follows_digit ? 1 : 0));
   }
-  return needs_rule;
-}();
+
+  static __m128i find_range(__m128i bytes, char first, char last) {
+    return _mm_cmpgt_epi8(bytes, _mm_set1_epi8(static_cast<char>(first - 1))) &
+           _mm_cmplt_epi8(bytes, _mm_set1_epi8(static_cast<char>(last + 1)));
+  }
+
+  uint64_t digits = 0;
+  uint64_t word_bytes = 0;  // ASCII letters and digits.
+  uint64_t rule_bytes = 0;  // All but those, and the bytes that only separate words here.
+  std::array<char, kSize + kVectorBytes> lowercase{};  // Valid for the word bytes.
+};
 
 bool is_amount_sign(int32_t code_point) {
   return code_point < 0x80
@@ -138,33 +171,49 @@ class TokenGraph::Tokenizer {
     }
   }
 
-  // A shortcut with the effect of read_character, up to the first byte to which a further rule may apply. No
-  // branch depends on the length of a word.
+  // A shortcut with the effect of read_character, up to the first byte to which a further rule may apply.
   void read_plain_words(std::string_view& text) {
-    constexpr size_t kMaxStepBytes = 512;
-    // A copy, because each byte of output could otherwise alias text.
-    const std::string_view input = text.substr(0, kMaxStepBytes);
-    char* const output = reserve_bytes(input.size() + 1) - byte_count_;
-    std::array<uint32_t, kMaxStepBytes / 2 + 1>
+    bool is_in_word = false;
+    bool follows_digit = false;
+    for (size_t size = ByteBlock::kSize; size == ByteBlock::kSize; text.remove_prefix(size)) {
+      const ByteBlock block(text, follows_digit);
+      size = std::countr_zero(block.rule_bytes);
+      const uint64_t plain_bytes = (block.rule_bytes - 1) & ~block.rule_bytes;
+      const uint64_t word_bytes = block.word_bytes & plain_bytes;
+      if (is_in_word && (plain_bytes & ~word_bytes & 1) != 0) {
+        graph_.token_offsets_.push_back(byte_count_);
+      }
+      append_words(block, word_bytes, size);
+      is_in_word = size == 0 ? is_in_word : (word_bytes >> (size - 1) & 1) != 0;
+      follows_digit = block.digits >> (ByteBlock::kSize - 1) != 0;
+    }
+    state_ = is_in_word ? State::kInWord : State::kBetweenTokens;
+  }
+
+  // Appends each run of word_bytes, and ends its token unless it reaches size.
+  void append_words(const ByteBlock& block, uint64_t word_bytes, size_t size) {
+    char* const output = reserve_bytes(block.lowercase.size()) - byte_count_;
+    std::array<uint32_t, ByteBlock::kSize / 2>
         token_ends;  // NOLINT(*-member-init): only written ones are read.
     size_t token_count = 0;
     size_t end = byte_count_;
-    size_t was_in_word = 0;
-    size_t index = 0;
-    for (; index < input.size() && !kNeedsRule[static_cast<uint8_t>(input[index])]; ++index) {
-      const char byte = kWordBytes[static_cast<uint8_t>(input[index])];
-      const size_t is_in_word = byte != 0 ? 1 : 0;
-      output[end] = byte;
+    while (word_bytes != 0) {
+      const int begin = std::countr_zero(word_bytes);
+      // The carry clears the run, and sets the bit after it.
+      const uint64_t carried_bytes = word_bytes + (word_bytes & -word_bytes);
+      const size_t word_size = std::countr_zero(carried_bytes) - begin;
+      std::memcpy(&output[end], &block.lowercase[begin], ByteBlock::kVectorBytes);
+      if (word_size > ByteBlock::kVectorBytes) [[unlikely]] {
+        std::memcpy(&output[end], &block.lowercase[begin], word_size);
+      }
+      end += word_size;
       token_ends[token_count] = end;
-      token_count += was_in_word & (is_in_word ^ 1);
-      end += is_in_word;
-      was_in_word = is_in_word;
+      token_count += begin + word_size < size ? 1 : 0;
+      word_bytes &= carried_bytes;
     }
     graph_.token_offsets_.insert(graph_.token_offsets_.end(), token_ends.data(),
                                  token_ends.data() + token_count);
     byte_count_ = end;
-    state_ = was_in_word != 0 ? State::kInWord : State::kBetweenTokens;
-    text.remove_prefix(index);
   }
 
   void read_margin(std::string_view text) {

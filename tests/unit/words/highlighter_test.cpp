@@ -62,8 +62,15 @@ TEST(HighlighterTest, marks_the_start_of_a_phrase_that_leaves_the_passage) {
 
 TEST(HighlighterTest, locates_the_tokens_that_are_matched) {
   TextGenerator generator(1);
-  for (int count = 0; count < 500; ++count) {
-    const std::string text = generator.draw_passage().stored_text;
+  for (int count = 0; count < 4000; ++count) {
+    // The tokenizer that locates has no shortcut, so this also tests the other one's blocks of 64 bytes.
+    std::string text;
+    for (size_t part_count = generator.draw_below(120); part_count > 0; --part_count) {
+      constexpr std::array kParts{"a", "Zz",  "7", "09",      ".", ",",    " ",  "\n",
+                                  "-", "-\n", "$", "@[`{/:~", "é", "\x7F", "\t", "Abcdefghijklmnopq"};
+      text += kParts[generator.draw_below(count % 4 == 0 ? 8 : kParts.size())];
+    }
+    text = count % 4 == 1 ? generator.draw_passage().stored_text : text;
     TokenGraph expected;
     expected.append_passage(text);
     TokenGraph graph;

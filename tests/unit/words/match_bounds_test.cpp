@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "common/concurrency/parallel.h"
 #include "index/selection.h"
 #include "index/shard_index.h"
 #include "unit/words/plain_scan.h"
@@ -17,6 +18,10 @@ namespace {
 
 Status ignore_deadline() {
   return {};
+}
+
+void run_tasks(size_t task_count, absl::FunctionRef<void(size_t)> run_task) {
+  run_in_parallel(task_count, 1, [&](size_t index, size_t /*count*/) { run_task(index); });
 }
 
 // A shard with documents in every order of rows, with edits, deletes and hidden passages, and a word index
@@ -59,7 +64,9 @@ class GeneratedShard {
 
   // Returns the number of matches and of candidates that have been read. is_damaged flips a bit in each
   // segment.
-  std::pair<size_t, size_t> check_expression(const GeneratedExpression& generated, bool is_damaged = false) {
+  std::pair<size_t, size_t> check_expression(
+      const GeneratedExpression& generated, bool is_damaged = false,
+      const std::function<bool(Version)>& is_selected = [](Version version) { return version % 7 != 0; }) {
     SCOPED_TRACE(generated.match);
     const proto::TextExpression expression = parse_match(generated.match).value();
     WordSegmentList segments;
@@ -70,14 +77,15 @@ class GeneratedShard {
           [&](const WordSegment::Pointer& segment) { segments.push_back(segment); });
     }
     const ShardRows rows(*snapshot_);
-    const RowBitmap permitted_rows = select_permitted_rows(rows);
-    RowBitmap selected_rows = permitted_rows;
-    selected_rows.retain_rows([&](ShardRow row) { return rows.get_version(row) % 7 != 0; });
+    const ShardRowSet permitted_rows = select_permitted_rows(rows);
+    const ShardRowSet selected_rows =
+        permitted_rows.filter_rows([&](ShardRow row) { return is_selected(rows.get_version(row)); });
     PassageLinks links(rows, permitted_rows);
     const MatchBounds bounds =
-        compute_match_bounds(expression, rows, selected_rows, segments, links, ignore_deadline).value();
-    EXPECT_EQ(bounds.matches.count_common_rows(selected_rows), bounds.matches.count_rows());
-    EXPECT_EQ(bounds.candidates.count_common_rows(selected_rows), bounds.candidates.count_rows());
+        compute_match_bounds(expression, rows, selected_rows, segments, links, ignore_deadline, run_tasks)
+            .value();
+    EXPECT_TRUE(subtract_rows(bounds.matches, selected_rows).is_empty());
+    EXPECT_TRUE(subtract_rows(bounds.candidates, selected_rows).is_empty());
     std::pair<size_t, size_t> counts;
     selected_rows.visit_rows([&](ShardRow row) {
       if (rows.is_visible(row)) {
@@ -102,11 +110,11 @@ class GeneratedShard {
     }
     const ShardRows rows(*snapshot_);
     PassageLinks links(rows, select_permitted_rows(rows));
-    RowBitmap selected_rows = links.get_permitted_rows();
-    selected_rows.retain_rows([&](ShardRow row) { return !has_filter || rows.get_version(row) % 3 == 0; });
-    DocumentMatcher matcher(expression, rows);
-    const auto bound_term = [&](const proto::TextExpression& term, const RowBitmap& scope) {
-      return compute_match_bounds(term, rows, scope, segments, links, ignore_deadline);
+    const ShardRowSet selected_rows = links.get_permitted_rows().filter_rows(
+        [&](ShardRow row) { return !has_filter || rows.get_version(row) % 3 == 0; });
+    DocumentMatcher matcher(expression, rows, run_tasks);
+    const auto bound_term = [&](const proto::TextExpression& term, const ShardRowSet& scope) {
+      return compute_match_bounds(term, rows, scope, segments, links, ignore_deadline, run_tasks);
     };
     const MatchBounds bounds =
         matcher.compute_bounds(selected_rows, links.get_permitted_rows(), bound_term).value();
@@ -116,15 +124,15 @@ class GeneratedShard {
       std::erase_if(candidates, [&](ShardRow row) { return !evaluate_row(term, rows, links, row); });
       return Result<std::vector<ShardRow>>(std::move(candidates));
     };
-    RowBitmap matches = bounds.matches;
+    ShardRowSet matches = bounds.matches;
     std::array<std::vector<ShardRow>, 3> batches;
-    bounds.candidates.visit_rows([&](ShardRow row) { batches[generator_.draw_below(3)].push_back(row); });
+    bounds.candidates.filter_rows(std::bind_front(&ShardRows::is_visible, &rows))
+        .visit_rows([&](ShardRow row) { batches[generator_.draw_below(3)].push_back(row); });
     for (const std::vector<ShardRow>& batch : batches) {
-      const std::vector<ShardRow> batch_matches = matcher.read_matches(batch, read_term).value();
-      std::ranges::for_each(batch_matches, std::bind_front(&RowBitmap::insert, &matches));
+      matches = unite_rows(matches, ShardRowSet(matcher.read_matches(batch, read_term).value()));
     }
     EXPECT_LE(read_count, bounds.read_count.value());
-    EXPECT_EQ(matches.count_common_rows(selected_rows), matches.count_rows());
+    EXPECT_TRUE(subtract_rows(matches, selected_rows).is_empty());
 
     std::map<std::string, std::vector<PassageChain>> chains_by_document;
     for (const auto& [id, version] : versions_) {
@@ -151,10 +159,10 @@ class GeneratedShard {
     return id.starts_with('d') ? id.substr(0, id.find('#')) : id;
   }
 
-  RowBitmap select_permitted_rows(const ShardRows& rows) const {
+  ShardRowSet select_permitted_rows(const ShardRows& rows) const {
     RowBitmap permitted_rows = rows.join_segments(select_rows(*snapshot_, {}, TimePoint::max()).value());
     permitted_rows.retain_rows([&](ShardRow row) { return !is_hidden(rows.get_version(row)); });
-    return permitted_rows;
+    return ShardRowSet(std::move(permitted_rows));
   }
 
   static bool is_hidden(Version version) { return version % 13 == 0; }
@@ -228,6 +236,22 @@ TEST(MatchBoundsTest, generated_expressions_with_document_scope_equal_a_plain_sc
   }
   EXPECT_GT(total_counts.first, 5000);
   EXPECT_GT(total_counts.second, 5000);
+}
+
+// A narrow selection leaves few unfinished matches, whose successors are looked up by themselves.
+TEST(MatchBoundsTest, generated_expressions_on_few_rows_equal_a_plain_scan) {
+  size_t match_count = 0;
+  for (uint32_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    GeneratedShard shard(seed);
+    TextGenerator generator(seed);
+    for (int count = 0; count < 600 && !HasFailure(); ++count) {
+      const auto is_selected = [&](Version version) { return version % 100 == count % 100U; };
+      match_count +=
+          shard.check_expression(generator.draw_expression(0), /*is_damaged=*/false, is_selected).first;
+    }
+  }
+  EXPECT_GT(match_count, 1000);
 }
 
 TEST(MatchBoundsTest, a_flipped_bit_in_each_segment_changes_no_result) {
