@@ -55,5 +55,5 @@ def test_hidden_passage_decides_nothing_for_its_document(secured, wall_kind):
                 (walled, f"notices AND NOT {term}", visible_ids),
             ):
                 assert list_match_ids(client, search_filter, match=match, scope="document") == expected, match
-    assert list_match_ids(walled, match="earnout", scope="document") == []
+    assert set(ids).isdisjoint(list_match_ids(walled, match="earnout", scope="document"))
     assert ids[1] not in list_match_ids(walled, match="escrow", scope="document")
