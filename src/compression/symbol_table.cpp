@@ -1,5 +1,7 @@
 #include "compression/symbol_table.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -43,6 +45,27 @@ std::string SymbolTable::serialize_counts(SymbolCounts counts) {
   return bytes.append(shared_sizes).append(suffix_sizes).append(suffixes);
 }
 
+// Decoding waits mostly for the TLB. The extents and the frequent symbols come first, so one huge page holds
+// nearly all that it reads. The rest has small pages, which waste no memory.
+char* SymbolTable::map_symbols(std::span<const SymbolExtent> extents, size_t size_bytes) {
+  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  const size_t huge_bytes = (extents.size_bytes() + size_bytes) / kHugePageBytes * kHugePageBytes;
+  const size_t mapping_bytes = huge_bytes + kHugePageBytes;  // Linux aligns a mapping of such a size.
+  void* const memory =
+      mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  mapping_.reset(memory, [mapping_bytes](void* address) { munmap(address, mapping_bytes); });
+  madvise(memory, mapping_bytes, MADV_NOHUGEPAGE);
+  madvise(memory, huge_bytes, MADV_HUGEPAGE);
+  extents_ = {static_cast<SymbolExtent*>(memory), extents.size()};
+  char* const bytes =
+      reinterpret_cast<char*>(std::ranges::copy(extents, static_cast<SymbolExtent*>(memory)).out);
+  bytes_ = bytes;
+  return bytes;
+}
+
 std::unique_ptr<const SymbolTable> SymbolTable::parse_bytes(std::string_view bytes) {
   const auto take_bytes = [&](size_t size_bytes) {
     return std::exchange(bytes, bytes.substr(size_bytes)).substr(0, size_bytes);
@@ -76,25 +99,26 @@ std::unique_ptr<const SymbolTable> SymbolTable::parse_bytes(std::string_view byt
 
   std::vector<uint32_t> ranks(symbol_count);
   uint32_t offset = 0;
-  table->extents_.reserve(symbol_count);
+  std::vector<SymbolExtent> extents;
+  extents.reserve(symbol_count);
   for (const uint32_t index : PrefixCode::list_symbols_by_rank(code_lengths)) {
     const uint32_t size_bytes = shared_sizes[index] + suffix_sizes[index];
     if (size_bytes > kMaxSymbolBytes || (size_bytes == 0) != (index < kControlSymbolCount)) {
       return nullptr;
     }
-    ranks[index] = table->extents_.size();
-    table->extents_.push_back({std::exchange(offset, offset + size_bytes), size_bytes});
+    ranks[index] = extents.size();
+    extents.push_back({std::exchange(offset, offset + size_bytes), size_bytes});
   }
   table->end_rank_ = ranks[0];
   table->literal_rank_ = ranks[1];
-  table->bytes_.resize(offset + kMaxSymbolBytes);
+  char* const symbol_bytes = table->map_symbols(extents, offset + kMaxSymbolBytes);
   std::string symbol;
   for (size_t index = 0; index < symbol_count; ++index) {
     if (shared_sizes[index] > symbol.size() || suffix_sizes[index] > bytes.size()) {
       return nullptr;
     }
     symbol.erase(shared_sizes[index]).append(take_bytes(suffix_sizes[index]));
-    std::ranges::copy(symbol, &table->bytes_[table->extents_[ranks[index]].offset]);
+    std::ranges::copy(symbol, symbol_bytes + extents[ranks[index]].offset);
   }
   return table;
 }

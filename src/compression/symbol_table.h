@@ -49,7 +49,7 @@ class SymbolTable {
   // Includes the two empty symbols, which end a text and start a literal.
   size_t get_symbol_count() const { return extents_.size(); }
   std::string_view get_symbol(uint32_t rank) const {
-    return {bytes_.data() + extents_[rank].offset, extents_[rank].size_bytes};
+    return {bytes_ + extents_[rank].offset, extents_[rank].size_bytes};
   }
 
   // Whether frame can come from a SymbolEncoder. No zstd frame can.
@@ -69,11 +69,15 @@ class SymbolTable {
     std::array<uint16_t, kLiteralAlphabetSize> values{};  // By rank.
   };
 
+  // Maps extents_ and bytes_, and copies the former. Returns the latter, which has size_bytes.
+  char* map_symbols(std::span<const SymbolExtent> extents, size_t size_bytes);
+
   PrefixCode code_;
   uint32_t end_rank_ = 0;
   uint32_t literal_rank_ = 0;
-  std::vector<SymbolExtent> extents_;
-  std::string bytes_;  // kMaxSymbolBytes follow the last symbol.
+  std::shared_ptr<void> mapping_;
+  std::span<const SymbolExtent> extents_;
+  const char* bytes_ = nullptr;  // kMaxSymbolBytes follow the last symbol.
   std::array<LiteralCode, kLiteralContextCount> literal_codes_;
 };
 

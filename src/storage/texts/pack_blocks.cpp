@@ -37,7 +37,12 @@ bool is_block_intact(std::string_view block, uint64_t seed, size_t checksum_byte
 
 rocksdb::Status PackFile::open_file() {
   descriptor_ = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
-  return descriptor_ < 0 ? convert_errno() : rocksdb::Status();
+  if (descriptor_ < 0) {
+    return convert_errno();
+  }
+  // Otherwise each read visits the inode's times. It has no effect on the file of another user.
+  fcntl(descriptor_, F_SETFL, O_NOATIME);
+  return {};
 }
 
 bool PackFile::create_unnamed_file(const std::string& directory, std::string_view content) {

@@ -126,6 +126,8 @@ PassageRuns PassageRuns::extract_runs(TextRows& rows) {
 }
 
 void PassageRuns::add_run(Version begin, uint32_t version_count, const RunFields& fields) {
+  begin_ = runs_.empty() ? begin : begin_;
+  end_ = begin + version_count;
   if (!runs_.empty() && runs_.back().begin + runs_.back().version_count == begin &&
       get_fields(runs_.size() - 1, begin) == fields) {
     runs_.back().version_count += version_count;
@@ -194,8 +196,38 @@ PassageRuns::RunFields PassageRuns::get_fields(size_t run_index, Version version
           run.document_id_bytes == 0 ? 0 : run.first_passage_index + (version - run.begin)};
 }
 
+size_t PassageRuns::estimate_run_index(Version version) const {
+  return version < begin_ || version >= end_ ? 0 : (version - begin_) * runs_.size() / (end_ - begin_);
+}
+
+// A binary search of all runs would wait for one cache miss after another.
+size_t PassageRuns::count_started_runs(Version version) const {
+  size_t begin = estimate_run_index(version);
+  size_t end = std::min(begin + 1, runs_.size());
+  for (size_t step = 1; begin > 0 && runs_[begin].begin > version; step *= 2) {
+    end = std::exchange(begin, begin - std::min(begin, step));
+  }
+  for (size_t step = 1; end < runs_.size() && runs_[end].begin <= version; step *= 2) {
+    begin = std::exchange(end, std::min(runs_.size(), end + step));
+  }
+  const auto candidates = std::span(runs_).subspan(begin, end - begin);
+  return begin + (std::ranges::upper_bound(candidates, version, {}, &Run::begin) - candidates.begin());
+}
+
+void PassageRuns::prefetch_fields(Version version) const {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kMaxPrefetchedBytes = 512;
+  if (const std::optional<RunFields> fields = find_fields(version)) {
+    const size_t size_bytes = fields->document_id.size() + fields->metadata.size();
+    for (size_t offset = 0; offset < std::min(size_bytes + kLineBytes, kMaxPrefetchedBytes);
+         offset += kLineBytes) {
+      __builtin_prefetch(fields->document_id.data() + offset);
+    }
+  }
+}
+
 std::optional<PassageRuns::RunFields> PassageRuns::find_fields(Version version) const {
-  const size_t count = std::ranges::upper_bound(runs_, version, {}, &Run::begin) - runs_.begin();
+  const size_t count = count_started_runs(version);
   const bool is_in_run = count != 0 && version - runs_[count - 1].begin < runs_[count - 1].version_count;
   return is_in_run ? std::optional(get_fields(count - 1, version)) : std::nullopt;
 }

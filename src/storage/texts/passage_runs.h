@@ -35,6 +35,10 @@ class PassageRuns {
   // Sets row to the whole row of a stored form.
   void restore_row(Version version, std::string_view stored_form, std::string& row) const;
 
+  // Each starts to load a part of what restore_row() reads. The second reads the first one's part.
+  void prefetch_run(Version version) const { __builtin_prefetch(runs_.data() + estimate_run_index(version)); }
+  void prefetch_fields(Version version) const;
+
   // Omits the runs that have none of the ascending versions.
   PassageRunList encode_runs(const std::vector<Version>& versions) const;
 
@@ -56,9 +60,15 @@ class PassageRuns {
   };
 
   void add_run(Version begin, uint32_t version_count, const RunFields& fields);
+  // Is exact if all runs have one length.
+  size_t estimate_run_index(Version version) const;
+  // Returns how many runs begin at or before version.
+  size_t count_started_runs(Version version) const;
   RunFields get_fields(size_t run_index, Version version) const;
   std::optional<RunFields> find_fields(Version version) const;
 
+  Version begin_ = 0;  // Of the first run.
+  Version end_ = 0;    // Of the last run.
   std::vector<Run> runs_;
   std::string bytes_;
 };

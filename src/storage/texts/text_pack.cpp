@@ -460,6 +460,7 @@ class TextPack::CachedRowReader {
       const auto block = std::string_view(buffer_).substr(row.offset, row.size_bytes);
       if (std::cmp_less_equal(row.offset + row.size_bytes - rows[0].offset, read_bytes) &&
           is_block_intact(block, pack.get_version(row.slot), pack.checksum_bytes_)) {
+        pack.runs_.prefetch_fields(pack.get_version(row.slot));
         intact_rows_.emplace_back(&row, get_block_content(block, pack.checksum_bytes_));
       }
     }
@@ -484,6 +485,7 @@ void TextPack::visit_cached_rows(std::span<const std::shared_ptr<const TextPack>
       __builtin_prefetch(&pack->file_);
       __builtin_prefetch(&pack->first_version_);
       __builtin_prefetch(&pack->offsets_);
+      __builtin_prefetch(&pack->runs_);
       __builtin_prefetch(&pack->is_readable_);
     }
   }
@@ -492,6 +494,7 @@ void TextPack::visit_cached_rows(std::span<const std::shared_ptr<const TextPack>
       // The row is in or near this slot, unless the pack has many gaps.
       const size_t slot = std::min(version % kPackVersionCount, pack->get_text_count());
       pack->offsets_.prefetch_offset(slot);
+      pack->runs_.prefetch_run(version);
       if (!pack->relative_versions_.empty()) {
         __builtin_prefetch(pack->relative_versions_.data() + slot);
         __builtin_prefetch(&pack->relative_versions_.back());
