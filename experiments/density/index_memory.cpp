@@ -56,7 +56,7 @@ int main(int argc, char** argv) {
       };
       const uint8_t* first_list = PostingTable::Cursor(partition.postings).get_list().bytes;
       add_array("bucket bytes", partition.bytes.data(), first_list);
-      add_array("tile bound bytes", partition.word_cones, partition.coordinates);
+      add_array("tile bound bytes", partition.groups, partition.coordinates);
       add_array("coordinate bytes", partition.coordinates, partition.entries);
       add_array("entry bytes", partition.entries, partition.fingerprints.whole_values);
       add_array("fingerprint bytes", partition.fingerprints.whole_values, partition.duplicate_offsets);

@@ -48,6 +48,20 @@ Search::Search(IndexQuery index_query, const SearchScope& scope)
       row_count(scope.row_count + foreign_row_count),
       collector(query, segments, *this) {}
 
+// An ID is four dependent cache misses away, and each loop overlaps one of them.
+void Search::prefetch_ids(std::span<const SearchRow> rows) const {
+  rows = rows.first(std::min<size_t>(rows.size(), query.max_document_count));
+  for (const SearchRow row : rows) {
+    __builtin_prefetch(&segments[row.segment]->segment->get_ids());
+  }
+  for (const SearchRow row : rows) {
+    segments[row.segment]->segment->get_ids().prefetch_block(row.row);
+  }
+  for (const SearchRow row : rows) {
+    segments[row.segment]->segment->get_ids().prefetch_run(row.row);
+  }
+}
+
 void Search::prepare_filter(WorkCost& cost) {
   if (query.accepted_rows) {
     filter.emplace(*query.accepted_rows, segments);

@@ -32,6 +32,9 @@ struct Search : RowScorer {
   // Sets `filter` if the query restricts the rows, or `error` if its filter is invalid.
   void prepare_filter(WorkCost& cost);
 
+  // Loads the IDs of the first rows if the collector is about to compare their documents.
+  void prefetch_ids(std::span<const SearchRow> rows) const;
+
   IndexQuery query;
   // See SearchScope.
   const std::vector<const SegmentView*>& segments;

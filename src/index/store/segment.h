@@ -56,6 +56,7 @@ class Segment {
     return (deleted_bits_[row / kWordBits].load(std::memory_order_acquire) >> (row % kWordBits) & 1) != 0 &&
            deletion_numbers_[row] < deletion_count;
   }
+  const IdColumn& get_ids() const { return ids_; }
   RowId get_id(uint32_t row) const { return ids_.get_id(row); }
   Version get_version(uint32_t row) const { return ids_.get_version(row); }
   bool starts_run(uint32_t row) const { return ids_.starts_run(row); }

@@ -323,7 +323,7 @@ TEST(CellIndexTest, notices_a_lost_posting_and_is_exact_after_its_repair) {
 }
 
 TEST(CellIndexTest, the_term_directory_has_exactly_the_words_of_each_term) {
-  // More than 16 partitions of two words, so that both forms of an entry occur, with several indexes.
+  // More than 16 partitions of two words, so that all forms of an entry occur, with several indexes.
   CellIndex cells(CellDistribution::kClustered, 16,
                   {.defers_layouts_during_load = false, .cells = {.partition_tile_count = 66}});
   cells.load_rows(75'000);
@@ -343,11 +343,21 @@ TEST(CellIndexTest, the_term_directory_has_exactly_the_words_of_each_term) {
           }
         });
   }
+  size_t dense_count = 0;
   for (const auto& [key, expected_words] : expected) {
     std::vector<WordMask> words(layout.partitions.size());
-    layout.term_directory.decode_entry(layout.term_directory.find_entry(key), words.data());
+    const ListReference* references =
+        layout.term_directory.decode_entry(layout.term_directory.find_entry(key), words.data());
     ASSERT_EQ(words, expected_words) << key;
+    dense_count += references != nullptr ? 1 : 0;
+    for (size_t index = 0; references != nullptr && index < words.size(); ++index) {
+      const PostingTable& table = layout.partitions[index].postings;
+      ASSERT_EQ(table.get_list(references[index]).bytes, table.find_list(key).bytes) << key;
+      ASSERT_EQ(table.get_list(references[index]).form, table.find_list(key).form) << key;
+    }
   }
+  EXPECT_GT(dense_count, 0);
+  EXPECT_LT(dense_count, expected.size());
   ASSERT_FALSE(expected.contains(4));
   EXPECT_EQ(layout.term_directory.find_entry(4), nullptr);
 }

@@ -34,6 +34,13 @@ inline int32_t bound_cell_score(const ProjectedQuery& query, const Partition& pa
   return static_cast<int32_t>(query.norms[cell] * partition.max_norm) + 2;
 }
 
+// A level is a score in one byte. A greater score never has a lower level.
+inline constexpr int kScoreLevelShift = 8;
+inline constexpr int32_t kMaxScoreLevel = UINT8_MAX;
+inline uint8_t get_score_level(int32_t score) {
+  return std::clamp(score >> kScoreLevelShift, 0, kMaxScoreLevel);
+}
+
 // A search's view of one cell range, or of a whole mixed partition.
 struct RangeBound {
   const Partition* partition;
@@ -100,6 +107,13 @@ struct CellKernels {
   // Appends the words of the ranges that can reach min_score, in their order.
   void (*select_words)(std::span<const RangeBound> ranges, const ProjectedQuery& query, int32_t min_score,
                        std::vector<WordBound>& words);
+  // Sets the level of the bound of each word of a layout, and may overwrite kMaxPartitionWordCount more. It
+  // skips the partitions that are null. weights are from WordWeights::get_weights() for the first.
+  void (*compute_word_levels)(std::span<const Partition* const> partitions, const uint8_t* weights,
+                              const ProjectedQuery& query, uint8_t* levels);
+  // Appends the indexes of the levels from min_level to max_level. It reads whole cache lines of them.
+  void (*select_levels)(std::span<const uint8_t> levels, uint8_t min_level, uint8_t max_level,
+                        std::vector<uint32_t>& indexes);
   // Runs stages 1 and 2 on up to kMaxBatchSize partitions with up to kMaxWordCount words, and sets the
   // workspace's groups.
   void (*select_tiles)(std::span<const PartitionScan> scans, const ProjectedQuery& query, int32_t min_score,

@@ -3,12 +3,11 @@
 // Returns the scores of the centers and terms of some tiles of a group, and INT32_MIN for other lanes.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints estimate_tile_scores(size_t index, size_t part,
                                                                           const CellWorkspace& workspace) {
-  static constexpr std::array<int32_t, kGroupTileCount> kLanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   const GroupCandidate& group = workspace.groups[index];
   const uint8_t* weights = &workspace.words[group.word_index].tile_weights[group.first_tile];
   const Ints scores = load<Ints>(&workspace.group_scores[index].center_scores, part) +
                       load_widened(weights + part * kWidth) * kTermWeightUnit;
-  return ((Ints{} + group.lanes) >> load<Ints>(&kLanes, part) & 1) != 0 ? scores : Ints{} + INT32_MIN;
+  return expand_lanes(group.lanes, part) != 0 ? scores : Ints{} + INT32_MIN;
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline size_t count_at_least(std::span<const Ints> values, int32_t limit) {

@@ -16,6 +16,18 @@ constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   __builtin_prefetch(address, 0, 2);
 }
 
+// Returns all ones in those lanes of a part of 16 lanes whose bit is set.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints expand_lanes(uint32_t lanes, size_t part) {
+  static constexpr auto kLaneMasks = [] {
+    std::array<int32_t, kGroupTileCount> masks{};
+    for (size_t lane = 0; lane < masks.size(); ++lane) {
+      masks[lane] = 1 << lane;
+    }
+    return masks;
+  }();
+  return (load<Ints>(&kLaneMasks, part) & static_cast<int32_t>(lanes)) != 0;
+}
+
 // Returns the weights, of 64, whose terms score at least min_term_score.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t select_weights(const uint8_t* weights,
                                                                         int32_t min_term_score) {
@@ -111,5 +123,6 @@ constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
 #include "index/cells/kernels/tile_stages.inc"
 #include "index/cells/kernels/word_selection.inc"
 
-constexpr CellKernels kKernels = {project_code,      add_term_weight, select_words,     select_tiles,
-                                  retain_best_tiles, select_rows,     retain_best_rows, score_rows};
+constexpr CellKernels kKernels = {project_code,  add_term_weight, select_words,      compute_word_levels,
+                                  select_levels, select_tiles,    retain_best_tiles, select_rows,
+                                  retain_best_rows, score_rows};

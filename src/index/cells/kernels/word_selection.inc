@@ -51,3 +51,51 @@
     }
   }
 }
+
+[[DRIFTLESS_KERNEL]] void compute_word_levels(std::span<const Partition* const> partitions, const uint8_t* weights,
+                                              const ProjectedQuery& query, uint8_t* levels) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t index = 0; index < partitions.size(); ++index, weights += kMaxPartitionWordCount) {
+    if (const Partition* later = partitions[std::min(index + kPrefetchDistance, partitions.size() - 1)]) {
+      prefetch_cones(later->word_cones, kShortLineCount);
+    }
+    if (partitions[index] == nullptr) {
+      continue;
+    }
+    const Partition& partition = *partitions[index];
+    std::array<Ints, kPartCount> dense_scores;
+    dense_scores.fill(Ints{} + (partition.is_mixed() ? bound_cell_score(query, partition, query.best_cell) : 0));
+    for (size_t range_index = 0; !partition.is_mixed() && range_index < partition.ranges.size(); ++range_index) {
+      const CellRange& range = partition.ranges[range_index];
+      ConeScores scores;
+      bound_cones(partition.get_word_cones(range_index), weights, partition, query, range.cell, 0, scores);
+#pragma GCC unroll 4
+      for (size_t part = 0; part < kPartCount; ++part) {
+        dense_scores[part] = select_maximum(
+            dense_scores[part], load<Ints>(&scores.max_scores, part) & expand_lanes(range.get_words(), part));
+      }
+    }
+    std::array<int32_t, kMaxPartitionWordCount> word_levels;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      const Ints scores = dense_scores[part] + load_widened(weights + part * kWidth) * kTermWeightUnit;
+      store(select_minimum(scores >> kScoreLevelShift, Ints{} + kMaxScoreLevel), &word_levels, part);
+    }
+    std::ranges::copy(word_levels, levels + partition.first_tile / kWordTileCount);
+  }
+}
+
+[[DRIFTLESS_KERNEL]] void select_levels(std::span<const uint8_t> levels, uint8_t min_level, uint8_t max_level,
+                                        std::vector<uint32_t>& indexes) {
+  const Bytes max_offsets = Bytes{} + static_cast<uint8_t>(max_level - min_level);
+  for (size_t first_index = 0; first_index < levels.size(); first_index += sizeof(CacheLine)) {
+    uint64_t lanes = 0;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      lanes |= compare_at_least(max_offsets, load<Bytes>(&levels[first_index], part) - min_level) << part * sizeof(Bytes);
+    }
+    for (lanes &= make_bit_range(0, levels.size() - first_index); lanes != 0; lanes &= lanes - 1) {
+      indexes.push_back(first_index + std::countr_zero(lanes));
+    }
+  }
+}

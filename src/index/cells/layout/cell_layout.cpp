@@ -5,9 +5,23 @@
 namespace driftless {
 
 std::span<std::byte> PartitionStorage::allocate(size_t size_bytes, PageSize page_size) {
+  const MutexLock lock(mutex_);
+  return take_bytes(size_bytes, page_size);
+}
+
+std::span<std::byte> PartitionStorage::allocate_hot_lines(size_t size_bytes, PageSize page_size) {
+  constexpr size_t kHotChunkBytes = size_t{64} << 10;
+  const MutexLock lock(mutex_);
+  if (size_bytes > free_hot_bytes_.size()) {
+    free_hot_bytes_ =
+        take_bytes(std::max(size_bytes, page_size == PageSize::kHuge ? kHotChunkBytes : 0), page_size);
+  }
+  return std::exchange(free_hot_bytes_, free_hot_bytes_.subspan(size_bytes)).first(size_bytes);
+}
+
+std::span<std::byte> PartitionStorage::take_bytes(size_t size_bytes, PageSize page_size) {
   constexpr size_t kHugeMappingBytes = size_t{128} << 20;
   const size_t padded_bytes = (size_bytes / sizeof(CacheLine) + 1) * sizeof(CacheLine);
-  const MutexLock lock(mutex_);
   if (padded_bytes > free_bytes_.size()) {
     const size_t mapping_bytes = std::max(padded_bytes, page_size == PageSize::kHuge ? kHugeMappingBytes : 0);
     free_bytes_ = mappings_.emplace_back(mapping_bytes, page_size).view_bytes();
@@ -94,7 +108,7 @@ size_t CellLayout::get_size_bytes() const {
       term_directory.get_size_bytes() + filter_index.get_size_bytes() +
       sizeof(uint32_t) * (segment_slots.back().first_index + get_slots(segment_slots.size() - 1).size());
   for (const Partition& partition : partitions) {
-    size_bytes += partition.bytes.size();
+    size_bytes += partition.bytes.size() + partition.list_word_cones().size_bytes();
   }
   return size_bytes;
 }

@@ -16,11 +16,16 @@ class PartitionStorage {
  public:
   // The result is zeroed, and begins a cache line.
   std::span<std::byte> allocate(size_t size_bytes, PageSize page_size);
+  // The same for whole cache lines that every search reads. They share a few pages, and so few TLB entries.
+  std::span<std::byte> allocate_hot_lines(size_t size_bytes, PageSize page_size);
 
  private:
+  std::span<std::byte> take_bytes(size_t size_bytes, PageSize page_size) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
   Mutex mutex_;
   std::deque<MappedArray<std::byte>> mappings_ GUARDED_BY(mutex_);
   std::span<std::byte> free_bytes_ GUARDED_BY(mutex_);
+  std::span<std::byte> free_hot_bytes_ GUARDED_BY(mutex_);
 };
 
 struct CellLayout : Layout {
@@ -51,7 +56,7 @@ struct CellLayout : Layout {
   }
   // Calls visit with each row of the runs, and its slot. Even a damaged slot number lies in word_partitions.
   template <typename Visitor>
-  void visit_slots(std::span<const RowRun> runs, const Visitor& visit) const {
+  void visit_slots(std::span<const RowRun> runs, Visitor visit) const {
     constexpr size_t kPrefetchDistance = 16;
     constexpr size_t kMaxPrefetchedBytes = 256;
     const auto max_slot = static_cast<uint32_t>(word_partitions.size() * kWordSlotCount - 1);

@@ -5,8 +5,8 @@
 namespace driftless {
 
 uint64_t Partition::compute_checksum() const {
-  return hash_bytes({reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-                    hash_elements(ranges, hash_elements(word_ranges, std::bit_cast<uint32_t>(max_norm))));
+  const uint64_t seed = hash_elements(ranges, hash_elements(word_ranges, std::bit_cast<uint32_t>(max_norm)));
+  return hash_elements(bytes, hash_elements(list_word_cones(), seed));
 }
 
 bool Partition::verify_checksum() const {

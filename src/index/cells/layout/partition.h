@@ -67,7 +67,8 @@ struct TileCell {
   uint8_t range_index;
 };
 
-// Immutable once built, except for its flags. The other arrays lie within `bytes`, which the layout owns.
+// Immutable once built, except for its flags. The layout owns its word cones, and `bytes`, within which the
+// other arrays lie.
 struct Partition {
   // Returns null for a slot that does not exist.
   [[gnu::always_inline]] const CellRange* find_range(uint32_t slot) const {
@@ -91,6 +92,9 @@ struct Partition {
   // Requires !is_mixed().
   const CacheLine* get_word_cones(size_t range_index) const {
     return word_cones + range_index * get_block_line_count();
+  }
+  std::span<const CacheLine> list_word_cones() const {
+    return {word_cones, is_mixed() ? 0 : ranges.size() * get_block_line_count()};
   }
   const int8_t* locate_coordinates(const CellRange& range, uint32_t slot) const {
     return coordinates + range.coordinate_offset + size_t{slot - range.get_first_slot()} * range.axis_count;

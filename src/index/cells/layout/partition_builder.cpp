@@ -134,10 +134,9 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   const std::span<std::byte> bytes = layout.storage.allocate(
       get_padded_size(table.buckets) + get_padded_size(table.lists) + get_padded_size(arrays.groups) +
           get_padded_size(arrays.tile_cells) + get_padded_size(arrays.quad_angles) +
-          get_padded_size(arrays.word_cones) + get_padded_size(arrays.coordinates) +
-          get_padded_size(arrays.entries) + get_padded_size(arrays.fingerprints) +
-          get_padded_size(arrays.short_fingerprints) + get_padded_size(arrays.duplicate_offsets) +
-          get_padded_size(arrays.duplicates),
+          get_padded_size(arrays.coordinates) + get_padded_size(arrays.entries) +
+          get_padded_size(arrays.fingerprints) + get_padded_size(arrays.short_fingerprints) +
+          get_padded_size(arrays.duplicate_offsets) + get_padded_size(arrays.duplicates),
       choose_page_size(layout));
   std::byte* next = bytes.data();
   const auto store = [&]<typename Array>(const Array& array) {
@@ -151,7 +150,11 @@ void store_arrays(const PartitionArrays& arrays, const EncodedTable& table, Cell
   }
   partition.postings = PostingTable(store(table.buckets), table.buckets.size(), table.home_bucket_count);
   store(table.lists);
-  partition.word_cones = store(arrays.word_cones);
+  const std::span<const std::byte> word_cones = std::as_bytes(std::span(arrays.word_cones));
+  const std::span<std::byte> hot_bytes =
+      layout.storage.allocate_hot_lines(word_cones.size(), choose_page_size(layout));
+  std::ranges::copy(word_cones, hot_bytes.begin());
+  partition.word_cones = reinterpret_cast<const CacheLine*>(hot_bytes.data());
   partition.groups = store(arrays.groups);
   partition.tile_cells = store(arrays.tile_cells);
   partition.quad_angles = store(arrays.quad_angles);

@@ -15,7 +15,9 @@ using WordMask = uint16_t;
 static_assert(8 * sizeof(WordMask) == kMaxPartitionWordCount);
 
 // A PostingTable whose lists are entries of u16: the number of partitions with the term; their indexes, or a
-// bitmap of them if that is smaller; and their word masks. Immutable once built, except for is_damaged().
+// bitmap of them if that is smaller; and their word masks. A frequent term has a dense entry instead: a zero,
+// the word masks of all partitions, and their ListReferences, which save a cache miss for each list.
+// Immutable once built, except for is_damaged().
 class TermDirectory {
  public:
   // With fewer partitions, the directory would take about as much memory and time as their own tables.
@@ -27,8 +29,9 @@ class TermDirectory {
   void prefetch_term(TermKey key) const { table_.prefetch_entry(key); }
   // Returns null if no row has the term. Starts to load the entry.
   const uint8_t* find_entry(TermKey key) const;
-  // Sets the element of each partition that has the entry's term.
-  void decode_entry(const uint8_t* entry, WordMask* partition_words) const;
+  // Sets the element of each partition that has the entry's term. Returns the term's lists by partition, or
+  // null if the entry is not dense.
+  const ListReference* decode_entry(const uint8_t* entry, WordMask* partition_words) const;
 
   size_t get_size_bytes() const { return bytes_.size(); }
   // After a mismatch, is_damaged() is true.
@@ -40,6 +43,7 @@ class TermDirectory {
   friend class TermDirectoryTestPeer;
 
   PostingTable table_;
+  size_t partition_count_ = 0;
   size_t bitmap_length_ = 0;  // In u16.
   std::span<const std::byte> bytes_;
   uint64_t checksum_ = 0;

@@ -15,12 +15,18 @@ constexpr size_t kMaxPartitionCount = PostingTable::kMaxListBytes / sizeof(WordM
 // The tables are merged in slices of the hash range that have about this many terms of each partition.
 constexpr size_t kSliceTermCount = 128;
 constexpr size_t kMaxStepBitCount = 5;
+// A term has a dense entry if its lists have this mean size. Queries have such terms most often, and the
+// entry adds little to them.
+constexpr size_t kMinDenseListBytes = 96;
+constexpr size_t kMaxDensePartitionCount =
+    (PostingTable::kMaxListBytes - sizeof(uint16_t)) / (sizeof(WordMask) + sizeof(ListReference));
 
 // One term in one partition.
 struct TermOccurrence {
   TermKey key;
   uint16_t partition;
   WordMask words;
+  ListReference list;
 };
 
 WordMask compute_word_mask(PostingList list) {
@@ -71,6 +77,25 @@ void encode_entry(std::span<const TermOccurrence> occurrences, size_t bitmap_len
   }
 }
 
+bool needs_dense_entry(std::span<const TermOccurrence> occurrences, size_t partition_count) {
+  size_t list_bytes = 0;
+  for (const TermOccurrence& occurrence : occurrences) {
+    list_bytes += occurrence.list.form / 2;
+  }
+  return partition_count <= kMaxDensePartitionCount && list_bytes >= kMinDenseListBytes * partition_count;
+}
+
+void encode_dense_entry(std::span<const TermOccurrence> occurrences, size_t partition_count,
+                        std::vector<uint16_t>& entry) {
+  constexpr size_t kReferenceLength = sizeof(ListReference) / sizeof(uint16_t);
+  entry.assign(1 + partition_count * (1 + kReferenceLength), 0);
+  for (const TermOccurrence& occurrence : occurrences) {
+    entry[1 + occurrence.partition] = occurrence.words;
+    std::memcpy(&entry[1 + partition_count + occurrence.partition * kReferenceLength], &occurrence.list,
+                sizeof(ListReference));
+  }
+}
+
 }  // namespace
 
 TermDirectoryBuilder::TermDirectoryBuilder(CellLayout& layout)
@@ -99,7 +124,8 @@ void TermDirectoryBuilder::run_step(size_t step) {
     occurrences.clear();
     for (uint16_t partition = 0; PostingTable::Cursor & cursor : cursors) {
       for (; cursor.has_term() && PostingTable::hash_key(cursor.get_key()) < end_hash; cursor.advance()) {
-        occurrences.push_back({cursor.get_key(), partition, compute_word_mask(cursor.get_list())});
+        occurrences.push_back({cursor.get_key(), partition, compute_word_mask(cursor.get_list()),
+                               layout_.partitions[partition].postings.make_reference(cursor.get_list())});
       }
       ++partition;
     }
@@ -108,7 +134,12 @@ void TermDirectoryBuilder::run_step(size_t step) {
       const TermKey key = begin->key;
       const auto end =
           std::find_if(begin, occurrences.end(), [key](TermOccurrence other) { return other.key != key; });
-      encode_entry({std::exchange(begin, end), end}, bitmap_length_, entry);
+      if (const std::span term_occurrences(std::exchange(begin, end), end);
+          needs_dense_entry(term_occurrences, cursors.size())) {
+        encode_dense_entry(term_occurrences, cursors.size(), entry);
+      } else {
+        encode_entry(term_occurrences, bitmap_length_, entry);
+      }
       part.terms.emplace_back(key, entry.size());
       part.entries.insert(part.entries.end(), entry.begin(), entry.end());
     }
@@ -134,6 +165,7 @@ void TermDirectoryBuilder::store_directory() {
   TermDirectory& directory = layout_.term_directory;
   directory.table_ = PostingTable(reinterpret_cast<const PostingTable::Bucket*>(bytes.data()),
                                   table.buckets.size(), table.home_bucket_count);
+  directory.partition_count_ = layout_.partitions.size();
   directory.bitmap_length_ = bitmap_length_;
   directory.bytes_ = bytes;
   directory.checksum_ = hash_elements(directory.bytes_, 0);

@@ -15,15 +15,7 @@ namespace driftless {
     }
     return match_count > 0;
   }
-  const size_t word_index = slot / kTileRowCount / kWordTileCount;
-  if ((get_words() >> word_index & 1) == 0) {
-    return false;
-  }
-  const size_t tile = slot / kTileRowCount % kWordTileCount;
-  const size_t rank = count_bits_below(get_words(), word_index);
-  return (get_tiles(rank) >> tile & 1) != 0 &&
-         (PostingWord(get_tiles(rank), get_body(rank).data()).get_lanes(tile) >> slot % kTileRowCount & 1) !=
-             0;
+  return has_tile(slot / kTileRowCount) && (get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) != 0;
 }
 
 [[DRIFTLESS_MULTIVERSIONED]] size_t PostingList::select_slots(const SlotSet& selection, Slot* output) const {

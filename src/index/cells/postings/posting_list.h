@@ -136,7 +136,33 @@ struct PostingList {
     return 2 * sizeof(uint16_t) + word_count * (sizeof(uint64_t) + sizeof(uint16_t));
   }
 
-  // These two work for both forms.
+  [[gnu::always_inline]] bool has_tile(size_t tile) const {
+    // Without the word, it reads other bytes of the list or after it.
+    const size_t word = tile / kWordTileCount;
+    return (get_words() >> word & get_tiles(count_bits_below(get_words(), word)) >> tile % kWordTileCount &
+            1) != 0;
+  }
+  // These two require has_tile(). The first guesses where in the body the lanes are.
+  [[gnu::always_inline]] void prefetch_lanes(size_t tile) const {
+    const std::span<const uint8_t> body = get_body(count_bits_below(get_words(), tile / kWordTileCount));
+    __builtin_prefetch(body.data(), 0, 2);
+    __builtin_prefetch(body.data() + body.size() * (tile % kWordTileCount + 1) / kWordTileCount, 0, 2);
+  }
+  [[gnu::always_inline]] LaneMask get_lanes(size_t tile) const {
+    const size_t rank = count_bits_below(get_words(), tile / kWordTileCount);
+    return PostingWord(get_tiles(rank), get_body(rank).data()).get_lanes(tile % kWordTileCount);
+  }
+
+  // The rest work for both forms.
+  [[gnu::always_inline]] void prefetch_header() const {
+    constexpr size_t kLineBytes = 64;
+    if (bytes != nullptr) {
+      const size_t last_byte = std::min<size_t>(form / 2, count_header_bytes(kMaxPartitionWordCount)) - 1;
+      __builtin_prefetch(bytes, 0, 2);
+      __builtin_prefetch(bytes + std::min(kLineBytes, last_byte), 0, 2);
+      __builtin_prefetch(bytes + std::min(2 * kLineBytes, last_byte), 0, 2);
+    }
+  }
   bool contains(Slot slot) const;
   // Writes the slots that are also in selection, in order, and returns their count. output must have room for
   // all of selection, plus one.

@@ -8,6 +8,12 @@
 
 namespace driftless {
 
+// The location of a list in its PostingTable. Both fields are zero if the table has none.
+struct [[gnu::packed]] ListReference {
+  uint32_t offset;
+  uint16_t form;
+};
+
 // A view of bytes that a PostingTableWriter wrote: the buckets, and then the lists. Both are ordered by the
 // hash of the key, so that a merge reads its sources sequentially.
 class PostingTable {
@@ -90,6 +96,12 @@ class PostingTable {
   }
 
   PostingList find_list(TermKey key) const;
+  ListReference make_reference(PostingList list) const {
+    return {static_cast<uint32_t>(list.bytes - bytes_), list.form};
+  }
+  PostingList get_list(ListReference reference) const {
+    return {reference.form == 0 ? nullptr : bytes_ + reference.offset, reference.form};
+  }
 
   // Calls visit for each term that some slots of selection have, with those slots.
   void visit_postings(const SlotSet& selection,

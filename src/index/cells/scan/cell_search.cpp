@@ -131,7 +131,7 @@ Status CellSearch::check_partition_is_vacated(size_t layout_index, const Partiti
   return {};
 }
 
-Status CellSearch::list_partitions(WorkCost& cost) {
+Status CellSearch::list_partitions(Step& step) {
   const int32_t min_score = get_min_score();
   for (uint32_t index = 0; index < layouts.size(); ++index) {
     const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
@@ -157,9 +157,9 @@ Status CellSearch::list_partitions(WorkCost& cost) {
     }
     if (runs != nullptr) {
       if (!direct_scan_) {
-        direct_scan_.emplace(*this, *projected_, *word_weights_, *filter_plan_);
+        direct_scan_.emplace(*this, *projected_, *word_weights_, step.workspace.kernels, *filter_plan_);
       }
-      direct_scan_->add_runs(index, *runs, direct_partitions, cost);
+      direct_scan_->add_runs(index, *runs, std::move(direct_partitions), step.cost);
     }
   }
   return {};
@@ -170,7 +170,7 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
     filter_plan_->select_runs(step.cost);
   }
   order_.emplace(*projected_, *word_weights_, step.workspace.kernels, filter_plan_.has_value());
-  if (const Status status = list_partitions(step.cost); !status) {
+  if (const Status status = list_partitions(step); !status) {
     error = status.error();
     return Phase::kFinished;
   }
@@ -273,23 +273,27 @@ void CellSearch::erase_rejected_matches() {
 }
 
 void CellSearch::sort_next_matches() {
-  const bool tests_rows = filter.has_value();
+  const bool reads_rows = filter.has_value() || query.max_document_count != 0;
+  const size_t max_count =
+      filter ? RowFilter::kMaxPrefetchedRowCount
+             : std::min<size_t>(RowFilter::kMaxPrefetchedRowCount, query.max_document_count);
   absl::InlinedVector<SearchRow, RowFilter::kMaxPrefetchedRowCount> rows;
   auto heap_end = matches_.end();
   do {
     std::ranges::pop_heap(matches_.begin(), heap_end--, {}, &SlotMatch::score);
     ++sorted_match_count_;
     const PartitionScan& scan = *heap_end->scan;
-    if (const auto row = tests_rows ? layouts[scan.layout_index].find_row(
+    if (const auto row = reads_rows ? layouts[scan.layout_index].find_row(
                                           scan.partition->get_rows(heap_end->element).front())
                                     : std::nullopt) {
       rows.push_back(*row);
     }
-  } while (tests_rows && sorted_match_count_ < RowFilter::kMaxPrefetchedRowCount &&
-           heap_end != matches_.begin() && matches_.front().score >= get_min_score());
-  if (!rows.empty()) {
+  } while (sorted_match_count_ < max_count && heap_end != matches_.begin() &&
+           matches_.front().score >= get_min_score());
+  if (filter && !rows.empty()) {
     filter->prefetch_rows(rows);
   }
+  prefetch_ids(rows);
 }
 
 bool CellSearch::offer_tested_row(int32_t distance, SearchRow row, WorkCost& cost) {

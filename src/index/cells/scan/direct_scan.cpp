@@ -5,27 +5,27 @@
 namespace driftless {
 namespace {
 
+constexpr WorkCost kPartitionCost{30};
+constexpr WorkCost kListedRowCost{2};
+constexpr size_t kRowsPerSelectionCost = 32;
 constexpr WorkCost kLocatedRowCost{30};
 constexpr WorkCost kTermTestCost{30};
 constexpr WorkCost kOfferCost{20};
 
-// Chunks of rows double in size, because the limit tightens most in the first ones.
+// Selections of levels and chunks of rows grow, because the limit tightens most in the first ones.
+constexpr size_t kMinSelectedRowCount = 256;
+constexpr size_t kMaxLoadedRowCount = 2048;
 constexpr size_t kMinChunkRowCount = 32;
 constexpr size_t kMaxChunkRowCount = 512;
 
-// Where a row's coordinates are.
-struct RowCoordinates {
-  const int8_t* values;
-  const CellRange* range;
-};
-
-[[gnu::always_inline]] inline int32_t multiply_coordinates(RowCoordinates row, const ProjectedQuery& query) {
-  const int8_t* const factors = query.coordinates[row.range->cell].data();
+[[gnu::always_inline]] inline int32_t multiply_coordinates(const int8_t* values, const CellRange& range,
+                                                           const ProjectedQuery& query) {
+  const int8_t* const factors = query.coordinates[range.cell].data();
   int32_t sum = 0;
-  for (size_t first_axis = 0; first_axis < row.range->axis_count; first_axis += kShortAxisCount) {
+  for (size_t first_axis = 0; first_axis < range.axis_count; first_axis += kShortAxisCount) {
 #pragma GCC unroll 1  // Unrolled, it would not be vectorized.
     for (size_t axis = 0; axis < kShortAxisCount; ++axis) {
-      sum += row.values[first_axis + axis] * factors[first_axis + axis];
+      sum += values[first_axis + axis] * factors[first_axis + axis];
     }
   }
   return sum;
@@ -33,82 +33,153 @@ struct RowCoordinates {
 
 }  // namespace
 
-[[DRIFTLESS_MULTIVERSIONED]] void DirectScan::add_runs(uint32_t layout_index, std::span<const RowRun> runs,
-                                                       std::span<const Partition* const> partitions,
-                                                       WorkCost& cost) {
+void DirectScan::add_runs(uint32_t layout_index, std::span<const RowRun> runs,
+                          std::vector<const Partition*> partitions, WorkCost& cost) {
+  cost += kPartitionCost * partitions.size();
+  const RowLevels& source =
+      sources_.emplace_back(get_cell_layout(search_.layouts[layout_index].view->layout), layout_index, runs,
+                            std::move(partitions), query_, word_weights_, kernels_);
+  source.count_levels(level_counts_);
+  cost += kListedRowCost * source.get_row_count();
+}
+
+bool DirectScan::select_next_levels(WorkCost& cost) {
+  const size_t min_level = get_score_level(get_min_score());
+  if (end_level_ <= min_level) {
+    return false;
+  }
+  const size_t max_level = end_level_ - 1;
+  for (size_t count = 0;
+       end_level_ > min_level && count < std::max(kMinSelectedRowCount, total_selected_count_);) {
+    count += level_counts_[--end_level_];
+  }
+  selected_rows_.clear();
+  source_ends_.clear();
+  next_row_ = 0;
+  for (const RowLevels& source : sources_) {
+    source.select_rows(end_level_, max_level, kernels_, selected_rows_);
+    source_ends_.push_back(selected_rows_.size());
+    cost += WorkCost(source.get_row_count() / kRowsPerSelectionCost);
+  }
+  total_selected_count_ += selected_rows_.size();
+  return true;
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void DirectScan::locate_rows(size_t source_index,
+                                                          std::span<const uint32_t> row_indexes,
+                                                          int32_t min_score) {
+  const RowLevels& source = sources_[source_index];
+  const uint32_t layout_index = source.get_layout_index();
   const CellLayout& layout = get_cell_layout(search_.layouts[layout_index].view->layout);
-  const size_t first_index = candidates_.size();
-  const int32_t min_score = get_min_score();
-  std::vector<RowCoordinates> coordinates;
-  coordinates.reserve(count_run_rows(runs));
-  candidates_.reserve(coordinates.capacity());
-  cost += kLocatedRowCost * coordinates.capacity();
-  layout.visit_slots(runs, [&](LayoutEntry row, uint32_t layout_slot) {
+  const uint8_t min_level = get_score_level(min_score);
+  for (const uint32_t row_index : row_indexes) {
+    const uint32_t layout_slot = source.get_slot(row_index);
     const uint32_t partition_index = layout.word_partitions[layout_slot / kWordSlotCount];
-    const Partition* const partition = partitions[partition_index];
+    const Partition* const partition = source.find_partition(partition_index);
+    if (partition == nullptr || source.get_level(row_index) < min_level) {
+      continue;
+    }
     const auto slot = static_cast<Slot>(layout_slot - layout.first_tiles[partition_index] * kTileRowCount);
     // Only a damaged slot number has no range, and the scrub finds that.
-    const CellRange* const range = partition == nullptr ? nullptr : partition->find_range(slot);
-    if (range == nullptr) {
-      return;
-    }
-    const int32_t term_score =
-        kTermWeightUnit * word_weights_.get_weights(layout_index, partition_index)[slot / kWordSlotCount];
-    if (bound_cell_score(query_, *partition, range->cell) + term_score >= min_score) {
-      coordinates.push_back({partition->locate_coordinates(*range, slot), range});
-      __builtin_prefetch(coordinates.back().values, 0, 2);
+    if (const CellRange* const range = partition->find_range(slot)) {
+      coordinates_.push_back({partition->locate_coordinates(*range, slot), range});
+      __builtin_prefetch(coordinates_.back().values, 0, 2);
       candidates_.push_back(
-          {partition, row, term_score, layout_index, static_cast<uint16_t>(partition_index), slot});
+          {partition,
+           kTermWeightUnit * word_weights_.get_weights(layout_index, partition_index)[slot / kWordSlotCount],
+           row_index, static_cast<uint16_t>(source_index), static_cast<uint16_t>(layout_index),
+           static_cast<uint16_t>(partition_index), slot});
     }
-  });
-  ranking_.resize(candidates_.size());
-  for (size_t index = 0; index < coordinates.size(); ++index) {
-    const int32_t score = candidates_[first_index + index].max_score +=
-        multiply_coordinates(coordinates[index], query_);
-    ranking_[first_index + index] = {score, static_cast<uint32_t>(first_index + index)};
   }
 }
 
-[[DRIFTLESS_MULTIVERSIONED]] size_t DirectScan::test_term(size_t term, int32_t min_score) {
-  constexpr size_t kPrefetchDistance = 16;
-  const auto [key, weight] = query_.query.terms[term];
-  size_t kept_count = 0;
+[[DRIFTLESS_MULTIVERSIONED]] size_t DirectScan::load_candidates(WorkCost& cost) {
+  const int32_t min_score = get_min_score();
+  const size_t end_row = std::min(selected_rows_.size(), next_row_ + kMaxLoadedRowCount);
+  cost += kLocatedRowCost * (end_row - next_row_);
+  candidates_.clear();
+  candidates_.reserve(end_row - next_row_);
+  coordinates_.clear();
+  coordinates_.reserve(end_row - next_row_);
+  for (size_t source_index = 0; next_row_ < end_row; ++source_index) {
+    if (const size_t source_end = std::min(end_row, source_ends_[source_index]); source_end > next_row_) {
+      locate_rows(source_index, std::span(selected_rows_).subspan(next_row_, source_end - next_row_),
+                  min_score);
+      next_row_ = source_end;
+    }
+  }
+  ranking_.resize(candidates_.size());
   size_t count = 0;
+  for (uint32_t index = 0; index < candidates_.size(); ++index) {
+    const int32_t score = candidates_[index].max_score +=
+        multiply_coordinates(coordinates_[index].values, *coordinates_[index].range, query_);
+    ranking_[count] = {score, index};
+    count += score >= min_score ? 1 : 0;
+  }
+  ranking_.resize(count);
+  sort_by_estimate(ranking_);
+  next_candidate_ = 0;
+  return candidates_.size();
+}
+
+// Each loop starts the cache misses of the next one.
+[[DRIFTLESS_MULTIVERSIONED]] size_t DirectScan::test_term(size_t term, int32_t min_score) {
+  const auto [key, weight] = query_.query.terms[term];
+  const int32_t term_score = kTermWeightUnit * weight;
+  size_t kept_count = 0;
+  size_t list_count = 0;
   for (const Candidate candidate : chunk_) {
     const size_t is_kept = candidate.max_score >= min_score ? 1 : 0;
     const WordMask words =
         word_weights_.get_term_words(term, candidate.layout_index, candidate.partition_index);
     chunk_[kept_count] = candidate;
-    tests_[count].candidate = &chunk_[kept_count];
+    tests_[list_count].candidate = &chunk_[kept_count];
     kept_count += is_kept;
-    count += is_kept & words >> candidate.slot / kWordSlotCount;
+    list_count += is_kept & words >> candidate.slot / kWordSlotCount;
   }
   chunk_.resize(kept_count);
-  for (size_t index = 0; index < count + 2 * kPrefetchDistance; ++index) {
-    if (index < count) {
-      tests_[index].candidate->partition->postings.prefetch_entry(key);
-    }
-    if (index >= kPrefetchDistance && index - kPrefetchDistance < count) {
-      TermTest& test = tests_[index - kPrefetchDistance];
-      test.list = test.candidate->partition->postings.find_list(key);
-      prefetch_bytes(test.list.bytes, test.list.bytes == nullptr ? 0 : 2 * sizeof(CacheLine));
-    }
-    if (index >= 2 * kPrefetchDistance) {
-      const TermTest& test = tests_[index - 2 * kPrefetchDistance];
-      test.candidate->max_score -= test.list.contains(test.candidate->slot) ? 0 : kTermWeightUnit * weight;
-    }
+  const std::span tests(tests_.data(), list_count);
+  for (const TermTest& test : tests) {
+    const Candidate& row = *test.candidate;
+    word_weights_.prefetch_list_location(term, key, row.layout_index, row.partition_index, *row.partition);
   }
-  return count;
+  for (TermTest& test : tests) {
+    const Candidate& row = *test.candidate;
+    test.list = word_weights_.find_list(term, key, row.layout_index, row.partition_index, *row.partition);
+    test.list.prefetch_header();
+  }
+  size_t body_count = 0;
+  for (const TermTest test : tests) {
+    const Slot slot = test.candidate->slot;
+    if (!test.list.is_tile_map()) {
+      test.candidate->max_score -= test.list.contains(slot) ? 0 : term_score;
+      continue;
+    }
+    const bool has_tile = test.list.has_tile(slot / kTileRowCount);
+    test.candidate->max_score -= has_tile ? 0 : term_score;
+    tests[body_count] = test;
+    body_count += has_tile ? 1 : 0;
+  }
+  for (const TermTest& test : tests.first(body_count)) {
+    test.list.prefetch_lanes(test.candidate->slot / kTileRowCount);
+  }
+  for (const TermTest& test : tests.first(body_count)) {
+    const Slot slot = test.candidate->slot;
+    test.candidate->max_score -=
+        term_score & ((test.list.get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) - 1);
+  }
+  return list_count;
 }
 
 void DirectScan::score_next_chunk(WorkCost& cost) {
   const int32_t min_score = get_min_score();
-  const size_t row_count = std::clamp<size_t>(next_candidate_, kMinChunkRowCount, kMaxChunkRowCount);
+  const size_t row_count = std::clamp<size_t>(total_scored_count_, kMinChunkRowCount, kMaxChunkRowCount);
   for (; next_candidate_ < ranking_.size() && chunk_.size() < row_count; ++next_candidate_) {
     if (ranking_[next_candidate_].estimate >= min_score) {
       chunk_.push_back(candidates_[ranking_[next_candidate_].index]);
     }
   }
+  total_scored_count_ += chunk_.size();
   tests_.resize(chunk_.size());
   for (size_t term = 0; term < query_.query.terms.size(); ++term) {
     cost += kTermTestCost * test_term(term, min_score);
@@ -129,12 +200,14 @@ void DirectScan::offer_best_rows(WorkCost& cost) {
     std::ranges::pop_heap(chunk_, {}, &Candidate::max_score);
     chunk_.pop_back();
     cost += kOfferCost;
-    if (const std::optional<SearchRow> row = search_.layouts[best.layout_index].find_row(best.entry)) {
+    if (const std::optional<SearchRow> row = search_.layouts[best.layout_index].find_row(
+            sources_[best.source_index].get_entry(best.row_index))) {
       rows.push_back(*row);
       scores.push_back(best.max_score);
     }
   }
   search_.filter->prefetch_rows(rows);
+  search_.prefetch_ids(rows);
   for (size_t index = 0; index < rows.size() && scores[index] >= get_min_score(); ++index) {
     const SegmentView& view = *search_.segments[rows[index].segment];
     if (is_row_visible(view, rows[index].row) && plan_.accepts_row(rows[index], cost)) {
@@ -147,17 +220,14 @@ bool DirectScan::run_step(WorkCost& cost, WorkCost max_cost, ScanStatistics& sta
   while (cost < max_cost && !plan_.needs_step()) {
     if (!chunk_.empty()) {
       offer_best_rows(cost);
-      continue;
-    }
-    if (next_candidate_ == candidates_.size()) {
+    } else if (next_candidate_ < ranking_.size()) {
+      score_next_chunk(cost);
+      statistics.candidate_count += chunk_.size();
+    } else if (next_row_ < selected_rows_.size()) {
+      statistics.stage_pair_counts.back() += load_candidates(cost);
+    } else if (!select_next_levels(cost)) {
       return true;
     }
-    if (next_candidate_ == 0) {
-      statistics.stage_pair_counts.back() += candidates_.size();
-      sort_by_estimate(ranking_);
-    }
-    score_next_chunk(cost);
-    statistics.candidate_count += chunk_.size();
   }
   return false;
 }

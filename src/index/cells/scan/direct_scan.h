@@ -1,13 +1,14 @@
 // Scores the few rows that a narrow filter leaves in some layouts, without their tiles.
 //
-// The kernels cost microseconds for each partition, however few of its rows a mask keeps. This costs about
-// 0.1 microseconds for each row. It bounds a row by the exact product of its coordinates plus the terms of
-// its word. From the best bound on, it then tests those terms, the heaviest first.
+// The kernels cost microseconds for each partition, however few of its rows a mask keeps. This takes the rows
+// by the falling bounds of their words, and never reads those whose word cannot reach the limit. It bounds
+// each of the others by the exact product of its coordinates plus the terms of its word. From the best bound
+// on, it then tests those terms, the heaviest first.
 #pragma once
 
 #include "index/cells/scan/filter_plan.h"
 #include "index/cells/scan/ranked_index.h"
-#include "index/cells/scan/word_weights.h"
+#include "index/cells/scan/row_levels.h"
 #include "index/scan_engine.h"
 
 namespace driftless {
@@ -15,13 +16,14 @@ namespace driftless {
 class DirectScan {
  public:
   // The arguments must outlive it.
-  DirectScan(Search& search, const ProjectedQuery& query, const WordWeights& word_weights, FilterPlan& plan)
-      : search_(search), query_(query), word_weights_(word_weights), plan_(plan) {}
+  DirectScan(Search& search, const ProjectedQuery& query, const WordWeights& word_weights,
+             const CellKernels& kernels, FilterPlan& plan)
+      : search_(search), query_(query), word_weights_(word_weights), kernels_(kernels), plan_(plan) {}
 
-  // Adds the rows of runs that lie in one of partitions, whose other elements are null. Requires that no step
-  // has run.
-  void add_runs(uint32_t layout_index, std::span<const RowRun> runs,
-                std::span<const Partition* const> partitions, WorkCost& cost);
+  // Adds the rows of runs that lie in one of partitions, whose other elements are null. runs must outlive it.
+  // Requires that no step has run.
+  void add_runs(uint32_t layout_index, std::span<const RowRun> runs, std::vector<const Partition*> partitions,
+                WorkCost& cost);
 
   // Works until cost reaches about max_cost, or the plan needs a step. Returns true when it is finished.
   bool run_step(WorkCost& cost, WorkCost max_cost, ScanStatistics& statistics);
@@ -29,11 +31,17 @@ class DirectScan {
  private:
   struct Candidate {
     const Partition* partition;
-    LayoutEntry entry;
     int32_t max_score;  // Exact once all terms have been tested.
-    uint32_t layout_index;
+    uint32_t row_index;
+    uint16_t source_index;  // In sources_.
+    uint16_t layout_index;
     uint16_t partition_index;
     Slot slot;
+  };
+  // Where a candidate's coordinates are.
+  struct RowCoordinates {
+    const int8_t* values;
+    const CellRange* range;
   };
   struct TermTest {
     Candidate* candidate;
@@ -41,6 +49,11 @@ class DirectScan {
   };
 
   int32_t get_min_score() const { return kZeroScoreDistance - search_.collector.get_max_distance(); }
+  // Sets selected_rows_ to the rows of the next lower levels. Returns false if those cannot reach the limit.
+  bool select_next_levels(WorkCost& cost);
+  // Replaces candidates_ by the next of selected_rows_, and ranks them. Returns how many it has read.
+  size_t load_candidates(WorkCost& cost);
+  void locate_rows(size_t source_index, std::span<const uint32_t> row_indexes, int32_t min_score);
   // Removes the rows of chunk_ that are below min_score, and tests the term on the others. Returns the number
   // of posting lists that it has read.
   size_t test_term(size_t term, int32_t min_score);
@@ -52,11 +65,22 @@ class DirectScan {
   Search& search_;
   const ProjectedQuery& query_;
   const WordWeights& word_weights_;
+  const CellKernels& kernels_;
   FilterPlan& plan_;
 
+  std::vector<RowLevels> sources_;
+  LevelCounts level_counts_{};
+  size_t end_level_ = kMaxScoreLevel + 1;  // The rows from this level on have been selected.
+  size_t total_selected_count_ = 0;
+  std::vector<uint32_t> selected_rows_;  // Ordered by source. The first next_row_ have been loaded.
+  std::vector<size_t> source_ends_;      // In selected_rows_.
+  size_t next_row_ = 0;
+
   std::vector<Candidate> candidates_;
-  std::vector<RankedIndex> ranking_;  // Of those. The first next_candidate_ have been taken for a chunk.
+  std::vector<RowCoordinates> coordinates_;  // Of those.
+  std::vector<RankedIndex> ranking_;  // Likewise. The first next_candidate_ have been taken for a chunk.
   size_t next_candidate_ = 0;
+  size_t total_scored_count_ = 0;
   std::vector<Candidate> chunk_;  // A heap by score between steps.
   std::vector<TermTest> tests_;
 };

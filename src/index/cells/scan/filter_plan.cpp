@@ -35,10 +35,12 @@ constexpr size_t kPrefetchedLayoutCount = 16;
 constexpr size_t kMaxPlannedConditionCount = 8;
 // For finding the slot of a row in the bitmaps.
 constexpr double kLocatedRowNs = 8;
-// A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount. Up to
-// the second share, the slots of a conjunction's runs make masks faster than its conditions do.
-// journal/filters-by-document.md and word-cones.md have the measurements.
-constexpr double kMaxDirectShare = 0.00025;
+// A DirectScan is faster than the kernels up to this share of a layout's rows, plus kMinDirectRowCount, and
+// for a conjunction up to the second. Up to the third share, the slots of a conjunction's runs make masks
+// faster than its conditions do. journal/filters-by-document.md and node-processor-time.md have the
+// measurements.
+constexpr double kMaxDirectShare = 0.0005;
+constexpr double kMaxDirectConjunctionShare = 0.001;
 constexpr double kMaxSlotFilterShare = 0.003;
 constexpr double kMinDirectRowCount = 100;
 
@@ -187,7 +189,9 @@ void FilterPlan::select_runs(WorkCost& cost) {
     }
     const CellLayout& layout = get_cell_layout(search_.layouts[index].view->layout);
     const auto row_count = static_cast<double>(layout.row_count);
-    const double max_direct_count = kMaxDirectShare * row_count + kMinDirectRowCount;
+    const double max_direct_count =
+        (plan.conditions.size() > 1 ? kMaxDirectConjunctionShare : kMaxDirectShare) * row_count +
+        kMinDirectRowCount;
     const double max_listed_count =
         std::max(max_direct_count, plan.conditions.size() > 1 ? kMaxSlotFilterShare * row_count : 0);
     if (plan.conditions.back().kept_row_share * row_count > max_listed_count) {

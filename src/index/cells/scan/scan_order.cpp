@@ -102,7 +102,8 @@ size_t ScanOrder::add_scan(std::span<const WordBound> words, int32_t min_score,
   __builtin_prefetch(&scan.partition->word_ranges);  // The partition's second cache line.
   for (size_t term = 0; term < query_.query.terms.size(); ++term) {
     if (may_have_term(scan, term)) {
-      scan.partition->postings.prefetch_entry(query_.query.terms[term].key);
+      word_weights_.prefetch_list_location(term, query_.query.terms[term].key, scan.layout_index,
+                                           scan.partition_index, *scan.partition);
     }
   }
   return count;
@@ -172,16 +173,11 @@ void ScanOrder::find_posting_lists(std::span<PartitionScan> scans) const {
       prefetch_bytes(scan.partition->tile_cells, scan.partition->tile_count * sizeof(TileCell));
     }
     for (size_t term = 0; term < query_.query.terms.size(); ++term) {
-      const PostingList list = scan.lists[term] =
-          may_have_term(scan, term) ? scan.partition->postings.find_list(query_.query.terms[term].key)
-                                    : PostingList{};
-      if (list.bytes != nullptr) {
-        const size_t last_byte =
-            std::min<size_t>(list.form / 2, PostingList::count_header_bytes(kMaxPartitionWordCount)) - 1;
-        __builtin_prefetch(list.bytes, 0, 2);
-        __builtin_prefetch(list.bytes + std::min(sizeof(CacheLine), last_byte), 0, 2);
-        __builtin_prefetch(list.bytes + std::min(2 * sizeof(CacheLine), last_byte), 0, 2);
-      }
+      scan.lists[term] = may_have_term(scan, term)
+                             ? word_weights_.find_list(term, query_.query.terms[term].key, scan.layout_index,
+                                                       scan.partition_index, *scan.partition)
+                             : PostingList{};
+      scan.lists[term].prefetch_header();
     }
   }
 }

@@ -6,7 +6,7 @@ namespace driftless {
 
 WordWeights::WordWeights(std::span<const SearchLayout> layouts, const CellQuery& query,
                          const CellKernels& kernels)
-    : first_partitions_(1) {
+    : first_partitions_(1), references_(layouts.size() * kMaxQueryTermCount) {
   // The kernels read the weights of this many partitions at a time.
   constexpr size_t kLinePartitionCount = sizeof(CacheLine) / kMaxPartitionWordCount;
   for (const SearchLayout& layout : layouts) {
@@ -29,6 +29,7 @@ void WordWeights::decode_terms(std::span<const SearchLayout> layouts, const Cell
     const TermDirectory* directory;
     TermKey key;
     WordMask* partition_words;
+    const ListReference** references;
     const uint8_t* entry = nullptr;
   };
   struct PartitionLookup {
@@ -46,7 +47,8 @@ void WordWeights::decode_terms(std::span<const SearchLayout> layouts, const Cell
     if (layout.term_directory.is_usable()) {
       for (size_t term = 0; term < query.terms.size(); ++term) {
         layout.term_directory.prefetch_term(query.terms[term].key);
-        directory_lookups.push_back({&layout.term_directory, query.terms[term].key, get_words(term)});
+        directory_lookups.push_back({&layout.term_directory, query.terms[term].key, get_words(term),
+                                     &references_[index * kMaxQueryTermCount + term]});
       }
       continue;
     }
@@ -69,7 +71,7 @@ void WordWeights::decode_terms(std::span<const SearchLayout> layouts, const Cell
   }
   for (const DirectoryLookup& lookup : directory_lookups) {
     if (lookup.entry != nullptr) {
-      lookup.directory->decode_entry(lookup.entry, lookup.partition_words);
+      *lookup.references = lookup.directory->decode_entry(lookup.entry, lookup.partition_words);
     }
   }
 }

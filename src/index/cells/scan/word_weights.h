@@ -19,6 +19,22 @@ class WordWeights {
   WordMask get_term_words(size_t term, size_t layout_index, size_t partition_index) const {
     return term_words_[term * partition_count_ + first_partitions_[layout_index] + partition_index];
   }
+  // Starts to load what find_list() reads.
+  [[gnu::always_inline]] void prefetch_list_location(size_t term, TermKey key, size_t layout_index,
+                                                     size_t partition_index,
+                                                     const Partition& partition) const {
+    if (const ListReference* references = references_[layout_index * kMaxQueryTermCount + term]) {
+      __builtin_prefetch(&references[partition_index]);
+    } else {
+      partition.postings.prefetch_entry(key);
+    }
+  }
+  [[gnu::always_inline]] PostingList find_list(size_t term, TermKey key, size_t layout_index,
+                                               size_t partition_index, const Partition& partition) const {
+    const ListReference* references = references_[layout_index * kMaxQueryTermCount + term];
+    return references != nullptr ? partition.postings.get_list(references[partition_index])
+                                 : partition.postings.find_list(key);
+  }
 
  private:
   void decode_terms(std::span<const SearchLayout> layouts, const CellQuery& query);
@@ -27,6 +43,7 @@ class WordWeights {
   size_t partition_count_ = 0;              // Rounded up, for the kernel.
   std::vector<WordMask> term_words_;        // By term and partition.
   std::vector<uint8_t> weights_;            // By partition and word.
+  std::vector<const ListReference*> references_;  // By layout and term. Null unless the entry is dense.
 };
 
 }  // namespace driftless
