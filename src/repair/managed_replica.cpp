@@ -68,7 +68,7 @@ bool ManagedReplica::run_work_step(const proto::SpaceSettings& settings, Mainten
     }
     has_worked |= space->vectors->run_diagnosis_step() || run_rewrite_step(*space) ||
                   (!is_repair_held && space->vectors->run_reinstall_step()) ||
-                  run_restore_step(*space->vectors, space->donors) ||
+                  run_restore_step(*space->vectors, source_comparison_, space->donors) ||
                   space->backfill.run_step(space->vectors);
     has_worked |= space->vectors->run_index_maintenance(is_heavy ? MaintenanceScope::kAll : scope);
   }

@@ -18,9 +18,9 @@ constexpr size_t kMaxOpenRangeCount = 6;
 class RangeRestorer {
  public:
   // Indexes the intact stored vectors, and asks a donor for the others.
-  RangeRestorer(SpaceVectors& vectors, DonorTable& donors, VersionRange range,
+  RangeRestorer(SpaceVectors& vectors, SourceComparison& comparison, DonorTable& donors, VersionRange range,
                 std::span<const Version> claimed)
-      : vectors_(vectors), range_(range) {
+      : vectors_(vectors), comparison_(comparison), range_(range) {
     if (!view_) {
       return;
     }
@@ -64,8 +64,13 @@ class RangeRestorer {
     std::vector<PassageRecord> unrestored;
     unrestored.reserve(claimed.size());
     auto next_claimed = claimed.begin();
+    const bool supplies_tree = !comparison_.is_tree_complete();
+    SourceTree::LeafSums sums;
     DRIFTLESS_RETURN_IF_ERROR(
         view_->visit_vectors(space, range, [&](PassageRecord& record, const StoredVector* stored) {
+          if (supplies_tree) {
+            sums.add_record(record);
+          }
           while (next_claimed != claimed.end() && *next_claimed < record.version) {
             dead.push_back(*next_claimed++);
           }
@@ -88,8 +93,14 @@ class RangeRestorer {
           return true;
         }));
     dead.insert(dead.end(), next_claimed, claimed.end());
+    if (supplies_tree) {
+      comparison_.add_restored_records(*view_, range, sums);
+    }
 
     vectors_.store_rows(rows, VectorSource::kDisk);
+    if (dead.empty() && undigested.empty()) {
+      return unrestored;
+    }
     vectors_.update_tracker([&](RepairTracker& tracker) {
       for (const Version version : dead) {
         if (tracker.get_pending().complete(version)) {
@@ -156,6 +167,7 @@ class RangeRestorer {
   }
 
   SpaceVectors& vectors_;
+  SourceComparison& comparison_;
   const VersionRange range_;
   // It is created after the claim, so it is at least as new as every claimed version.
   const std::shared_ptr<const ShardView> view_ = vectors_.create_view();
@@ -165,7 +177,7 @@ class RangeRestorer {
 
 }  // namespace
 
-bool run_restore_step(SpaceVectors& vectors, DonorTable& donors) {
+bool run_restore_step(SpaceVectors& vectors, SourceComparison& comparison, DonorTable& donors) {
   ReplicaContext& replica = vectors.get_replica();
   const ChunkRanking ranking = replica.get_role().get_ranking();
   std::list<RangeRestorer> waiting_restorers;
@@ -182,7 +194,7 @@ bool run_restore_step(SpaceVectors& vectors, DonorTable& donors) {
     if (!range) {
       break;
     }
-    if (RangeRestorer& restorer = waiting_restorers.emplace_back(vectors, donors, *range, claimed);
+    if (RangeRestorer& restorer = waiting_restorers.emplace_back(vectors, comparison, donors, *range, claimed);
         !restorer.is_waiting_for_donor()) {
       restorer.finish_range();
       waiting_restorers.pop_back();

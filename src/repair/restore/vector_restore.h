@@ -2,12 +2,13 @@
 #pragma once
 
 #include "repair/restore/vector_copy.h"
+#include "repair/scrub/source_comparison.h"
 #include "replica/vectors/space_vectors.h"
 
 namespace driftless {
 
 // Restores a few ranges of pending versions from the disk, another replica or their texts. Returns false if
 // none can be restored now. Several threads may call it at once.
-bool run_restore_step(SpaceVectors& vectors, DonorTable& donors);
+bool run_restore_step(SpaceVectors& vectors, SourceComparison& comparison, DonorTable& donors);
 
 }  // namespace driftless

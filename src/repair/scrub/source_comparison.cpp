@@ -6,11 +6,17 @@
 #include <map>
 
 #include "common/metrics.h"
+#include "replica/vectors/version_set.h"
 
 namespace driftless {
 namespace {
 
-constexpr size_t kBuildStepRecordCount = 2048;
+constexpr Version kChunkSize = VersionSet::kChunkSize;
+constexpr size_t kBuildStepChunkCount = 2;
+// The tree of a smaller replica is built at once. That of a larger one waits this long for the next range of
+// a restore, which is longer than the layout of the shard before takes.
+constexpr uint64_t kMinDeferredPassageCount = 100'000;
+constexpr Duration kBuildDeferral = std::chrono::seconds(5);
 constexpr Duration kRequestTimeout = std::chrono::milliseconds(250);
 // After a comparison that timeouts left without a majority. A request blocks the node's other scrubs.
 constexpr Duration kSlowRequestTimeout = std::chrono::seconds(2);
@@ -26,13 +32,82 @@ bool is_agreement(ComparisonResult result) {
 SourceComparison::SourceComparison(ReplicaContext& replica)
     : replica_(replica),
       initial_view_(replica.store->create_view()),
-      tree_(LogPosition{initial_view_->get_state().applied_position()}) {}
+      initial_end_(initial_view_->get_state().last_version() + 1),
+      is_large_(initial_view_->get_state().passage_count() >= kMinDeferredPassageCount),
+      tree_(LogPosition{initial_view_->get_state().applied_position()}),
+      chunks_((initial_end_ + kChunkSize - 1) / kChunkSize) {
+  defer_build();
+}
+
+void SourceComparison::defer_build() const {
+  if (is_large_) {
+    replica_.node.tree_deferral_end_time = Clock::now() + kBuildDeferral;
+  }
+}
 
 void SourceComparison::apply(std::span<const AppliedEntry> entries) {
   const MutexLock lock(tree_mutex_);
+  const auto mark_changed = [&](const std::optional<PassageRecord>& record)
+                                EXCLUSIVE_LOCKS_REQUIRED(tree_mutex_) {
+                                  if (record && record->version / kChunkSize < chunks_.size()) {
+                                    ChunkState& state = chunks_[record->version / kChunkSize];
+                                    state = std::max(state, ChunkState::kChanged);
+                                  }
+                                };
   for (const AppliedEntry& entry : entries) {
     tree_.apply(entry);
+    for (const PassageChange& change : entry.changes) {
+      mark_changed(change.previous);
+      mark_changed(change.current);
+    }
   }
+}
+
+void SourceComparison::add_restored_records(const ShardView& view, VersionRange range,
+                                            const SourceTree::LeafSums& records) {
+  const size_t chunk = range.begin / kChunkSize;
+  const MutexLock lock(tree_mutex_);
+  if (chunk >= chunks_.size() || chunks_[chunk] != ChunkState::kMissing) {
+    return;
+  }
+  // A view that is ahead of the tree may have changes that apply() has yet to mark.
+  if (range.begin > std::max<Version>(1, chunk * kChunkSize) ||
+      range.end != std::min(initial_end_, (chunk + 1) * kChunkSize) ||
+      LogPosition{view.get_state().applied_position()} > tree_.get_position()) {
+    chunks_[chunk] = ChunkState::kChanged;
+    return;
+  }
+  chunks_[chunk] = ChunkState::kAdded;
+  ++added_chunk_count_;
+  tree_.add_initial_records(records);
+  initial_record_count_ += records.get_record_count();
+  defer_build();
+}
+
+std::optional<size_t> SourceComparison::take_due_chunk() {
+  const bool is_deferred = is_large_ && Clock::now() < replica_.node.tree_deferral_end_time.load();
+  const MutexLock lock(tree_mutex_);
+  auto due = std::ranges::find(chunks_, ChunkState::kChanged);
+  due = due != chunks_.end() || is_deferred ? due : std::ranges::find(chunks_, ChunkState::kMissing);
+  if (due == chunks_.end()) {
+    return std::nullopt;
+  }
+  *due = ChunkState::kAdded;
+  ++added_chunk_count_;
+  return due - chunks_.begin();
+}
+
+Status SourceComparison::add_chunk(size_t chunk) {
+  SourceTree::LeafSums records;
+  DRIFTLESS_RETURN_IF_ERROR(initial_view_->visit_records({chunk * kChunkSize, (chunk + 1) * kChunkSize},
+                                                         [&](const PassageRecord& record) {
+                                                           records.add_record(record);
+                                                           return true;
+                                                         }));
+  const MutexLock lock(tree_mutex_);
+  tree_.add_initial_records(records);
+  initial_record_count_ += records.get_record_count();
+  return {};
 }
 
 bool SourceComparison::run_build_step() {
@@ -40,34 +115,27 @@ bool SourceComparison::run_build_step() {
   if (!step_lock || !initial_view_) {
     return false;
   }
-  SourceTree::LeafSums records;
-  size_t record_count = 0;
-  Version next_version = next_version_;
-  Status status = initial_view_->visit_records({.begin = next_version}, [&](const PassageRecord& record) {
-    records.add_record(record);
-    next_version = record.version + 1;
-    return ++record_count < kBuildStepRecordCount;
-  });
-  next_version_ = next_version;
-  initial_record_count_ += record_count;
-  const bool is_complete = record_count < kBuildStepRecordCount;
-  const uint64_t passage_count = initial_view_->get_state().passage_count();
-  if (status && is_complete && initial_record_count_ != passage_count) {
+  Status status;
+  size_t chunk_count = 0;
+  for (std::optional<size_t> chunk;
+       status && chunk_count < kBuildStepChunkCount && (chunk = take_due_chunk()); ++chunk_count) {
+    status = add_chunk(*chunk);
+  }
+  MutexLock lock(tree_mutex_);
+  const uint64_t record_count = initial_record_count_;
+  if (status && added_chunk_count_ < chunks_.size()) {
+    return chunk_count > 0;
+  }
+  chunks_ = std::vector<ChunkState>();
+  lock.unlock();
+  const uint64_t passage_count = std::exchange(initial_view_, nullptr)->get_state().passage_count();
+  if (status && record_count != passage_count) {
     status = make_error(ErrorCode::kCorruption, "passage record count mismatch: expected={}, actual={}",
-                        passage_count, initial_record_count_);
+                        passage_count, record_count);
   }
+  is_tree_complete_ = status.has_value();
   if (!status) {
-    initial_view_.reset();
     replica_.report_source_damage(status.error());
-    return true;
-  }
-  {
-    const MutexLock lock(tree_mutex_);
-    tree_.add_initial_records(records);
-    is_tree_complete_ = is_complete;
-  }
-  if (is_complete) {
-    initial_view_.reset();
   }
   return true;
 }

@@ -22,7 +22,11 @@ class SourceComparison {
 
   void apply(std::span<const AppliedEntry> entries);
 
-  // Adds the next records that existed at start-up to the tree. Returns false if all have been added.
+  // A restore reads all records too, and spares run_build_step() those that no write has changed. `records`
+  // must be all that `view` has in `range`.
+  void add_restored_records(const ShardView& view, VersionRange range, const SourceTree::LeafSums& records);
+  bool is_tree_complete() const { return is_tree_complete_; }
+  // Adds the next records that existed at start-up to the tree. Returns false if none is due.
   bool run_build_step();
   // Compares the tree with those of the other replicas, once per scrub period. Blocks on their replies.
   // Returns false if no comparison is due.
@@ -40,6 +44,13 @@ class SourceComparison {
     std::vector<uint64_t> peer_roots;
   };
 
+  // Of the initial records among VersionSet::kChunkSize versions.
+  enum class ChunkState : uint8_t { kMissing, kChanged, kAdded };
+
+  // Marks the chunk as added.
+  std::optional<size_t> take_due_chunk() EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  Status add_chunk(size_t chunk) EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
+  void defer_build() const;
   ComparisonResult compare_with_peers(const ReplicaRole& role, LogPosition position)
       EXCLUSIVE_LOCKS_REQUIRED(step_mutex_);
   // Sets has_vote unless the peer is an unconfirmed copy.
@@ -52,8 +63,8 @@ class SourceComparison {
 
   Mutex step_mutex_;
   std::shared_ptr<const ShardView> initial_view_ GUARDED_BY(step_mutex_);  // Null once the tree is complete.
-  Version next_version_ GUARDED_BY(step_mutex_) = 0;
-  uint64_t initial_record_count_ GUARDED_BY(step_mutex_) = 0;
+  const Version initial_end_;
+  const bool is_large_;
   TimePoint next_comparison_time_ GUARDED_BY(step_mutex_){};
   std::optional<LogPosition> comparison_position_ GUARDED_BY(step_mutex_);
   // Of the last comparison.
@@ -66,7 +77,10 @@ class SourceComparison {
 
   mutable Mutex tree_mutex_;
   SourceTree tree_ GUARDED_BY(tree_mutex_);
-  bool is_tree_complete_ GUARDED_BY(tree_mutex_) = false;
+  std::vector<ChunkState> chunks_ GUARDED_BY(tree_mutex_);
+  size_t added_chunk_count_ GUARDED_BY(tree_mutex_) = 0;
+  uint64_t initial_record_count_ GUARDED_BY(tree_mutex_) = 0;
+  std::atomic<bool> is_tree_complete_ = false;
 };
 
 }  // namespace driftless

@@ -26,6 +26,7 @@ void SourceTree::LeafSums::add_record(const PassageRecord& record) {
     sums_.emplace_back(record.version >> kLeafBits, 0);
   }
   sums_.back().second += hash_record(record);
+  ++record_count_;
 }
 
 void SourceTree::add_initial_records(const LeafSums& records) {

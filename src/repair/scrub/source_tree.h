@@ -32,10 +32,12 @@ class SourceTree {
   class LeafSums {
    public:
     void add_record(const PassageRecord& record);
+    size_t get_record_count() const { return record_count_; }
 
    private:
     friend class SourceTree;
     std::vector<std::pair<uint64_t, uint64_t>> sums_;  // A leaf, and its addend.
+    size_t record_count_ = 0;
   };
 
   // Adds records that were live at the constructor's position.

@@ -76,6 +76,8 @@ struct NodeContext {
   std::function<Duration()> get_scan_queueing_delay;
   VectorCache vector_cache;
   LayoutRegistry layout_registry;
+  // Until then, a restore is likely to supply the records of the large replicas' trees. See SourceComparison.
+  std::atomic<TimePoint> tree_deferral_end_time{};
   std::atomic<bool> is_stopping = false;  // Ends the workers, and their long steps.
 };
 
