@@ -8,6 +8,7 @@
 #include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
+#include "common/concurrency/wake_signal.h"
 #include "common/metrics.h"
 #include "repair/managed_replica.h"
 
@@ -111,7 +112,7 @@ class VectorManager::State {
       const MutexLock lock(mutex_);
       node_.is_stopping = true;
     }
-    work_condition_.notify_all();
+    wake_workers();
     stop_condition_.notify_all();
     workers_.clear();
     request_pool_.stop();
@@ -123,11 +124,13 @@ class VectorManager::State {
 
  private:
   void wake_workers() {
-    {
-      const MutexLock lock(mutex_);
-      ++wake_count_;
-    }
-    work_condition_.notify_all();
+    light_signal_.wake_all();
+    heavy_signal_.wake_all();
+  }
+
+  std::shared_ptr<const proto::SpaceSettings> get_settings() {
+    const MutexLock lock(mutex_);
+    return settings_;
   }
 
   std::shared_ptr<ManagedReplica> find_replica(ShardId shard) {
@@ -169,23 +172,12 @@ class VectorManager::State {
     if (options_.is_throttled) {
       set_idle_priority();
     }
-    MutexLock lock(mutex_);
-    while (!node_.is_stopping) {
-      const uint64_t seen_wake_count = wake_count_;
-      const auto settings = settings_;
-      lock.unlock();
+    WakeSignal& signal = scope == MaintenanceScope::kHeavy ? heavy_signal_ : light_signal_;
+    for (uint32_t seen_count = signal.get_count(); !node_.is_stopping; seen_count = signal.get_count()) {
       if (scope == MaintenanceScope::kHeavy && !are_idle_workers_enabled_) {
         are_idle_workers_enabled_.wait(false);
-        lock.lock();
-        continue;
-      }
-      const bool has_worked = run_steps(*settings, scope);
-      lock.lock();
-      const auto is_woken = [&]() EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-        return node_.is_stopping || wake_count_ != seen_wake_count;
-      };
-      if (!has_worked) {
-        work_condition_.wait_for(lock, is_poller ? kPollInterval : 10 * kPollInterval, is_woken);
+      } else if (!run_steps(*get_settings(), scope)) {
+        signal.wait_for(seen_count, is_poller ? kPollInterval : 10 * kPollInterval);
       }
     }
     if (is_poller) {
@@ -234,8 +226,8 @@ class VectorManager::State {
     const auto finish_step = [&](bool has_worked) {
       if (has_worked && scope == MaintenanceScope::kHeavy) {
         last_heavy_step_time_ = Clock::now();
-      }
-      if (has_worked) {
+        heavy_signal_.wake_all();
+      } else if (has_worked) {
         wake_workers();
       }
       return has_worked;
@@ -288,13 +280,13 @@ class VectorManager::State {
   NodeContext node_;
 
   Mutex mutex_;
-  std::condition_variable work_condition_;
   std::condition_variable stop_condition_;
-  uint64_t wake_count_ GUARDED_BY(mutex_) = 0;
   std::shared_ptr<const proto::SpaceSettings> settings_ GUARDED_BY(mutex_) =
       std::make_shared<const proto::SpaceSettings>();
   std::map<ShardId, std::weak_ptr<ManagedReplica>> replicas_ GUARDED_BY(mutex_);
 
+  WakeSignal light_signal_;  // Also for the poller.
+  WakeSignal heavy_signal_;
   std::atomic<TimePoint> last_heavy_step_time_{};
   // The workers of MaintenanceScope::kHeavy run only while there is such work.
   std::atomic<bool> are_idle_workers_enabled_ = false;

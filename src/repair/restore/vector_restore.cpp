@@ -194,7 +194,8 @@ bool run_restore_step(SpaceVectors& vectors, SourceComparison& comparison, Donor
     if (!range) {
       break;
     }
-    if (RangeRestorer& restorer = waiting_restorers.emplace_back(vectors, comparison, donors, *range, claimed);
+    if (RangeRestorer& restorer =
+            waiting_restorers.emplace_back(vectors, comparison, donors, *range, claimed);
         !restorer.is_waiting_for_donor()) {
       restorer.finish_range();
       waiting_restorers.pop_back();
