@@ -13,6 +13,19 @@ namespace {
 
 // A step opens this many ranges before it waits for a donor, so that its work covers the round trips.
 constexpr size_t kMaxOpenRangeCount = 6;
+// A large restore without a drift claims and releases that many at once, because each access to the tracker
+// waits for another thread's insertion into the index.
+constexpr uint64_t kMinBatchedVersionCount = 64 * VersionSet::kChunkSize;
+
+struct ClaimedRange {
+  VersionRange range;
+  std::vector<Version> versions;
+};
+
+struct FinishedRange {
+  VersionRange range;
+  bool is_restored;
+};
 
 // The restoration of one claimed range. Versions that it does not complete stay pending.
 class RangeRestorer {
@@ -34,20 +47,15 @@ class RangeRestorer {
 
   bool is_waiting_for_donor() const { return copy_ && copy_->has_open_request(); }
 
-  // Copies or embeds the remaining vectors, and releases the range.
-  void finish_range() {
+  // Copies or embeds the remaining vectors. The caller has to release the range.
+  FinishedRange finish_range() {
     const Result<bool> is_restored = copy_ ? reembed(copy_->finish_copy()) : false;
     if (!is_restored) {
       vectors_.get_replica().report_source_damage(is_restored.error());
     } else if (*is_restored) {
       vectors_.count_damage_on_disk(damaged_count_);
     }
-    vectors_.update_tracker([&](RepairTracker& tracker) {
-      tracker.get_pending().release(range_);
-      if (!is_restored.value_or(false)) {
-        tracker.postpone(Clock::now());
-      }
-    });
+    return {range_, is_restored.value_or(false)};
   }
 
  private:
@@ -175,36 +183,64 @@ class RangeRestorer {
   size_t damaged_count_ = 0;
 };
 
+std::vector<ClaimedRange> claim_ranges(SpaceVectors& vectors) {
+  ReplicaContext& replica = vectors.get_replica();
+  const ChunkRanking ranking = replica.get_role().get_ranking();
+  std::vector<ClaimedRange> claims;
+  vectors.update_tracker([&](RepairTracker& tracker) {
+    const bool is_batched =
+        !tracker.needs_repair_grant() && tracker.get_pending().get_size() >= kMinBatchedVersionCount;
+    while (claims.size() < (is_batched ? kMaxOpenRangeCount : 1)) {
+      const std::optional<VersionRange> range =
+          tracker.claim_pending(replica.may_repair(), Clock::now(), ranking);
+      if (!range) {
+        return;
+      }
+      claims.push_back({*range, tracker.get_pending().list_claimed(*range)});
+    }
+  });
+  return claims;
+}
+
+void release_ranges(SpaceVectors& vectors, std::span<const FinishedRange> ranges) {
+  vectors.update_tracker([&](RepairTracker& tracker) {
+    for (const auto& [range, is_restored] : ranges) {
+      tracker.get_pending().release(range);
+      if (!is_restored) {
+        tracker.postpone(Clock::now());
+      }
+    }
+  });
+}
+
 }  // namespace
 
 bool run_restore_step(SpaceVectors& vectors, SourceComparison& comparison, DonorTable& donors) {
-  ReplicaContext& replica = vectors.get_replica();
-  const ChunkRanking ranking = replica.get_role().get_ranking();
   std::list<RangeRestorer> waiting_restorers;
-  size_t range_count = 0;
+  std::vector<FinishedRange> finished_ranges;
   do {
-    std::optional<VersionRange> range;
-    std::vector<Version> claimed;
-    vectors.update_tracker([&](RepairTracker& tracker) {
-      range = tracker.claim_pending(replica.may_repair(), Clock::now(), ranking);
-      if (range) {
-        claimed = tracker.get_pending().list_claimed(*range);
-      }
-    });
-    if (!range) {
+    const std::vector<ClaimedRange> claims = claim_ranges(vectors);
+    if (claims.empty()) {
       break;
     }
-    if (RangeRestorer& restorer =
-            waiting_restorers.emplace_back(vectors, comparison, donors, *range, claimed);
-        !restorer.is_waiting_for_donor()) {
-      restorer.finish_range();
-      waiting_restorers.pop_back();
+    for (const auto& [range, versions] : claims) {
+      if (RangeRestorer& restorer =
+              waiting_restorers.emplace_back(vectors, comparison, donors, range, versions);
+          !restorer.is_waiting_for_donor()) {
+        finished_ranges.push_back(restorer.finish_range());
+        waiting_restorers.pop_back();
+      }
     }
-  } while (++range_count < kMaxOpenRangeCount && !waiting_restorers.empty());
+  } while (!waiting_restorers.empty() &&
+           waiting_restorers.size() + finished_ranges.size() < kMaxOpenRangeCount);
   for (RangeRestorer& restorer : waiting_restorers) {
-    restorer.finish_range();
+    finished_ranges.push_back(restorer.finish_range());
   }
-  return range_count > 0;
+  if (finished_ranges.empty()) {
+    return false;
+  }
+  release_ranges(vectors, finished_ranges);
+  return true;
 }
 
 }  // namespace driftless
