@@ -12,7 +12,8 @@ namespace driftless {
 // A writer calls compute_write_delay() after each this many bytes of log entries.
 inline constexpr size_t kWriteDelayIntervalBytes = size_t{256} << 10;
 
-// Returns the size of the table files above the last levels, beyond what finished compactions leave there.
+// Returns the size of the table files that finished compactions would not leave: the excess of the upper
+// levels, and the obsolete files that RocksDB keeps while an older compaction or iterator exists.
 uint64_t measure_compaction_backlog(const Tables& tables);
 
 Duration compute_write_delay(uint64_t backlog_bytes);

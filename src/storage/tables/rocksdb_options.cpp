@@ -83,7 +83,7 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
   options.max_write_buffer_number = 3;
   // With this limit, RocksDB would run one compaction at a time until they lag.
   options.soft_pending_compaction_bytes_limit = 0;
-  options.level_compaction_dynamic_level_bytes = table != Table::kIds;
+  options.level_compaction_dynamic_level_bytes = true;
   if (table == Table::kRecords || table == Table::kState) {
     // A flushed table spans all shards, so each compaction of level 0 rewrites the whole base level.
     options.max_bytes_for_level_base = 32 * kMebibyte;
@@ -98,12 +98,12 @@ rocksdb::ColumnFamilyOptions make_family_options(Table table, std::shared_ptr<ro
     enable_append_compaction(options);
   }
   if (table == Table::kIds) {
-    // IDs arrive in any order, so levels would rewrite each more often than merging runs of equal size does.
-    options.compaction_style = rocksdb::kCompactionStyleUniversal;
+    // RocksDB deletes no file that is newer than the oldest running compaction. Merging whole runs of IDs
+    // would rewrite them less often, but takes minutes, in which a load leaves gigabytes of obsolete files.
     options.level0_file_num_compaction_trigger = 6;
-    options.compaction_options_universal.min_merge_width = 3;
-    options.compaction_options_universal.size_ratio = 20;
-    options.compaction_options_universal.max_size_amplification_percent = 100;
+    options.max_bytes_for_level_base = 24 * kMebibyte;
+    options.max_bytes_for_level_multiplier = 5;
+    options.target_file_size_base = 2 * kMebibyte;
   }
   options.compression = rocksdb::kNoCompression;
   if (table == Table::kIds || table == Table::kState) {
