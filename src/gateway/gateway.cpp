@@ -33,9 +33,10 @@ std::vector<EventLoop*> select_http_loops(const std::vector<std::unique_ptr<Even
   return http_loops;
 }
 
-AccessOptions make_access_options(const GatewayOptions& options) {
+AccessOptions make_access_options(const GatewayOptions& options, std::vector<EventLoop*> http_loops) {
   const auto address = split_address(options.http_address);
   return {.audit_directory = options.data_directory / "audit",
+          .http_loops = std::move(http_loops),
           .uses_tls = options.http_tls != nullptr,
           .listens_on_loopback = address && is_loopback_host(address->host),
           .oidc = options.oidc};
@@ -63,7 +64,7 @@ Gateway::Gateway(GatewayOptions options)
                schema_cache_},
       search_service_(context_, options_.credentials, options_.search, loops_, search_sample_),
       key_cache_(options_.name, rpc_loop_, control_client_, options_.credentials),
-      access_control_(make_access_options(options_), key_cache_),
+      access_control_(make_access_options(options_, select_http_loops(loops_)), key_cache_),
       rpc_server_(rpc_loop_, options_.credentials, options_.name),
       http_server_(select_http_loops(loops_), std::bind_front(&Router::dispatch_request, &router_),
                    options_.http_tls, std::bind_front(&Router::check_head, &router_), &workers_,

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kSyncDelay = std::chrono::milliseconds(20);
 constexpr Duration kExpiryInterval = std::chrono::milliseconds(250);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr Duration kMaxQuickWriteTime = std::chrono::milliseconds(1);
+constexpr Duration kMaxLoopBlockTime = std::chrono::milliseconds(50);
 
 // Beyond these sync lags, every line waits for its sync, the log is unhealthy, and new lines are refused.
 constexpr Duration kMaxAcknowledgedLag = std::chrono::seconds(1);
@@ -31,10 +33,12 @@ Status make_stall_error() {
 
 }  // namespace
 
-AuditLog::AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {
+AuditLog::AuditLog(std::filesystem::path directory, std::vector<EventLoop*> writing_loops)
+    : directory_(std::move(directory)), writing_loops_(std::move(writing_loops)) {
   prometheus::Gauge& failing_gauge =
       get_gauge("gateway_audit_log_failing", "1 while the audit log cannot be written or synced");
   timer_loop_.post_periodically(kExpiryInterval, [this, &failing_gauge] {
+    standby_.replace_blocked_thread(kMaxLoopBlockTime);
     expire_waiters();
     failing_gauge.Set(check_health() ? 0 : 1);
   });
@@ -99,13 +103,36 @@ Status AuditLog::check_health() const {
 
 void AuditLog::enqueue_line(std::string_view fields, AuditDurability durability, Waiter waiter) {
   const std::string time = absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone());
-  if (unwritten_lines_.empty()) {
-    write_loop_.post([this] { write_lines(); });
+  const auto loop = std::ranges::find_if(writing_loops_, &EventLoop::is_current_thread);
+  if (loop != writing_loops_.end() && durability == AuditDurability::kWritten && is_disk_quick_) {
+    (*loop)->post([this, loop = *loop] { write_on_caller(*loop); });
+  } else {
+    post_write();
   }
   waiters_.emplace(++line_count_, std::move(waiter));
   unwritten_lines_.push_back({line_count_, time.substr(0, time.find('T')),
                               fmt::format("{{\"format_version\":2,\"time\":\"{}\"{}}}\n", time, fields),
                               durability});
+}
+
+void AuditLog::post_write() {
+  if (!std::exchange(is_write_posted_, true)) {
+    write_loop_.post([this] {
+      const std::scoped_lock write_lock(write_mutex_);
+      MutexLock lock(mutex_);
+      is_write_posted_ = false;
+      lock.unlock();
+      write_lines();
+    });
+  }
+}
+
+void AuditLog::write_on_caller(EventLoop& loop) {
+  if (const std::unique_lock write_lock(write_mutex_, std::try_to_lock); write_lock && is_disk_quick_) {
+    standby_.run_blocking_call(loop, [this] { write_lines(); });
+  } else if (const MutexLock lock(mutex_); !unwritten_lines_.empty()) {
+    post_write();
+  }
 }
 
 Duration AuditLog::get_sync_lag() const {
@@ -141,6 +168,10 @@ void AuditLog::write_lines() {
     line.failed_sync_count = failed_sync_count_;
   }
   lock.unlock();
+  if (lines.empty()) {
+    return;
+  }
+  const TimePoint start_time = Clock::now();
   std::map<std::string, std::string> texts_by_date;
   for (const Line& line : lines) {
     texts_by_date[line.date] += line.text;
@@ -148,12 +179,14 @@ void AuditLog::write_lines() {
   std::set<std::shared_ptr<AuditFile>> files;
   for (const auto& [date, text] : texts_by_date) {
     if (const Status status = write_text(date, text); !status) {
+      is_disk_quick_ = false;
       file_.reset();  // Opening it again removes an incomplete line.
       finish_lines(std::move(lines), status);
       return;
     }
     files.insert(file_);
   }
+  is_disk_quick_ = Clock::now() - start_time <= kMaxQuickWriteTime;
 
   Callbacks callbacks;
   lock.lock();
@@ -251,7 +284,7 @@ void AuditLog::probe_after_failure() {
     append_json_string(fields, last_status_.error().message);
     enqueue_line(fields + R"(,"status":503)", AuditDurability::kSynced, {Clock::now()});
   } else if (!failed_lines_.empty()) {
-    write_loop_.post([this] { write_lines(); });
+    post_write();
   }
 }
 

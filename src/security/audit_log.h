@@ -1,12 +1,14 @@
-// Makes the lines of the audit log durable. Its own threads access the disk, so a stalled disk blocks no
-// caller.
+// Makes the lines of the audit log durable. A stalled disk blocks no caller, and no event loop for longer
+// than a third of a second.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <set>
 #include <vector>
 
-#include "common/concurrency/event_loop.h"
+#include "common/concurrency/loop_standby.h"
 #include "common/concurrency/mutex.h"
 #include "security/audit_file.h"
 #include "security/audit_record.h"
@@ -16,7 +18,9 @@ namespace driftless {
 // Appends to one file per UTC day. Thread-safe.
 class AuditLog {
  public:
-  explicit AuditLog(std::filesystem::path directory);
+  // While the disk is quick, writing_loops write their own kWritten lines, which saves each two handoffs
+  // between threads. They must outlive the log, and stop before it.
+  explicit AuditLog(std::filesystem::path directory, std::vector<EventLoop*> writing_loops = {});
   ~AuditLog() { stop(); }
 
   // fields is a sequence of `,"name":value`. on_done runs once, on any thread. After an error, the line may
@@ -58,7 +62,9 @@ class AuditLog {
   Duration get_sync_lag() const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void finish_lines(std::vector<Line> lines, const Status& status);
 
-  // These run on write_loop_.
+  void post_write() EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void write_on_caller(EventLoop& loop);
+  // These need write_mutex_.
   void write_lines();
   [[nodiscard]] Status write_text(const std::string& date, std::string_view text);
   // Runs on sync_loop_.
@@ -68,9 +74,14 @@ class AuditLog {
   void probe_after_failure();
 
   const std::filesystem::path directory_;
-  std::shared_ptr<AuditFile> file_;  // Used by write_loop_ only.
+  const std::vector<EventLoop*> writing_loops_;
+  std::mutex write_mutex_;  // Precedes mutex_, and guards file_.
+  std::shared_ptr<AuditFile> file_;
+  std::atomic<bool> is_disk_quick_ = false;  // By the last write.
+  LoopStandby standby_;
   mutable Mutex mutex_;
   Status last_status_ GUARDED_BY(mutex_);
+  bool is_write_posted_ GUARDED_BY(mutex_) = false;  // To write_loop_.
   uint64_t line_count_ GUARDED_BY(mutex_) = 0;
   uint64_t failed_sync_count_ GUARDED_BY(mutex_) = 0;
   Status last_sync_error_ GUARDED_BY(mutex_);

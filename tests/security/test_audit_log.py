@@ -127,6 +127,19 @@ def test_gateway_refuses_reads_and_is_not_ready_until_its_disk_recovers(
     client.send_request(*SEARCH).expect_json()
 
 
+def test_search_whose_own_write_stalls_is_refused_and_blocks_no_other_request(cluster, faults, secret):
+    client = connect(cluster, secret)
+    for _ in range(20):
+        client.send_request(*SEARCH).expect_json()
+    faults.set_rule("write", ".jsonl", 0)
+    assert "audit log" in client.send_request(*SEARCH).expect_error(503)
+    for _ in range(8):  # New connections go to each of the gateway's threads in turn.
+        connect(cluster, secret).send_request("GET", "/healthz").expect_json()
+    faults.clear_rule()
+    wait_for_readiness_status(cluster, 200)
+    client.send_request(*SEARCH).expect_json()
+
+
 def test_line_of_an_answered_search_is_written_again_after_a_failed_sync(cluster, faults, secret):
     faults.set_rule("sync", ".jsonl", errno.EIO)
     connect(cluster, secret).send_request(*SEARCH).expect_json()

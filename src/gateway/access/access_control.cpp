@@ -115,7 +115,7 @@ void add_wall_guard(const KeyCache& keys, const HttpRequest& request, const KeyG
 AccessControl::AccessControl(AccessOptions options, const KeyCache& keys)
     : options_(std::move(options)),
       keys_(keys),
-      audit_log_(options_.audit_directory),
+      audit_log_(options_.audit_directory, options_.http_loops),
       identity_provider_(
           options_.oidc.rules.issuer.empty() ? nullptr : std::make_unique<IdentityProvider>(options_.oidc)) {}
 
