@@ -46,6 +46,7 @@ int run_command_line(int argc, char** argv) {
   add_drift_command(app);
   add_space_commands(app);
   add_nodes_commands(app);
+  add_shards_commands(app);
   add_fault_command(app);
   add_security_commands(app);
   add_bench_commands(app);

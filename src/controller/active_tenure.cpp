@@ -110,7 +110,7 @@ Status ActiveTenure::load_records() {
   const proto::ClusterRecord& cluster = records->front().cluster();
   options_.credentials.membership.set_cluster_id(cluster.cluster_id());
   spdlog::info("active for cluster {}: shard_count={} replica_count={} space={}", cluster.cluster_id(),
-               cluster.shard_count(), cluster.replica_count(),
+               cluster.shard_count() + cluster.shard_map().switched_split_count(), cluster.replica_count(),
                format_space_id(SpaceId{cluster.spaces().active().space()}));
   const MutexLock lock(mutex_);
   coordinator_.emplace(coordinator_options, generate_random_id(), *records);

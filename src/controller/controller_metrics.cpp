@@ -23,7 +23,10 @@ void publish_shard_metrics(const ClusterModel& model) {
                                                   {"unreachable", 0}};
   std::map<std::string_view, size_t> condition_counts;
   size_t grant_count = 0;
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
+    if (model.shard_map.is_pending_child(shard.get_id())) {
+      continue;
+    }
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       ++state_counts[get_state_name(replica)];
     }

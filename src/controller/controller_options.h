@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "controller/coordinator/coordinator.h"
+#include "controller/planning/shard_splits.h"
 #include "membership/etcd_client.h"
 #include "rpc/credentials.h"
 
 namespace driftless {
 
-inline constexpr uint32_t kMaxShardCount = 4096;
 inline constexpr uint32_t kMaxReplicaCount = 7;
 
 struct ControllerOptions {

@@ -61,8 +61,12 @@ json::value format_optional_space(uint64_t space) {
 
 json::object format_cluster_state(const ClusterView& view, const proto::ClusterTotals& totals) {
   json::array shards;
-  for (size_t shard = 0; shard < view.routes.size(); ++shard) {
-    shards.push_back(format_shard(shard, view.routes[shard]));
+  json::array auxiliary_shards;
+  for (uint32_t number = 0; number < view.routes.size(); ++number) {
+    if (const ShardId shard{number}; !view.shard_map.is_removed(shard)) {
+      const bool has_keys = !view.shard_map.is_split(shard) && !view.shard_map.is_pending_child(shard);
+      (has_keys ? shards : auxiliary_shards).push_back(format_shard(number, view.routes[number]));
+    }
   }
   const proto::SpaceSettings& spaces = view.settings.spaces();
   return {{"space", format_optional_space(spaces.active().space())},
@@ -76,7 +80,8 @@ json::object format_cluster_state(const ClusterView& view, const proto::ClusterT
           {"nodes", format_members(view, proto::ROLE_NODE)},
           {"gateways", format_members(view, proto::ROLE_GATEWAY)},
           {"controllers", format_members(view, proto::ROLE_CONTROLLER)},
-          {"shards", std::move(shards)}};
+          {"shards", std::move(shards)},
+          {"auxiliary_shards", std::move(auxiliary_shards)}};
 }
 
 }  // namespace driftless

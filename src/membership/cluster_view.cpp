@@ -52,19 +52,26 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
   }
   view_version = update.view_version();
   if (update.has_settings()) {
-    proto::ShardMap known_map = settings.shard_map();
+    const proto::ShardMap known_map = settings.shard_map();
     settings = update.settings();
-    if (known_map.version() > settings.shard_map().version()) {
-      *settings.mutable_shard_map() = std::move(known_map);
+    if (known_map.version() != 0) {
+      merge_shard_map(*settings.mutable_shard_map(), known_map);
     }
-    shard_map = settings.has_shard_map() ? ShardMap::decode(settings.shard_map()).value()
-                                         : ShardMap::create_legacy(settings.shard_count());
+    shard_map = decode_shard_map(settings.shard_map(), settings.shard_count());
+    const auto is_removed = [this](const auto& entry) { return shard_map.is_removed(entry.first); };
+    std::erase_if(assignments, is_removed);
+    std::erase_if(commits, is_removed);
   }
   for (const proto::Member& member : update.members()) {
     members[member.name()] = member;
   }
   for (const proto::ShardAssignment& assignment : update.assignments()) {
-    proto::ShardAssignment& known = assignments[ShardId{assignment.configuration().shard()}];
+    const ShardId shard{assignment.configuration().shard()};
+    if (shard_map.is_removed(shard)) {
+      continue;
+    }
+    proto::ShardAssignment& known = assignments[shard];
+    known.set_requested_split_stage(assignment.requested_split_stage());
     known.set_has_repair_grant(assignment.has_repair_grant());
     known.clear_requested_floors();
     if (assignment.has_requested_floors()) {
@@ -72,8 +79,11 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
     }
     apply_configuration(assignment.configuration());
   }
+  while ((!routes.empty() || !update.routes().empty()) && routes.size() < shard_map.get_shard_id_limit()) {
+    const size_t number = routes.size();
+    routes.emplace_back().set_shard(number);
+  }
   for (const proto::ShardRoute& route : update.routes()) {
-    routes.resize(settings.shard_count());
     routes.at(route.shard()) = route;
   }
   for (const auto& [shard, point] : update.commits()) {
@@ -82,6 +92,9 @@ void ClusterView::apply_update(const proto::ViewUpdate& update) {
 }
 
 bool ClusterView::apply_commit(ShardId shard, LogPoint point) {
+  if (shard_map.is_removed(shard)) {
+    return false;
+  }
   LogPoint& known = commits[shard];
   return std::exchange(known, std::max(known, point)) < point;
 }
@@ -89,7 +102,8 @@ bool ClusterView::apply_commit(ShardId shard, LogPoint point) {
 bool ClusterView::apply_configuration(const proto::ShardConfiguration& configuration) {
   const ShardId shard{configuration.shard()};
   const auto known = assignments.find(shard);
-  if (!is_newer(configuration, known == assignments.end() ? proto::ShardConfiguration::default_instance()
+  if (shard_map.is_removed(shard) ||
+      !is_newer(configuration, known == assignments.end() ? proto::ShardConfiguration::default_instance()
                                                           : known->second.configuration())) {
     return false;
   }
@@ -129,6 +143,7 @@ void ClusterView::add_known_decisions(const ClusterView* current_view,
   const bool is_complete = request.base_sequence() == 0;
   if (is_complete) {
     *request.mutable_known_spaces() = settings.spaces();
+    *request.mutable_known_shard_map() = settings.shard_map();
     for (const auto& [name, member] : members) {
       *request.add_known_members() = member;
     }

@@ -25,13 +25,14 @@ struct ClusterView {
   uint64_t tenure = 0;
   uint64_t view_version = 0;
   proto::ClusterSettings settings;
-  // Decoded from settings. Its version never decreases, not even after a rollback of etcd.
+  // Decoded from settings. It never goes back, not even after a rollback of etcd.
   ShardMap shard_map;
   // Nodes, gateways and controllers, including this process, by name.
   std::map<std::string, proto::Member, std::less<>> members;
   // On a node: the shards that it hosts or has hosted, and those that it reports.
   std::map<ShardId, proto::ShardAssignment> assignments;
-  // On a gateway: one for each shard, by shard number. A route has no replicas until the shard is placed.
+  // On a gateway: one for each shard, by shard number. A route has no replicas until the shard is placed, and
+  // after it is removed.
   std::vector<proto::ShardRoute> routes;
   // The last entry of each shard that this process knows to be committed. No shard restarts without it.
   std::map<ShardId, LogPoint> commits;

@@ -7,6 +7,7 @@
 #include "common/metrics.h"
 #include "common/random_id.h"
 #include "common/text.h"
+#include "node/split_service.h"
 #include "replica/io/damaged_databases.h"
 #include "replica/io/foreign_files.h"
 
@@ -219,9 +220,11 @@ Status ErasureService::fence_replicas(Pass& pass) {
       last_positions[driver->get_shard()] = get_replica_status(*driver).last_position;
       std::promise<bool> is_fenced;
       fences[driver->get_shard()] = is_fenced.get_future();
-      driver->fence([is_fenced = std::move(is_fenced)](const Result<ReplicaDataPointer>& data) mutable {
-        is_fenced.set_value(data.has_value());
-      });
+      driver->fence(
+          [is_fenced = std::move(is_fenced)](const Result<ReplicaDataPointer>& data) mutable {
+            is_fenced.set_value(data.has_value());
+          },
+          ReadScope::kAnyShard);
     }
   });
   std::set<ShardId> lagging_shards;
@@ -239,6 +242,17 @@ Status ErasureService::fence_replicas(Pass& pass) {
   }
   if (!lagging_shards.empty()) {
     pass.blockers.push_back(make_wait("not in sync with a majority", lagging_shards));
+  }
+  std::set<ShardId> splitting_shards;
+  run_on_loop(loop_, [&] {
+    for (const ReplicaDriver* driver : host_.list_replicas()) {
+      if (driver->get_data() && delays_erasure(*driver, host_.get_shard_map())) {
+        splitting_shards.insert(driver->get_shard());
+      }
+    }
+  });
+  if (!splitting_shards.empty()) {
+    pass.blockers.push_back(make_wait("being split", splitting_shards));
   }
   return wait_for_logged_entries(pass, std::move(last_positions));
 }

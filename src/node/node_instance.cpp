@@ -70,6 +70,7 @@ NodeInstance::~NodeInstance() {
   erasure_service_.stop();
   migration_service_.stop();
   damaged_passage_service_.stop();
+  split_service_.stop();
   host_.stop();
   vector_manager_.stop();
   drift_.stop();
@@ -168,6 +169,7 @@ proto::MemberReport NodeInstance::collect_report() {
     }
   }
   floor_service_.add_to_report(report);
+  split_service_.add_to_report(report);
   drift_.add_to_report(report);
   return report;
 }
@@ -189,6 +191,7 @@ void NodeInstance::apply_view(const ClusterViewPointer& view, std::span<const Sh
   loop_.post([this, view, shards = std::vector(changed_shards.begin(), changed_shards.end())] {
     host_.set_view(view, shards);
     floor_service_.refresh_floors();
+    split_service_.refresh_splits();
   });
 }
 

@@ -16,6 +16,7 @@
 #include "node/sample_service.h"
 #include "node/schema_service.h"
 #include "node/shutdown_handover.h"
+#include "node/split_service.h"
 #include "node/suspension_monitor.h"
 #include "node/warm_up_tracker.h"
 #include "node/write_service.h"
@@ -65,6 +66,7 @@ class NodeInstance {
   SchemaService schema_service_;
   ExportService export_service_;
   FloorService floor_service_{host_, loop_, [this] { control_.request_heartbeat(); }};
+  SplitService split_service_{host_, loop_, [this] { control_.request_heartbeat(); }};
   FieldValueService field_value_service_{host_};
   DamagedPassageService damaged_passage_service_{host_, loop_};
   MigrationService migration_service_{host_, loop_, options_.credentials};

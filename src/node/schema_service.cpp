@@ -1,5 +1,6 @@
 #include "node/schema_service.h"
 
+#include "placement/floor_shard.h"
 #include "schema/schema_state.h"
 
 namespace driftless {
@@ -101,18 +102,25 @@ void SchemaService::read_fenced(uint32_t shard, ThreadPool& pool,
     respond(make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", shard));
     return;
   }
-  driver->fence([&pool, read = std::move(read), respond = driver->withhold_until_stable(std::move(respond))](
-                    Result<ReplicaDataPointer> fenced) mutable {
-    pool.submit([fenced = std::move(fenced), read = std::move(read), respond = std::move(respond)]() mutable {
-      respond(fenced
-                  .and_then([](const ReplicaDataPointer& data) {
-                    return data->access_store([](const ShardStore& store) {
-                      return Result<std::shared_ptr<const ShardView>>(store.create_view());
-                    });
-                  })
-                  .and_then([&](const std::shared_ptr<const ShardView>& view) { return read(*view); }));
-    });
-  });
+  // The authoritative schema stays in its shard after a split.
+  const ReadScope scope = std::is_same_v<Response, proto::SchemaState> && ShardId{shard} == kSchemaShard
+                              ? ReadScope::kAnyShard
+                              : ReadScope::kPassages;
+  driver->fence(
+      [&pool, read = std::move(read), respond = driver->withhold_until_stable(std::move(respond), scope)](
+          Result<ReplicaDataPointer> fenced) mutable {
+        pool.submit([fenced = std::move(fenced), read = std::move(read),
+                     respond = std::move(respond)]() mutable {
+          respond(fenced
+                      .and_then([](const ReplicaDataPointer& data) {
+                        return data->access_store([](const ShardStore& store) {
+                          return Result<std::shared_ptr<const ShardView>>(store.create_view());
+                        });
+                      })
+                      .and_then([&](const std::shared_ptr<const ShardView>& view) { return read(*view); }));
+        });
+      },
+      scope);
 }
 
 }  // namespace driftless

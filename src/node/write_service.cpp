@@ -6,6 +6,7 @@
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
+#include "replication/split_state.h"
 
 namespace driftless {
 namespace {
@@ -76,7 +77,11 @@ Result<ReplicaDriver*> WriteService::find_primary(ShardId shard) const {
 }
 
 Result<proto::WriteTicket> WriteService::issue_ticket(const proto::WriteTicketRequest& request) {
-  return find_primary(ShardId{request.shard()}).map([&](const ReplicaDriver* driver) {
+  const Result<ReplicaDriver*> primary = find_primary(ShardId{request.shard()});
+  DRIFTLESS_RETURN_IF_ERROR(primary);
+  // The entry would be rejected.
+  DRIFTLESS_RETURN_IF_ERROR(check_split_permits_writes(*(*primary)->get_data()->store->share_state()));
+  return primary.map([&](const ReplicaDriver* driver) {
     ShardWrites& writes = shards_[driver->get_shard()];
     run_ready_actions(writes);
     const TimePoint expiry_time = Clock::now() + std::chrono::milliseconds(request.hold_ms());

@@ -5,8 +5,10 @@
 
 namespace driftless {
 
-// A split or a move of the key range must leave the floors under this ID.
+// After its split it stays, without passages.
 inline constexpr ShardId kFloorShard{0};
+// Has the authoritative schema.
+inline constexpr ShardId kSchemaShard = kFloorShard;
 
 // With fewer replicas no failure leads to an eviction, so such clusters store no floors, and always fence.
 inline constexpr uint32_t kMinReplicaCountForFloors = 3;

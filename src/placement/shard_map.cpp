@@ -1,11 +1,10 @@
 #include "placement/shard_map.h"
 
 #include <algorithm>
-#include <map>
-#include <vector>
 
 #include "common/hash.h"
 #include "common/passages/document_id.h"
+#include "placement/floor_shard.h"
 #include "proto/shard_map.pb.h"
 
 namespace driftless {
@@ -14,59 +13,37 @@ struct ShardMap::Contents {
   uint64_t version = 0;
   uint32_t bucket_count = 0;
   bool is_migrating = false;
-  // By bucket and first hash, for the buckets that have been split.
-  std::map<std::pair<uint32_t, uint64_t>, ShardId> split_ranges;
-  std::vector<ShardId> shards;
-
-  bool is_split(uint32_t bucket) const { return split_ranges.contains({bucket, 0}); }
-
-  // Derives `shards` from the other fields.
-  static std::shared_ptr<const Contents> complete(Contents contents) {
-    contents.shards.clear();
-    for (uint32_t bucket = 0; bucket < contents.bucket_count; ++bucket) {
-      if (!contents.is_split(bucket)) {
-        contents.shards.push_back(ShardId{bucket});
-      }
-    }
-    for (const auto& [start, shard] : contents.split_ranges) {
-      contents.shards.push_back(shard);
-    }
-    std::ranges::sort(contents.shards);
-    return std::make_shared<const Contents>(std::move(contents));
-  }
+  SplitCounts splits;
+  std::vector<ShardId> shards;  // Derived from the other fields.
 };
+
+ShardMap::ShardMap(Contents contents) {
+  contents.shards.resize(contents.bucket_count + contents.splits.switched);
+  std::ranges::generate(contents.shards,
+                        [number = contents.splits.switched]() mutable { return ShardId{number++}; });
+  contents_ = std::make_shared<const Contents>(std::move(contents));
+}
 
 ShardMap::ShardMap() : ShardMap(0) {}
 
-ShardMap::ShardMap(uint32_t shard_count)
-    : contents_(Contents::complete({.version = 1, .bucket_count = shard_count})) {}
+ShardMap::ShardMap(uint32_t shard_count) : ShardMap(Contents{.version = 1, .bucket_count = shard_count}) {}
 
 ShardMap ShardMap::create_legacy(uint32_t shard_count) {
-  return ShardMap(Contents::complete({.version = 0, .bucket_count = shard_count}));
+  return ShardMap(Contents{.version = 0, .bucket_count = shard_count});
 }
 
 Result<ShardMap> ShardMap::decode(const proto::ShardMap& message) {
-  Contents contents{.version = message.version(),
-                    .bucket_count = message.bucket_count(),
-                    .is_migrating = message.is_migrating()};
-  for (const proto::ShardRange& range : message.split_ranges()) {
-    const bool is_new =
-        contents.split_ranges.emplace(std::pair(range.bucket(), range.first_hash()), ShardId{range.shard()})
-            .second;
-    if (!is_new || range.bucket() >= contents.bucket_count || range.shard() < contents.bucket_count ||
-        !contents.is_split(range.bucket())) {
-      return make_error(ErrorCode::kCorruption,
-                        "shard map {} has an invalid range: bucket={}, first_hash={}, shard={}",
-                        contents.version, range.bucket(), range.first_hash(), range.shard());
-    }
+  const SplitCounts splits{message.started_split_count(), message.switched_split_count(),
+                           message.finished_split_count()};
+  if (splits.switched > splits.started || splits.finished > splits.switched) {
+    return make_error(ErrorCode::kCorruption,
+                      "the shard map has invalid split counts: started={}, switched={}, finished={}",
+                      splits.started, splits.switched, splits.finished);
   }
-  ShardMap map(Contents::complete(std::move(contents)));
-  if (const auto duplicate = std::ranges::adjacent_find(map.get_shards());
-      duplicate != map.get_shards().end()) {
-    return make_error(ErrorCode::kCorruption, "shard map {} has two ranges of shard {}", map.get_version(),
-                      to_underlying(*duplicate));
-  }
-  return map;
+  return ShardMap(Contents{.version = message.version(),
+                           .bucket_count = message.bucket_count(),
+                           .is_migrating = message.is_migrating(),
+                           .splits = splits});
 }
 
 proto::ShardMap ShardMap::encode() const {
@@ -74,12 +51,9 @@ proto::ShardMap ShardMap::encode() const {
   message.set_version(contents_->version);
   message.set_bucket_count(contents_->bucket_count);
   message.set_is_migrating(contents_->is_migrating);
-  for (const auto& [start, shard] : contents_->split_ranges) {
-    proto::ShardRange& range = *message.add_split_ranges();
-    range.set_bucket(start.first);
-    range.set_first_hash(start.second);
-    range.set_shard(to_underlying(shard));
-  }
+  message.set_started_split_count(contents_->splits.started);
+  message.set_switched_split_count(contents_->splits.switched);
+  message.set_finished_split_count(contents_->splits.finished);
   return message;
 }
 
@@ -95,25 +69,8 @@ std::span<const ShardId> ShardMap::get_shards() const {
   return contents_->shards;
 }
 
-// A split adds greater IDs than it removes, so the greatest one is always in use.
 uint32_t ShardMap::get_shard_id_limit() const {
-  return contents_->shards.empty() ? 0 : to_underlying(contents_->shards.back()) + 1;
-}
-
-std::optional<HashRange> ShardMap::find_range(ShardId shard) const {
-  if (const uint32_t bucket = to_underlying(shard); bucket < contents_->bucket_count) {
-    return contents_->is_split(bucket) ? std::nullopt : std::optional(HashRange{.bucket = bucket});
-  }
-  const auto& ranges = contents_->split_ranges;
-  const auto entry = std::ranges::find(ranges, shard, [](const auto& range) { return range.second; });
-  if (entry == ranges.end()) {
-    return std::nullopt;
-  }
-  HashRange range{.bucket = entry->first.first, .first_hash = entry->first.second};
-  if (const auto next = std::next(entry); next != ranges.end() && next->first.first == range.bucket) {
-    range.last_hash = next->first.second - 1;
-  }
-  return range;
+  return contents_->bucket_count + 2 * contents_->splits.started;
 }
 
 ShardId ShardMap::find_passage_shard(std::string_view passage_id) const {
@@ -121,24 +78,100 @@ ShardId ShardMap::find_passage_shard(std::string_view passage_id) const {
 }
 
 ShardId ShardMap::find_document_shard(std::string_view document_id) const {
-  const uint64_t hash = hash_bytes(document_id);
-  const uint32_t bucket = compute_jump_hash(hash, contents_->bucket_count);
-  return contents_->is_split(bucket) ? std::prev(contents_->split_ranges.upper_bound({bucket, hash}))->second
-                                     : ShardId{bucket};
+  return find_shard(hash_bytes(document_id), contents_->splits.switched);
 }
 
-Result<ShardMap> ShardMap::split_shard(ShardId parent) const {
-  const std::optional<HashRange> range = find_range(parent);
-  if (is_migrating() || !range || range->first_hash == range->last_hash) {
-    return make_error(ErrorCode::kInvalidArgument, "shard {} cannot be split in shard map {}",
-                      to_underlying(parent), get_version());
+ShardId ShardMap::find_shard(uint64_t routing_hash, uint32_t split_count) const {
+  ShardId shard{compute_jump_hash(routing_hash, contents_->bucket_count)};
+  for (; to_underlying(shard) < split_count; routing_hash <<= 1U) {
+    shard = get_children(shard)[routing_hash >> 63U];
   }
+  return shard;
+}
+
+const SplitCounts& ShardMap::get_split_counts() const {
+  return contents_->splits;
+}
+
+ShardMap ShardMap::with_split_counts(SplitCounts counts) const {
   Contents contents = *contents_;
-  ++contents.version;
-  const uint64_t middle_hash = range->first_hash + (range->last_hash - range->first_hash) / 2 + 1;
-  contents.split_ranges[{range->bucket, range->first_hash}] = ShardId{get_shard_id_limit()};
-  contents.split_ranges[{range->bucket, middle_hash}] = ShardId{get_shard_id_limit() + 1};
-  return ShardMap(Contents::complete(std::move(contents)));
+  contents.splits = counts;
+  return ShardMap(std::move(contents));
+}
+
+bool ShardMap::is_removed(ShardId shard) const {
+  return to_underlying(shard) < contents_->splits.finished && shard != kFloorShard;
+}
+
+bool ShardMap::is_pending_child(ShardId shard) const {
+  return is_in_unfinished_split(shard) &&
+         to_underlying(shard) >= contents_->bucket_count + 2 * contents_->splits.switched;
+}
+
+bool ShardMap::is_in_unfinished_split(ShardId shard) const {
+  const auto is_splitting = [&splits = contents_->splits](ShardId parent) {
+    return to_underlying(parent) >= splits.finished && to_underlying(parent) < splits.started;
+  };
+  const std::optional<ShardId> parent = find_parent(shard);
+  return is_splitting(shard) || (parent && is_splitting(*parent));
+}
+
+std::vector<ShardId> ShardMap::list_successors(ShardId shard) const {
+  if (!is_split(shard)) {
+    return {shard};
+  }
+  const auto [lower_child, upper_child] = get_children(shard);
+  std::vector<ShardId> shards = list_successors(lower_child);
+  std::ranges::copy(list_successors(upper_child), std::back_inserter(shards));
+  return shards;
+}
+
+uint32_t ShardMap::get_bucket_count() const {
+  return contents_->bucket_count;
+}
+
+std::array<ShardId, 2> ShardMap::get_children(ShardId parent) const {
+  const uint32_t first_number = contents_->bucket_count + 2 * to_underlying(parent);
+  return {ShardId{first_number}, ShardId{first_number + 1}};
+}
+
+std::optional<ShardId> ShardMap::find_parent(ShardId shard) const {
+  if (to_underlying(shard) < contents_->bucket_count || contents_->bucket_count == 0) {
+    return std::nullopt;
+  }
+  return ShardId{(to_underlying(shard) - contents_->bucket_count) / 2};
+}
+
+bool ShardMap::is_self_or_ancestor(ShardId ancestor, ShardId shard) const {
+  const std::optional<ShardId> parent = find_parent(shard);
+  return shard == ancestor || (shard > ancestor && parent && is_self_or_ancestor(ancestor, *parent));
+}
+
+double ShardMap::compute_key_share(ShardId shard) const {
+  const std::optional<ShardId> parent = find_parent(shard);
+  return parent ? compute_key_share(*parent) / 2 : 1.0 / contents_->bucket_count;
+}
+
+// A shard is among those of the map that has split all lower IDs.
+bool ShardMap::covers_hash(ShardId shard, uint64_t routing_hash) const {
+  return find_shard(routing_hash, to_underlying(shard)) == shard;
+}
+
+bool ShardMap::covers_passage(ShardId shard, std::string_view passage_id) const {
+  return covers_hash(shard, hash_bytes(get_routing_key(passage_id)));
+}
+
+ShardMap decode_shard_map(const proto::ShardMap& message, uint32_t shard_count) {
+  return message.version() == 0 ? ShardMap::create_legacy(shard_count) : ShardMap::decode(message).value();
+}
+
+bool merge_shard_map(proto::ShardMap& map, const proto::ShardMap& other) {
+  // A migration and a split never overlap, and one split decides nothing about another.
+  proto::ShardMap merged = other.version() > map.version() ? other : map;
+  merged.set_started_split_count(std::max(map.started_split_count(), other.started_split_count()));
+  merged.set_switched_split_count(std::max(map.switched_split_count(), other.switched_split_count()));
+  merged.set_finished_split_count(std::max(map.finished_split_count(), other.finished_split_count()));
+  return std::exchange(map, merged).SerializeAsString() != merged.SerializeAsString();
 }
 
 }  // namespace driftless

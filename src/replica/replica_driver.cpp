@@ -10,6 +10,7 @@
 #include "common/metrics.h"
 #include "common/random_id.h"
 #include "replication/configuration.h"
+#include "replication/split_state.h"
 
 namespace driftless {
 namespace {
@@ -75,7 +76,9 @@ void ReplicaDriver::receive_message(const std::string& sender_node, proto::Repli
 }
 
 void ReplicaDriver::on_timer() {
-  if (is_running()) {
+  if (!is_stopped_ && data_ && !is_handing_over_ && environment_.view->shard_map.is_removed(shard_)) {
+    remove_replica();
+  } else if (is_running()) {
     replica_->on_timer();
     write_next_pack();
     poll_word_index();
@@ -250,11 +253,17 @@ void ReplicaDriver::propose_queued_writes() {
   }
 }
 
-void ReplicaDriver::fence(FenceCallback on_fenced) {
-  add_read(ReadKind::kLinearizable,
-           [this, on_fenced = std::move(on_fenced)](Result<ValidState> state) mutable {
-             on_fenced(state.map([this](ValidState) { return data_; }));
-           });
+Status ReplicaDriver::check_read_scope(ReadScope scope) const {
+  return scope == ReadScope::kPassages && data_ ? check_split_permits_reads(*data_->store->share_state())
+                                                : Status();
+}
+
+void ReplicaDriver::fence(FenceCallback on_fenced, ReadScope scope) {
+  add_read(ReadKind::kLinearizable, [this, scope,
+                                     on_fenced = std::move(on_fenced)](Result<ValidState> state) mutable {
+    on_fenced(
+        state.and_then([&](ValidState) { return check_read_scope(scope); }).map([this] { return data_; }));
+  });
 }
 
 tl::expected<UnstableSuffix, FenceReason> ReplicaDriver::get_unstable_suffix(Epoch floor, PauseId pause) {
@@ -265,8 +274,13 @@ tl::expected<UnstableSuffix, FenceReason> ReplicaDriver::get_unstable_suffix(Epo
   return replica_->get_unstable_suffix(floor);
 }
 
-void ReplicaDriver::post_stability_wait(Callback<void(Status)> on_stable) {
-  environment_.loop.post([self = shared_from_this(), on_stable = std::move(on_stable)]() mutable {
+void ReplicaDriver::post_stability_wait(ReadScope scope, Callback<void(Status)> on_stable) {
+  environment_.loop.post([self = shared_from_this(), scope, on_stable = std::move(on_stable)]() mutable {
+    // A retired shard may have deleted passages during the read.
+    if (const Status status = self->check_read_scope(scope); !status) {
+      on_stable(status);
+      return;
+    }
     // The store changes on another thread, before the Replica hears of it.
     const LogPosition position =
         self->is_running() ? self->replica_->get_status().applying_position : LogPosition{};

@@ -18,6 +18,9 @@ namespace driftless {
 
 class ReplicaDriver;
 
+// A read of passages fails once the shard's children may have later writes.
+enum class ReadScope : uint8_t { kPassages, kAnyShard };
+
 // What the replicas of a node share. Except for the thread-safe members, use it on the loop's thread.
 struct ReplicaEnvironment {
   const ReplicaHostOptions options;
@@ -73,7 +76,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   // A write that is not logged by deadline is dropped.
   void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
   // on_fenced gets data that holds every entry that any replica had applied before this call.
-  void fence(FenceCallback on_fenced);
+  void fence(FenceCallback on_fenced, ReadScope scope = ReadScope::kPassages);
   // For a scan of get_data() as of get_visible_position(). After a success, get_data() is not null.
   void fence_scan(PendingReads::ReadCallback on_fenced) { add_read(ReadKind::kScan, std::move(on_fenced)); }
   // See Replica::get_unstable_suffix. pause is the node's unconfirmed one. After a success, get_data() is not
@@ -83,13 +86,15 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void wait_until_stable(LogPosition position, Duration write_back_delay, Callback<void(Status)> on_stable);
   // For a read after fence(). The returned responder may be called on any thread.
   template <typename Response>
-  Responder<Response> withhold_until_stable(Responder<Response> respond) {
-    return [self = shared_from_this(), respond = std::move(respond)](Result<Response> response) mutable {
-      self->post_stability_wait(
-          [response = std::move(response), respond = std::move(respond)](Status status) mutable {
-            respond(status.and_then([&] { return std::move(response); }));
-          });
-    };
+  Responder<Response> withhold_until_stable(Responder<Response> respond,
+                                            ReadScope scope = ReadScope::kPassages) {
+    return
+        [self = shared_from_this(), scope, respond = std::move(respond)](Result<Response> response) mutable {
+          self->post_stability_wait(
+              scope, [response = std::move(response), respond = std::move(respond)](Status status) mutable {
+                respond(status.and_then([&] { return std::move(response); }));
+              });
+        };
   }
   // Asks all peers for the fences that still lack a majority.
   void broadcast_fences();
@@ -178,7 +183,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
   void close_data(Callback<void()> on_closed);
 
   void propose_queued_writes();
-  void post_stability_wait(Callback<void(Status)> on_stable);
+  [[nodiscard]] Status check_read_scope(ReadScope scope) const;
+  void post_stability_wait(ReadScope scope, Callback<void(Status)> on_stable);
   void add_read(ReadKind kind, PendingReads::ReadCallback on_fenced);
 
   ReplicaEnvironment& environment_;

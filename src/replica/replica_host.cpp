@@ -97,7 +97,7 @@ void ReplicaHost::set_view(ClusterViewPointer view, std::span<const ShardId> cha
 
 void ReplicaHost::open_storage(bool should_quarantine, bool are_packs_handed_over) {
   environment_.maintenance_pool.submit([this, should_quarantine, are_packs_handed_over,
-                                        shard_count = get_shard_count(),
+                                        shard_count = get_shard_map().get_shard_id_limit(),
                                         cluster_id = environment_.view->settings.cluster_id()] {
     // While it is set, corruption concerns one shard, and does not take the node out of service.
     const auto is_checking_shards = std::make_shared<std::atomic<bool>>(false);
@@ -211,8 +211,8 @@ ReplicaDriver* ReplicaHost::find_replica(ShardId shard) const {
 Status ReplicaHost::check_shard_of_id(std::string_view passage_id, ShardId shard) const {
   const ShardMap shard_map = get_shard_map();
   const ShardId expected_shard = shard_map.find_passage_shard(passage_id);
-  // The sender may have the successor of a legacy map already.
-  if (shard != expected_shard && !shard_map.is_legacy()) {
+  // The sender may have the successor of a legacy map already, and may know of more or fewer splits.
+  if (shard != expected_shard && !shard_map.is_legacy() && !shard_map.covers_passage(shard, passage_id)) {
     return make_error(ErrorCode::kClusterMismatch,
                       "an ID was sent to the wrong shard: expected={}, actual={}",
                       to_underlying(expected_shard), to_underlying(shard));
@@ -261,6 +261,11 @@ void ReplicaHost::run_replica_timers() {
       primary_count += status.is_primary ? 1 : 0;
       secondary_count += status.is_serving && !status.is_primary ? 1 : 0;
       unapplied_count += static_cast<double>(status.last_position - status.applied_position);
+    }
+  }
+  for (const ShardId shard : damaged_shards_) {
+    if (environment_.view->shard_map.is_removed(shard)) {
+      discard_damaged_replica(shard);
     }
   }
   primary_gauge.Set(primary_count);

@@ -38,10 +38,6 @@ class ReplicaHost {
   // The first grant starts a check of the tables. If one is damaged, a later grant runs on_failure.
   void handle_rebuild_grant();
 
-  // Of the cluster. Zero before the first view.
-  uint32_t get_shard_count() const {
-    return environment_.view ? environment_.view->settings.shard_count() : 0;
-  }
   // Has no shards before the first view.
   ShardMap get_shard_map() const { return environment_.view ? environment_.view->shard_map : ShardMap(); }
   // Returns null unless this node hosts the shard.

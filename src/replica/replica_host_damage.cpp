@@ -20,7 +20,7 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
   }
   // The move ends the handover of an earlier database.corrupt.
   const std::set<ShardId> shards =
-      list_pending_handovers(environment_.options.data_directory, get_shard_count());
+      list_pending_handovers(environment_.options.data_directory, get_shard_map().get_shard_id_limit());
   {
     const MutexLock lock(published_mutex_);
     quarantined_shards_ = shards;
@@ -41,7 +41,7 @@ void ReplicaHost::quarantine_when_redundant(TimePoint deadline) {
 // may need this node's replica before it can serve the handover.
 void ReplicaHost::quarantine_database() {
   const std::filesystem::path directory = get_database_path(environment_.options.data_directory);
-  hand_over_packs(directory, list_shards_with_packs(directory, get_shard_count()),
+  hand_over_packs(directory, list_shards_with_packs(directory, get_shard_map().get_shard_id_limit()),
                   [this](const Status& status) { open_storage(true, status.has_value()); });
 }
 
@@ -119,9 +119,11 @@ void ReplicaHost::handle_rebuild_grant() {
 
 void ReplicaHost::discard_damaged_replica(ShardId shard) {
   const auto assignment = environment_.view->assignments.find(shard);
-  if (assignment == environment_.view->assignments.end() ||
-      !is_replica_redundant(assignment->second, environment_.options.name) ||
-      checkpoint_state_ == CheckpointState::kAbsent || !discarding_shards_.insert(shard).second) {
+  const bool is_redundant = assignment == environment_.view->assignments.end()
+                                ? environment_.view->shard_map.is_removed(shard)
+                                : is_replica_redundant(assignment->second, environment_.options.name);
+  if (!is_redundant || checkpoint_state_ == CheckpointState::kAbsent ||
+      !discarding_shards_.insert(shard).second) {
     return;
   }
   hand_over_packs(

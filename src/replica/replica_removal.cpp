@@ -112,7 +112,7 @@ void ReplicaDriver::prepare_snapshot(const std::shared_ptr<ShardStore>& store,
       set_unconfirmed_copy(true, [this, self = shared_from_this(), address] {
         environment_.loop.post([self, address] { self->receive_snapshot(address); });
       });
-    } else if (configuration.primary() == source_node &&
+    } else if (configuration.primary() == source_node && !environment_.view->shard_map.is_removed(shard_) &&
                find_member(configuration.members(), environment_.options.name) != nullptr) {
       prepare_snapshot(store, source_node);
     } else {
@@ -150,7 +150,9 @@ void ReplicaDriver::prepare_removal() {
 }
 
 void ReplicaDriver::remove_replica() {
-  spdlog::info("shard {}: deleting the replica, which has moved to another node", to_underlying(shard_));
+  spdlog::info("shard {}: deleting the replica, {}", to_underlying(shard_),
+               environment_.view->shard_map.is_removed(shard_) ? "because the shard has been split"
+                                                               : "which has moved to another node");
   stop();
   // Without its log, this configuration is the node's only evidence that the shard has had later epochs.
   environment_.view_store.record_configuration(replica_->get_configuration());

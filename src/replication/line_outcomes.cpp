@@ -24,7 +24,8 @@ const proto::DocumentLineOutcome* find_document_line(const proto::LineOutcomes& 
 
 bool has_decided_line(const proto::LineOutcomes& outcomes, const proto::DocumentMutation& document) {
   return std::ranges::any_of(document.lines(), [&](const proto::DocumentLineOutcome& line) {
-    return find_document_line(outcomes, line.line_index()) != nullptr;
+    const proto::DocumentLineOutcome* recorded = find_document_line(outcomes, line.line_index());
+    return recorded != nullptr && !(recorded->has_chosen_id_index() && line.follows_choice());
   });
 }
 

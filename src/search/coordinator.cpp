@@ -137,7 +137,7 @@ void SearchCoordinator::finish_scan(TimePoint now, Search& search, Round& round)
   result.routes = round.coverage.get_routes();
   answer.hits = std::move(hits);
   answer.space = job.space;
-  answer.shard_count = result.routes->shards.size();
+  answer.shard_count = result.routes->shard_map.get_shards().size();
   answer.excluded = std::move(round.exclusions);
   complete_texts(now, round.search, search);
 }

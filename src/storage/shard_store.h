@@ -24,6 +24,9 @@ struct Filter;
 
 class ChangeCache;
 
+class ShardCopier;
+struct ShardCopyOptions;
+
 class WordSegment;
 
 // The half-open interval [begin, end).
@@ -96,6 +99,8 @@ class ShardStore {
   proto::ShardState get_state() const { return *share_state(); }
   virtual std::shared_ptr<const ShardView> create_view() const = 0;
   virtual std::unique_ptr<SnapshotReader> create_snapshot_reader() const = 0;
+  // child must be of the same database.
+  virtual std::unique_ptr<ShardCopier> create_copier(const ShardStore& child, ShardCopyOptions options) = 0;
   virtual ChangeCache& get_change_cache() = 0;
 
   // Reads a live version, or a superseded one at least until it is purged.

@@ -171,6 +171,9 @@ def call_admin_operations(api, cluster, other_model_path):
         api.call_operation(operation_id)
     api.call_operation("getErasure", id=api.call_operation("startErasure")["id"])
 
+    api.call_operation("splitShards")
+    wait_until(lambda: not api.call_operation("getClusterState")["split"], "the splits have finished")
+
     for operation_id in ("startDrain", "endDrain", "startDrain"):
         api.call_operation(operation_id)
     cluster.wait_for_state(lambda state: state["nodes"][3]["replica_count"] == 0, "node-3 is drained")

@@ -220,3 +220,13 @@ def test_erasure_returns_or_names_the_awaited_node(start_cluster):
         cluster.kill_processes("node-2")
         with pytest.raises(TimeoutError, match="node-2"):
             client.erase_deleted_passages(timeout_s=1)
+
+
+def test_split_returns_or_names_the_awaited_shard(start_cluster):
+    cluster = start_cluster(shards=1)
+    with Client(cluster.urls) as client:
+        client.split_shards(2)
+        assert len(client.get_cluster_state()["shards"]) == 2
+        cluster.kill_processes("node-2")
+        with pytest.raises(TimeoutError, match="shard"):
+            client.split_shards(4, timeout_s=1)

@@ -46,10 +46,11 @@ check_unit_removal() {
 }
 
 check_document_removal() { check_unit_removal "$1" gateway 'DocumentSimulation*:FilterChangeSimulation*'; }
+check_split_removal() { check_unit_removal "$1" gateway 'SplitSimulation*'; }
 check_conflict_removal() { check_unit_removal "$1" repair 'WriteConflicts*:EntryFootprint*'; }
 
 restore_sources() {
-  for file in src/{schema,replication,search,replica/{scan,vectors},controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes}}/*.cpp; do
+  for file in src/{placement,schema,replication,search,replica/{scan,vectors},controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes,write}}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -331,5 +332,65 @@ check_conflict_removal "logged digest of a candidate's vector"
 
 replace_text replica/scan/entry_footprint.cpp 'std::ranges::count(kKnownNumbers, field->number()) != 0' 'field != nullptr && !kKnownNumbers.empty()'
 check_conflict_removal "global footprint of a write with other fields"
+
+replace_text storage/shard/entry_applier.cpp 'record.has_write() || ' ''
+check_split_removal "refusal of writes by a sealed shard and a closed child"
+
+replace_text storage/shard/entry_applier.cpp 'record.has_filter_change() || ' ''
+check_split_removal "refusal of changes by filter during a split"
+
+replace_text storage/shard/entry_applier.cpp ' || record.schema_change().has_copy()' ''
+check_split_removal "refusal of declarations during a split"
+
+replace_text replication/split_state.cpp 'state.split().stage() == proto::SPLIT_RETIRED' 'state.split().stage() > proto::SPLIT_RETIRED'
+check_split_removal "refusal of reads by a retired shard"
+
+replace_text replication/split_state.cpp '!state.filter_changes().empty()' 'false'
+check_split_removal "wait of a seal for changes by filter"
+
+replace_text replication/split_state.cpp 'if (has_unfinished_restore(state))' 'if (false)'
+check_split_removal "wait of a seal for a restore"
+
+replace_text replication/split_state.cpp 'LogPosition{split.stage_position()} > stable_position' 'stable_position < LogPosition{}'
+check_split_removal "stability of a reported stage"
+
+replace_text replication/split_state.cpp 'split.source_request_position() - to_underlying(point.position)' '0'
+check_split_removal "request positions of a child"
+
+replace_text placement/split_planning.cpp 'if (stage != proto::SPLIT_RETIRED)' 'if (stage < proto::SPLIT_SEALED)'
+check_split_removal "retirement before the children open"
+
+replace_text placement/split_planning.cpp 'child.report.seal().SerializeAsString() == sealed.seal().SerializeAsString()' 'sealed.IsInitialized()'
+check_split_removal "comparison of the seals"
+
+replace_text placement/split_planning.cpp 'copied_count != sealed.passage_count()' 'false'
+check_split_removal "comparison of the passage counts"
+
+replace_text storage/shard/import_applier.cpp ' || import.import_index() != state.split().import_count()' ''
+check_split_removal "order of imports"
+
+replace_text storage/shard/table_shard_copier.cpp 'get_applied_point(parent->state) < decode_log_point(split.source())' 'false'
+check_split_removal "refusal of a lagging source"
+
+replace_text storage/shard/table_shard_copier.cpp 'DRIFTLESS_RETURN_IF_ERROR(add_deletions(child));' ''
+check_split_removal "tracked deletions of a parent"
+
+replace_text storage/shard/table_shard_copier.cpp 'DRIFTLESS_RETURN_IF_ERROR(add_changed_rows(*parent));' ''
+check_split_removal "tracked rows of a parent"
+
+replace_text storage/shard/table_shard_copier.cpp 'if (compared_version_) {' 'if (false) {'
+check_split_removal "comparison of a child's records"
+
+replace_text storage/shard/table_shard_copier.cpp 'if (!uncopied.empty())' 'if (false)'
+check_split_removal "new copy after a parent has lost entries"
+
+replace_text storage/shard/table_shard_copier.cpp 'put.set_is_document_incomplete(is_incomplete);' ''
+check_split_removal "inherited mark of an incomplete document"
+
+replace_text storage/shard/filter_change_rows.cpp 'outcome->mutable_progress()->clear_passage_count();' ''
+check_split_removal "single count of an inherited change"
+
+replace_text gateway/write/batch_division.cpp 'get_line_index(elements, element_count)' 'part.batch.mutations_size()'
+check_split_removal "line indexes of a divided batch"
 
 exit $((missed_count > 0))

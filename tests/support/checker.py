@@ -36,8 +36,11 @@ class Violations:
         return "\n".join([f"violations: {dict(self.counts)}", *self.examples])
 
 
-def check_history(history, embedders_by_space, shard_count):
-    """Return the Violations. embedders_by_space maps each permitted space ID to its reference embedder."""
+def check_history(history, embedders_by_space, shard_count, max_split_count=0):
+    """Return the Violations. embedders_by_space maps each permitted space ID to its reference embedder.
+
+    shard_count is that of the cluster's creation.
+    """
     violations = Violations()
     timeline = Timeline(history, violations.add)
     searches_by_space = defaultdict(list)
@@ -47,7 +50,7 @@ def check_history(history, embedders_by_space, shard_count):
                 violations.add("unexpected_status", str(search))
         elif search.space not in embedders_by_space:
             violations.add("unknown_space", str(search))
-        elif not is_shard_report_valid(search, shard_count):
+        elif not is_shard_report_valid(search, shard_count, max_split_count):
             violations.add("invalid_shard_report", str(search))
         else:
             searches_by_space[search.space].append(search)
@@ -58,12 +61,16 @@ def check_history(history, embedders_by_space, shard_count):
     return violations
 
 
-def is_shard_report_valid(search, shard_count):
+def is_shard_report_valid(search, shard_count, max_split_count):
     excluded = dict(search.excluded)
+    total_count, searched_count = search.shard_counts
+    split_count = total_count - shard_count
+    shards = range(split_count, split_count + total_count)
     return (
-        search.shard_counts == (shard_count, shard_count - len(excluded))
+        0 <= split_count <= max_split_count
+        and searched_count == total_count - len(excluded)
         and len(excluded) == len(search.excluded)
-        and all(0 <= shard < shard_count and reason in EXCLUSION_REASONS for shard, reason in search.excluded)
+        and all(shard in shards and reason in EXCLUSION_REASONS for shard, reason in search.excluded)
         and search.partial == bool(excluded)
         and (search.allow_partial or not search.partial)
     )
@@ -85,7 +92,7 @@ class AnswerChecker:
         writes = [state.write for state in self._states]
         id_ranks = {key: rank for rank, key in enumerate(sorted(timeline.states_by_id, key=str.encode))}
         self._id_ranks = np.array([id_ranks[write.passage_id] for write in writes])
-        self._shards = [compute_shard(write.passage_id, shard_count) for write in writes]
+        self._shard_count = shard_count
         self._starts = np.array([write.start for write in writes])
         self._ends = np.array([state.visible_until for state in self._states])
         text_indexes = {}
@@ -123,7 +130,6 @@ class AnswerChecker:
     def _check_hits(self, search, sort_keys):
         """Return the sort keys of the hits, or None if one of them is a violation."""
         mask = self._get_filter_mask(search.search_filter)
-        excluded_shards = dict(search.excluded)
         hit_keys = []
         for content_key, distance, _ in search.unpack_hits():
             row = self._rows_by_content.get(content_key)
@@ -136,7 +142,7 @@ class AnswerChecker:
                 kind = "stale_hit"
             elif not mask[row]:
                 kind = "hit_outside_filter"
-            elif self._shards[row] in excluded_shards:
+            elif self._is_excluded(row, search):
                 kind = "hit_from_excluded_shard"
             else:
                 hit_keys.append(sort_key)
@@ -152,13 +158,12 @@ class AnswerChecker:
 
     def _check_completeness(self, search, hit_keys, sort_keys, near_rows):
         mask = self._get_filter_mask(search.search_filter)
-        excluded_shards = dict(search.excluded)
         hit_id_ranks = {key & ID_RANK_MASK for key in hit_keys}
         last_key = get_last_key(search, hit_keys)
         is_visible = (self._starts[near_rows] <= search.end) & (self._ends[near_rows] >= search.start)
         rows = near_rows[is_visible & mask[near_rows]]
         for row, id_rank in zip(rows.tolist(), self._id_ranks[rows].tolist(), strict=True):
-            if id_rank in hit_id_ranks or self._shards[row] in excluded_shards:
+            if id_rank in hit_id_ranks or self._is_excluded(row, search):
                 continue
             # The ID is rightly absent if it may have been deleted, filtered out or too far.
             for state in reversed(self._list_states(row)):
@@ -173,12 +178,19 @@ class AnswerChecker:
                 self._report_row("missing_hit", search, row, detail)
                 return
 
+    def _compute_shard(self, row, search):
+        split_count = search.shard_counts[0] - self._shard_count
+        return compute_shard(self._states[row].write.passage_id, self._shard_count, split_count)
+
+    def _is_excluded(self, row, search):
+        return bool(search.excluded) and self._compute_shard(row, search) in dict(search.excluded)
+
     def _list_states(self, row):
         return self._timeline.states_by_id[self._states[row].write.passage_id]
 
     def _report_row(self, kind, search, row, detail):
         writes = describe_states(self._list_states(row), search.start, search.end)
-        context = f"{describe_search(search)}; shard={self._shards[row]}, writes={writes}"
+        context = f"{describe_search(search)}; shard={self._compute_shard(row, search)}, writes={writes}"
         self._report(kind, f"{self._states[row]} {detail} in {context}")
 
 

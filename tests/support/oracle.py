@@ -8,21 +8,27 @@ import xxhash
 from .filters import matches_filter
 
 
-def compute_shard(passage_id, shard_count):
+def compute_shard(passage_id, shard_count, split_count=0):
     """Return the shard of passage_id: that of document X for X#0 to X#131071, and otherwise its own."""
     match = re.fullmatch(r"(.+)#(0|[1-9][0-9]{0,5})", passage_id, re.DOTALL)
     is_in_document = match and int(match[2]) < 131072
-    return compute_key_shard(match[1] if is_in_document else passage_id, shard_count)
+    return compute_key_shard(match[1] if is_in_document else passage_id, shard_count, split_count)
 
 
-def compute_key_shard(routing_key, shard_count):
-    """Return the jump consistent hash (Lamping and Veach, 2014) of the XXH3-64 of routing_key."""
-    key = xxhash.xxh3_64_intdigest(routing_key.encode())
+def compute_key_shard(routing_key, shard_count, split_count=0):
+    """Return the jump consistent hash (Lamping and Veach, 2014) of the XXH3-64 of routing_key.
+
+    shard_count is that of the cluster's creation. After split_count splits, the result is its descendant.
+    """
+    key = routing_hash = xxhash.xxh3_64_intdigest(routing_key.encode())
     shard, candidate = -1, 0
     while candidate < shard_count:
         shard = candidate
         key = (key * 2862933555777941757 + 1) % 2**64
         candidate = int((shard + 1) * (2**31 / ((key >> 33) + 1)))
+    while shard < split_count:
+        shard = shard_count + 2 * shard + (routing_hash >> 63)
+        routing_hash = routing_hash * 2 % 2**64
     return shard
 
 

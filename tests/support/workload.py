@@ -118,10 +118,10 @@ class Workload:
             batches = executor.map(self._read_passages, (ids[offset::8] for offset in range(8)))
             return [passage for batch in batches for passage in batch]
 
-    def check_promises(self, embedders_by_space, shard_count):
+    def check_promises(self, embedders_by_space, shard_count, max_split_count=0):
         """Read the final state, assert that the history has no violation, and return the final passages."""
         passages = self.read_final_state()
-        violations = check_history(self.history, embedders_by_space, shard_count)
+        violations = check_history(self.history, embedders_by_space, shard_count, max_split_count)
         assert not violations, f"{violations}\noperations: {self.history.count_operations()}"
         return passages
 

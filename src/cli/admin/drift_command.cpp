@@ -55,10 +55,11 @@ Result<json::object> build_report(GatewayClient& client, const ExplainOptions& o
   const Result<json::object> state = client.request_json({.target = "/v1/cluster"});
   DRIFTLESS_RETURN_IF_ERROR(state);
   const json::array& shards = state->at("shards").as_array();
-  if (options.shard >= shards.size()) {
+  const auto first_shard = shards.front().at("shard").to_number<size_t>();
+  if (options.shard < first_shard || options.shard >= first_shard + shards.size()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--shard is {}, but the cluster has {} shards, numbered from 0", options.shard,
-                      shards.size());
+                      "--shard is {}, but the cluster has {} shards, numbered from {}", options.shard,
+                      shards.size(), first_shard);
   }
   const Result<json::object> history =
       client.request_json({.target = fmt::format("/v1/incidents?limit={}", kMaxIncidentCount)});
@@ -72,7 +73,7 @@ Result<json::object> build_report(GatewayClient& client, const ExplainOptions& o
   }
   return json::object{{"shard", options.shard},
                       {"space", state->at("space")},
-                      {"replicas", shards[options.shard].at("replicas")},
+                      {"replicas", shards[options.shard - first_shard].at("replicas")},
                       {"incidents", std::move(incidents)}};
 }
 

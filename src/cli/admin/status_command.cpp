@@ -93,6 +93,24 @@ void print_zones(const json::array& zones) {
              warnings.empty() ? "              would survive the loss of any one zone\n" : warnings);
 }
 
+void print_shards(const json::array& shards) {
+  for (const json::value& shard : shards) {
+    std::string line = fmt::format("{:>5}", shard.at("shard").as_int64());
+    for (const json::value& replica : shard.at("replicas").as_array()) {
+      line += fmt::format("  {:<22}", format_replica(replica.as_object()));
+    }
+    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
+    if (const json::value* reason = shard.as_object().if_contains("blocked_reason")) {
+      fmt::print("       cannot commit writes: {}\n", format_text(*reason));
+    } else if (const json::value* failure = shard.as_object().if_contains("write_failure")) {
+      fmt::print("       this gateway's last write failed: {}\n", format_text(*failure));
+    }
+    if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
+      fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));
+    }
+  }
+}
+
 void print_state(const json::object& state) {
   fmt::print("space         {}\n", format_text(state.at("space")));
   if (!state.at("target_space").is_null()) {
@@ -103,6 +121,10 @@ void print_state(const json::object& state) {
   }
   if (const json::value* last = state.if_contains("last_upgrade"); last != nullptr && !last->is_null()) {
     fmt::print("last upgrade  to {}: {}\n", format_text(last->at("space")), format_text(last->at("outcome")));
+  }
+  if (const json::value* split = state.if_contains("split"); split != nullptr && !split->is_null()) {
+    fmt::print("split         {} of {} shards: {}\n", format_count(split->at("shard_count")),
+               format_count(split->at("target_shard_count")), format_text(split->at("waiting_for")));
   }
   if (state.contains("migration")) {
     print_migration(state.at("migration").as_object());
@@ -119,20 +141,11 @@ void print_state(const json::object& state) {
     fmt::print("              no controller answers, so this is the gateway's last known state\n");
   }
   fmt::print("\nshard  replicas (* is the primary)\n");
-  for (const json::value& shard : state.at("shards").as_array()) {
-    std::string line = fmt::format("{:>5}", shard.at("shard").as_int64());
-    for (const json::value& replica : shard.at("replicas").as_array()) {
-      line += fmt::format("  {:<22}", format_replica(replica.as_object()));
-    }
-    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
-    if (const json::value* reason = shard.as_object().if_contains("blocked_reason")) {
-      fmt::print("       cannot commit writes: {}\n", format_text(*reason));
-    } else if (const json::value* failure = shard.as_object().if_contains("write_failure")) {
-      fmt::print("       this gateway's last write failed: {}\n", format_text(*failure));
-    }
-    if (const json::value* command = shard.as_object().if_contains("unblock_command")) {
-      fmt::print("       to give up the disks that it waits for: {}\n", format_text(*command));
-    }
+  print_shards(state.at("shards").as_array());
+  if (const json::value* shards = state.if_contains("auxiliary_shards");
+      shards != nullptr && !shards->as_array().empty()) {
+    fmt::print("\nauxiliary shards, which no search reads\n");
+    print_shards(shards->as_array());
   }
 }
 

@@ -107,6 +107,12 @@ class Coordinator {
   // In coordinator_floors.cpp.
   void update_floors();
 
+  // In coordinator_splits.cpp.
+  Decision plan_splits();
+  void add_shards(uint32_t shard_id_limit);
+  void apply_shard_map(ShardMap map);
+  void remove_shard(ShardId shard);
+
   // In coordinator.cpp.
   void handle_shard_change(ShardId shard);
   void publish_assignment(ShardId shard, const std::string& node);
@@ -134,6 +140,7 @@ class Coordinator {
   bool are_grants_stale_ = true;
   bool have_routes_changed_ = false;
   std::set<ShardId> unplanned_shards_;
+  std::set<ShardId> obsolete_records_;  // Of removed shards.
   std::set<std::string> prompted_members_;
 };
 

@@ -64,6 +64,9 @@ Decision Coordinator::plan_decision() {
   }
   update_repair_grants();
   decision = plan_periodic_decision();
+  if (decision.get_record_count() == 0) {
+    decision = plan_splits();
+  }
   return decision.get_record_count() > 0 ? decision : plan_urgent_decision();
 }
 
@@ -159,7 +162,9 @@ bool Coordinator::plan_placement(ShardId shard, Decision& decision) {
   if (initial_placement_.empty()) {
     initial_placement_ = plan_initial_placement(model_);
   }
-  const std::vector<std::string>& nodes = initial_placement_[to_underlying(shard)];
+  // A child lacks its record only after a restore of etcd. It then moves to its parent's nodes.
+  const std::vector<std::string>& nodes =
+      initial_placement_[to_underlying(shard) % initial_placement_.size()];
   proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard();
   *record.mutable_configuration() = create_initial_configuration(shard, nodes);
   record.mutable_desired_nodes()->Assign(nodes.begin(), nodes.end());
@@ -169,7 +174,7 @@ bool Coordinator::plan_placement(ShardId shard, Decision& decision) {
 bool Coordinator::plan_shard(ShardId shard, Decision& decision) {
   ShardState& state = model_.get_shard(shard);
   if (!state.record) {
-    return plan_placement(shard, decision);
+    return state.is_removed || plan_placement(shard, decision);
   }
 
   const proto::ShardConfiguration& configuration = state.record->configuration();
@@ -270,7 +275,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
         record.cluster().shard_map().version() != model_.cluster.shard_map().version() ||
         record.cluster().spaces().SerializeAsString() != model_.cluster.spaces().SerializeAsString();
     model_.cluster = record.cluster();
-    model_.shards.resize(model_.cluster.shard_count());
+    apply_shard_map(decode_shard_map(model_.cluster.shard_map(), model_.cluster.shard_count()));
     if (have_settings_changed) {
       model_.settings_version = ++view_version_;
       model_.settings_change_time = model_.observed_time;
@@ -288,6 +293,8 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
   } else if (record.has_member()) {
     add_unreported_member(record.member()).member_record = record.member();
     prompted_members_.insert(record.member().name());
+  } else if (record.has_shard() && !model_.has_shard(record.shard().configuration().shard())) {
+    obsolete_records_.insert(ShardId{record.shard().configuration().shard()});
   } else if (record.has_shard()) {
     const proto::ShardConfiguration& configuration = record.shard().configuration();
     ShardState& state = model_.shards.at(configuration.shard());

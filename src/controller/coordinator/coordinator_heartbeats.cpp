@@ -90,6 +90,7 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   if (sender.member.role() == proto::ROLE_GATEWAY) {
     *response.mutable_totals() = model_.compute_totals();
+    has_unplanned_changes_ |= model_.shard_map.has_unfinished_split();
   }
   sender.has_rebuild_grant = request.report().has_suspect_tables() && may_grant_rebuild(model_, sender);
   response.set_has_rebuild_grant(sender.has_rebuild_grant);
@@ -98,9 +99,13 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
 }
 
 void Coordinator::apply_known_decisions(const proto::HeartbeatRequest& request) {
+  // The reports on the shards that etcd has lost are not sent again.
+  if (const Result<ShardMap> known_map = ShardMap::decode(request.known_shard_map())) {
+    add_shards(known_map->get_shard_id_limit());
+  }
   recovery_.collect_lost_decisions(model_, request);
   const auto raise_epoch = [this](uint32_t number, Epoch epoch) {
-    if (number < model_.shards.size() && epoch > model_.shards[number].max_reported_epoch) {
+    if (model_.has_shard(number) && epoch > model_.shards[number].max_reported_epoch) {
       model_.shards[number].max_reported_epoch = epoch;
       handle_shard_change(ShardId{number});
     }
@@ -113,7 +118,7 @@ void Coordinator::apply_known_decisions(const proto::HeartbeatRequest& request) 
   }
   for (const auto& [number, point] : request.known_commits()) {
     raise_epoch(number, Epoch{point.epoch()});
-    if (number < model_.shards.size()) {
+    if (model_.has_shard(number)) {
       raise_committed_point(ShardId{number}, decode_log_point(point));
       if (ShardState& state = model_.shards[number];
           state.record && is_forked(state.record->configuration(), decode_log_point(point))) {
@@ -162,7 +167,7 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
   std::set<ShardId> changed_shards;
   std::map<ShardId, ClosedLog> closed_logs;
   for (const auto& [number, log] : request.report().closed_logs()) {
-    if (number < model_.shards.size()) {
+    if (model_.has_shard(number)) {
       closed_logs[ShardId{number}] = decode_closed_log(log);
     }
   }
@@ -187,7 +192,7 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
   }
   for (const proto::ReplicaStatus& status : request.report().replicas()) {
     const ShardId shard{status.log().shard()};
-    if (to_underlying(shard) >= model_.shards.size() || !sender.is_node()) {
+    if (!model_.has_shard(to_underlying(shard)) || !sender.is_node()) {
       continue;
     }
     const auto [entry, is_new] = sender.replicas.try_emplace(shard);
@@ -213,7 +218,7 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
     }
   }
   for (const uint32_t number : request.report().quarantined_shards()) {
-    if (number < model_.shards.size() && sender.is_node() &&
+    if (model_.has_shard(number) && sender.is_node() &&
         !sender.assignment_versions.contains(ShardId{number})) {
       publish_assignment(ShardId{number}, request.member().name());
     }
@@ -295,6 +300,7 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       proto::ShardAssignment& assignment = *update.add_assignments();
       *assignment.mutable_configuration() = state.record->configuration();
       assignment.set_has_repair_grant(state.repair_grants.contains(receiver.member.name()));
+      assignment.set_requested_split_stage(state.requested_split_stage);
       if (shard == model_.floor_shard && !model_.floors.get_request().epochs().empty()) {
         *assignment.mutable_requested_floors() = model_.floors.get_request();
       }

@@ -6,6 +6,7 @@
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/node_removal.h"
+#include "controller/planning/shard_splits.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_state.h"
 #include "replication/planner.h"
@@ -17,7 +18,8 @@ namespace {
 namespace json = boost::json;
 
 ClusterView build_view(const Coordinator& coordinator) {
-  ClusterView view{.settings = coordinator.get_settings(proto::ROLE_GATEWAY)};
+  ClusterView view{.settings = coordinator.get_settings(proto::ROLE_GATEWAY),
+                   .shard_map = coordinator.get_model().shard_map};
   for (const auto& [name, state] : coordinator.get_model().members) {
     view.members[name] = state.member;
   }
@@ -40,7 +42,7 @@ json::array format_fingerprints(const ClusterModel& model) {
   };
   const uint64_t reference = model.cluster.spaces().active().space();
   std::map<uint64_t, Group> groups;
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       groups[replica.measured_space()].shards.insert(shard.route.shard());
     }
@@ -148,6 +150,18 @@ json::value format_upgrade(const ClusterModel& model) {
                       {"remaining_seconds", build.remaining_seconds}};
 }
 
+json::value format_split(const ClusterModel& model) {
+  if (!is_splitting(model)) {
+    return nullptr;
+  }
+  const SplitCounts& counts = model.shard_map.get_split_counts();
+  const uint32_t initial_count = model.cluster.shard_count();
+  return json::object{
+      {"shard_count", initial_count + counts.switched},
+      {"target_shard_count", std::max(model.cluster.target_shard_count(), initial_count + counts.started)},
+      {"waiting_for", plan_split_step(model).waiting_for}};
+}
+
 json::value format_last_upgrade(const proto::ClusterRecord& cluster) {
   if (!cluster.has_last_upgrade()) {
     return nullptr;
@@ -183,10 +197,13 @@ std::string find_pending_condition(const Coordinator& coordinator) {
   if (model.cluster.initial_nodes().empty()) {
     return "not all initial nodes have registered";
   }
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (const std::string condition = find_pending_shard_condition(model, shard); !condition.empty()) {
       return fmt::format("shard {} {}", shard.route.shard(), condition);
     }
+  }
+  if (is_splitting(model)) {
+    return "shards are being split";
   }
   if (coordinator.has_pending_moves()) {
     return "replicas are about to move";
@@ -211,9 +228,12 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   json::object state = format_cluster_state(build_view(coordinator), model.compute_totals());
   state["active_controller"] = controller_name;
   state["fingerprints"] = format_fingerprints(model);
-  for (size_t shard = 0; shard < model.shards.size(); ++shard) {
-    add_shard_details(model, model.shards[shard], state["shards"].at(shard).as_object());
+  for (const char* list : {"shards", "auxiliary_shards"}) {
+    for (json::value& shard : state[list].as_array()) {
+      add_shard_details(model, model.shards[shard.at("shard").to_number<size_t>()], shard.as_object());
+    }
   }
+  state["split"] = format_split(model);
   add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
   state["zones"] = format_zones(coordinator);
   state["upgrade"] = format_upgrade(model);

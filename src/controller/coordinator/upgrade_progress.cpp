@@ -11,7 +11,7 @@ BuildProgress compute_build_progress(const ClusterModel& model) {
   const bool are_reports_current = !spaces.has_target() || model.cluster.is_target_published();
   BuildProgress build;
   double progress_sum = 0;
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       const proto::ReplicaStatus* status = model.find_replica(replica.node(), shard.get_id());
       if (status == nullptr) {

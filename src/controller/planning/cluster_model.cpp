@@ -70,9 +70,11 @@ bool ShardState::can_answer_searches() const {
 }
 
 std::vector<ShardId> ClusterModel::list_shard_ids() const {
-  std::vector<ShardId> ids(shards.size());
-  for (uint32_t index = 0; index < ids.size(); ++index) {
-    ids[index] = ShardId{index};
+  std::vector<ShardId> ids;
+  for (uint32_t number = 0; number < shards.size(); ++number) {
+    if (has_shard(number)) {
+      ids.push_back(ShardId{number});
+    }
   }
   return ids;
 }
@@ -128,8 +130,8 @@ void ClusterModel::update_passage_count(ShardId shard) {
 proto::ClusterTotals ClusterModel::compute_totals() const {
   proto::ClusterTotals totals;
   totals.set_drift_alarm_count(cluster.drift_alarm_count());
-  for (const ShardState& shard : shards) {
-    totals.set_passage_count(totals.passage_count() + shard.passage_count);
+  for (const ShardId shard : shard_map.get_shards()) {
+    totals.set_passage_count(totals.passage_count() + get_shard(shard).passage_count);
   }
   return totals;
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "common/types.h"
 #include "controller/planning/floor_ledger.h"
 #include "placement/floor_shard.h"
+#include "placement/shard_map.h"
 #include "proto/control.pb.h"
 #include "proto/controller.pb.h"
 #include "replication/closed_log.h"
@@ -119,6 +121,13 @@ struct ShardState {
   // The greatest epoch of any configuration or log that was reported in this tenure.
   Epoch max_reported_epoch{};
 
+  // Its children have replaced it, and nothing else of it remains.
+  bool is_removed = false;
+  proto::SplitStage requested_split_stage = proto::SPLIT_NONE;
+  // Of the change of the shard map that has replaced it, or of the start of the tenure.
+  ViewVersion switch_version = 0;
+  Duration switch_time{};
+
   ShardId get_id() const { return ShardId{route.shard()}; }
   bool has_serving_majority() const;
   // A search needs a verified replica, and a majority for its read fence.
@@ -128,14 +137,15 @@ struct ShardState {
 struct ClusterModel {
   proto::ClusterRecord cluster;
   std::map<std::string, MemberState, std::less<>> members;
-  std::vector<ShardState> shards;
+  ShardMap shard_map;              // That of `cluster`.
+  std::vector<ShardState> shards;  // By ShardId.
   // The time for which this tenure has been able to receive heartbeats. It stands still while the controller
   // is paused or starved, so that such a controller declares no member dead.
   Duration observed_time{};
   uint64_t unix_time_ms = 0;
   // Random, unique and nonzero.
   uint64_t tenure = 0;
-  // Of the last change of the spaces, or of the start of the tenure.
+  // Of the last change of the spaces or the shard map, or of the start of the tenure.
   ViewVersion settings_version = 0;
   Duration settings_change_time{};
   // Of the current upgrade in this tenure. It keeps the progress from falling when a node restarts.
@@ -149,6 +159,11 @@ struct ClusterModel {
   }
   ShardState& get_shard(ShardId shard) { return shards[to_underlying(shard)]; }
   const ShardState& get_shard(ShardId shard) const { return shards[to_underlying(shard)]; }
+  bool has_shard(uint32_t number) const { return number < shards.size() && !shards[number].is_removed; }
+  // These two omit the removed shards.
+  auto list_shards() const {
+    return shards | std::views::filter([](const ShardState& shard) { return !shard.is_removed; });
+  }
   std::vector<ShardId> list_shard_ids() const;
   // Returns null unless the node is alive and runs a replica of the shard.
   const proto::ReplicaStatus* find_replica(std::string_view node, ShardId shard) const;

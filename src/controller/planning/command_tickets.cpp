@@ -32,7 +32,7 @@ Status CommandTickets::redeem_ticket(const ClusterModel& model, const proto::Com
   if (issue_time < last_issue_time) {
     return make_error(ErrorCode::kConflict,
                       "the command was not applied: a later command for {} arrived first",
-                      ticket.node().empty() ? "the model" : "the node");
+                      ticket.node().empty() ? "the model or the shards" : "the node");
   }
   last_issue_time = issue_time;
   return {};

@@ -64,6 +64,12 @@ void FloorLedger::record_plan(ShardId id, const ShardPlan& plan) {
   }
 }
 
+void FloorLedger::remove_shard(ShardId shard) {
+  get_shard(shard).issued_epoch = {};
+  waiting_shards_.erase(shard);
+  is_request_stale_ = true;
+}
+
 FloorEvidence FloorLedger::get_evidence(ShardId shard) const {
   return {to_underlying(shard) < shards_.size() ? shards_[to_underlying(shard)].stored_floor : Epoch{},
           is_floor_shard_down_};

@@ -23,6 +23,8 @@ class FloorLedger {
   // Takes the result of each planning of a shard that has a floor.
   void record_plan(ShardId shard, const ShardPlan& plan);
 
+  // Its floor is never requested again.
+  void remove_shard(ShardId shard);
   FloorEvidence get_evidence(ShardId shard) const;
   // Returns the shards that wait for a floor, if their evidence may have changed since the last call.
   std::vector<ShardId> take_changed_shards();

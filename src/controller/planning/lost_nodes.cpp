@@ -79,7 +79,7 @@ Result<Decision> plan_node_loss(const ClusterModel& model, const std::string& no
   proto::NodeRecord& record = *decision.written.front().mutable_node();
   record.set_lost_tenure(model.tenure);
   record.set_lost_time_ns(model.observed_time / std::chrono::nanoseconds(1));
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (shard.record) {
       const proto::ReplicaStatus* replica = model.find_replica(node, shard.get_id());
       record_lost_replica(record, shard.record->configuration(), shard.max_reported_epoch,

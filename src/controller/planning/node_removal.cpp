@@ -71,7 +71,7 @@ bool has_intact_texts(const ClusterModel& model, const ShardState& shard) {
 std::vector<ShardId> list_unchecked_shards(const ClusterModel& model, const MemberState& state) {
   const bool has_reported_all = state.stored_replica_count.value_or(SIZE_MAX) <= state.replicas.size();
   std::vector<ShardId> shards;
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (shard.record && (!has_reported_all || state.replicas.contains(shard.get_id())) &&
         !has_intact_texts(model, shard)) {
       shards.push_back(shard.get_id());
@@ -102,7 +102,7 @@ std::string describe_unchecked_texts(const ClusterModel& model, const MemberStat
 
 std::map<std::string, size_t> count_hosted_replicas(const ClusterModel& model) {
   std::map<std::string, size_t> counts;
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (!shard.record) {
       continue;
     }
@@ -158,7 +158,7 @@ std::string describe_blocked_drain(const ClusterModel& model, const std::string&
     return status.error().message;
   }
   const NodeTable table(model);
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (std::ranges::count(shard.route.replicas(), node, &proto::ReplicaRoute::node) == 0) {
       continue;
     }

@@ -16,7 +16,7 @@ std::vector<std::string> list_node_names(const ClusterModel& model, std::span<co
       names.insert(name);
     }
   }
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (shard.record) {
       names.insert(shard.record->desired_nodes().begin(), shard.record->desired_nodes().end());
     }
@@ -68,7 +68,7 @@ std::vector<std::vector<std::string>> plan_initial_placement(const ClusterModel&
     zones[node].is_counted = std::ranges::binary_search(nodes, node);
   }
   const Placement placement = plan_target_placement(ZoneRule(zones, model.cluster.replica_count()), nodes,
-                                                    Placement(model.shards.size()))
+                                                    Placement(model.cluster.shard_count()))
                                   .value();
   std::vector<std::vector<std::string>> shard_nodes;
   shard_nodes.reserve(placement.size());

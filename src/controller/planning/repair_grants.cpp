@@ -31,11 +31,12 @@ std::vector<Candidate> list_candidates(const ClusterModel& model) {
   return candidates;
 }
 
-size_t compute_default_limit(const proto::ClusterRecord& cluster, std::span<const Candidate> candidates) {
+size_t compute_default_limit(const ClusterModel& model, std::span<const Candidate> candidates) {
   const size_t exempt_count = std::ranges::count_if(candidates, [](const Candidate& candidate) {
     return candidate.is_running || !candidate.is_deferrable;
   });
-  return std::max({size_t{4}, size_t{cluster.shard_count()} * cluster.replica_count() / 20, exempt_count});
+  return std::max(
+      {size_t{4}, model.shard_map.get_shards().size() * model.cluster.replica_count() / 20, exempt_count});
 }
 
 }  // namespace
@@ -43,7 +44,7 @@ size_t compute_default_limit(const proto::ClusterRecord& cluster, std::span<cons
 std::set<RepairGrant> choose_repair_grants(const ClusterModel& model, std::optional<size_t> limit) {
   std::vector<Candidate> candidates = list_candidates(model);
   const size_t grant_count =
-      std::min(limit.value_or(compute_default_limit(model.cluster, candidates)), candidates.size());
+      std::min(limit.value_or(compute_default_limit(model, candidates)), candidates.size());
   std::set<RepairGrant> grants;
   std::set<ShardId> granted_shards;
   std::map<std::string, size_t> node_grant_counts;

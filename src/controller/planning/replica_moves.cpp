@@ -5,6 +5,7 @@
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/node_table.h"
 #include "controller/planning/replica_health.h"
+#include "controller/planning/shard_splits.h"
 #include "placement/target_placement.h"
 #include "replication/configuration.h"
 #include "replication/planner.h"
@@ -76,32 +77,42 @@ std::string describe_move(const ClusterModel& model, const NodeTable& nodes, con
 }  // namespace
 
 Decision ReplicaMovePlanner::plan_replica_moves(const ClusterModel& model) {
-  if (!std::ranges::all_of(model.shards, [](const ShardState& shard) { return shard.record.has_value(); })) {
+  if (!std::ranges::all_of(model.list_shards(),
+                           [](const ShardState& shard) { return shard.record.has_value(); })) {
     return {};
   }
+  Decision decision = plan_auxiliary_placement(model);
+  if (decision.get_record_count() > 0) {
+    return decision;
+  }
+  const std::span<const ShardId> shards = model.shard_map.get_shards();
   const NodeTable nodes(model);
   MoveInput input;
   for (const std::string& name : nodes.get_names()) {
     input.nodes.push_back(get_node_condition(model, name, rebuild_timeout_));
   }
-  for (const ShardState& shard : model.shards) {
+  for (const ShardId id : shards) {
+    const ShardState& shard = model.get_shard(id);
     input.placement.push_back(nodes.list_indexes(shard.record->desired_nodes()));
     input.shards.push_back(get_shard_condition(model, nodes, shard, rebuild_timeout_));
   }
   const std::vector<NodeIndex> target_nodes = list_target_nodes(input);
-  const size_t shard_count = model.shards.size();
-  if (const auto inputs = std::tie(nodes.get_names(), nodes.get_zones(), target_nodes, shard_count);
-      inputs != target_inputs_) {
+  const size_t shard_count = shards.size();
+  // The shards have unequal sizes meanwhile, so balancing their counts would move replicas back and forth.
+  if (is_splitting(model)) {
+    target_inputs_ = {};
+    target_.reset();
+  } else if (const auto inputs = std::tie(nodes.get_names(), nodes.get_zones(), target_nodes, shard_count);
+             inputs != target_inputs_) {
     target_inputs_ = inputs;
     target_ = plan_target_placement(nodes.get_rule(), target_nodes, input.placement);
   }
 
-  Decision decision;
   for (const ReplicaMove& move : plan_moves(nodes.get_rule(), input, target_, Decision::kMaxRecordCount)) {
     if (!decision.has_capacity()) {
       break;
     }
-    const ShardState& shard = model.shards[move.shard];
+    const ShardState& shard = model.get_shard(shards[move.shard]);
     const std::vector<std::string> names = nodes.list_names(move.replicas);
     proto::ShardRecord& record = *decision.written.emplace_back().mutable_shard() = *shard.record;
     record.mutable_desired_nodes()->Assign(names.begin(), names.end());

@@ -22,7 +22,7 @@ bool is_later_decision(const proto::ShardConfiguration& left, const proto::Shard
 }
 
 bool is_lost(const proto::ShardConfiguration& known, const ClusterModel& model) {
-  if (known.shard() >= model.shards.size()) {
+  if (!model.has_shard(known.shard())) {
     return false;
   }
   const std::optional<proto::ShardRecord>& record = model.shards[known.shard()].record;
@@ -36,6 +36,12 @@ bool is_lost(const proto::SpaceSettings& known, const ClusterModel& model) {
     return known.revision() > stored.revision();
   }
   return (known.has_target() && !stored.has_target()) || (known.has_previous() && !stored.has_previous());
+}
+
+// The migration asks the shards for its stage, so only the splits are recovered.
+bool is_lost(const proto::ShardMap& known, const ClusterModel& model) {
+  proto::ShardMap stored = model.cluster.shard_map();
+  return known.started_split_count() != 0 && merge_shard_map(stored, known);
 }
 
 Epoch compute_epoch_jump(const ClusterModel& model, Epoch floor) {
@@ -75,12 +81,12 @@ std::vector<proto::Member> list_missing_members(const ClusterModel& model,
     return entry.first < model.shards.size() && model.shards[entry.first].record &&
            entry.second.epoch() > model.shards[entry.first].record->configuration().epoch();
   };
-  const bool is_view_newer = is_lost(request.known_spaces(), model) ||
-                             std::ranges::any_of(request.known_commits(), is_commit_lost) ||
-                             std::ranges::any_of(request.known_configurations(),
-                                                 [&](const proto::ShardConfiguration& configuration) {
-                                                   return is_lost(configuration, model);
-                                                 });
+  const bool is_view_newer =
+      is_lost(request.known_spaces(), model) || is_lost(request.known_shard_map(), model) ||
+      std::ranges::any_of(request.known_commits(), is_commit_lost) ||
+      std::ranges::any_of(
+          request.known_configurations(),
+          [&](const proto::ShardConfiguration& configuration) { return is_lost(configuration, model); });
   std::vector<proto::Member> members;
   for (const proto::Member& member : request.known_members()) {
     if (!model.members.contains(member.name()) &&
@@ -102,6 +108,10 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
     if (member.role() == proto::ROLE_NODE) {
       missing_nodes_[member.name()] = member;
     }
+  }
+  if (is_lost(request.known_shard_map(), model)) {
+    shard_map_ = shard_map_.value_or(model.cluster.shard_map());
+    merge_shard_map(*shard_map_, request.known_shard_map());
   }
   const proto::SpaceSettings& known = request.known_spaces();
   if (!spaces_ && is_lost(known, model)) {
@@ -130,6 +140,11 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
     decision.log_lines.push_back(
         fmt::format("etcd was rolled back: recovered active space {} from the members",
                     format_space_id(SpaceId{spaces_->active().space()})));
+  }
+  if (shard_map_) {
+    merge_shard_map(*cluster.mutable_shard_map(), *shard_map_);
+    decision.log_lines.push_back(fmt::format("etcd was rolled back: recovered {} splits from the members",
+                                             shard_map_->started_split_count()));
   }
   for (const auto& [name, member] : missing_nodes_) {
     if (decision.has_capacity() && !model.members.contains(name)) {
@@ -160,6 +175,9 @@ void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   std::erase_if(missing_nodes_, [&](const auto& entry) { return model.members.contains(entry.first); });
   if (spaces_ && !is_lost(*spaces_, model)) {
     spaces_.reset();
+  }
+  if (shard_map_ && !is_lost(*shard_map_, model)) {
+    shard_map_.reset();
   }
 }
 

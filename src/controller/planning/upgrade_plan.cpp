@@ -5,6 +5,7 @@
 
 #include "controller/planning/lost_nodes.h"
 #include "controller/planning/restore_recovery.h"
+#include "controller/planning/shard_splits.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -30,7 +31,7 @@ Decision make_space_decision(uint64_t min_revision, proto::ClusterRecord cluster
 // Until a majority of each shard has reported in this tenure, the record may predate a switch that etcd has
 // lost. A node with an empty replica may have lost it too, and so counts only if no voter is awaited.
 Status check_spaces_confirmed(const ClusterModel& model) {
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (!shard.record) {
       continue;
     }
@@ -101,7 +102,7 @@ const proto::SpaceReport* find_serving_report(const ClusterModel& model, const S
 }
 
 std::string find_replica_with_space(const ClusterModel& model, uint64_t space) {
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       if (find_serving_report(model, shard, replica, space) != nullptr) {
         return fmt::format("shard {} on {} has not retired space {}", shard.route.shard(), replica.node(),
@@ -114,7 +115,7 @@ std::string find_replica_with_space(const ClusterModel& model, uint64_t space) {
 
 // Replicas that do not report may still be running, and demand the space's digest in every write.
 std::string find_unretired_shard(const ClusterModel& model, uint64_t space) {
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     if (!shard.has_serving_majority()) {
       return fmt::format("shard {} has no reporting majority", shard.route.shard());
     }
@@ -124,7 +125,7 @@ std::string find_unretired_shard(const ClusterModel& model, uint64_t space) {
 
 // A majority keeps every answer full. Waiting for all searchable replicas also keeps the capacity.
 std::string find_unready_shard(const ClusterModel& model, uint64_t space) {
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     size_t ready_count = 0;
     for (const proto::ReplicaRoute& replica : shard.route.replicas()) {
       if (is_verified(find_serving_report(model, shard, replica, space))) {
@@ -218,6 +219,9 @@ Result<Decision> plan_upgrade_start(const ClusterModel& model, const proto::Mode
   if (spaces.has_target()) {
     return make_error(ErrorCode::kConflict, "an upgrade to space {} is in progress: wait for it, or abort it",
                       format_model(spaces.target()));
+  }
+  if (is_splitting(model)) {
+    return make_error(ErrorCode::kConflict, "shards are being split: wait until that has finished");
   }
   proto::ClusterRecord cluster = model.cluster;
   *cluster.mutable_spaces()->mutable_target() = target;

@@ -100,7 +100,7 @@ ZoneRisks assess_zone_risks(const ClusterModel& model, std::span<const EtcdMembe
       risk.remaining_etcd_count += member.is_alive && is_outside(member.zone, zone) ? 1 : 0;
     }
   }
-  for (const ShardState& shard : model.shards) {
+  for (const ShardState& shard : model.list_shards()) {
     assess_shard(model, shard, risks);
   }
   return risks;

@@ -154,13 +154,13 @@ class KeyChange {
   Task<> wait_for_sent_writes() {
     const Result<TopologyPointer> topology = context_.topology_source.get_topology();
     const TimePoint end_time = Clock::now() + kWriteTimeout;
-    size_t pending_count = topology ? (*topology)->shards.size() : 0;
+    size_t pending_count = topology ? (*topology)->all_shards->size() : 0;
     bool has_failed = pending_count == 0;
     if (!has_failed) {
       co_await await_callback<bool>([&](Callback<void(bool)> on_done) {
         const auto shared_on_done = std::make_shared<Callback<void(bool)>>(std::move(on_done));
-        for (uint32_t shard = 0; shard < (*topology)->shards.size(); ++shard) {
-          write_to_shard(context_, ShardId{shard}, {}, ClientConnection(), OverloadPolicy::kWait,
+        for (const ShardId shard : *(*topology)->all_shards) {
+          write_to_shard(context_, shard, {}, ClientConnection(), OverloadPolicy::kWait,
                          [&, shared_on_done](const Result<proto::WriteResponse>& reply) {
                            has_failed |= !reply;
                            if (--pending_count == 0) {

@@ -1,7 +1,8 @@
-// The routes that the active controller answers: upgrades, drains and the incident history.
+// The routes that the active controller answers: upgrades, splits, drains and the incident history.
 #include "common/json.h"
 #include "common/text.h"
 #include "embedding/model/model_bundle.h"
+#include "gateway/api/json_fields.h"
 #include "gateway/api/query_parameters.h"
 #include "gateway/api/routes.h"
 #include "gateway/write/shard_write.h"
@@ -38,7 +39,8 @@ void forward_request(ControlClient& control_client, const Request& request, Form
       });
 }
 
-// node is empty for a command on the model. The ticket keeps a delayed command from changing a later state.
+// node is empty for a command on the model or on the shards. The ticket keeps a delayed command from changing
+// a later state.
 template <typename Request>
 void forward_command(ControlClient& control_client, const ApiRequest& api_request, const std::string& node,
                      Request request, HttpResponder respond) {
@@ -84,6 +86,29 @@ void handle_abort(ControlClient& control_client, const ApiRequest& request, Http
   forward_command(control_client, request, "", proto::UpgradeAbortRequest(), std::move(respond));
 }
 
+Result<proto::SplitRequest> parse_split_request(const std::string& body) {
+  const Result<json::value> value = parse_json(body);
+  DRIFTLESS_RETURN_IF_ERROR(value);
+  if (!value->is_object() || value->get_object().size() != 1 ||
+      !value->get_object().contains("shard_count")) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is {}: expected an object with only shard_count",
+                      abbreviate_json(*value));
+  }
+  return parse_integer_field("shard_count", value->at("shard_count"), 1, UINT32_MAX).map([](uint32_t count) {
+    proto::SplitRequest request;
+    request.set_target_shard_count(count);
+    return request;
+  });
+}
+
+void handle_split(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  if (Result<proto::SplitRequest> split = parse_split_request(request.http.body)) {
+    forward_command(control_client, request, "", std::move(*split), std::move(respond));
+  } else {
+    respond(make_error_response(split.error()));
+  }
+}
+
 void handle_drain(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
   proto::DrainRequest drain;
   drain.set_node(make_printable(request.path_parameter));
@@ -126,9 +151,8 @@ Result<proto::IncidentListRequest> parse_incident_query(const std::string& query
   for (const auto& [name, text] : *parameters) {
     if (name == "shard") {
       DRIFTLESS_RETURN_IF_ERROR(
-          parse_integer_parameter(name, text, 0, view->settings.shard_count() - 1).map([&](uint32_t shard) {
-            request.set_shard(shard);
-          }));
+          parse_integer_parameter(name, text, 0, view->shard_map.get_shard_id_limit() - 1)
+              .map([&](uint32_t shard) { request.set_shard(shard); }));
     } else {
       DRIFTLESS_RETURN_IF_ERROR(
           parse_integer_parameter(name, text, 1, kMaxIncidentLimit).map([&](uint32_t limit) {
@@ -184,6 +208,7 @@ void add_admin_routes(Router& router, ControlClient& control_client) {
   router.add_route(
       {"POST", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_upgrade), kMaxRequestBodyBytes});
   router.add_route({"DELETE", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_abort)});
+  router.add_route({"POST", "/v1/shards/split", Role::kAdmin, bind_client(handle_split)});
   router.add_route({"PUT", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
   router.add_route({"DELETE", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
   router.add_route({.method = "DELETE",

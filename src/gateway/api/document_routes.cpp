@@ -56,11 +56,14 @@ Task<Result<std::string>> serve_document(const GatewayContext& context, const Ap
   if (!page_request) {
     co_return tl::unexpected(page_request.error());
   }
-  const ShardId shard =
-      context.topology_source.get_shard_map().find_document_shard(page_request->document_id());
-  page_request->set_shard(to_underlying(shard));
-  Result<proto::DocumentPageResponse> reply = co_await call_any_replica<proto::DocumentPageResponse>(
-      context, shard, *page_request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+  const auto read_page = [&] {
+    const ShardId shard =
+        context.topology_source.get_shard_map().find_document_shard(page_request->document_id());
+    page_request->set_shard(to_underlying(shard));
+    return call_any_replica<proto::DocumentPageResponse>(
+        context, shard, *page_request, Clock::now() + kShardReadTimeout, kShardReadHedgeDelay);
+  };
+  Result<proto::DocumentPageResponse> reply = co_await repeat_after_split(context, read_page);
   if (!reply) {
     co_return tl::unexpected(reply.error());
   }

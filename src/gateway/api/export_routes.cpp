@@ -117,6 +117,12 @@ Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRe
     co_return make_error_response(export_request.error());
   }
   Result<proto::ExportResponse> page = co_await request_page(context, *topology.view, *export_request);
+  if (const ShardMap shard_map = context.topology_source.get_shard_map();
+      !page && shard_map.is_split(ShardId{export_request->shard()})) {
+    co_return make_error_response(
+        {ErrorCode::kConflict,
+         fmt::format("shard {} has been split: start the export again", export_request->shard())});
+  }
   if (!page) {
     co_return make_error_response(page.error());
   }
@@ -151,19 +157,19 @@ Task<HttpResponse> handle_model_export(const GatewayContext& context, const ApiR
     return make_export_response(context, context.drift.load_model(*model).map(copy_bytes),
                                 "application/octet-stream");
   });
-  response.headers.emplace_back("Driftless-Shard-Count", std::to_string(topology.shards.size()));
+  response.headers.emplace_back("Driftless-Shard-Count", std::to_string(topology.all_shards->size()));
   co_return response;
 }
 
 Task<HttpResponse> handle_state_export(const GatewayContext& context, const ApiRequest& /*request*/,
-                                       const Topology& topology) {
+                                       const Topology& /*topology*/) {
   const auto shards = co_await read_shard_states(context);
   if (const Status status = shards.and_then(check_no_unfinished_restore); !status) {
     co_return make_error_response(status.error());
   }
   json::array shard_ids;
   uint64_t passage_count = 0;
-  for (const ShardId shard : topology.shard_map.get_shards()) {
+  for (const ShardId shard : list_read_shards(*shards)) {
     shard_ids.emplace_back(to_underlying(shard));
     passage_count += (*shards)[to_underlying(shard)].state().passage_count();
   }

@@ -122,7 +122,7 @@ Task<Result<std::string>> serve_find(const GatewayContext& context, const ApiReq
   });
 }
 
-// A cursor is the shard, a colon, and the last listed ID of that shard.
+// A cursor is the bucket, a colon, and the last listed ID of that bucket.
 Result<LoadCursor> parse_cursor(const json::value& value) {
   LoadCursor cursor;
   const std::string text(value.is_string() ? value.get_string().subview() : "");
@@ -130,7 +130,7 @@ Result<LoadCursor> parse_cursor(const json::value& value) {
   if (value.is_null()) {
     return cursor;
   }
-  if (colon_index == std::string::npos || !absl::SimpleAtoi(text.substr(0, colon_index), &cursor.shard)) {
+  if (colon_index == std::string::npos || !absl::SimpleAtoi(text.substr(0, colon_index), &cursor.bucket)) {
     return make_error(ErrorCode::kInvalidArgument, "cursor is {}: expected the next_cursor of this route",
                       abbreviate_json(value));
   }
@@ -206,7 +206,7 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
   if (list->lists_only_later_walls && !has_walls) {
     co_return R"({"files":[],"next_cursor":null})";
   }
-  const bool is_first_page = list->cursor.shard == 0 && list->cursor.after_id.empty();
+  const bool is_first_page = list->cursor.bucket == 0 && list->cursor.after_id.empty();
   if (list->checks_later_walls && is_first_page && has_walls && guard->is_caller_restricted()) {
     const Status status = co_await check_hidden_documents(context, request.caller, list->load_filter);
     if (!status) {
@@ -235,7 +235,7 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
     return format_files(request, listed_files).map([&](json::array elements) {
       return format_json(
           json::object{{"files", std::move(elements)},
-                       {"next_cursor", next ? json::value(fmt::format("{}:{}", next->shard, next->after_id))
+                       {"next_cursor", next ? json::value(fmt::format("{}:{}", next->bucket, next->after_id))
                                             : json::value()}});
     });
   });

@@ -130,12 +130,15 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
   if (!topology) {
     co_return make_error_response(topology.error());
   }
-  const ShardId shard = (*topology)->find_shard(request.path_parameter);
   proto::GetRequest message;
-  message.set_shard(to_underlying(shard));
   message.set_id(request.path_parameter);
-  const Result<proto::GetResponse> reply = co_await call_any_replica<proto::GetResponse>(
-      context, shard, message, Clock::now() + kGetTimeout, kGetHedgeDelay);
+  const auto read_passage = [&] {
+    const ShardId shard = context.topology_source.get_shard_map().find_passage_shard(message.id());
+    message.set_shard(to_underlying(shard));
+    return call_any_replica<proto::GetResponse>(context, shard, message, Clock::now() + kGetTimeout,
+                                                kGetHedgeDelay);
+  };
+  const Result<proto::GetResponse> reply = co_await repeat_after_split(context, read_passage);
   Result<HttpResponse> response = reply.and_then(
       [&](const proto::GetResponse& found) { return make_passage_response(found, request, **topology); });
   if (!response) {

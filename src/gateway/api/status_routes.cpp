@@ -27,8 +27,10 @@ void redact_counts(boost::json::value& value) {
 
 void add_write_failures(const WriteFailures& failures, boost::json::array& shards) {
   for (const auto& [shard, message] : failures.list_messages()) {
-    if (boost::json::value* details = shards.if_contains(to_underlying(shard))) {
-      details->as_object()["write_failure"] = message;
+    for (boost::json::value& details : shards) {
+      if (details.at("shard").to_number<uint32_t>() == to_underlying(shard)) {
+        details.as_object()["write_failure"] = message;
+      }
     }
   }
 }

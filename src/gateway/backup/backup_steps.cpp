@@ -200,6 +200,12 @@ Task<Result<json::object>> continue_repository_backup(const RepositoryAccess& ac
     co_return format_finished_backup(backup_id, std::move(*progress->manifest));
   }
   const Status status = co_await upload_shards(access, *view, backup_id, *progress);
+  // A split shard refuses its upload, and the next step uploads its children.
+  if (const ShardMap shard_map = access.context.topology_source.get_shard_map();
+      !status && shard_map.get_shards().size() != view->shard_map.get_shards().size()) {
+    co_return format_unfinished_backup(backup_id, progress->index_names.size(),
+                                       shard_map.get_shards().size());
+  }
   if (const size_t shard_count = view->shard_map.get_shards().size();
       !status || progress->index_names.size() < shard_count) {
     co_return status.map(

@@ -33,7 +33,7 @@ Task<Status> finish_remaining_shards(const GatewayContext& context, const ApiReq
                                 make_restore_batch(restore, proto::RestoreState::FINISHED))
                : make_ready_task(Status());
   };
-  co_return co_await visit_shards(context, kMaxConcurrentReadCount, finish_shard);
+  co_return co_await visit_shards(list_read_shards(shards), kMaxConcurrentReadCount, finish_shard);
 }
 
 uint64_t select_restore_id(const ShardStates& shards, const RestoreAttempt& attempt) {
@@ -93,9 +93,9 @@ Task<Result<bool>> begin_restore(const GatewayContext& context, const ApiRequest
 
 Task<Result<uint64_t>> read_restore_progress(const GatewayContext& context) {
   const Result<ShardStates> shards = co_await read_shard_states(context);
-  const ShardId first_shard = context.topology_source.get_shard_map().get_shards().front();
+  // The first shard is the next to split, which it does not during a restore.
   co_return shards.map([&](const ShardStates& states) {
-    return states[to_underlying(first_shard)].state().restore().restored_pack_count();
+    return states[to_underlying(list_read_shards(states).front())].state().restore().restored_pack_count();
   });
 }
 

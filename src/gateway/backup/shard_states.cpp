@@ -7,7 +7,7 @@
 namespace driftless {
 
 Task<Result<std::vector<proto::ShardStateResponse>>> read_shard_states(const GatewayContext& context) {
-  std::vector<proto::ShardStateResponse> states(context.topology_source.get_shard_count());
+  std::vector<proto::ShardStateResponse> states;
   const ShardVisitor read_state = [&](ShardId shard) -> Task<Status> {
     proto::ShardStateRequest request;
     request.set_shard(to_underlying(shard));
@@ -16,8 +16,23 @@ Task<Result<std::vector<proto::ShardStateResponse>>> read_shard_states(const Gat
     co_return reply.map(
         [&](proto::ShardStateResponse& state) { states[to_underlying(shard)] = std::move(state); });
   };
-  const Status status = co_await visit_shards(context, kMaxConcurrentReadCount, read_state);
+  const auto read_states = [&] {
+    const ShardMap shard_map = context.topology_source.get_shard_map();
+    states.assign(shard_map.get_shard_id_limit(), {});
+    return visit_shards(shard_map.list_shards(), kMaxConcurrentReadCount, read_state);
+  };
+  const Status status = co_await repeat_after_split(context, read_states);
   co_return status.map([&] { return std::move(states); });
+}
+
+std::vector<ShardId> list_read_shards(const std::vector<proto::ShardStateResponse>& shards) {
+  std::vector<ShardId> ids;
+  for (uint32_t number = 0; number < shards.size(); ++number) {
+    if (shards[number].has_state()) {
+      ids.push_back(ShardId{number});
+    }
+  }
+  return ids;
 }
 
 Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards) {

@@ -8,8 +8,10 @@
 
 namespace driftless {
 
-// By shard.
+// By ShardId. Those that are not in the shard map have no state.
 Task<Result<std::vector<proto::ShardStateResponse>>> read_shard_states(const GatewayContext& context);
+
+std::vector<ShardId> list_read_shards(const std::vector<proto::ShardStateResponse>& shards);
 
 // The shards would refuse a backup too, but with an error that a client retries.
 [[nodiscard]] Status check_no_unfinished_restore(const std::vector<proto::ShardStateResponse>& shards);

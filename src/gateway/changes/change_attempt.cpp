@@ -1,5 +1,7 @@
 #include "gateway/changes/change_attempt.h"
 
+#include <algorithm>
+
 namespace driftless {
 namespace {
 
@@ -16,6 +18,11 @@ void ChangeAttempt::record_survey(ShardId shard, proto::FilterChangeSurveyRespon
   surveys_[shard] = std::move(survey);
 }
 
+const proto::FilterChangeSurveyResponse& ChangeAttempt::get_survey(ShardId shard) const {
+  const auto survey = surveys_.find(shard);
+  return survey == surveys_.end() ? get_survey(shard_map_.find_parent(shard).value()) : survey->second;
+}
+
 bool ChangeAttempt::is_retry() const {
   return get_anchor_outcome().progress().stage() != Progress::UNKNOWN;
 }
@@ -27,7 +34,7 @@ bool ChangeAttempt::is_cancelled() const {
 std::vector<ShardId> ChangeAttempt::list_recorded_shards() const {
   std::vector<ShardId> shards;
   for (const proto::ShardVersion& version : get_anchor_outcome().shard_versions()) {
-    shards.push_back(ShardId{version.shard()});
+    std::ranges::copy(shard_map_.list_successors(ShardId{version.shard()}), std::back_inserter(shards));
   }
   return shards;
 }
@@ -51,7 +58,8 @@ proto::FilterChangeRecord ChangeAttempt::make_start_record(
   if (is_retry()) {
     start.set_first_attempt_version(0);
     for (const proto::ShardVersion& version : get_anchor_outcome().shard_versions()) {
-      if (ShardId{version.shard()} == shard) {
+      // A child continues its parent's versions.
+      if (shard_map_.is_self_or_ancestor(ShardId{version.shard()}, shard)) {
         start.set_first_attempt_version(version.last_version());
       }
     }
@@ -74,7 +82,7 @@ proto::FilterChangeRecord ChangeAttempt::make_cancellation_record() const {
 
 void ChangeAttempt::record_result(ShardId shard, const Progress& progress) {
   passage_count_ += progress.passage_count();
-  has_own_effect_ |= progress.passage_count() != 0 && !has_started(surveys_.at(shard));
+  has_own_effect_ |= progress.passage_count() != 0 && !has_started(get_survey(shard));
   has_skipped_matches_ |= progress.has_skipped_matches();
   has_cancelled_shard_ |= progress.stage() == Progress::CANCELLED;
 }

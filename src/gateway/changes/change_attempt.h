@@ -12,20 +12,26 @@
 
 #include "common/result.h"
 #include "common/types.h"
+#include "placement/shard_map.h"
 #include "proto/filter_change_status.pb.h"
 
 namespace driftless {
 
 class ChangeAttempt {
  public:
-  ChangeAttempt(std::string change_id, ShardId anchor) : change_id_(std::move(change_id)), anchor_(anchor) {}
+  // It surveys the shards of shard_map. A start or a wait may then end on their successors.
+  ChangeAttempt(std::string change_id, ShardId anchor, ShardMap shard_map = {})
+      : change_id_(std::move(change_id)), anchor_(anchor), shard_map_(std::move(shard_map)) {}
 
   const std::string& get_change_id() const { return change_id_; }
   ShardId get_anchor() const { return anchor_; }
+  const ShardMap& get_shard_map() const { return shard_map_; }
 
   // The anchor's survey comes first. A later one replaces the shard's earlier one.
   void record_survey(ShardId shard, proto::FilterChangeSurveyResponse survey);
   const std::map<ShardId, proto::FilterChangeSurveyResponse>& get_surveys() const { return surveys_; }
+  // That of the shard, or of its surveyed ancestor.
+  const proto::FilterChangeSurveyResponse& get_survey(ShardId shard) const;
   // Whether an earlier attempt has started or cancelled the change.
   bool is_retry() const;
   // Whether no attempt has started the change, and none will.
@@ -49,8 +55,9 @@ class ChangeAttempt {
  private:
   const proto::FilterChangeOutcome& get_anchor_outcome() const { return surveys_.at(anchor_).outcome(); }
 
-  const std::string change_id_;
-  const ShardId anchor_;
+  std::string change_id_;
+  ShardId anchor_;
+  ShardMap shard_map_;
   std::map<ShardId, proto::FilterChangeSurveyResponse> surveys_;
   uint64_t passage_count_ = 0;
   bool has_own_effect_ = false;

@@ -16,9 +16,9 @@ using Progress = proto::FilterChangeProgress;
 constexpr uint32_t kListedMatchCount = 8192;
 constexpr size_t kMaxIntentBytes = size_t{1} << 20;
 
+// Both children inherit the anchor's record, so a retry finds it after any split.
 ShardId choose_anchor(const ShardMap& shard_map, std::string_view change_id, std::string_view document_id) {
-  return document_id.empty() ? shard_map.get_shards()[hash_bytes(change_id) % shard_map.get_shards().size()]
-                             : shard_map.find_document_shard(document_id);
+  return shard_map.find_document_shard(document_id.empty() ? change_id : document_id);
 }
 
 }  // namespace
@@ -29,12 +29,22 @@ ChangeCoordinator::ChangeCoordinator(const GatewayContext& context, const ApiReq
     : context_(context),
       request_(request),
       is_cancellation_(is_cancellation),
+      document_id_(definition.document_id()),
       definition_(std::move(definition)),
-      attempt_(change_id,
-               choose_anchor(context.topology_source.get_shard_map(), change_id, definition_.document_id())) {
-}
+      attempt_(std::move(change_id), ShardId{}) {}
 
 Task<Status> ChangeCoordinator::survey_shards() {
+  const auto survey = [this] {
+    const ShardMap shard_map = context_.topology_source.get_shard_map();
+    const std::string change_id = attempt_.get_change_id();
+    attempt_ = ChangeAttempt(change_id, choose_anchor(shard_map, change_id, document_id_), shard_map);
+    definition_.set_document_id(document_id_);
+    return survey_attempt_shards();
+  };
+  co_return co_await repeat_after_split(context_, survey);
+}
+
+Task<Status> ChangeCoordinator::survey_attempt_shards() {
   const ShardId anchor = attempt_.get_anchor();
   Status status;
   if (is_cancellation_) {
@@ -64,14 +74,22 @@ Task<Status> ChangeCoordinator::detect_concurrent_attempt() {
   } else {
     attempt_.record_survey(attempt_.get_anchor(), std::move(earlier));
   }
+  if (!status && context_.topology_source.get_shard_map().get_split_counts().switched !=
+                     attempt_.get_shard_map().get_split_counts().switched) {
+    status = co_await survey_shards();
+  }
   co_return status;
 }
 
 Task<Status> ChangeCoordinator::survey_other_shards() {
-  const ShardMap shard_map = context_.topology_source.get_shard_map();
   std::vector<ShardId> shards =
-      attempt_.is_retry() ? attempt_.list_recorded_shards()
-                          : std::vector(shard_map.get_shards().begin(), shard_map.get_shards().end());
+      attempt_.is_retry() ? attempt_.list_recorded_shards() : attempt_.get_shard_map().list_shards();
+  // The first attempt knew of a later split, whose parent refuses reads.
+  if (std::ranges::any_of(shards, [&](ShardId shard) {
+        return !std::ranges::binary_search(attempt_.get_shard_map().get_shards(), shard);
+      })) {
+    co_return make_error(ErrorCode::kUnavailable, "the gateway has not learned of a split yet");
+  }
   std::erase(shards, attempt_.get_anchor());
   const ShardVisitor survey = [&](ShardId shard) { return survey_shard(shard, !attempt_.is_retry()); };
   co_return co_await visit_shards(std::move(shards), kMaxConcurrentReadCount, survey);
@@ -145,7 +163,7 @@ Task<Status> ChangeCoordinator::record_intents(const std::string& requested_filt
   const ShardVisitor list_matches = [&](ShardId shard) -> Task<Status> {
     std::string after_id;
     Status status;
-    for (bool has_more = attempt_.is_retry() || attempt_.get_surveys().at(shard).match_count() != 0;
+    for (bool has_more = attempt_.is_retry() || attempt_.get_survey(shard).match_count() != 0;
          status && has_more;) {
       const auto page = co_await select_in_shard(context_, shard, filter, after_id, kListedMatchCount);
       if (!page) {
@@ -161,7 +179,10 @@ Task<Status> ChangeCoordinator::record_intents(const std::string& requested_filt
     }
     co_return status;
   };
-  Status status = co_await visit_shards(shards, kMaxConcurrentReadCount, list_matches);
+  const ShardVisitor list_keys = [&](ShardId shard) {
+    return visit_shard_or_children(context_, shard, list_matches);
+  };
+  Status status = co_await visit_shards(shards, kMaxConcurrentReadCount, list_keys);
   if (status) {
     status = co_await write_intent();
   }
@@ -204,7 +225,10 @@ Task<Status> ChangeCoordinator::finish_on_shards(std::vector<ShardId> unstarted_
     }
   }
   const ShardVisitor wait = [&](ShardId shard) { return wait_for_shard(shard, matches); };
-  co_return co_await visit_shards(std::move(shards), SIZE_MAX, wait);
+  const ShardVisitor wait_for_keys = [&](ShardId shard) {
+    return visit_shard_or_children(context_, shard, wait);
+  };
+  co_return co_await visit_shards(std::move(shards), SIZE_MAX, wait_for_keys);
 }
 
 Task<Status> ChangeCoordinator::wait_for_shard(ShardId shard, ChangeAudit& matches) {
@@ -212,7 +236,9 @@ Task<Status> ChangeCoordinator::wait_for_shard(ShardId shard, ChangeAudit& match
   request.set_shard(to_underlying(shard));
   request.set_change_id(attempt_.get_change_id());
   if (definition_.reports_ids()) {
-    request.set_first_id_index(attempt_.get_surveys().at(shard).outcome().progress().passage_count());
+    const auto survey = attempt_.get_surveys().find(shard);
+    request.set_first_id_index(
+        survey == attempt_.get_surveys().end() ? 0 : survey->second.outcome().progress().passage_count());
   }
   std::string oldest_progress;
   for (TimePoint deadline = Clock::now() + kWriteTimeout; Clock::now() < deadline;) {

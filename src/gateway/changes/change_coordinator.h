@@ -30,6 +30,7 @@ class ChangeCoordinator {
   Task<Result<uint64_t>> run_change(const std::string& requested_filter, ChangeAudit& matches);
 
  private:
+  Task<Status> survey_attempt_shards();
   Task<Status> survey_shard(ShardId shard, bool checks_matches);
   Task<Status> survey_other_shards();
   Task<Status> record_intents(const std::string& requested_filter);
@@ -41,6 +42,7 @@ class ChangeCoordinator {
   const GatewayContext& context_;
   const ApiRequest& request_;
   const bool is_cancellation_;
+  const std::string document_id_;  // As requested.
   proto::FilterChangeDefinition definition_;
   ChangeAttempt attempt_;
   uint64_t unlisted_count_ = 0;  // Of the matches whose IDs no replica had in memory any more.

@@ -7,8 +7,7 @@
 
 namespace driftless {
 
-DocumentRounds::DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines, ShardMap shard_map)
-    : rules_(rules), shard_map_(std::move(shard_map)) {
+DocumentRounds::DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines) : rules_(rules) {
   for (const InputLine& input : lines) {
     lines_.push_back({input});
   }
@@ -110,8 +109,8 @@ void DocumentRounds::decide_line(DocumentLine document) {
   if (!document.chosen_id_index) {
     std::ranges::remove_copy(document.ids, std::inserter(round.unchosen_ids, round.unchosen_ids.end()), id);
     const std::string& last_id = document.ids.back();
-    if (rules_.records_refusals &&
-        shard_map_.find_document_shard(id) != shard_map_.find_document_shard(last_id)) {
+    // Two IDs of one shard may be on different ones when the mutation arrives.
+    if (rules_.records_refusals && id != last_id) {
       proto::DocumentLineOutcome& choice = *round.choices[last_id].add_lines();
       choice.set_line_index(document.line_index);
       choice.set_chosen_id_index(id_index);
@@ -142,6 +141,9 @@ std::vector<proto::DocumentMutation> DocumentRounds::take_mutations() {
     if (mutation.change_case() == proto::DocumentMutation::CHANGE_NOT_SET && !rules_.records_refusals) {
       finish_decided_lines(mutation.lines());
     } else {
+      for (proto::DocumentLineOutcome& line : *mutation.mutable_lines()) {
+        line.set_follows_choice(find_document_line(round.outcomes, line.line_index()) != nullptr);
+      }
       round.sent_lines.push_back(mutation.lines());
       mutations.push_back(std::move(mutation));
     }

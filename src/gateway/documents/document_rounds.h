@@ -16,7 +16,6 @@
 #include <map>
 
 #include "gateway/documents/document_decision.h"
-#include "placement/shard_map.h"
 #include "schema/line_reader.h"
 
 namespace driftless {
@@ -38,7 +37,7 @@ class DocumentRounds {
  public:
   // rules and the texts of lines must outlive it. It takes what its lines use from
   // rules.remaining_excess_bytes.
-  DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines, ShardMap shard_map);
+  DocumentRounds(DocumentRules& rules, const std::vector<InputLine>& lines);
 
   bool is_finished() const { return finished_.size() == lines_.size(); }
   const std::vector<FinishedLine>& get_finished_lines() const { return finished_; }
@@ -85,7 +84,6 @@ class DocumentRounds {
   void finish_line(Line& line, Status status, size_t passage_count = 0);
 
   DocumentRules& rules_;
-  ShardMap shard_map_;
   std::vector<Line> lines_;  // By line index.
   std::vector<FinishedLine> finished_;
   // Cleared once a shard has refused the metadata that several lines leave, to find the line that is the

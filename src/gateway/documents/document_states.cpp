@@ -29,15 +29,12 @@ Task<Status> read_shard_states(const GatewayContext& context, proto::DocumentSta
   co_return Status();
 }
 
-}  // namespace
-
-Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
+Task<DocumentStates> read_states_by_shard(const GatewayContext& context, const std::vector<std::string>& ids,
                                           const std::string& request_id) {
   const ShardMap shard_map = context.topology_source.get_shard_map();
   std::map<ShardId, proto::DocumentStateRequest> requests;
-  for (std::string& id : ids) {
-    proto::DocumentStateRequest& request = requests[shard_map.find_document_shard(id)];
-    request.add_document_ids(std::move(id));
+  for (const std::string& id : ids) {
+    requests[shard_map.find_document_shard(id)].add_document_ids(id);
   }
   std::vector<ShardId> shards;
   for (auto& [shard, request] : requests) {
@@ -55,6 +52,19 @@ Task<DocumentStates> read_document_states(const GatewayContext& context, std::ve
   };
   std::ignore = co_await visit_shards(std::move(shards), kMaxConcurrentReadCount, read_shard);
   merge_line_outcomes(states.outcomes, outcomes);
+  co_return states;
+}
+
+}  // namespace
+
+Task<DocumentStates> read_document_states(const GatewayContext& context, std::vector<std::string> ids,
+                                          const std::string& request_id) {
+  DocumentStates states;
+  const auto read_states = [&]() -> Task<Status> {
+    states = co_await read_states_by_shard(context, ids, request_id);
+    co_return states.status;
+  };
+  std::ignore = co_await repeat_after_split(context, read_states);
   co_return states;
 }
 

@@ -46,7 +46,7 @@ class DocumentWrite {
 
  private:
   Task<Status> write_group(const DocumentGroup& group) {
-    DocumentRounds rounds(rules_, list_group_lines(group), context_.topology_source.get_shard_map());
+    DocumentRounds rounds(rules_, list_group_lines(group));
     const std::vector<FinishedLine>& finished = rounds.get_finished_lines();
     TimePoint deadline;
     for (size_t previous_count = SIZE_MAX; !rounds.is_finished();) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <map>
 
 #include "access/declared_fields.h"
@@ -52,6 +53,30 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
        }));
 }
 
+// Sets ids to the first page after after_id of the shards that descend from the bucket's first one.
+Task<Status> select_bucket_documents(const GatewayContext& context, const std::string& filter, ShardId bucket,
+                                     std::string after_id, std::vector<std::string>& ids) {
+  const ShardVisitor select_documents = [&](ShardId shard) -> Task<Status> {
+    proto::SelectRequest request;
+    request.set_filter(filter);
+    request.set_after_id(after_id);
+    request.set_limit(kDocumentsPerPage);
+    request.set_lists_documents(true);
+    const Result<std::string> reply = co_await send_selection(context, shard, std::move(request));
+    co_return reply.and_then(parse_message<proto::SelectResponse>).map([&](proto::SelectResponse response) {
+      const auto old_count = std::ssize(ids);
+      std::ranges::move(*response.mutable_document_ids(), std::back_inserter(ids));
+      std::ranges::inplace_merge(ids, ids.begin() + old_count);
+      ids.resize(std::min<size_t>(ids.size(), kDocumentsPerPage));
+    });
+  };
+  const ShardVisitor select_keys = [&](ShardId shard) {
+    return visit_shard_or_children(context, shard, select_documents);
+  };
+  co_return co_await visit_shards(context.topology_source.get_shard_map().list_successors(bucket),
+                                  kMaxConcurrentReadCount, select_keys);
+}
+
 }  // namespace
 
 Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& context,
@@ -75,39 +100,34 @@ Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& co
 
 Task<Result<DocumentIdPage>> list_document_id_page(const GatewayContext& context, const std::string& filter,
                                                    LoadCursor cursor) {
-  const ShardMap shard_map = context.topology_source.get_shard_map();
+  const uint32_t bucket_limit = context.topology_source.get_shard_map().get_bucket_count();
   DocumentIdPage page;
-  // The shards hold similar numbers of documents, so doubling their count reads little beyond one page.
-  for (uint32_t shard_count = 1; cursor.shard < shard_map.get_shard_id_limit(); shard_count *= 2) {
+  // The buckets hold similar numbers of documents, so doubling their count reads little beyond one page.
+  for (uint32_t bucket_count = 1; cursor.bucket < bucket_limit; bucket_count *= 2) {
     if (page.ids.size() >= kDocumentsPerPage) {
       page.next_cursor = std::move(cursor);
       break;
     }
-    std::map<uint32_t, proto::SelectResponse> replies;
-    const ShardVisitor select_documents = [&](ShardId shard) -> Task<Status> {
-      proto::SelectRequest request;
-      request.set_filter(filter);
-      request.set_after_id(to_underlying(shard) == cursor.shard ? cursor.after_id : "");
-      request.set_limit(kDocumentsPerPage);
-      request.set_lists_documents(true);
-      const Result<std::string> reply = co_await send_selection(context, shard, std::move(request));
-      co_return reply.and_then(parse_message<proto::SelectResponse>).map([&](proto::SelectResponse response) {
-        replies[to_underlying(shard)] = std::move(response);
-      });
+    std::map<ShardId, std::vector<std::string>> ids_by_bucket;
+    const ShardVisitor select_bucket = [&](ShardId bucket) {
+      return select_bucket_documents(context, filter, bucket,
+                                     to_underlying(bucket) == cursor.bucket ? cursor.after_id : "",
+                                     ids_by_bucket[bucket]);
     };
-    std::vector<ShardId> shards;
-    std::ranges::copy_if(shard_map.get_shards(), std::back_inserter(shards), [&](ShardId shard) {
-      return to_underlying(shard) >= cursor.shard && to_underlying(shard) < cursor.shard + shard_count;
-    });
-    const Status status = co_await visit_shards(std::move(shards), kMaxConcurrentReadCount, select_documents);
+    std::vector<ShardId> buckets;
+    for (uint32_t number = cursor.bucket; number < std::min(cursor.bucket + bucket_count, bucket_limit);
+         ++number) {
+      buckets.push_back(ShardId{number});
+    }
+    const Status status = co_await visit_shards(std::move(buckets), kMaxConcurrentReadCount, select_bucket);
     if (!status) {
       co_return tl::unexpected(status.error());
     }
-    cursor = {cursor.shard + shard_count};
-    for (auto& [shard, reply] : replies) {
-      std::ranges::move(*reply.mutable_document_ids(), std::back_inserter(page.ids));
-      if (std::cmp_equal(reply.document_ids_size(), kDocumentsPerPage)) {
-        cursor = {shard, page.ids.back()};
+    cursor = {cursor.bucket + bucket_count};
+    for (auto& [bucket, ids] : ids_by_bucket) {
+      std::ranges::move(ids, std::back_inserter(page.ids));
+      if (ids.size() == kDocumentsPerPage) {
+        cursor = {to_underlying(bucket), page.ids.back()};
         break;
       }
     }

@@ -27,9 +27,10 @@ Task<Result<std::vector<LoadedFile>>> read_loaded_files(const GatewayContext& co
                                                         std::span<const std::string> ids,
                                                         const Caller& caller);
 
-// The documents of a shard are listed by ID, and the shards in order.
+// The documents of a bucket of the shard map are listed by ID, and the buckets in order. No split changes
+// that.
 struct LoadCursor {
-  uint32_t shard = 0;
+  uint32_t bucket = 0;
   std::string after_id;
 };
 

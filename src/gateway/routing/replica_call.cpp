@@ -36,7 +36,8 @@ Error add_previous_failure(Error error, std::string_view previous_message, TimeP
 }
 
 Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardId shard, MethodId method,
-                                           std::string payload, TimePoint deadline, Duration hedge_delay) {
+                                           std::string payload, TimePoint deadline, Duration hedge_delay,
+                                           ShardScope scope) {
   const TaskExecutor executor = co_await boost::asio::this_coro::executor;
   Error cause{ErrorCode::kUnavailable};
   while (true) {
@@ -56,6 +57,9 @@ Task<Result<std::string>> call_any_replica(const GatewayContext& context, ShardI
     if (reply || reply.error().code == ErrorCode::kOverloaded ||
         reply.error().code == ErrorCode::kInvalidArgument) {
       co_return reply;
+    }
+    if (scope == ShardScope::kKeys && context.topology_source.get_shard_map().is_split(shard)) {
+      co_return make_error(ErrorCode::kUnavailable, "shard {} has been split", to_underlying(shard));
     }
     cause = add_previous_failure(std::move(reply.error()), cause.message, deadline);
     if (Clock::now() + 2 * kRetryBackoff >= deadline) {

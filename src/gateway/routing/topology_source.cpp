@@ -110,7 +110,7 @@ void TopologySource::expire_overloads() {
 }
 
 void TopologySource::update(const ClusterViewPointer& view, bool is_controller_connected) {
-  if (!view || view->routes.empty() || view->routes.size() != view->settings.shard_count()) {
+  if (!view || view->routes.empty() || view->routes.size() != view->shard_map.get_shard_id_limit()) {
     return;
   }
   const MutexLock lock(update_mutex_);

@@ -25,9 +25,8 @@ class TopologySource {
   void update(const ClusterViewPointer& view, bool is_controller_connected);
   // Fails with kUnavailable until a view with shards has arrived.
   [[nodiscard]] Result<TopologyPointer> get_topology() const;
-  // These two require that get_topology() has succeeded once.
+  // Requires that get_topology() has succeeded once.
   ShardMap get_shard_map() const { return get_topology().value()->shard_map; }
-  uint32_t get_shard_count() const { return get_topology().value()->shards.size(); }
   void request_refresh() const { request_refresh_(); }
 
  private:

@@ -26,15 +26,20 @@ Task<Result<proto::SchemaState>> change_shard(const GatewayContext& context, Sha
   request.set_shard(to_underlying(shard));
   *request.mutable_change() = change;
   request.set_timeout_ms(kStepTimeout.count());
-  co_return co_await call_any_replica<proto::SchemaState>(context, shard, request,
-                                                          Clock::now() + kStepTimeout, kStepHedgeDelay);
+  co_return co_await call_any_replica<proto::SchemaState>(
+      context, shard, request, Clock::now() + kStepTimeout, kStepHedgeDelay,
+      change.has_copy() ? ShardScope::kKeys : ShardScope::kShard);
 }
 
 Task<Status> change_all_shards(const GatewayContext& context, const proto::SchemaChange& change) {
   Status status;
+  const ShardVisitor change_keys = [&](ShardId shard) -> Task<Status> {
+    const auto state = co_await change_shard(context, shard, change);
+    co_return state ? Status() : tl::unexpected(state.error());
+  };
   const ShardVisitor change_one_shard = [&](ShardId shard) -> Task<Status> {
-    if (const auto state = co_await change_shard(context, shard, change); !state) {
-      status = tl::unexpected(state.error());
+    if (const Status outcome = co_await visit_shard_or_children(context, shard, change_keys); !outcome) {
+      status = outcome;
     }
     co_return Status();
   };
@@ -68,7 +73,7 @@ Task<> send_heartbeats(const GatewayContext& context, std::weak_ptr<const Driver
       co_return;
     }
     if (const bool is_due = weak_driver.lock()->owns_state(); is_due) {
-      std::ignore = co_await change_shard(context, get_schema_shard(context), change);
+      std::ignore = co_await change_shard(context, kSchemaShard, change);
     }
   }
 }
@@ -81,10 +86,10 @@ Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclar
   while (!std::holds_alternative<Driver::Finish>(action)) {
     if (const auto* read = std::get_if<Driver::ReadFirstShard>(&action)) {
       co_await sleep_for(read->delay);
-      auto state = co_await read_schema_state(context, get_schema_shard(context), kStepTimeout);
+      auto state = co_await read_schema_state(context, kSchemaShard, kStepTimeout);
       action = driver->on_state(Clock::now(), std::move(state));
     } else if (const auto* first = std::get_if<Driver::ChangeFirstShard>(&action)) {
-      auto state = co_await change_shard(context, get_schema_shard(context), first->change);
+      auto state = co_await change_shard(context, kSchemaShard, first->change);
       action = driver->on_state(Clock::now(), std::move(state));
     } else if (const auto* all = std::get_if<Driver::ChangeAllShards>(&action)) {
       const Status status = co_await change_all_shards(context, all->change);
@@ -113,7 +118,7 @@ Task<> watch_schema(const GatewayContext& context) {
     if (!context.topology_source.get_topology()) {
       continue;
     }
-    const auto state = co_await read_schema_state(context, get_schema_shard(context), kStepHedgeDelay);
+    const auto state = co_await read_schema_state(context, kSchemaShard, kStepHedgeDelay);
     if (state && state->stage() != proto::SchemaState::SETTLED) {
       if (const Status status = co_await run_driver(context, std::nullopt); !status) {
         spdlog::warn("a declaration has not reached all shards yet: {}", status.error().message);

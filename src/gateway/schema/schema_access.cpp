@@ -17,18 +17,14 @@ Task<> report_outcome(Task<Status> task, Callback<void(Status)> on_done) {
 
 }  // namespace
 
-ShardId get_schema_shard(const GatewayContext& context) {
-  return context.topology_source.get_shard_map().get_shards().front();
-}
-
 Task<Result<proto::SchemaState>> read_schema_state(const GatewayContext& context, ShardId shard,
                                                    Duration timeout) {
   proto::SchemaRequest request;
   request.set_shard(to_underlying(shard));
   Result<proto::SchemaState> state = co_await call_any_replica<proto::SchemaState>(
-      context, shard, request, Clock::now() + timeout, kHedgeDelay);
-  if (state && (shard == get_schema_shard(context) ||
-                state->version() > context.schema_cache.get_schema()->get_version())) {
+      context, shard, request, Clock::now() + timeout, kHedgeDelay, ShardScope::kShard);
+  if (state &&
+      (shard == kSchemaShard || state->version() > context.schema_cache.get_schema()->get_version())) {
     context.schema_cache.update_schema(*state);
   }
   co_return state;
@@ -38,13 +34,13 @@ Task<Result<SchemaPointer>> read_schema(const GatewayContext& context) {
   if (const Result<TopologyPointer> topology = context.topology_source.get_topology(); !topology) {
     co_return tl::unexpected(topology.error());
   }
-  const auto state = co_await read_schema_state(context, get_schema_shard(context), kShardReadTimeout);
+  const auto state = co_await read_schema_state(context, kSchemaShard, kShardReadTimeout);
   co_return state.map(
       [&](const proto::SchemaState& current) { return context.schema_cache.update_schema(current); });
 }
 
 Task<Status> refresh_schema(const GatewayContext& context) {
-  const auto state = co_await read_schema_state(context, get_schema_shard(context), kRefreshTimeout);
+  const auto state = co_await read_schema_state(context, kSchemaShard, kRefreshTimeout);
   if (state) {
     co_return Status();
   }

@@ -3,12 +3,10 @@
 
 #include "gateway/gateway_context.h"
 #include "gateway/schema/schema_cache.h"
+#include "placement/floor_shard.h"
 #include "query/filter_binding.h"
 
 namespace driftless {
-
-// The shard whose schema is authoritative.
-ShardId get_schema_shard(const GatewayContext& context);
 
 // A linearizable read, which updates the cache.
 Task<Result<proto::SchemaState>> read_schema_state(const GatewayContext& context, ShardId shard,

@@ -23,6 +23,18 @@ bool is_retryable(const Error& error) {
          error.code != ErrorCode::kConflict;
 }
 
+// Ascending.
+std::vector<ShardExclusion> list_excluded_successors(const SearchCursor& cursor, const ShardMap& shard_map) {
+  std::vector<ShardExclusion> excluded;
+  for (const ShardExclusion& exclusion : cursor.excluded) {
+    for (const ShardId shard : shard_map.list_successors(exclusion.shard)) {
+      excluded.push_back({shard, exclusion.reason});
+    }
+  }
+  std::ranges::sort(excluded, {}, &ShardExclusion::shard);
+  return excluded;
+}
+
 // The hits that a partial page has left out may precede its cursor. So the following pages continue the
 // ranking of the same shards, and are partial too.
 Status exclude_cursor_shards(const SearchCursor& cursor, SearchJob& job) {
@@ -34,13 +46,14 @@ Status exclude_cursor_shards(const SearchCursor& cursor, SearchJob& job) {
                       "allow_partial is false, and cursor is from a partial page: start again without it");
   }
   std::vector<ShardId> shards = *job.routes->all_shards;
+  const std::vector<ShardExclusion> excluded = list_excluded_successors(cursor, job.routes->shard_map);
   const size_t excluded_count = std::erase_if(shards, [&](ShardId shard) {
-    return std::ranges::binary_search(cursor.excluded, shard, {}, &ShardExclusion::shard);
+    return std::ranges::binary_search(excluded, shard, {}, &ShardExclusion::shard);
   });
-  if (shards.empty() || excluded_count != cursor.excluded.size()) {
+  if (shards.empty() || excluded_count != excluded.size()) {
     return make_error(ErrorCode::kConflict,
                       "cursor is not from a cluster of {} shards: start again without it",
-                      job.routes->shards.size());
+                      job.routes->all_shards->size());
   }
   auto routes = std::make_shared<RouteTable>(*job.routes);
   routes->all_shards = std::make_shared<const std::vector<ShardId>>(std::move(shards));
@@ -56,8 +69,18 @@ bool excludes_moving_shard(const SearchAnswer& answer, const RouteTable& routes,
     const auto is_same_node = [&](uint32_t used_index, uint32_t current_index) {
       return routes.nodes[used_index].name == topology.nodes[current_index].name;
     };
-    return nodes.size() > topology.view->settings.replica_count() ||
+    return topology.shard_map.is_split(exclusion.shard) ||
+           nodes.size() > topology.view->settings.replica_count() ||
            !std::ranges::equal(nodes, topology.get_route(exclusion.shard).replica_nodes, is_same_node);
+  });
+}
+
+// A retired shard refuses scans. A gateway that learns of its switch late sees only that.
+bool may_be_split(const SearchAnswer& answer, const Topology& topology, bool may_wait) {
+  return std::ranges::any_of(answer.excluded, [&](const ShardExclusion& exclusion) {
+    return topology.shard_map.is_split(exclusion.shard) ||
+           (may_wait && to_underlying(exclusion.shard) < topology.shard_map.get_split_counts().started &&
+            !topology.get_route(exclusion.shard).expected_exclusion);
   });
 }
 
@@ -77,10 +100,6 @@ Status check_unreachable_shards(const SearchAnswer& answer, const Topology& topo
 Result<SearchAnswer> complete_answer(const SearchRequest& request, SearchAnswer answer) {
   if (request.min_score) {  // See find_max_distance().
     std::erase_if(answer.hits, [&](const SearchHit& hit) { return hit.score < *request.min_score; });
-  }
-  if (request.cursor) {
-    std::ranges::copy(request.cursor->excluded, std::back_inserter(answer.excluded));
-    std::ranges::sort(answer.excluded, {}, &ShardExclusion::shard);
   }
   if (!answer.excluded.empty() && !request.allow_partial) {
     const ShardExclusion& first = answer.excluded.front();
@@ -168,6 +187,7 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
 Task<Result<SearchAnswer>> SearchService::search_with_retries(std::shared_ptr<const SearchRequest> request,
                                                               TimePoint deadline) {
   SearchJob job{.request = request, .deadline = deadline};
+  const TimePoint split_deadline = deadline - request->timeout / 2;
   for (Duration backoff = objective_.get_check_interval();;
        backoff = std::min(backoff * 3 / 2, objective_.latency)) {
     Result<SearchAnswer> answer = co_await attempt_search(job);
@@ -175,6 +195,17 @@ Task<Result<SearchAnswer>> SearchService::search_with_retries(std::shared_ptr<co
         excludes_moving_shard(*answer, *job.routes, *context_.topology_source.get_topology().value())) {
       request->memory->resize(0);
       answer = co_await attempt_search(job);
+    }
+    if (answer && !answer->excluded.empty() &&
+        may_be_split(*answer, *context_.topology_source.get_topology().value(),
+                     Clock::now() < split_deadline)) {
+      context_.topology_source.request_refresh();
+      answer = make_error(ErrorCode::kUnavailable, "a shard is being split");
+    }
+    if (answer && request->cursor) {
+      std::ranges::copy(list_excluded_successors(*request->cursor, job.routes->shard_map),
+                        std::back_inserter(answer->excluded));
+      std::ranges::sort(answer->excluded, {}, &ShardExclusion::shard);
     }
     if (answer || !is_retryable(answer.error())) {
       co_return answer;

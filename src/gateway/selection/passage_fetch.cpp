@@ -51,7 +51,7 @@ Task<Status> fetch_passages(const GatewayContext& context, std::span<proto::Stor
   const ShardVisitor fetch_texts = [&](ShardId shard) {
     return fetch_from_shard(context, shard, passages_by_shard[to_underlying(shard)], memory);
   };
-  co_return co_await visit_shards(context, kMaxConcurrentReadCount, fetch_texts);
+  co_return co_await visit_shards(topology->shard_map.list_shards(), kMaxConcurrentReadCount, fetch_texts);
 }
 
 }  // namespace

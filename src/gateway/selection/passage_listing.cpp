@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
 
 namespace driftless {
@@ -150,12 +151,17 @@ Task<Result<PassagePage>> list_passages(const GatewayContext& context, const std
   if (order) {
     *request.mutable_order() = std::move(*order);
   }
-  Result<PassagePage> page = co_await list_passage_ids(context, request, limit);
-  if (!page) {
-    co_return page;
-  }
-  const Status status = co_await fetch_page_texts(context, *page, memory);
-  co_return status.map([&] { return std::move(*page); });
+  const size_t reserved_bytes = memory.get_byte_count();
+  const auto read_page = [&]() -> Task<Result<PassagePage>> {
+    memory.resize(reserved_bytes);
+    Result<PassagePage> page = co_await list_passage_ids(context, request, limit);
+    if (!page) {
+      co_return page;
+    }
+    const Status status = co_await fetch_page_texts(context, *page, memory);
+    co_return status.map([&] { return std::move(*page); });
+  };
+  co_return co_await repeat_after_split(context, read_page);
 }
 
 }  // namespace driftless

@@ -53,11 +53,26 @@ Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& contex
   co_return reply.and_then(parse_message<proto::SelectResponse>);
 }
 
+Task<Status> visit_shard_or_children(const GatewayContext& context, ShardId shard,
+                                     const ShardVisitor& visit_shard) {
+  Status status = co_await visit_shard(shard);
+  if (const ShardMap shard_map = context.topology_source.get_shard_map();
+      !status && status.error().code == ErrorCode::kUnavailable && shard_map.is_split(shard)) {
+    const ShardVisitor visit_child = [&](ShardId child) {
+      return visit_shard_or_children(context, child, visit_shard);
+    };
+    status = co_await visit_shards(shard_map.list_successors(shard), SIZE_MAX, visit_child);
+  }
+  co_return status;
+}
+
 Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
                           const ShardVisitor& visit_shard) {
   const ShardMap shard_map = context.topology_source.get_shard_map();
-  return visit_shards({shard_map.get_shards().begin(), shard_map.get_shards().end()}, max_concurrency,
-                      visit_shard);
+  const ShardVisitor visit_keys = [&](ShardId shard) {
+    return visit_shard_or_children(context, shard, visit_shard);
+  };
+  co_return co_await visit_shards(shard_map.list_shards(), max_concurrency, visit_keys);
 }
 
 Task<Status> visit_shards(std::vector<ShardId> shards, size_t max_concurrency,

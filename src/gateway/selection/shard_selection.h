@@ -29,11 +29,16 @@ Task<Result<proto::SelectResponse>> select_in_shard(const GatewayContext& contex
 
 using ShardVisitor = std::function<Task<Status>(ShardId)>;
 
-// Runs visit_shard for all shards, max_concurrency at a time. After an error it starts no more, and returns
-// that error once the running ones have ended.
+// If the visit fails with kUnavailable and the shard has been split, it visits the children instead. So a
+// visit that fails must leave nothing that theirs would add again.
+Task<Status> visit_shard_or_children(const GatewayContext& context, ShardId shard,
+                                     const ShardVisitor& visit_shard);
+
+// Runs visit_shard_or_children for all shards, max_concurrency at a time. After an error it starts no more,
+// and returns that error once the running ones have ended.
 Task<Status> visit_shards(const GatewayContext& context, size_t max_concurrency,
                           const ShardVisitor& visit_shard);
-// The same for some of the shards.
+// The same with visit_shard, for exactly these shards.
 Task<Status> visit_shards(std::vector<ShardId> shards, size_t max_concurrency,
                           const ShardVisitor& visit_shard);
 

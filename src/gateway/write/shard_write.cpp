@@ -7,6 +7,8 @@
 #include "common/passages/document_id.h"
 #include "gateway/changes/document_field_announcement.h"
 #include "gateway/routing/replica_call.h"
+#include "gateway/selection/shard_selection.h"
+#include "gateway/write/batch_division.h"
 #include "membership/view_store.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
@@ -22,6 +24,8 @@ using AddressList = std::vector<std::string>;
 
 constexpr milliseconds kMinRetryBackoff{5};
 constexpr milliseconds kMaxRetryBackoff{100};
+// A split refuses writes for some tens of milliseconds.
+constexpr milliseconds kMaxSplitRetryBackoff{20};
 // How long the shard's later writes wait for this one. It doubles whenever the batch arrives too late.
 constexpr milliseconds kMinTicketHold{250};
 constexpr milliseconds kMaxTicketHold{4000};
@@ -146,8 +150,20 @@ class ShardWrite {
         co_return tl::unexpected(status.error());
       }
     }
+    co_return co_await send_batch();
+  }
+
+ private:
+  Task<Result<proto::WriteResponse>> send_batch() {
     Error cause{request_.batch().spaces().empty() ? ErrorCode::kSpaceMismatch : ErrorCode::kUnavailable};
     for (milliseconds backoff = kMinRetryBackoff;; backoff = std::min(2 * backoff, kMaxRetryBackoff)) {
+      const ShardMap shard_map = context_.topology_source.get_shard_map();
+      if (shard_map.is_split(shard_)) {
+        co_return co_await send_to_children(shard_map);
+      }
+      if (shard_map.is_in_unfinished_split(shard_)) {
+        backoff = std::min(backoff, kMaxSplitRetryBackoff);
+      }
       Result<proto::WriteResponse> reply = co_await decide_mutations(cause.code);
       if (reply) {
         context_.view_store.record_commit(
@@ -177,7 +193,41 @@ class ShardWrite {
     co_return tl::unexpected(std::move(cause));
   }
 
- private:
+  Task<Result<proto::WriteResponse>> send_to_children(const ShardMap& shard_map) {
+    proto::WriteResponse response;
+    response.mutable_versions()->Resize(get_element_count(), 0);
+    Result<std::vector<BatchPart>> parts = co_await run_sized_work(
+        context_, compute_expanded_size(request_.batch()),
+        [&] { return divide_batch(shard_map, shard_, std::move(*request_.mutable_batch())); });
+    if (!parts) {
+      co_return tl::unexpected(parts.error());
+    }
+    Status status;
+    bool has_applied_part = false;
+    const ShardVisitor send_part = [&](ShardId child) -> Task<Status> {
+      BatchPart& part = *std::ranges::find(*parts, child, &BatchPart::shard);
+      ShardWrite write(context_, child, std::move(part.batch), client_connection_, overload_policy_);
+      write.deadline_ = deadline_;
+      write.is_outcome_unknown_ = is_outcome_unknown_;
+      const Result<proto::WriteResponse> reply = co_await write.send_batch();
+      if (reply) {
+        merge_part_response(part, *reply, response);
+      } else if (status || reply.error().code == ErrorCode::kUnavailable) {
+        status = tl::unexpected(reply.error());
+      }
+      has_applied_part |= reply && !part.element_indexes.empty();
+      co_return Status();
+    };
+    std::vector<ShardId> children(parts->size());
+    std::ranges::transform(*parts, children.begin(), &BatchPart::shard);
+    std::ignore = co_await visit_shards(std::move(children), SIZE_MAX, send_part);
+    if (!status && has_applied_part) {
+      status =
+          make_error(ErrorCode::kUnavailable, "{}; a part of the write is applied", status.error().message);
+    }
+    co_return status.map([&] { return std::move(response); });
+  }
+
   int get_element_count() const {
     return request_.batch().mutations_size() + request_.batch().documents_size();
   }
@@ -283,7 +333,8 @@ class ShardWrite {
           const auto is_replaced = [&context = context_, shard = shard_, address = primary_address_,
                                     initial_candidates = candidates_] {
             const AddressList candidates = list_primary_candidates(context, shard);
-            return !candidates.empty() && candidates.front() != address && candidates != initial_candidates;
+            return context.topology_source.get_shard_map().is_split(shard) ||
+                   (!candidates.empty() && candidates.front() != address && candidates != initial_candidates);
           };
           watch_primary<Response>(context_.cluster_loop, is_replaced, primary_address_, on_reply);
           context_.write_client.call<Response>(primary_address_, request, deadline - Clock::now(),
@@ -336,7 +387,7 @@ class ShardWrite {
   const ShardId shard_;
   const ClientConnection client_connection_;
   const OverloadPolicy overload_policy_;
-  const TimePoint deadline_ = Clock::now() + kWriteTimeout;
+  TimePoint deadline_ = Clock::now() + kWriteTimeout;
   proto::WriteRequest request_;
   // Both belong to the current attempt.
   AddressList candidates_;

@@ -33,7 +33,8 @@ void prepare_batch(const GatewayContext& context, proto::WriteBatch& batch);
 // Witnesses the batch unless it has spaces, and sends it to the primary until that acknowledges it or
 // client_connection closes. The batch is never applied after a write that began after that close or after
 // on_result. Thread-safe. on_result runs on the cluster loop, with one version per mutation or document. If
-// any attempt may have been applied, the error is kUnavailable.
+// any attempt may have been applied, the error is kUnavailable. The batch of a split shard goes to its
+// children.
 void write_to_shard(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
                     ClientConnection client_connection, OverloadPolicy overload_policy,
                     Callback<void(Result<proto::WriteResponse>)> on_result);

@@ -10,6 +10,7 @@
 #include "common/metrics.h"
 #include "node/backup/shard_documents.h"
 #include "replica/replica_host.h"
+#include "replication/split_state.h"
 
 namespace driftless {
 namespace {
@@ -60,6 +61,7 @@ struct BackupService::Upload {
           return shard.create_view();
         });
     DRIFTLESS_RETURN_IF_ERROR(view);
+    DRIFTLESS_RETURN_IF_ERROR(check_split_permits_reads((*view)->get_state()));
     // The oldest open space has a digest for every passage.
     const auto& spaces = (*view)->get_state().open_spaces();
     ShardBackup backup(**store, request.backup_id(), SpaceId{spaces.empty() ? 0 : spaces[0].space()},

@@ -207,6 +207,9 @@ std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(
     const std::set<ShardId>& shards) {
   std::vector<std::pair<PackFiles, HandoverPeers>> replicas;
   for (const ShardId shard : shards) {
+    if (view.shard_map.is_removed(shard)) {
+      continue;
+    }
     const auto assignment = view.assignments.find(shard);
     const proto::ShardConfiguration& configuration = assignment == view.assignments.end()
                                                          ? proto::ShardConfiguration::default_instance()

@@ -42,7 +42,7 @@ bool has_suspect_marker(const std::filesystem::path& data_directory);
 void set_suspect_marker(const std::filesystem::path& data_directory, bool is_set);
 
 // Returns the packs of each shard, with the peers of which one must hold their texts before they are deleted.
-// A shard without an assignment in the view has no peers.
+// A shard without an assignment in the view has no peers. One that a split has removed is omitted.
 std::vector<std::pair<PackFiles, HandoverPeers>> plan_pack_handover(
     const std::filesystem::path& database_directory, const ClusterView& view,
     const std::set<ShardId>& shards);

@@ -4,6 +4,7 @@
 
 #include "common/metrics.h"
 #include "index/scan/filter_parser.h"
+#include "replication/split_state.h"
 #include "search/search_options.h"
 
 namespace driftless {
@@ -149,10 +150,13 @@ class FencedScan : public std::enable_shared_from_this<FencedScan> {
                          : data.vectors->acquire_snapshot(scope_.space, scope_.query_count, position);
     if (shard.snapshot) {
       // The snapshot can be newer than the visible position, and than `state`.
-      shard.schema_version =
-          (LogPosition{state->applied_position()} >= shard.snapshot->position ? state
-                                                                              : data.store->share_state())
-              ->schema_version();
+      const std::shared_ptr<const proto::ShardState> later_state =
+          LogPosition{state->applied_position()} >= shard.snapshot->position ? state
+                                                                             : data.store->share_state();
+      shard.schema_version = later_state->schema_version();
+      if (!check_split_permits_reads(*later_state)) {
+        shard.snapshot = tl::unexpected(proto::EXCLUSION_UNVERIFIED);
+      }
     }
   }
 

@@ -43,13 +43,26 @@ std::vector<bool> confirm_vectors(DriftService& drift, SpaceId space,
   return confirmations;
 }
 
+// Returns a map that has all shards of the request. The sender may know of more or fewer splits than this
+// node.
+ShardMap find_request_map(ShardMap map, const proto::ScanRequest& request) {
+  if (!map.has_unfinished_split() || request.shards().empty()) {
+    return map;
+  }
+  const auto [first, last] = std::ranges::minmax(request.shards());
+  const std::optional<ShardId> parent = map.find_parent(ShardId{last});
+  SplitCounts counts = map.get_split_counts();
+  counts.switched = std::min(first, std::max(counts.switched, parent ? to_underlying(*parent) + 1 : 0));
+  return counts == map.get_split_counts() ? map : map.with_split_counts(counts);
+}
+
 Status start_scan(ScanService& service, const proto::ScanRequest& request, const ReplyStream& stream) {
   const TimePoint now = Clock::now();
   Result<std::vector<DecodedScanQuery>> queries = decode_scan_request(request);
   DRIFTLESS_RETURN_IF_ERROR(queries);
   const auto replies = std::make_shared<ScanReplyStream>(
-      service.loop, service.passages, service.host.get_shard_map(), request, stream, *queries,
-      confirm_vectors(service.drift, SpaceId{request.space()}, *queries));
+      service.loop, service.passages, find_request_map(service.host.get_shard_map(), request), request,
+      stream, *queries, confirm_vectors(service.drift, SpaceId{request.space()}, *queries));
   ScanContext context{service.engine,
                       service.text_workers,
                       {},

@@ -58,10 +58,8 @@ bool is_sample_profitable(const SampleOptions& options, size_t group_count, doub
 std::vector<SampleSource> select_sample_sources(const ShardMap& shard_map, std::string_view gateway_name,
                                                 double share) {
   std::vector<std::pair<uint64_t, ShardId>> ranking;
-  uint32_t bucket_count = 0;
   for (const ShardId shard : shard_map.get_shards()) {
     ranking.emplace_back(hash_bytes(gateway_name, to_underlying(shard)), shard);
-    bucket_count = std::max(bucket_count, shard_map.find_range(shard)->bucket + 1);
   }
   std::ranges::sort(ranking);
   std::vector<SampleSource> sources;
@@ -69,8 +67,7 @@ std::vector<SampleSource> select_sample_sources(const ShardMap& shard_map, std::
     if (share < kMinShare || sources.size() == kMaxSourceCount) {
       break;
     }
-    const HashRange range = *shard_map.find_range(shard);
-    const double shard_share = scale_hash(range.last_hash - range.first_hash) / bucket_count;
+    const double shard_share = shard_map.compute_key_share(shard);
     sources.push_back({shard, shard_share, share + kMinShare >= shard_share ? 1 : share / shard_share});
     share -= sources.back().get_share();
   }

@@ -22,4 +22,9 @@ namespace driftless {
 [[nodiscard]] Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard,
                                                       std::string_view routing_key, Version version);
 
+// key_suffix follows the shard and StateRow::kDeletedMetadata in the key of a row.
+inline uint64_t get_deleted_row_routing_hash(std::string_view key_suffix) {
+  return decode_trailing_number(key_suffix.substr(0, sizeof(uint64_t)));
+}
+
 }  // namespace driftless

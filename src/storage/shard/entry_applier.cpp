@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "replication/epoch_floors.h"
+#include "replication/split_state.h"
 #include "storage/shard/filter_change_rows.h"
+#include "storage/shard/import_applier.h"
 #include "storage/shard/passage_writer.h"
 #include "storage/shard/schema_rows.h"
 #include "storage/shard/write_applier.h"
@@ -15,6 +17,11 @@ namespace driftless {
 namespace {
 
 constexpr int kMinBlockTextCount = 64;
+
+// Whether a sealed shard's children would miss the record. The authoritative schema stays in its shard.
+bool changes_inherited_state(const proto::LogRecord& record) {
+  return record.has_write() || record.has_filter_change() || record.schema_change().has_copy();
+}
 
 }  // namespace
 
@@ -30,9 +37,22 @@ EntryApplier::EntryApplier(const Tables& tables, ShardId shard, proto::ShardStat
 
 Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, DecodedEntry decoded) {
   DRIFTLESS_CHECK(entry.position == LogPosition{state_.applied_position()} + 1);
-  proto::LogRecord& record = decoded.record;
+  const proto::LogRecord& record = decoded.record;
   applied_.position = entry.position;
   DRIFTLESS_RETURN_IF_ERROR(remove_expired_request());
+  if (const Status status = changes_inherited_state(record) ? check_split_permits_writes(state_) : Status();
+      status) {
+    DRIFTLESS_RETURN_IF_ERROR(apply_record(entry, decoded));
+  } else {
+    applied_.versions = tl::unexpected(status.error());
+  }
+  state_.set_applied_position(to_underlying(entry.position));
+  state_.set_applied_epoch(to_underlying(entry.epoch));
+  return std::move(applied_);
+}
+
+Status EntryApplier::apply_record(const CommittedEntry& entry, DecodedEntry& decoded) {
+  proto::LogRecord& record = decoded.record;
   switch (record.kind_case()) {
     case proto::LogRecord::kWrite:
       DRIFTLESS_RETURN_IF_ERROR(apply_write(decoded, entry.payload));
@@ -65,6 +85,15 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
     case proto::LogRecord::kEpochFloors:
       apply_floor_update(record.epoch_floors(), entry.position, *state_.mutable_epoch_floors());
       break;
+    case proto::LogRecord::kSplitStage:
+      applied_.versions =
+          apply_split_stage(record.split_stage(), {entry.epoch, entry.position}, state_).map([] {
+            return std::vector<Version>();
+          });
+      break;
+    case proto::LogRecord::kShardImport:
+      DRIFTLESS_RETURN_IF_ERROR(apply_import_record(record.shard_import()));
+      break;
     case proto::LogRecord::KIND_NOT_SET:
       if (!entry.payload.empty()) {
         return make_error(ErrorCode::kInternal, "log entry {} is of a kind that this release does not know",
@@ -72,9 +101,7 @@ Result<AppliedEntry> EntryApplier::apply_entry(const CommittedEntry& entry, Deco
       }
       break;
   }
-  state_.set_applied_position(to_underlying(entry.position));
-  state_.set_applied_epoch(to_underlying(entry.epoch));
-  return std::move(applied_);
+  return {};
 }
 
 Status EntryApplier::apply_write(DecodedEntry& decoded, std::string_view payload) {
@@ -101,9 +128,27 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
     applied_.versions = tl::unexpected(*rejection);
     return {};
   }
-  write_change_rows(shard_, record.change_id(), *effects, applied_.position, *this, batch_);
+  write_change_rows(shard_, record.change_id(), *effects, get_request_position(state_, applied_.position),
+                    *this, batch_);
   applied_.changes = std::move(effects->changes);
-  // A text block is stored as the write that would have put its passages.
+  write_changed_texts();
+  return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
+}
+
+Status EntryApplier::apply_import_record(std::string_view payload) {
+  Result<proto::ShardImport> import = tables_.parse_row<proto::ShardImport>(payload);
+  DRIFTLESS_RETURN_IF_ERROR(import);
+  if (const Status status = check_import(*import, state_); !status) {
+    applied_.versions = tl::unexpected(status.error());
+    return {};
+  }
+  return apply_import(tables_, shard_, std::move(*import), state_, batch_, applied_).map([this] {
+    write_changed_texts();
+  });
+}
+
+// A text block is stored as the write that would have put its passages.
+void EntryApplier::write_changed_texts() {
   proto::LogRecord puts;
   for (const auto& [previous, current, text] : applied_.changes) {
     if (current) {
@@ -115,7 +160,6 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
     }
   }
   write_texts(puts.SerializeAsString());
-  return PassageWriter(tables_, shard_, state_, batch_).write_changes(applied_.changes);
 }
 
 void EntryApplier::write_texts(std::string_view payload) {
@@ -148,11 +192,12 @@ void EntryApplier::put_request(std::string_view request_id, const proto::Request
 
 // Each entry expires the request of exactly one earlier position.
 Status EntryApplier::remove_expired_request() {
-  if (applied_.position <= LogPosition{kRequestRetentionEntryCount + 1}) {
+  const LogPosition position = get_request_position(state_, applied_.position);
+  // During a split, the position of the parent's seal counts for both it and its children.
+  if (position <= LogPosition{kRequestRetentionEntryCount + 1} || !check_split_permits_writes(state_)) {
     return {};
   }
-  const Key key =
-      Key(shard_, StateRow::kRequestId).append(applied_.position - kRequestRetentionEntryCount - 1);
+  const Key key = Key(shard_, StateRow::kRequestId).append(position - kRequestRetentionEntryCount - 1);
   rocksdb::PinnableSlice request_id;
   return tables_.read_row(Table::kState, key, request_id).map([&](bool exists) {
     if (exists) {

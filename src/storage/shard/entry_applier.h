@@ -28,8 +28,11 @@ class EntryApplier final : private RequestStore {
   void put_request(std::string_view request_id, const proto::RequestRecord& record) override;
   [[nodiscard]] Status remove_expired_request();
 
+  [[nodiscard]] Status apply_record(const CommittedEntry& entry, DecodedEntry& decoded);
   [[nodiscard]] Status apply_write(DecodedEntry& decoded, std::string_view payload);
   [[nodiscard]] Status apply_change_record(proto::FilterChangeRecord& record);
+  [[nodiscard]] Status apply_import_record(std::string_view payload);
+  void write_changed_texts();
   void write_texts(std::string_view payload);
   bool accept_settings_revision(uint64_t revision);
   void open_space(const proto::OpenSpace& request);

@@ -51,7 +51,14 @@ Result<proto::FilterChangeOutcome> TableChangeSource::read_change_outcome(std::s
   const auto record = tables_.read_message<proto::RequestRecord>(
       Table::kState, Key(shard_, StateRow::kRequestRecord).append(change_id), snapshot_);
   DRIFTLESS_RETURN_IF_ERROR(record);
-  return tables_.parse_row<proto::FilterChangeOutcome>(record->value_or(proto::RequestRecord()).result());
+  const proto::RequestRecord request = record->value_or(proto::RequestRecord());
+  Result<proto::FilterChangeOutcome> outcome =
+      tables_.parse_row<proto::FilterChangeOutcome>(request.result());
+  if (outcome && outcome->has_progress() &&
+      request.position() <= state_.split().uncounted_request_position()) {
+    outcome->mutable_progress()->clear_passage_count();
+  }
+  return outcome;
 }
 
 Result<proto::FilterChangeDefinition> TableChangeSource::read_change_definition(

@@ -5,6 +5,8 @@
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/parallel.h"
 #include "common/gradual_release.h"
+#include "replication/split_state.h"
+#include "storage/shard/change_tracker.h"
 #include "storage/shard/document_queries.h"
 #include "storage/shard/entry_applier.h"
 #include "storage/shard/entry_group.h"
@@ -42,7 +44,7 @@ void update_stored_versions(const AppliedEntry& previous_entry,
   }
 }
 
-class TableShardStore final : public ShardStore {
+class TableShardStore final : public ShardStore, private TrackedStore {
  public:
   TableShardStore(const Tables& tables, ShardId shard, proto::ShardState state)
       : tables_(tables), shard_(shard), state_(std::make_shared<proto::ShardState>(std::move(state))) {}
@@ -73,6 +75,10 @@ class TableShardStore final : public ShardStore {
 
   std::unique_ptr<SnapshotReader> create_snapshot_reader() const override {
     return driftless::create_snapshot_reader(pin_shard());
+  }
+
+  std::unique_ptr<ShardCopier> create_copier(const ShardStore& child, ShardCopyOptions options) override {
+    return create_shard_copier(*this, dynamic_cast<const TableShardStore&>(child), std::move(options));
   }
 
   ChangeCache& get_change_cache() override { return change_cache_; }
@@ -117,7 +123,7 @@ class TableShardStore final : public ShardStore {
 
   Result<proto::DocumentStateResponse> find_document_states(
       const proto::DocumentStateRequest& request) const override {
-    return read_document_states(tables_, shard_, request, LogPosition{get_state().applied_position()});
+    return read_document_states(tables_, shard_, request, get_last_request_position());
   }
 
   Result<proto::DocumentPageResponse> find_document_page(const proto::DocumentPageRequest& request,
@@ -131,7 +137,7 @@ class TableShardStore final : public ShardStore {
   }
 
   Result<proto::LineOutcomes> find_line_outcomes(std::string_view request_id) const override {
-    return read_line_outcomes(tables_, shard_, request_id, LogPosition{get_state().applied_position()} + 1);
+    return read_line_outcomes(tables_, shard_, request_id, get_last_request_position() + 1);
   }
 
   Status write_vectors(SpaceId space, std::span<const StoredVector> vectors) override {
@@ -262,6 +268,11 @@ class TableShardStore final : public ShardStore {
     return state_->last_version();
   }
 
+  LogPosition get_last_request_position() const {
+    const std::shared_ptr<const proto::ShardState> state = share_state();
+    return get_request_position(*state, LogPosition{state->applied_position()});
+  }
+
   bool has_pack_backlog() const {
     const size_t max_pending_count = TextBlock::has_free_memory() ? kMaxPendingPackCount : 1;
     return (get_last_version() + 1) / kPackVersionCount >= texts_.get_packs()->size() + max_pending_count;
@@ -296,8 +307,18 @@ class TableShardStore final : public ShardStore {
     });
   }
 
+  void track_changes(std::weak_ptr<TrackedChanges> changes) override {
+    const WriterLock lock(write_mutex_);
+    trackers_.push_back(std::move(changes));
+  }
+
   std::unique_ptr<const PinnedShard> pin_shard() const {
+    return pin_shard([] {});
+  }
+
+  std::unique_ptr<const PinnedShard> pin_shard(absl::FunctionRef<void()> before_pin) const override {
     const ReaderLock lock(write_mutex_);
+    before_pin();
     return std::make_unique<PinnedShard>(tables_, shard_, get_state(), texts_, get_vector_files());
   }
 
@@ -309,6 +330,12 @@ class TableShardStore final : public ShardStore {
     const WriterLock write_lock(write_mutex_);
     for (const std::shared_ptr<const TextBlock>& block : text_blocks) {
       texts_.add_block(block);
+    }
+    std::erase_if(trackers_, [](const auto& tracker) { return tracker.expired(); });
+    for (const std::weak_ptr<TrackedChanges>& tracker : trackers_) {
+      if (const std::shared_ptr<TrackedChanges> changes = tracker.lock()) {
+        changes->add_batch(tables_, batch);
+      }
     }
     DRIFTLESS_RETURN_IF_ERROR(batch.write());
     if (last_entry.retired_space) {
@@ -396,6 +423,7 @@ class TableShardStore final : public ShardStore {
   const ShardId shard_;
   // Exclusive while the tables are ahead of state_.
   mutable SharedMutex write_mutex_;
+  std::vector<std::weak_ptr<TrackedChanges>> trackers_ GUARDED_BY(write_mutex_);
   mutable Mutex state_mutex_;
   std::shared_ptr<const proto::ShardState> state_ GUARDED_BY(state_mutex_);
   VectorFiles vector_files_ GUARDED_BY(state_mutex_);

@@ -8,6 +8,7 @@
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
 #include "replication/restore_state.h"
+#include "replication/split_state.h"
 #include "schema/schema_state.h"
 #include "storage/shard/document_rows.h"
 #include "storage/shard/schema_rows.h"
@@ -85,7 +86,8 @@ WriteApplier::WriteApplier(const Tables& tables, ShardId shard, proto::ShardStat
 
 Status WriteApplier::apply_write() {
   applied_.request_id = write_.request_id();
-  const auto found = find_valid_request(requests_, write_.request_id(), applied_.position);
+  const LogPosition request_position = get_request_position(state_, applied_.position);
+  const auto found = find_valid_request(requests_, write_.request_id(), request_position);
   DRIFTLESS_RETURN_IF_ERROR(found);
   const std::optional<proto::RequestRecord>& earlier = *found;
   Result<proto::LineOutcomes> outcomes =
@@ -131,7 +133,7 @@ Status WriteApplier::apply_write() {
   if (!write_.request_id().empty() && (!earlier || decided_.ByteSizeLong() != 0)) {
     merge_line_outcomes(recorded_, decided_);
     proto::RequestRecord record;
-    record.set_position(earlier ? earlier->position() : to_underlying(applied_.position));
+    record.set_position(earlier ? earlier->position() : to_underlying(request_position));
     record.set_result(recorded_.SerializeAsString());
     requests_.put_request(write_.request_id(), record);
   }

@@ -35,6 +35,9 @@ class RowBatch {
   // Counts a row that was written without a summary.
   void add_to_summary(Table table, std::string_view key, RowSummary change);
 
+  // Before write(), which adds the summaries.
+  const rocksdb::WriteBatch& get_changes() const { return batch_; }
+
   // Call it once.
   [[nodiscard]] Status write(WriteKind kind = WriteKind::kOther);
 

@@ -40,6 +40,7 @@ class CoordinatorHarness {
     proto::StoredRecord record;
     record.mutable_cluster()->set_cluster_id("test");
     record.mutable_cluster()->set_shard_count(shard_count);
+    *record.mutable_cluster()->mutable_shard_map() = ShardMap(shard_count).encode();
     record.mutable_cluster()->set_replica_count(replica_count);
     record.mutable_cluster()->mutable_spaces()->mutable_active()->set_space(kReferenceSpace);
     records[make_record_key(record)] = record;

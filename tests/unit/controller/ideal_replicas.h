@@ -44,6 +44,11 @@ inline proto::MemberReport make_ideal_report(const ClusterView& view, const std:
       if (assignment.has_requested_floors()) {
         *status.mutable_floors() = assignment.requested_floors();
       }
+      if (view.shard_map.is_in_unfinished_split(shard)) {
+        const bool is_child = to_underlying(shard) >= view.shard_map.get_split_counts().started;
+        status.mutable_split()->set_stage(
+            std::max(assignment.requested_split_stage(), is_child ? proto::SPLIT_COPIED : proto::SPLIT_NONE));
+      }
       log.set_has_waiting_write(!is_activated(configuration));
       log.set_prepared_position(configuration.epoch());
       for (const proto::ShardMember& member : configuration.members()) {

@@ -9,6 +9,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/documents/document_rounds.h"
+#include "placement/shard_map.h"
 #include "query/filter.h"
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
@@ -229,7 +230,7 @@ class DocumentSimulation {
     for (const std::string& text : request.texts) {
       lines.push_back({lines.size(), text});
     }
-    attempt->rounds.emplace(attempt->rules, lines, shard_map_);
+    attempt->rounds.emplace(attempt->rules, lines);
     start_round(attempt);
   }
 

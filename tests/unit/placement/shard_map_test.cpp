@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <map>
-#include <random>
 #include <set>
 
 #include "proto/shard_map.pb.h"
@@ -43,10 +43,10 @@ TEST(ShardMap, legacy_map_spreads_a_document) {
 }
 
 TEST(ShardMap, split_divides_the_parent_evenly_and_moves_no_other_key) {
-  const ShardMap map(4);
-  const ShardMap next_map = map.split_shard(ShardId{1}).value();
-  EXPECT_EQ(next_map.get_version(), map.get_version() + 1);
-  EXPECT_THAT(next_map.get_shards(), ElementsAre(ShardId{0}, ShardId{2}, ShardId{3}, ShardId{4}, ShardId{5}));
+  const ShardMap map = ShardMap(4).with_split_counts({2, 1, 0});
+  const ShardMap next_map = map.with_split_counts({2, 2, 0});
+  EXPECT_THAT(map.get_shards(), ElementsAre(ShardId{1}, ShardId{2}, ShardId{3}, ShardId{4}, ShardId{5}));
+  EXPECT_TRUE(map.is_pending_child(ShardId{6}) && !map.is_pending_child(ShardId{5}));
   std::map<ShardId, int> child_counts;
   for (int index = 0; index < 40000; ++index) {
     const std::string id = std::to_string(index);
@@ -57,51 +57,56 @@ TEST(ShardMap, split_divides_the_parent_evenly_and_moves_no_other_key) {
     }
   }
   EXPECT_EQ(child_counts.size(), 2);
-  EXPECT_NEAR(child_counts[ShardId{4}], 5000, 300);
-  EXPECT_NEAR(child_counts[ShardId{5}], 5000, 300);
+  EXPECT_NEAR(child_counts[ShardId{6}], 5000, 300);
+  EXPECT_NEAR(child_counts[ShardId{7}], 5000, 300);
 }
 
-TEST(ShardMap, repeated_splits_cover_each_hash_once_and_reuse_no_id) {
-  std::mt19937 random(1);
-  ShardMap map(3);
-  std::set<ShardId> retired_shards;
-  for (int step = 0; step < 100; ++step) {
-    const ShardId parent = map.get_shards()[random() % map.get_shards().size()];
-    const ShardMap next_map = map.split_shard(parent).value();
-    map = ShardMap::decode(next_map.encode()).value();
-    ASSERT_THAT(map.get_shards(), ElementsAreArray(next_map.get_shards()));
-    retired_shards.insert(parent);
-    ASSERT_FALSE(map.find_range(parent));
-    std::map<std::pair<uint32_t, uint64_t>, uint64_t> last_hashes;
+TEST(ShardMap, repeated_splits_cover_each_key_once_and_reuse_no_id) {
+  const ShardMap first_map(3);
+  for (uint32_t count = 0; count < 100; ++count) {
+    const ShardMap map =
+        ShardMap::decode(first_map.with_split_counts({count, count, count}).encode()).value();
+    std::vector<ShardId> successors;
+    for (const ShardId shard : first_map.get_shards()) {
+      std::ranges::copy(map.list_successors(shard), std::back_inserter(successors));
+    }
+    std::ranges::sort(successors);
+    ASSERT_THAT(map.get_shards(), ElementsAreArray(successors));
+    ASSERT_EQ(map.get_shards().front(), ShardId{count});
+    double share = 0;
     for (const ShardId shard : map.get_shards()) {
-      ASSERT_FALSE(retired_shards.contains(shard));
-      const HashRange range = map.find_range(shard).value();
-      last_hashes[{range.bucket, range.first_hash}] = range.last_hash;
+      share += map.compute_key_share(shard);
     }
-    std::pair<uint32_t, uint64_t> expected_start;
-    for (const auto& [start, last_hash] : last_hashes) {
-      ASSERT_EQ(start, expected_start);
-      expected_start = {start.first + (last_hash == UINT64_MAX ? 1 : 0), last_hash + 1};
+    ASSERT_NEAR(share, 1, 1e-9);
+    for (int index = 0; index < 50; ++index) {
+      const std::string id = fmt::format("{}-{}", count, index);
+      const ShardId expected_shard = map.find_passage_shard(id);
+      for (uint32_t number = 0; number < map.get_shard_id_limit(); ++number) {
+        ASSERT_EQ(first_map.covers_passage(ShardId{number}, id),
+                  map.is_self_or_ancestor(ShardId{number}, expected_shard));
+      }
     }
-    ASSERT_EQ(expected_start, (std::pair<uint32_t, uint64_t>(3, 0)));
   }
 }
 
-TEST(ShardMap, refuses_to_split_an_unknown_shard_or_a_legacy_map) {
-  EXPECT_FALSE(ShardMap(2).split_shard(ShardId{2}));
-  EXPECT_FALSE(ShardMap::create_legacy(2).split_shard(ShardId{0}));
+TEST(ShardMap, floor_shard_is_never_removed) {
+  const ShardMap map = ShardMap(2).with_split_counts({3, 3, 2});
+  EXPECT_FALSE(map.is_removed(ShardId{0}));
+  EXPECT_TRUE(map.is_removed(ShardId{1}));
+  EXPECT_FALSE(map.is_removed(ShardId{2}));
 }
 
-TEST(ShardMap, refuses_ranges_with_a_gap_or_a_shared_shard) {
-  const proto::ShardMap valid = ShardMap(2).split_shard(ShardId{0}).value().encode();
-  proto::ShardMap with_gap = valid;
-  with_gap.mutable_split_ranges(0)->set_first_hash(1);
-  EXPECT_FALSE(ShardMap::decode(with_gap));
-  for (const uint32_t shard : {1, 2}) {
-    proto::ShardMap with_shared_shard = valid;
-    with_shared_shard.mutable_split_ranges(1)->set_shard(shard);
-    EXPECT_FALSE(ShardMap::decode(with_shared_shard));
-  }
+TEST(ShardMap, merge_keeps_every_split_of_both_maps) {
+  proto::ShardMap map = ShardMap(4).with_split_counts({3, 1, 1}).encode();
+  const proto::ShardMap other = ShardMap(4).with_split_counts({2, 2, 0}).encode();
+  EXPECT_TRUE(merge_shard_map(map, other));
+  EXPECT_EQ(ShardMap::decode(map)->get_split_counts(), (SplitCounts{3, 2, 1}));
+  EXPECT_FALSE(merge_shard_map(map, other));
+}
+
+TEST(ShardMap, refuses_contradictory_split_counts) {
+  EXPECT_FALSE(ShardMap::decode(ShardMap(2).with_split_counts({1, 2, 0}).encode()));
+  EXPECT_FALSE(ShardMap::decode(ShardMap(2).with_split_counts({2, 1, 2}).encode()));
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ TEST(SamplePlan, takes_whole_shards_that_differ_between_gateways) {
 }
 
 TEST(SamplePlan, sources_hold_their_share_of_the_documents_also_after_splits) {
-  const ShardMap shard_map = ShardMap(3).split_shard(ShardId{0})->split_shard(ShardId{3}).value();
+  const ShardMap shard_map = ShardMap(3).with_split_counts({4, 4, 4});
   for (const char* gateway_name : {"a", "b", "c", "d"}) {
     const std::vector<SampleSource> sources = select_sample_sources(shard_map, gateway_name, 0.4);
     EXPECT_NEAR(sum_shares(sources), 0.4, 1e-6);

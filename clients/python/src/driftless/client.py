@@ -45,7 +45,7 @@ from driftless.walls import WallMethods
 SELECTION_TIMEOUT_S = 120.0
 DOCUMENT_TIMEOUT_S = 120.0
 CHANGE_TIMEOUT_S = 600.0
-ERASURE_POLL_INTERVAL_S = 0.5
+POLL_INTERVAL_S = 0.5
 MAX_PAGE_SIZE = 1000
 MAX_GROUP_PAGE_SIZE = 100_000
 MAX_DOCUMENT_READ_COUNT = 5
@@ -407,7 +407,7 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
                 raise TimeoutError(
                     f"after timeout_s={timeout_s}, the erasure waits for {erasure['waiting_for']}"
                 )
-            time.sleep(ERASURE_POLL_INTERVAL_S)
+            time.sleep(POLL_INTERVAL_S)
             erasure = self._transport.send_request(Request("GET", f"/v1/erasures/{erasure['id']}"))
 
     def declare_field(
@@ -431,6 +431,22 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
     def get_cluster_state(self) -> dict[str, Any]:
         """Returns the reply of GET /v1/cluster."""
         return self._transport.send_request(Request("GET", "/v1/cluster"))
+
+    def split_shards(self, shard_count: int, *, timeout_s: float = 86400.0) -> None:
+        """Splits shards until there are shard_count, and waits for that. Needs an admin key.
+
+        After timeout_s, raises a TimeoutError that says what the splits wait for. They continue.
+        """
+        deadline = time.monotonic() + timeout_s
+        request = Request("POST", "/v1/shards/split", encode_json({"shard_count": shard_count}))
+        self._transport.send_request(request)
+        # The state lacks the field while no controller answers.
+        while (split := (state := self.get_cluster_state()).get("split", "a controller")) is not None:
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"after timeout_s={timeout_s}, the splits wait for {split}")
+            time.sleep(POLL_INTERVAL_S)
+        if len(state["shards"]) < shard_count:
+            raise DriftlessError(f"the splits have stopped at {len(state['shards'])} of {shard_count} shards")
 
     def _send_selection(self, path: str, body: JsonObject) -> JsonObject:
         return self._transport.send_request(
