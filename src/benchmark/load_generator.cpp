@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "common/files/descriptor_table.h"
 #include "common/json.h"
 
 namespace driftless {
@@ -48,6 +49,7 @@ LoadGenerator::LoadGenerator(const Corpus& corpus, LoadOptions options)
       sample_random_(options_.queries.seed, RandomPurpose::kSchedule, 1) {}
 
 Result<std::unique_ptr<LoadGenerator>> LoadGenerator::create(const Corpus& corpus, LoadOptions options) {
+  reserve_file_descriptors();
   std::unique_ptr<LoadGenerator> generator(new LoadGenerator(corpus, std::move(options)));
   const bool has_walls = corpus.get_options().profile == Profile::kWalls;
   for (size_t thread = 0; thread < generator->options_.thread_count; ++thread) {

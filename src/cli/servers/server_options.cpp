@@ -8,6 +8,7 @@
 #include "cli/servers/directory_lock.h"
 #include "cli/servers/log_sink.h"
 #include "common/concurrency/event_loop.h"
+#include "common/files/descriptor_table.h"
 #include "common/metrics.h"
 #include "http/server.h"
 #include "rpc/stream.h"
@@ -120,6 +121,7 @@ Status check_http_exposure(const ServerOptions& options, std::string_view flag, 
 
 Status prepare_server(ServerOptions& options) {
   block_termination_signals();  // Before the first thread starts.
+  reserve_file_descriptors();
   spdlog::default_logger()->sinks() = {create_log_sink()};
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
   DRIFTLESS_RETURN_IF_ERROR(check_name("--name", options.name));
