@@ -8,6 +8,10 @@ namespace {
 // A layout is merged with smaller ones once it has at most this many times their rows.
 constexpr double kMergeRatio = 8;
 constexpr double kSmallMergeRatio = 32;
+// Rewriting a layout of more than kLargeRowCount takes gigabytes from the page cache. That is not worth it
+// for one repaired shard.
+constexpr double kLargeMergeRatio = 4;
+constexpr double kLargeRowCount = 10e6;
 constexpr double kBulkMergeRatio = 0.4;
 constexpr double kLoadMergeRatio = 0.1;
 // Each new partition reads a whole partition of every source.
@@ -33,6 +37,7 @@ std::vector<size_t> MergePolicy::choose_merge(std::span<const MergeCandidate> ca
     const double ratio = is_loading                             ? kLoadMergeRatio
                          : is_bulk                              ? kBulkMergeRatio
                          : largest.row_count <= small_row_count ? kSmallMergeRatio
+                         : largest.row_count > kLargeRowCount   ? kLargeMergeRatio
                                                                 : kMergeRatio;
     if (indexes.size() > 1 && largest.row_count <= ratio * (row_count - largest.row_count) &&
         may_start(row_count)) {
