@@ -18,6 +18,8 @@ constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kClearWindowBytes = uint64_t{1} << 20;
 // Large bursts of dirty pages would delay the log's fsync.
 constexpr uint64_t kWritebackBytes = uint64_t{4} << 20;
+// The end of a file is still being written, so it stays in the page cache.
+constexpr uint64_t kCachedTailBytes = 2 * kWritebackBytes;
 
 bool are_all_zero(std::span<const std::byte> bytes) {
   return bytes.empty() ||
@@ -160,6 +162,16 @@ rocksdb::Status SparseFile::overwrite_window(std::span<const Extent> extents,
 
 rocksdb::Status SparseFile::sync_file() const {
   return fdatasync(descriptor_) == 0 ? rocksdb::Status::OK() : make_system_error();
+}
+
+void SparseFile::apply_cache_action(CacheAction action) const {
+  if (action != CacheAction::kNone) {
+    posix_fadvise(descriptor_, 0, 0, action == CacheAction::kRelease ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
+  }
+  if (const uint64_t size_bytes = get_size();
+      action == CacheAction::kRelease && size_bytes > kCachedTailBytes) {
+    posix_fadvise(descriptor_, 0, static_cast<off_t>(size_bytes - kCachedTailBytes), POSIX_FADV_DONTNEED);
+  }
 }
 
 rocksdb::Status SparseFile::make_system_error() const {

@@ -11,6 +11,8 @@
 #include <span>
 #include <vector>
 
+#include "storage/vectors/cache_policy.h"
+
 namespace driftless {
 
 // The half-open interval [begin, end) of a file's bytes.
@@ -52,6 +54,8 @@ class SparseFile {
   // Does both, and does not read a large extent.
   rocksdb::Status clear_extents(std::span<const Extent> extents);
   rocksdb::Status sync_file() const;
+  // Thread-safe.
+  void apply_cache_action(CacheAction action) const;
 
  private:
   // Reads and writes the range that the ascending extents span, once.

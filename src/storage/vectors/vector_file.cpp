@@ -145,6 +145,7 @@ rocksdb::Status VectorFile::compact_if_fragmented() {
 }
 
 rocksdb::Status VectorFile::write_vectors(std::span<const StoredVector> vectors) {
+  record_data_access(0);
   const MutexLock lock(mutex_);
   return write_batches(vectors);
 }
@@ -269,6 +270,7 @@ rocksdb::Status VectorFile::visit_records(VersionRange range,
     const Slot* slot = remaining.data();
     const Extent extent = Slot::take_adjacent_records(remaining);
     records.resize(extent.get_size());
+    record_data_access(records.size());
     status = data_.read_bytes(extent.begin, std::as_writable_bytes(std::span(records)));
     for (; status.ok() && slot != remaining.data(); ++slot) {
       if (slot->size_bytes == 0) {
@@ -326,6 +328,13 @@ rocksdb::Status VectorFile::remove_erased_entries(uint64_t record_index) {
 rocksdb::Status VectorFile::sync_files() const {
   const rocksdb::Status status = data_.sync_file();
   return status.ok() ? slots_.sync_file() : status;
+}
+
+void VectorFile::record_data_access(uint64_t read_bytes) const {
+  MutexLock lock(cache_mutex_);
+  const CacheAction action = cache_policy_.record_access(read_bytes, Clock::now());
+  lock.unlock();
+  data_.apply_cache_action(action);
 }
 
 void VectorFile::remove_files() const {

@@ -45,6 +45,7 @@ class VectorFile {
 
   // A bad sector would fail the database at each opening. Without the files, the vectors are recomputed.
   void remove_files() const;
+  void record_data_access(uint64_t read_bytes) const;
   // A slot that points beyond the data is returned as an empty one.
   rocksdb::Status read_slots(uint64_t begin_index, uint64_t end_index, std::vector<Slot>& slots) const;
   // Sets gaps to the ascending extents of the data file that no slot locates.
@@ -74,6 +75,8 @@ class VectorFile {
   mutable Mutex mutex_;  // Serializes the changes of both files.
   SparseFile slots_;
   SparseFile data_;
+  mutable Mutex cache_mutex_;
+  mutable VectorCachePolicy cache_policy_ GUARDED_BY(cache_mutex_);
   // The begin and the end of each range of data blocks that is zero, but too small to be worth freeing yet.
   // The next start frees what is left.
   std::map<uint64_t, uint64_t> zero_ranges_ GUARDED_BY(mutex_);
