@@ -51,7 +51,7 @@ void LayoutPlanner::update_plan(const WriteActivity& activity, TimePoint now) {
   refresh_members(now);
   cancel_outdated_jobs();
   drop_deleted_layouts();
-  start_flushes(activity);
+  start_flushes(activity, now);
   are_large_merges_paused_ =
       (now < restore_end_time_ ||
        std::ranges::count(jobs_, LayoutJob::Kind::kRestoreFlush, &LayoutJob::kind) > 0) &&
@@ -70,6 +70,7 @@ void LayoutPlanner::refresh_members(TimePoint now) {
     if (std::exchange(member.missing_row_count, missing_row_count) > missing_row_count &&
         is_restoring(member)) {
       restore_end_time_ = now + kMaxRestorePause;
+      start_end_time_ = member.is_new() ? restore_end_time_ : start_end_time_;
     }
     if (std::optional<RetainedRows> rows = member.link->take_changed_rows()) {
       retired_objects_.push_back(
@@ -162,10 +163,15 @@ void LayoutPlanner::finish_job(const LayoutJobPointer& job) {
   has_changed_layouts_ = true;
 }
 
-void LayoutPlanner::start_flushes(const WriteActivity& activity) {
+double LayoutPlanner::get_max_row_count(double total_row_count) const {
+  return std::max(static_cast<double>(options_.max_layout_row_count),
+                  options_.max_layout_share * total_row_count);
+}
+
+void LayoutPlanner::start_flushes(const WriteActivity& activity, TimePoint now) {
   const CellLayoutOptions& options = options_.cells;
   std::vector<Member*> written_members;
-  Member* restored_member = nullptr;
+  std::vector<Member*> restored_members;
   size_t cost_row_count = 0;
   bool has_warm_up = false;
   unflushed_row_count_ = 0;
@@ -178,12 +184,14 @@ void LayoutPlanner::start_flushes(const WriteActivity& activity) {
         member.flushed_end < std::min<RowPosition>(member.link->warm_up_end, member.rows.end_position);
     // Nobody can search a shard that is being restored, and an encoded vector is no larger than its part of a
     // layout. So each of its rows is flushed only once.
+    const bool expects_rows =
+        is_restoring(member) || (member.is_new() && member.missing_row_count > 0 && now < start_end_time_);
     if (member.is_flushing || (row_count == 0 && !ends_warm_up) ||
-        (is_restoring(member) && row_count < options_.max_layout_row_count)) {
+        (expects_rows && row_count < options_.max_layout_row_count)) {
       continue;
     }
     if (member.link->is_warming_up() && row_count > options.load_flush_row_count) {
-      restored_member = restored_member != nullptr ? restored_member : &member;
+      restored_members.push_back(&member);
       continue;
     }
     cost_row_count += row_count + (written_members.empty() ? 0 : kRowsPerUnflushedShard);
@@ -193,22 +201,57 @@ void LayoutPlanner::start_flushes(const WriteActivity& activity) {
   const bool is_loading = activity.is_loading && activity.rows_per_second > 0;
   if (has_warm_up ||
       cost_row_count >= (is_loading ? options.load_flush_row_count : options.flush_row_count)) {
-    start_flush(LayoutJob::Kind::kFlush, written_members);
+    start_flush(LayoutJob::Kind::kFlush, written_members, options_.max_layout_row_count);
   }
-  if (restored_member != nullptr) {
-    start_flush(LayoutJob::Kind::kRestoreFlush, {&restored_member, 1});
+  if (!restored_members.empty()) {
+    start_restore_flush(restored_members, now);
+  }
+}
+
+// A started node gets searches only once all its shards are restored and merged. So new members wait for each
+// other, up to the size of the largest layout, which spares that merge. A repaired member waits for none.
+void LayoutPlanner::start_restore_flush(std::span<Member* const> restored_members, TimePoint now) {
+  const auto is_urgent = [&](const Member* member) { return !member->is_new() || is_restoring(*member); };
+  if (const auto urgent = std::ranges::find_if(restored_members, is_urgent);
+      urgent != restored_members.end()) {
+    start_flush(LayoutJob::Kind::kRestoreFlush, {urgent, 1}, options_.max_layout_row_count);
+    return;
+  }
+  double total_row_count = 0;
+  size_t min_awaited_row_count = SIZE_MAX;
+  for (const auto& [id, member] : members_) {
+    const size_t row_count = count_rows_from(member.rows.segments, 0) + member.missing_row_count;
+    total_row_count += static_cast<double>(row_count);
+    if (member.is_new() && member.missing_row_count > 0) {
+      min_awaited_row_count = std::min(min_awaited_row_count, row_count);
+    }
+  }
+  const auto max_row_count = static_cast<size_t>(get_max_row_count(total_row_count));
+  size_t member_count = 0;
+  size_t row_count = 0;
+  for (const Member* member : restored_members) {
+    if (member_count > 0 && row_count + member->count_unflushed_rows() > max_row_count) {
+      break;
+    }
+    row_count += member->count_unflushed_rows();
+    ++member_count;
+  }
+  if (member_count < restored_members.size() || now >= start_end_time_ ||
+      min_awaited_row_count > max_row_count - std::min(row_count, max_row_count)) {
+    start_flush(LayoutJob::Kind::kRestoreFlush, restored_members.first(member_count), max_row_count);
   }
 }
 
 // One flush of each kind runs, which bounds the rows that are in memory twice.
-void LayoutPlanner::start_flush(LayoutJob::Kind kind, std::span<Member* const> members) {
+void LayoutPlanner::start_flush(LayoutJob::Kind kind, std::span<Member* const> members,
+                                size_t max_row_count) {
   if (std::ranges::count(jobs_, kind, &LayoutJob::kind) > 0) {
     return;
   }
   LayoutJob job{.kind = kind};
   size_t row_count = 0;
   const auto is_full = [&] {
-    return row_count >= options_.max_layout_row_count || job.ranges.size() == LayoutEntry::kMaxSegmentCount;
+    return row_count >= max_row_count || job.ranges.size() == LayoutEntry::kMaxSegmentCount;
   };
   for (Member* member : members) {
     RowPosition end = member->rows.end_position;
@@ -289,8 +332,7 @@ bool LayoutPlanner::start_merge(const WriteActivity& activity) {
     });
   });
   MergePolicy policy{
-      .max_row_count = std::max(static_cast<double>(options_.max_layout_row_count),
-                                options_.max_layout_share * total_row_count),
+      .max_row_count = get_max_row_count(total_row_count),
       .small_row_count = kSmallLayoutFlushCount * static_cast<double>(options_.cells.flush_row_count),
       .is_bulk = activity.rows_per_second >= options_.cells.min_bulk_rows_per_second || is_compacting};
   if (activity.is_loading) {

@@ -20,7 +20,7 @@ class CellBuilder;
 struct LayoutJob {
   enum class Kind {
     kFlush,         // Of the new rows of all shards.
-    kRestoreFlush,  // Of the many rows that one shard has restored.
+    kRestoreFlush,  // Of the many rows that one shard has restored, or several at a start.
     kMerge,
   };
 
@@ -67,6 +67,8 @@ class LayoutPlanner {
   struct Member {
     bool has_cells() const { return rows.scorer && rows.scorer->find_cell_axes() != nullptr; }
     size_t count_unflushed_rows() const;
+    // Its rows have never had a layout, as after a start.
+    bool is_new() const { return flushed_end == 0; }
 
     std::shared_ptr<LayoutMember> link;
     RetainedRows rows;
@@ -92,8 +94,11 @@ class LayoutPlanner {
   void cancel_outdated_jobs();
   void remove_job(const LayoutJobPointer& job);
 
-  void start_flushes(const WriteActivity& activity);
-  void start_flush(LayoutJob::Kind kind, std::span<Member* const> members);
+  // The most rows that a layout may have on a node with total_row_count.
+  double get_max_row_count(double total_row_count) const;
+  void start_flushes(const WriteActivity& activity, TimePoint now);
+  void start_restore_flush(std::span<Member* const> restored_members, TimePoint now);
+  void start_flush(LayoutJob::Kind kind, std::span<Member* const> members, size_t max_row_count);
   // Returns false if none is due.
   bool start_merge(const WriteActivity& activity);
   void start_job(LayoutJob job);
@@ -111,7 +116,9 @@ class LayoutPlanner {
   std::vector<LayoutJobPointer> jobs_;
   std::vector<std::shared_ptr<const void>> retired_objects_;
   size_t unflushed_row_count_ = 0;
-  TimePoint restore_end_time_;  // Shortly after the last progress of any restore.
+  // Shortly after the last progress of any restore, and of any that a new member has made.
+  TimePoint restore_end_time_;
+  TimePoint start_end_time_;
   bool are_large_merges_paused_ = false;
 };
 

@@ -84,7 +84,10 @@ bool SharedLayouts::run_job_steps(const LayoutJobPointer& job) {
       has_worked |= step.did_work;
       is_finished = step.is_last;
       if (job->kind == LayoutJob::Kind::kRestoreFlush) {
-        job->flushed_ends.front().first->finished_row_count += step.finished_row_count;
+        for (const auto& [member, end] : job->flushed_ends) {
+          member->finished_row_count +=
+              step.finished_row_count / static_cast<double>(job->flushed_ends.size());
+        }
       }
     } while (step.did_work && !is_finished && Clock::now() < end_time);
   };

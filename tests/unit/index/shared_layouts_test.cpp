@@ -8,6 +8,7 @@
 #include "index/layout/layout_planner.h"
 #include "index/layout/layout_registry.h"
 #include "index/scan_engine.h"
+#include "support/waiting.h"
 #include "unit/index/cell_corpus.h"
 
 namespace driftless {
@@ -298,6 +299,54 @@ TEST(SharedLayoutsTest, a_load_defers_merges_and_reports_their_rows_until_it_end
   EXPECT_EQ(planner.count_rows_awaiting_layout(member->get_id()), 15 * options.cells.load_flush_row_count);
   EXPECT_EQ(finish_jobs(/*is_loading=*/false), 1);
   EXPECT_EQ(planner.count_rows_awaiting_layout(member->get_id()), 0);
+}
+
+// Restores row_count rows into a shard that has been told to expect them.
+void restore_new_shard(TestNode& node, size_t shard, size_t row_count) {
+  ShardIndex& index = node.shards[shard]->index;
+  for (size_t row = 0; row < row_count; ++row) {
+    node.put_row(shard, row);
+    index.publish();
+    index.set_missing_row_count(row_count - row - 1);
+    index.run_maintenance_step();
+  }
+}
+
+TEST(SharedLayoutsTest, a_start_lays_out_several_shards_together_and_needs_no_merge) {
+  constexpr size_t kRowCount = 700;
+  ShardIndexOptions options = kSmallOptions;
+  options.max_layout_row_count = 1000;
+  TestNode node(13, options);
+  for (const std::unique_ptr<MirroredIndex>& shard : node.shards) {
+    shard->index.set_missing_row_count(kRowCount);
+  }
+  for (size_t shard = 0; shard < 7; ++shard) {
+    ASSERT_TRUE(node.get_layouts().empty());
+    restore_new_shard(node, shard, kRowCount);
+  }
+  node.finish_maintenance();
+  const LayoutPointer first_layout = node.get_layouts().at(0).layout;
+  EXPECT_EQ(first_layout->row_count, 7 * kRowCount);
+  EXPECT_EQ(node.shards[0]->index.get_warm_up_progress(), 1);
+  for (size_t shard = 7; shard < 13; ++shard) {
+    restore_new_shard(node, shard, kRowCount);
+  }
+  node.finish_maintenance();
+  ASSERT_EQ(node.get_layouts().size(), 2);
+  EXPECT_EQ(node.get_layouts()[0].layout, first_layout);
+  node.check_queries(node.get_versions(), 20);
+}
+
+TEST(SharedLayoutsTest, a_restored_shard_does_not_wait_for_one_whose_restore_has_stalled) {
+  TestNode node(2);
+  for (const std::unique_ptr<MirroredIndex>& shard : node.shards) {
+    shard->index.set_missing_row_count(700);
+  }
+  restore_new_shard(node, 0, 700);
+  EXPECT_TRUE(wait_until([&] {
+    node.finish_maintenance();
+    return node.shards[0]->index.get_warm_up_progress() == 1;
+  }));
 }
 
 TEST(SharedLayoutsTest, a_dropped_shard_leaves_the_layouts_with_its_last_snapshot) {
