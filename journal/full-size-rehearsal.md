@@ -68,3 +68,22 @@ was still not started. [docs/scaling.md](../docs/scaling.md#measurements) has th
 The fleet of 96 nodes needs each node to load and serve 13 shards of 5 million with 6 cores, 24 GiB of memory and 32 GiB of disk. One large machine hides the
 effects of a small page cache and of a virtual disk. Does one group of three such machines get through the load, how long does it take, and which rate does it then serve?
 The smallest cluster for that has one group, a gateway and a control machine: 26 cores.
+
+It took 20 core-hours. The load began with `4a72b125`, and continued with `df6c3f0e` from 19 million passages. Each figure is from one run, and none of the checked answers was wrong.
+
+| Question | Result |
+|---|---|
+| Load | 1,559 s, and 207 s more for the layouts. The word index took 40% of the node's processor time. |
+| Anonymous memory | 13.1 GiB during the load, 17.0 in the last merges, and 187 bytes a passage afterwards |
+| Disk | 379 bytes a passage. **One node filled its disk,** and recovered by reopening its database. A compaction of the whole ID table had kept 6 GiB of obsolete files. |
+| Restart, `cf257940` | 3 to 5 minutes until the layouts were built |
+| 2,000 searches/s on this one group | p99 of 49 ms after the load, and 159 after the restart |
+| One shard drifts, at 3,000/s | Full answers 33 s after the injection, with a p99 of up to 840 ms |
+
+The index took only 0.3 to 0.5 ms a query. Texts that were not in the page cache took 4.6 ms a read, and the hosts withheld up to 2.5 of a node's 6 cores.
+Each machine's disk is two file systems, of 24 and 8 GiB. The word index is on the smaller one.
+
+## Power losses and partitions at 400 shards
+
+One machine cannot lose unsynced writes, or cut its processes off at the level of packets between kernels. Do the promises hold at 400 shards when whole
+zones lose power or are partitioned? The audit runs on 24 two-core nodes, three machines for etcd, controllers and gateways, and one client.
