@@ -67,7 +67,8 @@ void add_asset_routes(Router& router, const IdentityProvider* provider) {
         .body = std::string(asset.content),
         .content_type = get_content_type(asset.name),
         .headers = {{"X-Content-Type-Options", "nosniff"}, {"Cache-Control", "no-cache"}}};
-    const std::string path = asset.name == "index.html" ? "/" : fmt::format("/{}", asset.name);
+    const std::string_view name = asset.name.substr(0, asset.name.rfind(".html"));
+    const std::string path = name == "index" ? "/" : fmt::format("/{}", name);
     router.add_route({"GET", path, Role::kNone,
                       [response, provider](const ApiRequest& /*request*/, HttpResponder respond) {
                         HttpResponse copy = response;

@@ -1,12 +1,12 @@
 // Polls the gateway and updates the panels.
-import { hasApiKey, hasToken, requestJson, signIn, signOut, UNKNOWN_KEY_MESSAGE } from "./api.js";
+import { requestJson } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { getElement } from "./elements.js";
 import { renderIncidents } from "./incidents.js";
 import { updateLatency } from "./latency.js";
-import { finishSignIn, startSignIn } from "./oidc.js";
 import { clearSearch } from "./search.js";
 import { renderShards } from "./shards.js";
+import "./sign_in.js";
 
 const POLL_INTERVAL_MS = 1000;
 
@@ -51,20 +51,6 @@ async function pollForever(update) {
   }
 }
 
-getElement("key-form").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  getElement("key-message").textContent = await signIn(getElement("api-key").value);
-});
-getElement("key-message").textContent = hasApiKey ? UNKNOWN_KEY_MESSAGE : "This cluster needs an API key.";
-if (hasToken) {
-  getElement("key-message").textContent = "Your sign-in has expired.";
-}
-const showSignInError = (error) => (getElement("key-message").textContent = `The sign-in has failed: ${error.message}.`);
-getElement("provider-sign-in").addEventListener("click", () => startSignIn().catch(showSignInError));
-requestJson("oidc.json").then(({ issuer }) => (getElement("provider-row").hidden = !issuer), ({ status }) => (getElement("provider-row").hidden = status !== 503));
-finishSignIn().catch(showSignInError);
-getElement("sign-out").hidden = !hasApiKey;
-getElement("sign-out").addEventListener("click", signOut);
 // The back-forward cache would bring back the hits and the key of a user who has signed out.
 addEventListener("pagehide", clearSearch);
 addEventListener("pageshow", (event) => event.persisted && location.reload());
