@@ -5,7 +5,7 @@ import shutil
 import pytest
 from support.database_files import flip_bit, get_database
 from support.metrics import read_node_metric
-from support.phrases import count_text_reads
+from support.phrases import count_text_reads, wait_for_word_index
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("word_index")
@@ -64,6 +64,22 @@ def test_numbers_and_pairs_of_common_words_are_found_without_their_texts(cluster
     wait_for_indexed_counts(cluster)
     hits = cluster.client.search("order", contains=["PO4471902"])["hits"]
     assert [hit["id"] for hit in hits] == ["order-38#2"]
+
+
+def test_search_on_several_nodes_reads_only_the_nearest_candidates(start_cluster, sample_passages):
+    cluster = start_cluster(shards=4, nodes=4, replicas=1)
+    texts = [f"{passage['text'][:200]} Sold as agreed." for passage in sample_passages]
+    cluster.client.load_passages(
+        [
+            {"id": str(index), "text": f"{texts[index % len(texts)]} Lot {index}."}
+            for index in range(PASSAGE_COUNT)
+        ]
+    )
+    wait_for_word_index(cluster)
+    previous_read_count = count_text_reads(cluster)
+    hits = cluster.client.search("notice of termination", k=50, contains=["sold as agreed"])["hits"]
+    assert hits == cluster.client.search("notice of termination", k=50)["hits"]
+    assert count_text_reads(cluster) - previous_read_count < PASSAGE_COUNT // 5
 
 
 def test_restart_keeps_the_files(cluster):

@@ -45,7 +45,7 @@ std::string format_cell(const json::value& value) {
       parts.push_back(element.is_string() ? std::string(element.get_string()) : format_json(element));
     }
   }
-  const std::string text = abbreviate_text(fmt::to_string(fmt::join(parts, "; ")), kMaxCellBytes);
+  std::string text = abbreviate_text(fmt::to_string(fmt::join(parts, "; ")), kMaxCellBytes);
   if (text.empty() || is_json_number(value)) {
     return text;
   }

@@ -1,11 +1,10 @@
 #include "replica/scan/write_conflicts.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
 #include "common/passages/document_id.h"
 #include "index/scan/filter_parser.h"
+#include "replica/selection/text_search.h"
 #include "words/text/evaluation.h"
 #include "words/text_conditions.h"
 
@@ -18,14 +17,7 @@ bool has_phrases(const IndexQuery& query) {
 
 // Returns the distance beyond which a new passage cannot enter the reply.
 uint32_t compute_cutoff(const IndexQuery& query, const IndexHits& hits) {
-  bool is_full = hits.size() >= query.k;
-  if (!is_full && query.max_document_count != 0 && !query.collapse && query.group_field.empty()) {
-    absl::flat_hash_set<std::string_view> documents;
-    for (const IndexHit& hit : hits) {
-      documents.insert(get_routing_key(hit.id));
-    }
-    is_full = documents.size() >= query.max_document_count;
-  }
+  const bool is_full = hits.size() >= query.k || has_max_document_count(query, hits);
   return std::min(query.get_max_distance(), is_full ? hits.back().distance : UINT32_MAX);
 }
 

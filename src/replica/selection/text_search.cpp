@@ -1,7 +1,10 @@
 #include "replica/selection/text_search.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <future>
 
+#include "common/passages/document_id.h"
 #include "words/text_conditions.h"
 
 namespace driftless {
@@ -41,13 +44,19 @@ IndexQuery make_probe(IndexQuery query) {
   return query;
 }
 
+// True if the hits are the first k matches in the order of a probe. The reply applies max_document_count.
+bool is_plain_top_k(const IndexQuery& query) {
+  return !query.collapse && query.group_field.empty() && !query.after;
+}
+
 // True if no row at min_unread_distance or beyond can change the hits.
 bool are_hits_final(const IndexQuery& query, const IndexHits& hits, uint32_t min_unread_distance) {
   const auto counts_toward_k = [&](const IndexHit& hit) {
     return !query.collapse || !query.after || hit.distance != query.after->distance;
   };
-  return std::cmp_greater_equal(std::ranges::count_if(hits, counts_toward_k), query.k) &&
-         hits.back().distance < min_unread_distance;
+  const bool is_full = std::cmp_greater_equal(std::ranges::count_if(hits, counts_toward_k), query.k) ||
+                       has_max_document_count(query, hits);
+  return is_full && hits.back().distance < min_unread_distance;
 }
 
 // Reads the first of rows in growing steps, until match_count of them match. Returns how many it has read.
@@ -91,8 +100,16 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
     DRIFTLESS_RETURN_IF_ERROR(nearest);
     std::vector<RowLocation> rows(nearest->size());
     std::ranges::transform(*nearest, rows.begin(), &IndexHit::location);
+    const bool has_earlier_matches = selection->has_matches();
     const Result<size_t> read_count = read_until_matched(*selection, rows, query.k);
     DRIFTLESS_RETURN_IF_ERROR(read_count);
+    if (!has_earlier_matches && selection->get_read_match_count() >= query.k && is_plain_top_k(query)) {
+      IndexHits hits;
+      std::ranges::copy_if(*nearest, std::back_inserter(hits),
+                           [&](const IndexHit& hit) { return selection->is_match(hit.location); });
+      hits.resize(query.k);
+      return hits;
+    }
     if (*read_count < rows.size()) {
       Result<IndexHits> hits = search_rows(query, selection->get_matches());
       if (!hits || are_hits_final(query, *hits, (*nearest)[*read_count].distance)) {
@@ -111,6 +128,17 @@ Result<IndexHits> search_matches(ScanEngine& engine, TextWorkers& workers,
 }
 
 }  // namespace
+
+bool has_max_document_count(const IndexQuery& query, const IndexHits& hits) {
+  if (query.max_document_count == 0 || query.collapse || !query.group_field.empty()) {
+    return false;
+  }
+  absl::flat_hash_set<std::string_view> documents;
+  for (const IndexHit& hit : hits) {
+    documents.insert(get_routing_key(hit.id));
+  }
+  return documents.size() >= query.max_document_count;
+}
 
 void submit_searches(ScanEngine& engine, TextWorkers& workers, const std::vector<SelectedShard>& shards,
                      std::span<const IndexQuery> queries, TimePoint deadline, QueryCallback on_result) {

@@ -11,4 +11,7 @@ namespace driftless {
 void submit_searches(ScanEngine& engine, TextWorkers& workers, const std::vector<SelectedShard>& shards,
                      std::span<const IndexQuery> queries, TimePoint deadline, QueryCallback on_result);
 
+// True if the hits end because they have reached query.max_document_count.
+bool has_max_document_count(const IndexQuery& query, const IndexHits& hits);
+
 }  // namespace driftless

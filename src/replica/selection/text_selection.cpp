@@ -84,6 +84,11 @@ Status TextSelection::compute_bounds() {
   return {};
 }
 
+bool TextSelection::is_match(RowLocation location) const {
+  const RowBitmap& matches = matches_[segment_indexes_.at(location.segment)];
+  return !matches.get_words().empty() && matches.contains(location.row);
+}
+
 size_t TextSelection::estimate_text_count(size_t candidate_count) const {
   return std::llround(texts_per_candidate_ * static_cast<double>(candidate_count));
 }

@@ -39,6 +39,7 @@ class TextSelection {
   const SegmentRows& get_candidates() const { return candidates_; }
   const SegmentRows& get_matches() const { return matches_; }
   bool has_matches() const { return indexed_match_count_ + read_match_count_ > 0; }
+  bool is_match(RowLocation location) const;
   size_t get_read_match_count() const { return read_match_count_; }
 
   // Picking candidates in the order of a result may reach match_count matches early. Returns true if the

@@ -117,10 +117,13 @@ class ValueCounter {
 
   Status add_row(const SegmentView& view, uint32_t row) {
     const RowLocation location{view.segment.get(), row};
-    const Result<bool> has_other_groups = group_reader_.read_row(*view.attributes, row);
-    DRIFTLESS_RETURN_IF_ERROR(has_other_groups);
     const std::optional<uint32_t> document =
         documents_ ? documents_->number_document(location) : std::nullopt;
+    if (document && grouping_.get_field().empty()) {
+      return {};
+    }
+    const Result<bool> has_other_groups = group_reader_.read_row(*view.attributes, row);
+    DRIFTLESS_RETURN_IF_ERROR(has_other_groups);
     const Result<bool> has_other_values = document ? false : distinct_reader_.read_row(*view.attributes, row);
     DRIFTLESS_RETURN_IF_ERROR(has_other_values);
     const bool has_new_pairs =
