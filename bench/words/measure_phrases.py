@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times counts and searches with text conditions through HTTP, on a cluster that holds the mixed corpus of `bench`.
 
-It adds one passage with an order number. With --check, it also compares each count with a plain scan of the corpus.
+It also times plain searches beside those requests. It adds one passage with an order number. With --check, it also compares each count with a plain scan of the corpus.
 """
 
 import argparse
@@ -13,12 +13,15 @@ import random
 import re
 import statistics
 import subprocess
+import threading
 import time
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 TIMEOUT_MS = 30_000
+SEARCH_INTERVAL_S = 0.01
+CONCURRENT_SEARCH_COUNT = 500
 PHRASES = [
     "PO4471902",
     "409A",
@@ -30,6 +33,12 @@ PHRASES = [
     "of the company",
 ]
 EXPRESSIONS = ["indemnif! /5 negligence", '"force majeure" OR "act of god"', "terminat! AND NOT notice"]
+DOCUMENT_COUNTS = [
+    {"distinct": "document"},
+    {"distinct": "document", "group_by": "contract_type"},
+    {"distinct": "document", "excludes": "force majeure", "scope": "document"},
+    {"distinct": "document", "contains": "of the company", "scope": "document"},
+]
 WORD_PATTERN = re.compile(r"(?:[^\W_]|(?<=\d)[.,](?=\d))+|[$%€£¥]")
 
 
@@ -66,6 +75,28 @@ class Gateway:
         if "error" in reply:
             raise SystemExit(f"the search with {conditions} failed: {reply['error']}")
         return duration_ms
+
+
+def time_searches_beside(address: str, queries: list[str], send_request: Callable[[], object]) -> list[float]:
+    """Repeats send_request, and returns the sorted latencies of plain searches from their scheduled times, in ms."""
+    gateway = Gateway(address)
+    latencies_ms: list[float] = []
+
+    def send_searches() -> None:
+        start_s = time.perf_counter()
+        for index in range(CONCURRENT_SEARCH_COUNT):
+            scheduled_s = start_s + index * SEARCH_INTERVAL_S
+            time.sleep(max(0.0, scheduled_s - time.perf_counter()))
+            gateway.time_search(queries[index % len(queries)], {})
+            latencies_ms.append(1000 * (time.perf_counter() - scheduled_s))
+
+    thread = threading.Thread(target=send_searches)
+    thread.start()
+    while thread.is_alive():
+        send_request()
+    if len(latencies_ms) < CONCURRENT_SEARCH_COUNT:
+        raise SystemExit("a plain search failed")
+    return sorted(latencies_ms)
 
 
 def read_json_lines(command: list[str]) -> Iterator[Any]:
@@ -141,19 +172,38 @@ def main() -> None:
 
     names = sorted({name for text in sample for name in re.findall(r"[A-Z]\w+ [A-Z]\w+(?=, Inc\.)", text)})
     searches: dict[str, list[float]] = collections.defaultdict(list)
-    for text in generator.sample(sample, 100):
-        query = " ".join(text.split()[5:13]) or "notice"
+    queries = [" ".join(text.split()[5:13]) or "notice" for text in generator.sample(sample, 100)]
+    for query in queries:
         conditions_by_label: dict[str, dict[str, str]] = {
             "plain": {},
             "a name": {"contains": generator.choice(names)},
             "without agreement": {"excludes": "agreement"},
             **{phrase: {"contains": phrase} for phrase in ("PO4471902", "as is", "change of control")},
             EXPRESSIONS[0]: {"match": EXPRESSIONS[0]},
+            "documents with PO4471902": {"contains": "PO4471902", "scope": "document"},
+            "documents without force majeure": {"excludes": "force majeure", "scope": "document"},
         }
         for label, conditions in conditions_by_label.items():
             searches[label].append(gateway.time_search(query, conditions))
     for label, times_ms in searches.items():
         print(f"search {label}: median {statistics.median(times_ms):.1f} ms, slowest {max(times_ms):.1f} ms")
+
+    for body in DOCUMENT_COUNTS:
+        duration_ms, count = gateway.time_count(body)
+        print(f"count {body}: {count} in {duration_ms:.1f} ms", flush=True)
+    requests_by_label: dict[str, Callable[[], object]] = {
+        "nothing": lambda: time.sleep(0.1),
+        "counts of the slowest pair": lambda: gateway.time_count({"contains": slowest}),
+        "counts of documents": lambda: gateway.time_count(DOCUMENT_COUNTS[-1]),
+        "searches for names": lambda: gateway.time_search(
+            generator.choice(queries), {"contains": generator.choice(names)}
+        ),
+    }
+    for label, send_request in requests_by_label.items():
+        times_ms = time_searches_beside(options.address, queries, send_request)
+        print(
+            f"plain search beside {label}: p99 {times_ms[len(times_ms) * 99 // 100]:.1f} ms, slowest {times_ms[-1]:.1f} ms"
+        )
 
     if options.check:
         phrases = [phrase for phrase in counts if phrase not in EXPRESSIONS]
