@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "node/node_instance.h"
 #include "replica/io/replica_owner.h"
+#include "storage/page_cache_warmer.h"
 
 namespace driftless {
 namespace {
@@ -28,6 +29,7 @@ Result<std::unique_ptr<Node>> Node::start(NodeOptions options) {
   node->options_.listen_address = *address;
   node->options_.model_path.clear();  // It seeds the model store once, and may be gone by a restart.
   node->supervisor_ = std::thread(&Node::supervise_instances, node.get());
+  node->page_cache_warmer_ = start_page_cache_warmer(get_database_path(node->options_.data_directory));
   return node;
 }
 

@@ -38,6 +38,7 @@ class Node {
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::unique_ptr<NodeInstance> instance_;
   std::thread supervisor_;
+  std::jthread page_cache_warmer_;
 };
 
 }  // namespace driftless

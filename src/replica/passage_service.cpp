@@ -13,6 +13,7 @@ namespace driftless {
 namespace {
 
 constexpr size_t kMinReadThreadCount = 16;
+constexpr size_t kReadThreadsPerCore = 8;
 constexpr size_t kMaxQueuedReadCount = 4096;
 // Bounds what a fetch reads beyond the end of its reply.
 constexpr int kFetchBatchPassageCount = 64;
@@ -97,10 +98,11 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
 }  // namespace
 
 // Threads that wait for the disk use no core, so there are more of them than cores.
-PassageService::PassageService(ReplicaHost& host, const EventLoop& loop, size_t thread_count)
+PassageService::PassageService(ReplicaHost& host, EventLoop& loop, size_t thread_count)
     : host_(host),
       loop_(loop),
-      read_pool_("passage-read", std::max(thread_count, kMinReadThreadCount), shorten_time_slice) {}
+      read_pool_("passage-read", std::max(kReadThreadsPerCore * thread_count, kMinReadThreadCount),
+                 shorten_time_slice) {}
 
 void PassageService::register_methods(RpcServer& server) {
   server.register_method<proto::GetRequest, proto::GetResponse>(
@@ -128,21 +130,53 @@ void PassageService::register_methods(RpcServer& server) {
       });
 }
 
-void PassageService::add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts,
-                               const ShardMap& shard_map, Callback<void(std::vector<QueryReply>)> on_done) {
-  auto reader = std::make_unique<ReplyTextReader>(host_, std::move(replies), text_counts, shard_map);
-  // A read thread would wait for a core, and then preempt a scan thread in the middle of a task.
-  const size_t max_text_count = loop_.is_current_thread() ? 0 : kMaxCallerTextCount;
-  const bool has_read_cache = reader->get_text_count() <= max_text_count;
-  if (has_read_cache && reader->read_cached_texts()) {
-    on_done(reader->take_replies());
+struct PassageService::TextRead {
+  ReplyTextReader reader;
+  Callback<void(QueryReply)> on_done;
+};
+
+void PassageService::add_texts(QueryReply reply, uint32_t text_count, const ShardMap& shard_map,
+                               Callback<void(QueryReply)> on_done) {
+  if (text_count == 0 || reply.hits.empty()) {
+    on_done(std::move(reply));
     return;
   }
-  read_pool_.submit([reader = std::move(reader), has_read_cache, on_done = std::move(on_done)]() mutable {
-    if (has_read_cache || !reader->read_cached_texts()) {
-      reader->read_remaining_texts();
-    }
-    on_done(reader->take_replies());
+  auto read = std::make_unique<TextRead>(
+      TextRead{ReplyTextReader(host_, std::move(reply), text_count, shard_map), std::move(on_done)});
+  if (read->reader.get_text_count() > kMaxCallerTextCount) {
+    read_pool_.submit([this, read = std::move(read)]() mutable { read_texts(std::move(read)); });
+    return;
+  }
+  // A read thread would wait for a core, and then preempt a scan thread in the middle of a task.
+  if (!loop_.is_current_thread()) {
+    read_texts(std::move(read));
+    return;
+  }
+  // The end of a fence releases many replies at once, which share the wake-up of one thread.
+  if (!loop_reads_) {
+    loop_reads_ = std::make_shared<std::vector<std::unique_ptr<TextRead>>>();
+    loop_.post([this] {
+      read_pool_.submit([this, reads = std::exchange(loop_reads_, nullptr)] {
+        for (std::unique_ptr<TextRead>& queued_read : *reads) {
+          read_texts(std::move(queued_read));
+        }
+      });
+    });
+  }
+  loop_reads_->push_back(std::move(read));
+}
+
+void PassageService::read_texts(std::unique_ptr<TextRead> read) {
+  static prometheus::Histogram& latency = get_latency_histogram(
+      "node_uncached_text_seconds", "Time to read those texts of a scan's reply that were not in memory");
+  if (read->reader.read_cached_texts()) {
+    read->on_done(read->reader.take_reply());
+    return;
+  }
+  read_pool_.submit([start = Clock::now(), read = std::move(read)] {
+    read->reader.read_remaining_texts();
+    latency.Observe(get_elapsed_seconds(start));
+    read->on_done(read->reader.take_reply());
   });
 }
 

@@ -9,18 +9,22 @@ namespace driftless {
 // Used on the loop's thread, except where noted.
 class PassageService {
  public:
-  PassageService(ReplicaHost& host, const EventLoop& loop, size_t thread_count);
+  PassageService(ReplicaHost& host, EventLoop& loop, size_t thread_count);
 
   void register_methods(RpcServer& server);
 
   // These two are thread-safe.
-  // Sets the texts that text_counts[query_index] asks of each reply, except those that are unreadable
-  // or too large. It never waits for the disk. on_done runs during the call, or later on a read thread.
-  void add_texts(std::vector<QueryReply> replies, std::span<const uint32_t> text_counts,
-                 const ShardMap& shard_map, Callback<void(std::vector<QueryReply>)> on_done);
+  // Sets the texts that ScanLimits::text_count asks of the reply, except those that are unreadable or too
+  // large. It never waits for the disk. on_done runs during the call, or later on a read thread.
+  void add_texts(QueryReply reply, uint32_t text_count, const ShardMap& shard_map,
+                 Callback<void(QueryReply)> on_done);
   void stop() { read_pool_.stop(); }
 
  private:
+  struct TextRead;
+
+  // Reads the cached texts, and leaves any others to a read thread.
+  void read_texts(std::unique_ptr<TextRead> read);
   void handle_get(proto::GetRequest request, Responder<proto::GetResponse> respond);
   void handle_fenced_fetch(std::string_view payload, Responder<std::string> respond);
   template <typename Request, typename Reader>
@@ -33,7 +37,8 @@ class PassageService {
   void submit_read(Responder<Response> respond, Callback<Result<Response>()> read);
 
   ReplicaHost& host_;
-  const EventLoop& loop_;
+  EventLoop& loop_;
+  std::shared_ptr<std::vector<std::unique_ptr<TextRead>>> loop_reads_;  // Those of the current turn.
   ThreadPool read_pool_;
 };
 

@@ -5,24 +5,16 @@
 
 namespace driftless {
 
-ReplyTextReader::ReplyTextReader(const ReplicaHost& host, std::vector<QueryReply> replies,
-                                 std::span<const uint32_t> text_counts, const ShardMap& shard_map)
-    : reader_(host), replies_(std::move(replies)), buffers_(replies_.size()) {
-  for (size_t index = 0; index < replies_.size(); ++index) {
-    std::vector<SearchHit>& hits = replies_[index].hits;
-    const uint32_t document_count = text_counts[replies_[index].query_index];
-    const size_t text_count = count_hits_with_text(hits, document_count);
-    if (text_count == 0) {
-      continue;
-    }
-    for (SearchHit& hit : std::span(hits).first(text_count)) {
-      reader_.add_passage(shard_map.find_passage_shard(hit.id), hit.version);
-      targets_.push_back({&hit, index});
-    }
-    buffers_[index] = {std::make_shared<std::string>(),
-                       get_max_inline_text_bytes(std::max<size_t>(document_count, text_count))};
-    buffers_[index].contents->reserve(text_count * kTypicalPassageBytes);
+ReplyTextReader::ReplyTextReader(const ReplicaHost& host, QueryReply reply, uint32_t text_count,
+                                 const ShardMap& shard_map)
+    : reader_(host),
+      reply_(std::move(reply)),
+      locations_(count_hits_with_text(reply_.hits, text_count)),
+      free_bytes_(get_max_inline_text_bytes(std::max<size_t>(text_count, locations_.size()))) {
+  for (const SearchHit& hit : std::span(reply_.hits).first(locations_.size())) {
+    reader_.add_passage(shard_map.find_passage_shard(hit.id), hit.version);
   }
+  contents_.reserve(locations_.size() * kTypicalPassageBytes);
 }
 
 bool ReplyTextReader::read_cached_texts() {
@@ -34,24 +26,23 @@ void ReplyTextReader::read_remaining_texts() {
 }
 
 // The hits get their texts only now: the atomic increment of a reference count would wait for the copy.
-std::vector<QueryReply> ReplyTextReader::take_replies() {
-  for (const auto& [hit, reply_index, offset, text_bytes, metadata_bytes] : targets_) {
-    hit->text = {buffers_[reply_index].contents, offset, text_bytes};
-    hit->metadata = {buffers_[reply_index].contents, offset + text_bytes, metadata_bytes};
+QueryReply ReplyTextReader::take_reply() {
+  const auto contents = std::make_shared<const std::string>(std::move(contents_));
+  for (size_t index = 0; const auto& [offset, text_bytes, metadata_bytes] : locations_) {
+    SearchHit& hit = reply_.hits[index++];
+    hit.text = {contents, offset, text_bytes};
+    hit.metadata = {contents, offset + text_bytes, metadata_bytes};
   }
-  return std::move(replies_);
+  return std::move(reply_);
 }
 
-void ReplyTextReader::append_row(size_t target_index, std::string_view row) {
-  Target& target = targets_[target_index];
-  auto& [contents, free_bytes] = buffers_[target.reply_index];
-  if (row.size() <= free_bytes && passage_.ParseFromArray(row.data(), static_cast<int>(row.size())) &&
-      passage_.id() == std::string_view(target.hit->id)) {
-    free_bytes -= row.size();
-    target.offset = contents->size();
-    target.text_bytes = passage_.text().size();
-    target.metadata_bytes = passage_.metadata().size();
-    contents->append(passage_.text()).append(passage_.metadata());
+void ReplyTextReader::append_row(size_t hit_index, std::string_view row) {
+  thread_local proto::StoredPassage passage;  // Parsing into it again allocates nothing.
+  if (row.size() <= free_bytes_ && passage.ParseFromArray(row.data(), static_cast<int>(row.size())) &&
+      passage.id() == std::string_view(reply_.hits[hit_index].id)) {
+    free_bytes_ -= row.size();
+    locations_[hit_index] = {contents_.size(), passage.text().size(), passage.metadata().size()};
+    contents_.append(passage.text()).append(passage.metadata());
   }
 }
 

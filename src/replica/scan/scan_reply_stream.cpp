@@ -27,8 +27,7 @@ ScanReplyStream::ScanReplyStream(EventLoop& loop, PassageService& passages, Shar
       cancellations_(queries.size()),
       late_max_distances_(queries.size()) {
   for (const DecodedScanQuery& query : queries) {
-    late_max_distances_[text_counts_.size()].store(UINT32_MAX, std::memory_order_relaxed);
-    text_counts_.push_back(query.limits.text_count);
+    late_max_distances_[limits_.size()].store(UINT32_MAX, std::memory_order_relaxed);
     limits_.push_back(query.limits);
   }
 }
@@ -66,13 +65,18 @@ void ScanReplyStream::add_reply(QueryReply reply) {
   std::erase_if(reply.hits, [max_distance = late_max_distances_[reply.query_index].load()](
                                 const SearchHit& hit) { return hit.distance > max_distance; });
   limit_reply_documents(reply, limits.max_document_count);
+  passages_.add_texts(std::move(reply), limits.text_count, shard_map_,
+                      std::bind_front(&ScanReplyStream::queue_reply, shared_from_this()));
+}
+
+void ScanReplyStream::queue_reply(QueryReply reply) {
   const TimePoint now = Clock::now();
   const Duration quiet_time = std::max((now - start_time_) / kQuietTimeDivisor, kMinQuietTime);
   MutexLock lock(mutex_);
   waiting_replies_.push_back(std::move(reply));
   flush_time_ = now + quiet_time;
   const bool is_first_waiting = waiting_replies_.size() == 1;
-  const bool is_last = ++added_count_ == text_counts_.size();
+  const bool is_last = ++added_count_ == limits_.size();
   lock.unlock();
   if (is_last) {
     flush_replies();
@@ -97,8 +101,7 @@ void ScanReplyStream::flush_replies() {
   std::vector<QueryReply> replies = std::exchange(waiting_replies_, {});
   lock.unlock();
   if (!replies.empty()) {
-    passages_.add_texts(std::move(replies), text_counts_, shard_map_,
-                        std::bind_front(&ScanReplyStream::send_replies, shared_from_this()));
+    send_replies(std::move(replies));
   }
 }
 
@@ -120,7 +123,7 @@ void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
   }
   const MutexLock lock(mutex_);
   sent_count_ += message.replies.size();
-  if (sent_count_ < text_counts_.size()) {
+  if (sent_count_ < limits_.size()) {
     stream_.send_part(std::move(payload));
   } else {
     stream_.finish(std::move(payload));

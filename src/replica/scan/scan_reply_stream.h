@@ -13,7 +13,7 @@ namespace driftless {
 
 // Thread-safe. Create it with std::make_shared. The replies usually share one message, which leaves when the
 // last query ends. They leave earlier if no query has ended for a while, so that none waits for an expensive
-// one.
+// one, or for another's read of the disk.
 class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
  public:
   // confirmations has the QueryReply::is_confirmed of each query.
@@ -30,6 +30,8 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
   std::shared_ptr<const std::atomic<uint32_t>> get_late_max_distance(size_t query_index) const;
 
  private:
+  // The reply has its texts.
+  void queue_reply(QueryReply reply);
   void flush_when_quiet();
   void flush_replies();
   void send_replies(std::vector<QueryReply> replies);
@@ -40,9 +42,8 @@ class ScanReplyStream : public std::enable_shared_from_this<ScanReplyStream> {
   const SpaceId space_;
   const ReplyStream stream_;
   const TimePoint start_time_ = Clock::now();
-  // These five have an element for each query.
+  // These four have an element for each query.
   const std::vector<bool> confirmations_;
-  std::vector<uint32_t> text_counts_;
   std::vector<ScanLimits> limits_;
   std::vector<std::atomic<bool>> cancellations_;
   std::vector<std::atomic<uint32_t>> late_max_distances_;

@@ -1,0 +1,41 @@
+"""Searches whose texts are on a slow disk."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from support.client import Client
+from support.preload import preload_library
+from support.waiting import wait_until
+
+PACK_PASSAGE_COUNT = 8192
+
+
+def test_a_slow_read_does_not_delay_the_other_searches_of_its_batch(start_cluster, monkeypatch, tmp_path):
+    preload_library(monkeypatch, Path(__file__).with_name("slow_packs.c"), tmp_path)
+    monkeypatch.setenv("SLOW_PACKS_PATH", str(tmp_path / "slow"))
+    cluster = start_cluster(
+        shards=1, replicas=1, nodes=1, gateways=1, gateway_argument=["--batch-interval-ms=500"]
+    )
+    cluster.client.load_passages(
+        [
+            {"id": f"p{index}", "text": f"Rent of unit {index} is due.", "metadata": {"unit": index}}
+            for index in range(PACK_PASSAGE_COUNT + 10)
+        ]
+    )
+    pack = cluster.get_data_directory("node-0") / "database/texts/0/000000.pack"
+    wait_until(pack.exists, "the first pack is written")
+
+    def search_unit(unit):
+        with closing(Client(cluster.client.url)) as client:
+            answer = client.search("rent", filter={"unit": unit}, timeout_ms=10_000)
+        assert [hit["text"] for hit in answer["hits"]] == [f"Rent of unit {unit} is due."]
+        return time.monotonic()
+
+    (tmp_path / "slow").touch()
+    unpacked_unit = PACK_PASSAGE_COUNT + 5
+    search_unit(unpacked_unit)  # The next two wait for the same batch.
+    with ThreadPoolExecutor() as pool:
+        packed_end_time, unpacked_end_time = pool.map(search_unit, [5, unpacked_unit])
+    assert packed_end_time - unpacked_end_time > 0.2
