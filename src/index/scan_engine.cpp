@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <condition_variable>
 #include <latch>
 #include <thread>
 
@@ -10,10 +9,15 @@
 #include "common/concurrency/thread_pool.h"
 #include "common/metrics.h"
 #include "index/scan/filter_parser.h"
+#include "index/scan/idle_threads.h"
 #include "index/scan/priority_scheduler.h"
 
 namespace driftless {
 namespace {
+
+// A submission wakes up to this many threads, which wake the others. So it does not depend on one core that
+// the host has withheld, and the event loop makes few system calls.
+constexpr size_t kMaxSubmissionWakeupCount = 3;
 
 Status validate_submission(std::span<const IndexSnapshotPointer> snapshots,
                            std::span<const IndexQuery> queries) {
@@ -53,25 +57,25 @@ void resubmit_query(ScanEngine& engine, const std::shared_ptr<Submission>& origi
 class ScanEngine::State {
  public:
   explicit State(const ScanEngineOptions& options)
-      : instruction_set_(options.instruction_set), scheduler_(options) {
+      : instruction_set_(options.instruction_set), scheduler_(options), idle_threads_(options.thread_count) {
     DRIFTLESS_CHECK(options.thread_count > 0);
     absl::Cleanup stop_on_failure = [this] { stop(); };
     for (size_t index = 0; index < options.thread_count; ++index) {
-      threads_.emplace_back([this] { run_worker(); });
+      threads_.emplace_back([this, index] { run_worker(index); });
     }
     std::move(stop_on_failure).Cancel();
   }
 
   // Moves from searches unless they are refused.
   Status enqueue_searches(ScheduledSearches& searches) {
-    {
-      const MutexLock lock(mutex_);
-      if (is_stopping_) {
-        return tl::unexpected(make_stop_error());
-      }
-      DRIFTLESS_RETURN_IF_ERROR(scheduler_.add_searches(Clock::now(), searches));
+    MutexLock lock(mutex_);
+    if (is_stopping_) {
+      return tl::unexpected(make_stop_error());
     }
-    work_available_.notify_one();
+    DRIFTLESS_RETURN_IF_ERROR(scheduler_.add_searches(Clock::now(), searches));
+    const auto wakeups = idle_threads_.take_threads(std::min(searches.size(), kMaxSubmissionWakeupCount));
+    lock.unlock();
+    IdleThreads::wake_threads(wakeups);
     return {};
   }
 
@@ -93,13 +97,13 @@ class ScanEngine::State {
       const MutexLock lock(mutex_);
       is_stopping_ = true;
       scheduler_.fail_all_searches(make_stop_error());
+      IdleThreads::wake_threads(idle_threads_.take_threads(SIZE_MAX));
     }
-    work_available_.notify_all();
     threads_.clear();
   }
 
  private:
-  void run_worker() {
+  void run_worker(size_t thread_index) {
     set_thread_name("scan");
     const auto workspace = std::make_unique<ScanWorkspace>(instruction_set_);
     ScanTask task;
@@ -115,19 +119,19 @@ class ScanEngine::State {
       // A callback can take a millisecond, for which no step may wait. Another thread takes the next task.
       const bool has_results = scheduler_.has_finished_searches();
       has_task = !has_results && scheduler_.take_task(now, task);
-      const bool may_start_another_task = (has_task || has_results) && scheduler_.has_queued_work();
+      const bool needs_another_thread =
+          (has_task || has_results) && scheduler_.count_queued_searches() > idle_threads_.get_waking_count();
       ScheduledSearches finished = scheduler_.take_finished_searches();
       if (!has_task && finished.empty()) {
         if (is_stopping_) {
           return;
         }
-        work_available_.wait(lock);
+        idle_threads_.wait_for_wakeup(thread_index, lock);
         continue;
       }
+      const auto wakeups = idle_threads_.take_threads(needs_another_thread ? 1 : 0);
       lock.unlock();
-      if (may_start_another_task) {
-        work_available_.notify_one();
-      }
+      IdleThreads::wake_threads(wakeups);
       for (std::unique_ptr<ScheduledSearch>& search : finished) {
         std::exchange(search, nullptr)->deliver_result();
       }
@@ -159,8 +163,8 @@ class ScanEngine::State {
 
   const InstructionSet instruction_set_;
   mutable Mutex mutex_;
-  std::condition_variable work_available_;
   PriorityScheduler scheduler_ GUARDED_BY(mutex_);
+  IdleThreads idle_threads_ GUARDED_BY(mutex_);
   ScanStatistics statistics_ GUARDED_BY(mutex_);
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;

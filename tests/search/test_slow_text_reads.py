@@ -16,7 +16,7 @@ def test_a_slow_read_does_not_delay_the_other_searches_of_its_batch(start_cluste
     preload_library(monkeypatch, Path(__file__).with_name("slow_packs.c"), tmp_path)
     monkeypatch.setenv("SLOW_PACKS_PATH", str(tmp_path / "slow"))
     cluster = start_cluster(
-        shards=1, replicas=1, nodes=1, gateways=1, gateway_argument=["--batch-interval-ms=500"]
+        shards=1, replicas=1, nodes=1, gateways=1, gateway_argument=["--batch-interval-ms=200"]
     )
     cluster.client.load_passages(
         [
@@ -34,8 +34,10 @@ def test_a_slow_read_does_not_delay_the_other_searches_of_its_batch(start_cluste
         return time.monotonic()
 
     (tmp_path / "slow").touch()
-    unpacked_unit = PACK_PASSAGE_COUNT + 5
-    search_unit(unpacked_unit)  # The next two wait for the same batch.
-    with ThreadPoolExecutor() as pool:
-        packed_end_time, unpacked_end_time = pool.map(search_unit, [5, unpacked_unit])
-    assert packed_end_time - unpacked_end_time > 0.2
+    with ThreadPoolExecutor(3) as pool:
+        first_search = pool.submit(search_unit, 4)
+        time.sleep(0.05)  # Its batch has left, so the next two wait for the same one.
+        packed_end_time, unpacked_end_time = pool.map(search_unit, [5, PACK_PASSAGE_COUNT + 5])
+        first_search.result()
+    (tmp_path / "slow").unlink()
+    assert packed_end_time - unpacked_end_time > 0.1

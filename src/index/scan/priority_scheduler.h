@@ -22,7 +22,9 @@ class PriorityScheduler {
   }
 
   void fail_all_searches(const Error& error);
-  bool has_queued_work() const { return interactive_.has_queued_work() || batch_.has_queued_work(); }
+  size_t count_queued_searches() const {
+    return interactive_.count_queued_searches() + batch_.count_queued_searches();
+  }
   // Of the interactive searches, so that repairs do not yield to batch ones.
   Duration get_queueing_delay(TimePoint now) const { return interactive_.get_queueing_delay(now); }
 

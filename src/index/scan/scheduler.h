@@ -70,7 +70,7 @@ class Scheduler {
   void fail_all_searches(const Error& error);
   // take_task includes this.
   void fail_abandoned_searches(TimePoint now);
-  bool has_queued_work() const { return !waiting_.empty() || !steps_.empty(); }
+  size_t count_queued_searches() const { return waiting_.size() + steps_.size(); }
   // Returns how long the oldest search that has not started has waited, or zero.
   Duration get_queueing_delay(TimePoint now) const;
 

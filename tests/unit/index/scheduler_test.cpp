@@ -169,7 +169,7 @@ TEST_F(SchedulerTest, stops_a_running_search_at_its_deadline) {
     const Outcome& outcome = run_until_finished(submit_query(query, milliseconds(1)));
     EXPECT_EQ(outcome.hits->error().code, ErrorCode::kTimeout);
     EXPECT_LT(outcome.latency, milliseconds(3));
-    EXPECT_FALSE(scheduler_.has_queued_work());
+    EXPECT_EQ(scheduler_.count_queued_searches(), 0);
   }
 }
 
