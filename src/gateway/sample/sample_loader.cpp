@@ -210,6 +210,8 @@ void SampleLoader::load_shard(const SampleSource& source, const std::stop_token&
   loading_shard_.reset();
   PlannedShard* const planned = find_planned_shard(source.shard);
   if (part) {
+    spdlog::info("the search sample has {} passages of shard {}", part->snapshot->get_row_count(),
+                 to_underlying(source.shard));
     planned->part = std::move(*part);
   } else if (planned != nullptr && !stop.stop_requested()) {
     spdlog::info("the search sample lacks shard {} for now: {}", to_underlying(source.shard),
