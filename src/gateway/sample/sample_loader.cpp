@@ -132,14 +132,13 @@ void SampleLoader::update_plan() {
     return;
   }
   const Topology& topology = **result;
-  group_count_ = topology.nodes.size() / std::max(1U, topology.view->settings.replica_count());
+  const size_t group_count = topology.nodes.size() / std::max(1U, topology.view->settings.replica_count());
   const bool is_possible =
       !topology.shard_map.is_migrating() && find_pruning_scorer(context_.drift, topology.search_space);
   const bool has_same_space = std::exchange(space_, topology.search_space) == topology.search_space;
   std::vector<PlannedShard> plan;
-  for (const SampleSource& source :
-       select_sample_sources(topology.shard_map, gateway_name_,
-                             is_possible ? choose_sample_share(options_, group_count_) : 0)) {
+  for (const SampleSource& source : select_sample_sources(
+           topology.shard_map, gateway_name_, is_possible ? choose_sample_share(options_, group_count) : 0)) {
     PlannedShard* const previous = has_same_space ? find_planned_shard(source.shard) : nullptr;
     PlannedShard& planned = plan.emplace_back(previous != nullptr ? std::move(*previous) : PlannedShard());
     planned.source = source;
@@ -193,7 +192,7 @@ size_t SampleLoader::get_available_bytes(ShardId replaced_shard) const {
 std::optional<SampleSource> SampleLoader::plan_load(const PlannedShard& planned) const {
   const std::optional<ShardCounts>& counts = planned.counts;
   if (!counts || counts->passage_count == 0 ||
-      !is_sample_profitable(options_, group_count_,
+      !is_sample_profitable(options_,
                             static_cast<double>(counts->passage_count) / planned.source.shard_share) ||
       (planned.part &&
        classify_sample_part(planned.part->loaded_counts, *counts) == SampleFreshness::kCurrent)) {

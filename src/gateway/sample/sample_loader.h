@@ -69,7 +69,6 @@ class SampleLoader {
   RpcClient client_;
 
   SpaceId space_{};
-  size_t group_count_ = 0;
   std::vector<PlannedShard> plan_;
   std::optional<ShardId> loading_shard_;
   TimePoint poll_time_;

@@ -15,7 +15,7 @@ using namespace std::chrono_literals;
 // the sample's third document is a safe threshold for k = 10.
 constexpr double kDefaultShare = 0.02;
 constexpr size_t kMinGroupCount = 8;
-constexpr double kMinPassagesPerGroup = 250'000;
+constexpr double kMinPassageCount = 1'000'000;
 
 // Each part has a fixed cost in every search.
 constexpr size_t kMaxSourceCount = 16;
@@ -51,8 +51,8 @@ double choose_sample_share(const SampleOptions& options, size_t group_count) {
   return options.share.value_or(group_count >= kMinGroupCount ? kDefaultShare : 0);
 }
 
-bool is_sample_profitable(const SampleOptions& options, size_t group_count, double passage_count) {
-  return options.share || passage_count >= kMinPassagesPerGroup * static_cast<double>(group_count);
+bool is_sample_profitable(const SampleOptions& options, double passage_count) {
+  return options.share || passage_count >= kMinPassageCount;
 }
 
 std::vector<SampleSource> select_sample_sources(const ShardMap& shard_map, std::string_view gateway_name,

@@ -24,7 +24,7 @@ struct SampleOptions {
 double choose_sample_share(const SampleOptions& options, size_t group_count);
 
 // Whether a cluster of about passage_count passages gains from a sample.
-bool is_sample_profitable(const SampleOptions& options, size_t group_count, double passage_count);
+bool is_sample_profitable(const SampleOptions& options, double passage_count);
 
 struct SampleSource {
   ShardId shard{};

@@ -21,9 +21,9 @@ TEST(SamplePlan, samples_only_a_wide_and_large_cluster_unless_a_share_is_set) {
   EXPECT_EQ(choose_sample_share({}, 32), 0.02);
   EXPECT_EQ(choose_sample_share({.share = 0}, 32), 0);
   EXPECT_EQ(choose_sample_share({.share = 0.1}, 1), 0.1);
-  EXPECT_FALSE(is_sample_profitable({}, 32, 2e6));
-  EXPECT_TRUE(is_sample_profitable({}, 32, 2e9));
-  EXPECT_TRUE(is_sample_profitable({.share = 0.1}, 32, 10));
+  EXPECT_FALSE(is_sample_profitable({}, 5e5));
+  EXPECT_TRUE(is_sample_profitable({}, 2e6));
+  EXPECT_TRUE(is_sample_profitable({.share = 0.1}, 10));
 }
 
 TEST(SamplePlan, takes_whole_shards_that_differ_between_gateways) {
