@@ -1,4 +1,4 @@
-// Measures how busy a gateway's processor keeps it. Time that a host withholds does not count.
+// Measures how busy a gateway's processor is. Time that a host withholds does not count.
 #pragma once
 
 #include <atomic>
@@ -14,11 +14,12 @@ class GatewayUtilization {
  public:
   explicit GatewayUtilization(std::span<const std::unique_ptr<EventLoop>> loops);
 
-  // Returns the recent utilization of the busiest loop or, if that is higher, of all the process's cores.
+  // Returns the highest recent utilization of a loop, of the process's quota of cores, or of the cores on
+  // which it may run. The last includes other processes, unless they have a lowered priority.
   double get_max_utilization() const;
 
  private:
-  void start_sampling(EventLoop& loop, Duration (*get_cpu_time)(), size_t core_count);
+  void start_sampling(EventLoop& loop, Callback<Duration()> get_cpu_time, size_t core_count);
 
   std::deque<std::atomic<double>> utilizations_;
 };
