@@ -46,6 +46,7 @@ def parse_arguments():
     )
     parser.add_argument("--mean-gap-s", type=float, default=1.3, help="time between two steps of faults")
     parser.add_argument("--shards", type=int, default=8, help="shards")
+    parser.add_argument("--splits-per-round", type=int, default=0, help="shards that split beside the faults")
     parser.add_argument("--replicas", type=int, default=3, choices=range(3, 8), help="of each shard")
     parser.add_argument("--nodes", type=int, default=4, help="node processes")
     parser.add_argument("--passages", type=int, default=10_000, help="passages loaded before the faults")
@@ -74,6 +75,11 @@ def fit_models(directory, passages):
 def run_rounds(arguments, cluster, nemesis, workload):
     deadline = time.monotonic() + arguments.duration_s
     while time.monotonic() < deadline or workload.get_counters()[0] < arguments.minimum_answers:
+        if arguments.splits_per_round:
+            state = cluster.wait_for_state(
+                lambda state: not state["split"] and not state["upgrade"], "it is idle"
+            )
+            cluster.run_command("shards", "split", "--to", len(state["shards"]) + arguments.splits_per_round)
         nemesis.run_round(arguments.round_s, arguments.mean_gap_s)
         healed_at = time.monotonic()
         time.sleep(SETTLING_TIME_S)
@@ -83,6 +89,7 @@ def run_rounds(arguments, cluster, nemesis, workload):
         workload.wait_for_progress()
         log_event(f"recovered in {time.monotonic() - healed_at:.1f} s; counters={workload.get_counters()}")
     cluster.wait_for_state(lambda state: state["target_space"] is None, "the upgrade finishes")
+    cluster.wait_for_state(lambda state: not state["split"], "the splits finish")
 
 
 def run_fault_test(arguments):
@@ -132,7 +139,9 @@ def run_fault_test(arguments):
         pickle.dump(workload.history, output)
     log_event("checking the history")
     embedders = {space: Embedder(path) for space, path in models.items()}
-    if violations := check_history(workload.history, embedders, arguments.shards):
+    if violations := check_history(
+        workload.history, embedders, arguments.shards, sys.maxsize if arguments.splits_per_round else 0
+    ):
         failures.append(str(violations))
     summary = workload.history.count_operations() | {"faults": nemesis.fault_counts}
     log_event(json.dumps(summary | {"violations": violations.counts}))

@@ -78,6 +78,10 @@ void SplitService::advance_shard(ReplicaDriver& driver, const ShardMap& map, Pro
   }
   if (should_log_split_stage(*state, requested_stage)) {
     log_stage(driver, requested_stage);
+  } else if (map.is_in_unfinished_split(shard) && LogPosition{state->split().stage_position()} >
+                                                      driver.get_replica()->get_status().stable_position) {
+    // After a failover, the stage becomes stable only in the new epoch, whose activation waits for a write.
+    log_stage(driver, proto::SPLIT_NONE);
   } else if (is_copying) {
     copy_from_parent(shard, map, progress);
   } else if (stage == proto::SPLIT_COPYING || stage == proto::SPLIT_COPIED) {

@@ -14,6 +14,9 @@ from support.network import find_isolation_error
         (1, "kill pause partition wipe rollback full_disk"),
         (2, "partition"),
         (3, "kill pause partition drift upgrade drain"),
+        pytest.param(
+            4, "kill pause partition wipe rollback drain --splits-per-round 8", marks=pytest.mark.long
+        ),
     ],
 )
 @pytest.mark.parametrize("transport_arguments", [[], ["--insecure"]], ids=["tls", "plain"])

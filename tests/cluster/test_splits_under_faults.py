@@ -60,3 +60,20 @@ def test_400_shards_split_without_a_failed_operation(start_cluster, embedders_by
     print_operations(workload.history, duration_s)
     workload.check_promises(embedders_by_space, 400, max_split_count=400)
     assert_no_operation_failed(workload.history)
+
+
+@pytest.mark.long
+def test_writes_resume_without_a_primary_that_dies_at_any_stage(start_cluster):
+    cluster = start_cluster(shards=1, gateways=1)
+    for attempt in range(24):
+        shards = cluster.wait_until_verified()["shards"]
+        primary = next(replica["node"] for replica in shards[0]["replicas"] if replica["primary"])
+        cluster.client.send_request(
+            "POST", "/v1/shards/split", {"shard_count": len(shards) + 1}
+        ).expect_json()
+        time.sleep(0.01 * attempt)
+        cluster.kill_processes(primary)
+        lines = [{"id": f"note-{index}", "text": f"attempt {attempt}"} for index in range(500)]
+        cluster.client.load_passages(lines)
+        cluster.start_processes(primary)
+        cluster.wait_for_state(lambda state: not state["split"], "the split finishes")

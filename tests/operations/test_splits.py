@@ -15,6 +15,7 @@ from support.splits import (
     use_all_features,
 )
 from support.waiting import wait_until
+from support.walls import create_admin_and_lawyer, list_found_ids, put_wall
 from support.workload import Workload
 
 
@@ -114,6 +115,38 @@ def test_backups_before_during_and_after_a_split_restore(loaded_cluster, start_c
     split_shards(copy, 3)
     repository.run_command(copy, "restore")
     assert read_contents(copy) == contents
+
+
+def test_walls_hold_and_change_during_splits(start_cluster):
+    cluster = start_cluster(shards=2)
+    admin, lawyer = create_admin_and_lawyer(cluster)
+    admin.send_request("POST", "/v1/shards/split", {"shard_count": 8}).expect_json()
+    while admin.get_cluster_state()["split"]:
+        put_wall(admin, "w", {"matter": "closed"}, deny=["key:ann"])
+        assert list_found_ids(lawyer) == {"open"}
+        assert lawyer.send_request("PUT", "/v1/passages/closed", {"text": "Merger."}).status in (
+            403,
+            404,
+            409,
+        )
+        put_wall(admin, "w", {"matter": "closed"}, deny=["key:other"])
+        assert list_found_ids(lawyer) == {"open", "closed"}
+
+
+def test_passage_that_was_walled_and_deleted_before_a_split_is_not_restored(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1)
+    repository = DirectoryRepository(tmp_path / "repository")
+    notes = [{"id": f"note-{index}", "text": "a note", "metadata": {"client": "acme"}} for index in range(40)]
+    cluster.client.load_passages(notes)
+    repository.create_backup(cluster)
+    cluster.client.load_passages([note | {"metadata": {"matter": "merger"}} for note in notes[:20]])
+    cluster.client.load_passages([{"id": note["id"], "delete": True} for note in notes])
+    split_shards(cluster, 4)
+    assert (
+        "20 passages are not restored"
+        in repository.run_command(cluster, "restore", "--only-missing", check=False).stderr
+    )
+    assert read_versions(cluster).keys() == {note["id"] for note in notes[20:]}
 
 
 def test_gateway_with_the_old_map_gets_no_stale_answer(loaded_cluster):
