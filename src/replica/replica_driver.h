@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "common/concurrency/idle_class.h"
 #include "membership/view_store.h"
 #include "replica/host_options.h"
 #include "replica/io/apply_queue.h"
@@ -47,7 +48,7 @@ struct ReplicaEnvironment {
   // Purges and writes packs.
   ThreadPool text_pool{"text-packs", (options.thread_count + 1) / 2, set_background_priority};
   // Apart from text_pool, because a load waits for its packs but never for its word index.
-  ThreadPool word_pool{"word-index", options.thread_count, set_background_priority};
+  ThreadPool word_pool{"word-index", options.thread_count, set_idle_priority};
 };
 
 // Used on the loop's thread only, where all its callbacks run too.

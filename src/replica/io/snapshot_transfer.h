@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "common/concurrency/idle_class.h"
 #include "common/concurrency/mutex.h"
 #include "common/concurrency/thread_pool.h"
 #include "replica/replica_data.h"
@@ -57,7 +58,7 @@ class SnapshotTransfers {
   mutable Mutex mutex_;
   // Of the running installations that are not waiting for a chunk.
   std::map<ShardId, TimePoint> disk_wait_start_times_ GUARDED_BY(mutex_);
-  ThreadPool sender_{"snapshot-send", 1, set_background_priority};
+  ThreadPool sender_{"snapshot-send", 1, set_idle_priority};
   ThreadPool receivers_{"snapshot-receive", 2};
 };
 

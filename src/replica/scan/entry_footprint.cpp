@@ -38,6 +38,10 @@ FootprintPointer EntryFootprint::compute(std::string_view payload) {
   if (record.has_epoch_floors()) {
     return footprint;
   }
+  if (record.has_digest_update()) {
+    footprint->updated_space_ = SpaceId{record.digest_update().space()};
+    return footprint;
+  }
   if (!record.has_write() || !has_only_known_fields(record.write()) ||
       !expand_batch(*record.mutable_write())) {
     return nullptr;

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 
@@ -35,6 +36,8 @@ class EntryFootprint {
   // case for every kind of entry, and every field of a write, that this function does not name.
   static std::shared_ptr<const EntryFootprint> compute(std::string_view payload);
 
+  // A digest update is global in its own space, and changes nothing in any other.
+  bool is_global_in_space(SpaceId space) const { return updated_space_ == space; }
   // Whether the entry may change or delete a passage with this routing key.
   bool has_key(std::string_view routing_key) const { return keys_.contains(routing_key); }
   bool has_keys() const { return !keys_.empty(); }
@@ -50,6 +53,7 @@ class EntryFootprint {
  private:
   std::set<std::string, std::less<>> keys_;
   bool has_partial_document_ = false;
+  std::optional<SpaceId> updated_space_;
   std::vector<SpaceId> spaces_;
   std::vector<Candidate> candidates_;
   mutable Mutex mutex_;

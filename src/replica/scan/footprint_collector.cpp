@@ -1,13 +1,25 @@
 #include "replica/scan/footprint_collector.h"
 
+#include "proto/storage.pb.h"
 #include "replication/batch_compression.h"
 
 namespace driftless {
+namespace {
+
+// A digest update has only packed numbers, which are parsed much faster than a write of the same size.
+size_t estimate_parsed_bytes(std::string_view payload) {
+  constexpr size_t kDigestUpdateSpeedup = 8;
+  constexpr char kDigestUpdateTag = proto::LogRecord::kDigestUpdateFieldNumber << 3 | 2;
+  return payload.starts_with(kDigestUpdateTag) ? payload.size() / kDigestUpdateSpeedup
+                                               : get_expanded_payload_size(payload);
+}
+
+}  // namespace
 
 FenceReason FootprintCollector::add_entries(std::span<const LogEntryPointer> entries) {
   size_t payload_bytes = 0;
   for (const LogEntryPointer& entry : entries) {
-    payload_bytes += get_expanded_payload_size(entry->payload());
+    payload_bytes += estimate_parsed_bytes(entry->payload());
   }
   if (payload_bytes > free_payload_bytes_) {
     return FenceReason::kLargeEntries;
@@ -21,7 +33,7 @@ FenceReason FootprintCollector::add_entries(std::span<const LogEntryPointer> ent
     if (is_new) {
       cached->second = EntryFootprint::compute(entry->payload());
     }
-    if (!cached->second) {
+    if (!cached->second || cached->second->is_global_in_space(scanned_space_)) {
       return FenceReason::kGlobalEntry;
     }
     candidate_count += cached->second->get_candidates().size();

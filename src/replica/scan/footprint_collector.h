@@ -15,8 +15,8 @@ class FootprintCollector {
   // Their embedding and their distances take about as long as a fence.
   static constexpr size_t kMaxCandidateCount = 256;
 
-  FootprintCollector(FootprintCache& cache, size_t max_candidate_count)
-      : cache_(cache), free_candidate_count_(max_candidate_count) {}
+  FootprintCollector(FootprintCache& cache, SpaceId scanned_space, size_t max_candidate_count)
+      : cache_(cache), scanned_space_(scanned_space), free_candidate_count_(max_candidate_count) {}
 
   // Adds all of one shard's entries and returns kNone, or adds none.
   [[nodiscard]] FenceReason add_entries(std::span<const LogEntryPointer> entries);
@@ -26,6 +26,7 @@ class FootprintCollector {
   static constexpr size_t kMaxPayloadBytes = size_t{512} << 10;
 
   FootprintCache& cache_;
+  const SpaceId scanned_space_;
   size_t free_candidate_count_;
   size_t free_payload_bytes_ = kMaxPayloadBytes;
   std::vector<FootprintPointer> footprints_;

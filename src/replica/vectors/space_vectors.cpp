@@ -136,6 +136,13 @@ bool SpaceVectors::run_reinstall_step() {
   return true;
 }
 
+// Its workers keep the vector file locked, and a write that waited for them would delay the other replicas.
+bool SpaceVectors::has_large_restore() {
+  constexpr size_t kMinPendingCount = 65'536;
+  const MutexLock lock(mutex_);
+  return tracker_.get_pending().get_size() >= kMinPendingCount;
+}
+
 void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition position) {
   absl::flat_hash_set<Version> superseded;
   for (const auto& [previous, current, text] : changes) {
@@ -148,7 +155,7 @@ void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition pos
   std::vector<const PassageRecord*> records;
   std::vector<std::string_view> texts;
   std::vector<const PassageRecord*> stale_records;
-  const auto embedder = changes.empty() ? nullptr : get_trusted_embedder();
+  const auto embedder = changes.empty() || has_large_restore() ? nullptr : get_trusted_embedder();
   for (const auto& [previous, current, text] : changes) {
     const bool is_digest_update = previous && current && previous->version == current->version;
     if (is_digest_update && previous->find_digest(get_space()) == current->find_digest(get_space())) {

@@ -88,6 +88,7 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
  private:
   class Transaction;
 
+  bool has_large_restore();
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
   }

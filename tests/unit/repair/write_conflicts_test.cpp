@@ -253,14 +253,16 @@ TEST(EntryFootprint, is_global_for_every_other_kind_of_entry) {
   for (int index = 0; index < kinds.field_count(); ++index) {
     const google::protobuf::FieldDescriptor* kind = kinds.field(index);
     const std::string payload = encode_record([&](proto::LogRecord& record) {
-      if (kind->message_type() == nullptr) {
+      if (kind->enum_type() != nullptr) {
+        proto::LogRecord::GetReflection()->SetEnumValue(&record, kind, 0);
+      } else if (kind->message_type() == nullptr) {
         proto::LogRecord::GetReflection()->SetString(&record, kind, "");
       } else {
         proto::LogRecord::GetReflection()->MutableMessage(&record, kind);
       }
     });
     EXPECT_EQ(EntryFootprint::compute(payload) != nullptr,
-              kind->name() == "write" || kind->name() == "epoch_floors")
+              kind->name() == "write" || kind->name() == "epoch_floors" || kind->name() == "digest_update")
         << kind->name();
     const auto entry = std::make_shared<proto::LogEntry>();
     entry->set_payload(payload);
@@ -277,6 +279,21 @@ TEST(EntryFootprint, is_global_for_the_writes_of_a_restore_or_a_migration) {
       [](proto::LogRecord& record) { record.mutable_write()->set_migration_version_floor(0); })));
 }
 
+TEST(FootprintCollector, fences_for_a_digest_update_only_in_the_updated_space) {
+  const auto entry = std::make_shared<proto::LogEntry>();
+  entry->set_payload(encode_record([](proto::LogRecord& record) {
+    record.mutable_digest_update()->set_space(2);
+    record.mutable_digest_update()->mutable_versions()->Resize(1024, 5'000'000);
+    record.mutable_digest_update()->mutable_code_digests()->Resize(1024, UINT64_MAX);
+  }));
+  const std::vector<LogEntryPointer> entries(64, entry);
+  FootprintCache cache;
+  FootprintCollector collector(cache, SpaceId{1}, 0);
+  EXPECT_EQ(collector.add_entries(entries), FenceReason::kNone);
+  EXPECT_TRUE(collector.take_footprints().empty());
+  EXPECT_EQ(FootprintCollector(cache, SpaceId{2}, 0).add_entries(entries), FenceReason::kGlobalEntry);
+}
+
 TEST(FootprintCollector, adds_all_entries_of_a_shard_or_none) {
   const auto make_entry = [](int put_count) {
     auto entry = std::make_shared<proto::LogEntry>();
@@ -291,7 +308,7 @@ TEST(FootprintCollector, adds_all_entries_of_a_shard_or_none) {
     return LogEntryPointer(entry);
   };
   FootprintCache cache;
-  FootprintCollector collector(cache, 3);
+  FootprintCollector collector(cache, SpaceId{1}, 3);
   EXPECT_EQ(collector.add_entries(std::array{make_entry(1), make_entry(0)}), FenceReason::kGlobalEntry);
   EXPECT_EQ(collector.add_entries(std::array{make_entry(2), make_entry(2)}), FenceReason::kLargeEntries);
   EXPECT_EQ(collector.add_entries(std::array{make_entry(2), make_entry(1)}), FenceReason::kNone);
