@@ -62,8 +62,11 @@ BatchTargets select_nodes(TimePoint now, ReplicaChooser& chooser, const SearchJo
     const ShardRoute& route = routes.get_route(set);
     const ReplicaMask avoided_replicas = get_avoided_replicas(job, set);
     const ReplicaMask skipped_replicas = avoided_replicas | find_skipped_replicas(now, chooser, routes, set);
-    if (avoided_replicas == 0 && !route.is_reported_unverified() &&
-        route.has_majority_without(skipped_replicas)) {
+    if (route.is_returning) {
+      result.deferred_sets.push_back(
+          {set, avoided_replicas | route.get_unverified_replicas(), proto::EXCLUSION_REPAIRING});
+    } else if (avoided_replicas == 0 && !route.is_reported_unverified() &&
+               route.has_majority_without(skipped_replicas)) {
       candidates.push_back({set, route.get_candidates(0)});
     } else {
       result.deferred_sets.push_back({set, skipped_replicas,

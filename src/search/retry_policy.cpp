@@ -14,6 +14,8 @@ constexpr double kUrgentBudgetFactor = 4;
 // replica is expected to need. A query that is slow everywhere, or a group that is busy, gains nothing from
 // a hedge, which would only add load.
 constexpr double kStragglerRatio = 1.5;
+// A search waits for a returning shard for at least this share of the latency objective.
+constexpr double kMinReturnWaitShare = 0.7;
 
 // Returns tokens. A request costs a message and a pass, however few shards of a group it names.
 double compute_request_cost(const Round& round, std::span<const ShardSetId> sets) {
@@ -157,6 +159,12 @@ bool RetryPolicy::should_stop_waiting(TimePoint now, Round& round, ShardSetId se
       !route.has_majority_without(chooser_.find_down_replicas(now, routes, set))) {
     return true;
   }
+  if (route.is_returning) {
+    const Duration age = now - round.start_time;
+    return round.coverage.get_state(set).reason == proto::EXCLUSION_OVERLOADED ||
+           (round.median_latency && age >= kMinReturnWaitShare * objective_.latency &&
+            age >= get_min_hedge_delay() + kStragglerRatio * *round.median_latency);
+  }
   // The controller and a majority agree, so the last replica will probably refuse too, and no hedge can
   // replace it.
   if (route.is_reported_unverified() && round.median_latency &&
@@ -189,12 +197,15 @@ void RetryPolicy::exclude_unserved_shards(TimePoint now, Round& round) {
     if (state.list_index) {
       continue;
     }
-    if (state.reason == proto::EXCLUSION_OVERLOADED || !lacks_healthy_majority(now, round, set)) {
+    const proto::ExclusionReason reason = round.kind == RoundKind::kScan && routes.get_route(set).is_returning
+                                              ? proto::EXCLUSION_REPAIRING
+                                              : state.reason;
+    if (reason == proto::EXCLUSION_OVERLOADED || !lacks_healthy_majority(now, round, set)) {
       round.status = make_overload_error(round, set);
       return;
     }
     for (const ShardId shard : routes.get_shards(set)) {
-      round.exclusions.push_back({shard, state.reason});
+      round.exclusions.push_back({shard, reason});
     }
   }
   std::ranges::sort(round.exclusions, {}, &ShardExclusion::shard);

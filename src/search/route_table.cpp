@@ -11,7 +11,8 @@ namespace {
 ShardRoute make_group_route(const ShardRoute& route) {
   ShardRoute result{.replica_nodes = route.replica_nodes,
                     .expected_exclusion = route.expected_exclusion,
-                    .read_majority = route.read_majority};
+                    .read_majority = route.read_majority,
+                    .is_returning = route.is_returning};
   std::ranges::sort(result.replica_nodes);
   for (const uint32_t node : route.replica_nodes) {
     if ((route.verified_replicas & route.get_replica_bit(node)) != 0) {
@@ -29,10 +30,10 @@ void build_groups(RouteTable& routes) {
   routes.shard_groups.assign(routes.shards.size(), {});
   for (const ShardId shard : *routes.all_shards) {
     ShardRoute route = make_group_route(routes.get_route(shard));
-    const auto [entry, is_new] =
-        group_indexes.try_emplace({route.replica_nodes, route.verified_replicas, route.read_majority,
-                                   route.expected_exclusion ? std::optional(shard) : std::nullopt},
-                                  routes.groups.size());
+    const auto [entry, is_new] = group_indexes.try_emplace(
+        {route.replica_nodes, route.verified_replicas, route.read_majority,
+         route.expected_exclusion || route.is_returning ? std::optional(shard) : std::nullopt},
+        routes.groups.size());
     if (is_new) {
       routes.groups.push_back(
           {std::move(route), shard_lists.emplace_back(std::make_shared<std::vector<ShardId>>())});

@@ -39,10 +39,16 @@ struct ShardRoute {
   std::optional<proto::ExclusionReason> expected_exclusion;
   // The replicas that a read needs, if known. Declaring nodes lost lowers it.
   std::optional<size_t> read_majority;
+  // The shard was excluded for drift, and only one of its replicas has finished the repair. No hedge can
+  // replace that one, so a search leaves the shard out again instead of waiting or failing.
+  bool is_returning = false;
 
   ReplicaMask get_replica_bit(uint32_t node) const;
   // Returns the verified replicas outside tried_replicas or, if there are none, all replicas outside it.
   ReplicaMask get_candidates(ReplicaMask tried_replicas) const;
+  ReplicaMask get_unverified_replicas() const {
+    return ((1U << replica_nodes.size()) - 1) & ~verified_replicas;
+  }
   // Half of replica_nodes is enough, because they include a replica that is being added and cannot scan yet.
   bool has_majority_without(ReplicaMask replicas) const {
     const size_t majority = std::min((replica_nodes.size() + 1) / 2, read_majority.value_or(SIZE_MAX));
@@ -54,8 +60,8 @@ struct ShardRoute {
   }
 };
 
-// The shards whose routes differ in nothing that a search uses. A shard that is expected to be excluded is
-// alone in its group, because the evidence against one shard says nothing about another.
+// The shards whose routes differ in nothing that a search uses. A shard that is returning, or expected to be
+// excluded, is alone in its group, because the evidence against one shard says nothing about another.
 struct RouteGroup {
   ShardRoute route;  // With ascending replica_nodes, and no primary_node.
   ShardList shards;  // Ascending.

@@ -119,6 +119,23 @@ void TopologySource::update(const ClusterViewPointer& view, bool is_controller_c
   publish_topology();
 }
 
+void TopologySource::track_return(const proto::ShardRoute& route, ShardRoute& shard_route) {
+  const ShardId shard{route.shard()};
+  if (shard_route.expected_exclusion == proto::EXCLUSION_DRIFTED ||
+      shard_route.expected_exclusion == proto::EXCLUSION_REPAIRING) {
+    drifted_shards_.insert(shard);
+    return;
+  }
+  shard_route.is_returning =
+      drifted_shards_.contains(shard) && !shard_route.expected_exclusion &&
+      std::has_single_bit(shard_route.verified_replicas) &&
+      !shard_route.has_majority_without(shard_route.get_unverified_replicas()) &&
+      std::ranges::count(route.replicas(), proto::REPLICA_REPAIRING, &proto::ReplicaRoute::state) > 0;
+  if (!shard_route.is_returning) {
+    drifted_shards_.erase(shard);
+  }
+}
+
 void TopologySource::publish_topology() {
   const ClusterViewPointer& view = view_;
   auto topology = std::make_shared<Topology>();
@@ -137,6 +154,7 @@ void TopologySource::publish_topology() {
     add_shard(*topology, route, node_indexes);
     if (is_controller_connected_) {
       topology->shards.back().expected_exclusion = predict_exclusion(route);
+      track_return(route, topology->shards.back());
     }
     for (const proto::ReplicaRoute& replica : route.replicas()) {
       const bool is_overloaded = (is_controller_connected_ && replica.is_node_overloaded()) ||

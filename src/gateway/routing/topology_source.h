@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "common/concurrency/mutex.h"
@@ -32,6 +33,9 @@ class TopologySource {
  private:
   void record_overload(const std::string& node);
   void expire_overloads();
+  // Sets shard_route.is_returning.
+  void track_return(const proto::ShardRoute& route, ShardRoute& shard_route)
+      EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
   void publish_topology() EXCLUSIVE_LOCKS_REQUIRED(update_mutex_);
 
   const std::string own_name_;
@@ -41,6 +45,7 @@ class TopologySource {
   bool is_controller_connected_ GUARDED_BY(update_mutex_) = false;
   // The nodes that have sent a NodeOverloadNotice.
   std::map<std::string, TimePoint> overload_end_times_ GUARDED_BY(update_mutex_);
+  std::set<ShardId> drifted_shards_ GUARDED_BY(update_mutex_);  // Those that are excluded or returning.
   mutable Mutex mutex_;
   TopologyPointer topology_ GUARDED_BY(mutex_);
 };

@@ -432,6 +432,33 @@ TEST_F(CoordinatorTest, single_searches_renew_the_refusals_of_a_repairing_shard_
   EXPECT_GE(count_full_answers(), 200);
 }
 
+TEST_F(CoordinatorTest, the_first_repaired_replica_of_a_shard_neither_delays_nor_fails_searches) {
+  routes->shards[0].verified_replicas = 1;
+  routes->shards[0].is_returning = true;
+  routes->summarize_shards();
+  QueryBehavior returning_behavior{10ms};
+  get_behavior = [&](const SendScan& scan, const ScanPlan&) {
+    if (std::ranges::count(*scan.shards, ShardId{0}) == 0) {
+      return QueryBehavior();
+    }
+    EXPECT_EQ(scan.address, routes->nodes[routes->shards[0].replica_nodes[0]].address);
+    return returning_behavior;
+  };
+  run_searches(200);
+  EXPECT_EQ(count_full_answers(), 200);
+
+  for (const QueryBehavior& behavior :
+       {QueryBehavior{800ms}, QueryBehavior{1ms, {{ShardId{0}, proto::EXCLUSION_OVERLOADED}}}}) {
+    returning_behavior = behavior;
+    EXPECT_LE(run_searches(200), 50ms);
+    for (const auto& [id, outcome] : outcomes) {
+      ASSERT_TRUE(outcome.answer) << outcome.answer.error().message;
+      EXPECT_THAT(outcome.answer->excluded,
+                  testing::ElementsAre(ShardExclusion{ShardId{0}, proto::EXCLUSION_REPAIRING}));
+    }
+  }
+}
+
 TEST_F(CoordinatorTest, expected_exclusions_cause_no_repeated_scan) {
   for (size_t shard = 1; shard < routes->shards.size(); ++shard) {
     routes->shards[shard].expected_exclusion = proto::EXCLUSION_DRIFTED;
