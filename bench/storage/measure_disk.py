@@ -10,6 +10,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -53,6 +54,15 @@ class Node:
                 if line.startswith("RssAnon:"):
                     return int(line.split()[1]) * 1024
         return 0
+
+    def measure_mappings(self) -> collections.Counter[str]:
+        """Layouts and encoded vectors ask for huge pages, and the columns of segments refuse them."""
+        sizes: collections.Counter[str] = collections.Counter()
+        mappings = Path(f"/proc/{self.get_process()['pid']}/smaps").read_text()
+        for kibibytes, flags in re.findall(r"Anonymous: +(\d+).*?VmFlags:([^\n]*)", mappings, re.DOTALL):
+            kind = "layouts" if " hg" in flags else "segments" if " nh" in flags else "heap"
+            sizes[kind] += int(kibibytes) * 1024
+        return sizes
 
     def measure_files(self) -> collections.Counter[str]:
         process = self.get_process()
@@ -145,6 +155,7 @@ def measure_step(node: Node, passage_count: int, name: str, run_step: Callable[[
         "bytes": sizes.total() / passage_count,
     } | {kind: size / passage_count for kind, size in sorted(sizes.items())}
     results |= {f"{kind}_at_peak": size / passage_count for kind, size in sorted(peak_sizes.items())}
+    results |= {f"memory_of_{kind}": size / passage_count for kind, size in node.measure_mappings().items()}
     print(name, json.dumps({key: round(value, 1) for key, value in results.items()}), flush=True)
 
 
