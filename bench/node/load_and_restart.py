@@ -168,6 +168,22 @@ def measure_cold_reads_and_erasure(
     return results | measure_searches(cluster, "erasure", run_options, erase_passages)
 
 
+def measure_first_searches(
+    cluster: Cluster, corpus_options: list[object], run_options: list[object]
+) -> dict[str, float]:
+    """Searches at once after the load and after a restart, while the background work still runs."""
+    run_options = [*run_options, "--warmup=0"]
+    load_corpus(cluster, corpus_options)
+    results = measure_searches(cluster, "after_load", run_options, subprocess.Popen.wait)
+    wait_until_idle(cluster.get_process("node")["pid"])
+    results |= measure_searches(cluster, "idle", run_options, subprocess.Popen.wait)
+    start = time.monotonic()
+    cluster.restart_process("node", cluster.node_cores)
+    cluster.wait_until_searchable()
+    results["restart_seconds"] = time.monotonic() - start
+    return results | measure_searches(cluster, "after_restart", run_options, subprocess.Popen.wait)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", nargs="+", type=Path, help="passage files to splice")
@@ -176,6 +192,7 @@ def main() -> None:
     parser.add_argument("--model", type=Path, help="by default, one is fitted on the files")
     parser.add_argument("--rate", type=int, default=1000, help="searches per second")
     parser.add_argument("--search-seconds", type=int, default=60, help="should outlast the erasure")
+    parser.add_argument("--first-searches", action="store_true", help="measure only those")
     parser.add_argument("--base-port", type=int, default=7700)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:8])
     options = parser.parse_args()
@@ -210,8 +227,12 @@ def main() -> None:
             cluster.wait_until_searchable()
             corpus_options = [*options.files, "--profile=mixed", f"--count={options.count}"]
             traffic = [f"--rate={options.rate}", f"--duration={options.search_seconds}", "--check-count=0"]
-            results = measure_load(cluster, corpus_options, options.count) | measure_restart(cluster)
-            results |= measure_cold_reads_and_erasure(cluster, corpus_options, [*corpus_options, *traffic])
+            run_options = [*corpus_options, *traffic]
+            if options.first_searches:
+                results = measure_first_searches(cluster, corpus_options, run_options)
+            else:
+                results = measure_load(cluster, corpus_options, options.count) | measure_restart(cluster)
+                results |= measure_cold_reads_and_erasure(cluster, corpus_options, run_options)
         finally:
             cluster.run_command(cluster.other_cores, "cluster", "down", "--directory", cluster.directory)
     print(json.dumps({name: round(value, 1) for name, value in results.items()}))
