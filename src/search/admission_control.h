@@ -28,6 +28,7 @@ class AdmissionControl {
   // latency is unset for a search whose duration does not reflect the load. external_delay is the part of
   // it that was spent neither on a node nor in a busy gateway.
   void release(TimePoint now, std::optional<Duration> latency, Duration external_delay = {});
+  size_t get_running_count() const { return running_count_; }
   double get_limit() const { return limit_; }
 
  private:

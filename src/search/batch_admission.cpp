@@ -1,12 +1,25 @@
 #include "search/batch_admission.h"
 
+#include <algorithm>
+
 namespace driftless {
+namespace {
+
+// Of the limit. The other searches keep the nodes busy meanwhile.
+constexpr double kBurstShare = 1.0 / 3;
+
+}  // namespace
 
 void BatchAdmission::add_waiter(TimePoint deadline, std::stop_token cancellation, Waiter waiter) {
   waiting_.push_back({deadline, std::move(cancellation), std::move(waiter)});
 }
 
 void BatchAdmission::admit_waiters(size_t gateway_count, std::vector<Decision>& decisions) {
+  // Searches that start together share their requests to the nodes, so they wait until many can.
+  const double free_count = control_.get_limit() - static_cast<double>(control_.get_running_count());
+  if (free_count < std::min(static_cast<double>(waiting_.size()), kBurstShare * control_.get_limit())) {
+    return;
+  }
   for (; !waiting_.empty() && control_.acquire(gateway_count); waiting_.pop_front()) {
     decisions.push_back({std::move(waiting_.front().waiter), Status()});
   }

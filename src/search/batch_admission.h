@@ -12,7 +12,8 @@ namespace driftless {
 // interactive ones. Not thread-safe.
 class BatchAdmission {
  public:
-  static constexpr size_t kMaxWaitingCount = 1024;
+  // A waiting search holds its client's connection, which slows that client for less than refusals cost.
+  static constexpr size_t kMaxWaitingCount = 8192;
 
   using Waiter = Callback<void(Status)>;
   struct Decision {
@@ -27,7 +28,7 @@ class BatchAdmission {
   void add_waiter(TimePoint deadline, std::stop_token cancellation, Waiter waiter);
   void release(TimePoint now, std::optional<Duration> latency) { control_.release(now, latency); }
 
-  // Admits the oldest waiters, up to the limit.
+  // Admits the oldest waiters, up to the limit, once there is room for all or for many.
   void admit_waiters(size_t gateway_count, std::vector<Decision>& decisions);
   // Refuses the waiters whose deadline has passed or whose client has disconnected.
   void expire_waiters(TimePoint now, std::vector<Decision>& decisions);

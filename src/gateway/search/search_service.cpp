@@ -123,6 +123,13 @@ uint32_t find_max_distance(const SpaceScorer& scorer, double min_score) {
   return distance;
 }
 
+// See AdmissionControl::acquire. A refusal costs a third of a small search, so a tool that sends batch
+// searches as fast as it gets replies is held for about the Retry-After.
+Duration get_refusal_delay(const SearchRequest& request, const LatencyObjective& objective) {
+  return request.is_batch ? std::min<Duration>(std::chrono::seconds(1), request.timeout * 7 / 8)
+                          : std::min<Duration>(objective.latency, request.timeout);
+}
+
 // The latency of an answer that waited for an unreachable shard says nothing about the load.
 bool reflects_load(const Result<SearchAnswer>& answer) {
   return answer &&
@@ -162,8 +169,7 @@ Task<Result<SearchAnswer>> SearchService::search(SearchRequest request) {
   const TimePoint admission_time = Clock::now();
   if (!admission) {
     count_search(SearchOutcome::kRefused);
-    // See AdmissionControl::acquire.
-    co_await sleep_for(start_time + std::min<Duration>(objective_.latency, request.timeout) - admission_time);
+    co_await sleep_for(start_time + get_refusal_delay(request, objective_) - admission_time);
     co_return tl::unexpected(admission.error());
   }
   const auto shared_request = std::make_shared<const SearchRequest>(std::move(request));

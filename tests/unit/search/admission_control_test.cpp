@@ -205,5 +205,25 @@ TEST(BatchAdmission, keeps_a_server_busy_with_a_short_queue_and_refuses_only_at_
   EXPECT_LE(max_latency, milliseconds(40));
 }
 
+TEST(BatchAdmission, starts_waiting_searches_together) {
+  BatchAdmission admission({});
+  const auto add_and_admit = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      admission.add_waiter(TimePoint::max(), {}, [](const Status&) {});
+    }
+    std::vector<BatchAdmission::Decision> decisions;
+    admission.admit_waiters(1, decisions);
+    return decisions.size();
+  };
+  EXPECT_EQ(add_and_admit(1), 1);
+  EXPECT_EQ(add_and_admit(62), 62);
+  EXPECT_EQ(add_and_admit(1), 1);
+  EXPECT_EQ(add_and_admit(100), 0);
+  for (int count = 1; count <= 22; ++count) {
+    admission.release({}, std::nullopt);
+    EXPECT_EQ(add_and_admit(0), count == 22 ? 22 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace driftless
