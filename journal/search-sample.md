@@ -64,10 +64,14 @@ They now go only to a node whose last request took at least half of the round's 
 
 That saves 8% of the messages to nodes, and costs about 1 ms with a slow node. I chose it because messages were the real fleet's weak point, but did not measure it there.
 
+## Texts by pooled rank
+
+With three texts from each node, fetches and second scans together were 0.4% to 0.75% at 32 groups, and 1.9% in one run, perhaps from large batches. A node now also gets the distances of
+the sample's best documents, and sends a text if at most four documents, its own and the sample's together, rank up to it. The chance that a hit wins depends only on that pooled rank, so no
+other rule on these counts has fewer fetches for as many texts. Offline, fetches fell from 0.51% to 0.16%, and documents with texts from 96 to 92. The cluster figures above predate it.
+
 ## Next steps
 
-- **Texts by pooled rank.** Fetches and second scans together were 0.4% to 0.75% at 32 groups, and 1.9% in one run, perhaps from large batches. Send the distances of the sample's best documents with
-  the query, and let a node send a text if at most four documents, its own and the sample's together, rank up to it. Offline, that took fetches from 0.51% to 0.16%, and documents with texts from 96 to 92.
-  The count is `compute_rare_count` of the sum of both shares, at 0.4%. The node should ignore a sampled distance that equals one of its own.
+- The pooled rank could end a node's scan too, for an estimated 3%.
 - Searches with `collapse` get no guess. The sample's k-th group would be a safe one.
 - A share of 4% would put the threshold at rank 100 instead of 150, for twice the memory.

@@ -99,6 +99,8 @@ std::string encode_scan_plans(TimePoint now, std::span<const ScanPlan> plans) {
     query.set_vector(job->vector);
     query.set_k(limits.k);
     query.set_text_count(limits.text_count);
+    query.mutable_sampled_distances()->Assign(limits.sampled_distances.begin(),
+                                              limits.sampled_distances.end());
     query.set_max_document_count(limits.max_document_count);
     query.set_distance_limit(job->max_distance == UINT32_MAX ? 0 : job->max_distance + 1);
     for (const ValueDigest key : request.group_keys) {
@@ -183,6 +185,8 @@ Result<std::vector<DecodedScanQuery>> decode_scan_request(const proto::ScanReque
                        query.vector(),
                        {query.k(), query.text_count(), decode_threshold(query), /*may_guess=*/false,
                         query.max_document_count()}});
+    queries.back().limits.sampled_distances.assign(query.sampled_distances().begin(),
+                                                   query.sampled_distances().end());
     if (query.distance_limit() != 0) {
       queries.back().max_distance = query.distance_limit() - 1;
     }

@@ -16,6 +16,7 @@ constexpr double kMaxRepetitionProbability = 1e-3;
 // Of a search that needs a fetch although its replies had texts. Counts are integers, so the average is less
 // than half of it.
 constexpr double kMaxFetchProbability = 0.01;
+constexpr double kMaxPooledFetchProbability = 4e-3;
 // The texts of one reply that are expected to lose the merge. Only a busy gateway has batches with more, and
 // there a fetch costs less than their bytes. See journal/search-handoffs.md.
 constexpr double kMaxSpareTextCount = 96;
@@ -46,10 +47,25 @@ double count_spare_texts(const ScanLimits& limits, double share) {
   return limits.threshold ? 0 : std::max(0.0, limits.text_count - share * limits.k);
 }
 
-void apply_guessed_distance(ScanPlan& plan) {
+// A hit's rank among the documents of its peer and of the sample together tells better whether it wins. So as
+// many texts leave fewer fetches.
+void pool_text_count(ScanLimits& limits, const SearchJob& job, double share) {
+  const double pooled_share = share + job.sample_share;
+  const uint32_t count =
+      compute_rare_count(limits.k, pooled_share, kMaxPooledFetchProbability * pooled_share) - 1;
+  if (count * share / pooled_share < limits.text_count + 0.5) {
+    limits.text_count = std::min(count, kMaxOrdinaryK);
+    limits.sampled_distances = job.sampled_distances;
+  }
+}
+
+void apply_guess(ScanPlan& plan, double share) {
   ScanLimits& limits = plan.limits;
   if (limits.may_guess && plan.job &&
       plan.job->guessed_max_distance.value_or(UINT32_MAX) < plan.job->max_distance) {
+    if (limits.text_count != 0 && plan.job->sample_share > 0) {
+      pool_text_count(limits, *plan.job, share);
+    }
     const HitPosition guess{*plan.job->guessed_max_distance, std::string(kLastId)};
     limits.threshold = std::min(limits.threshold.value_or(guess), guess);
   }
@@ -126,7 +142,9 @@ void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_co
     }
   }
   // Last, because unlike the threshold of a retry, a guess leaves most of the spare texts.
-  std::ranges::for_each(plans, apply_guessed_distance);
+  for (ScanPlan& plan : plans) {
+    apply_guess(plan, share);
+  }
 }
 
 size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_count) {
@@ -144,6 +162,28 @@ size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_cou
     }
   }
   return hits.size();
+}
+
+uint32_t count_documents_with_text(std::span<const SearchHit> hits, const ScanLimits& limits) {
+  if (limits.sampled_distances.empty()) {
+    return limits.text_count;
+  }
+  hits = hits.first(std::min<size_t>(hits.size(), kMaxOrdinaryK));
+  for (uint32_t count = 0; count < limits.text_count; ++count) {
+    const size_t index = count_leading_hits(hits, count);
+    if (index == hits.size()) {
+      break;
+    }
+    // A sampled document with the distance of a hit may be that hit's.
+    const auto is_displacing = [&](uint32_t distance) {
+      return distance < hits[index].distance &&
+             !std::ranges::binary_search(hits, distance, {}, &SearchHit::distance);
+    };
+    if (count + std::ranges::count_if(limits.sampled_distances, is_displacing) >= limits.text_count) {
+      return count;
+    }
+  }
+  return limits.text_count;
 }
 
 size_t count_hits_with_text(std::span<const SearchHit> hits, uint32_t text_count) {

@@ -28,6 +28,9 @@ void plan_call(std::span<ScanPlan> plans, double share, size_t max_spare_text_co
 // Returns the number of hits that precede the first hit of document number document_count + 1.
 size_t count_leading_hits(std::span<const SearchHit> hits, uint32_t document_count);
 
+// Returns ScanLimits::text_count without the documents that the sampled ones displace.
+uint32_t count_documents_with_text(std::span<const SearchHit> hits, const ScanLimits& limits);
+
 // Returns the number of leading hits that come with their texts under ScanLimits::text_count.
 size_t count_hits_with_text(std::span<const SearchHit> hits, uint32_t text_count);
 

@@ -40,6 +40,8 @@ struct ScanLimits {
   bool may_guess = false;
   // Unless zero, the hits end with the first hit of this many documents.
   uint32_t max_document_count = 0;
+  // Of documents that other peers hold. Each counts toward text_count for the hits beyond it.
+  absl::InlinedVector<uint32_t, 8> sampled_distances;
 };
 
 // Identifies a replica across route tables.
@@ -61,6 +63,9 @@ struct SearchJob {
   EpochFloorsPointer epoch_floors;  // See FloorCheck. If it is null, every shard gets a read fence.
   // A distance that the k-th hit is unlikely to exceed. Any value gives the same answer.
   std::optional<uint32_t> guessed_max_distance;
+  // The distances of the documents that precede it in a sample with sample_share of all documents.
+  absl::InlinedVector<uint32_t, 8> sampled_distances;
+  double sample_share = 0;
   uint32_t max_distance = UINT32_MAX;  // From the request's min_score.
 };
 

@@ -1,8 +1,11 @@
 #include "gateway/sample/search_sample.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <thread>
 
 #include "access/wall_reference.h"
+#include "common/passages/document_id.h"
 #include "gateway/search/search_metrics.h"
 #include "index/scan/bounded_search.h"
 #include "index/scan/search_scope.h"
@@ -86,31 +89,44 @@ std::shared_ptr<const Filter> SearchSample::parse_search_filter(const std::strin
   return filter ? std::make_shared<const Filter>(std::move(*filter)) : nullptr;
 }
 
-std::optional<uint32_t> SearchSample::guess_max_distance(const SearchJob& job) {
+void SearchSample::guess_distances(SearchJob& job) {
+  job.guessed_max_distance.reset();
+  job.sampled_distances.clear();
   MutexLock lock(mutex_);
   const std::shared_ptr<const Contents> contents = contents_;
   lock.unlock();
   const SearchRequest& request = *job.request;
   if (!contents || contents->space != job.space || !plan_scan(job).may_guess ||
       request.follows_partial_page()) {
-    return std::nullopt;
+    return;
   }
   const TimePoint start_time = Clock::now();
   IndexQuery query{.vector = job.vector, .k = request.k};
   if (!request.filter.empty()) {
     query.filter = parse_search_filter(request.filter);
     if (!query.filter) {
-      return std::nullopt;
+      return;
     }
   }
   if (request.cursor) {
     query.after = ResultPosition{request.cursor->distance, request.cursor->id};
   }
   query.max_document_count = choose_sample_rank(request.k, contents->share, *job.routes);
-  const std::optional<uint32_t> distance =
+  const std::optional<BoundedResult> result =
       bound_last_distance(std::move(query), contents->scope, kMaxSearchCost);
-  observe_sample_search(Clock::now() - start_time, distance.has_value());
-  return distance;
+  observe_sample_search(Clock::now() - start_time, result.has_value());
+  if (!result) {
+    return;
+  }
+  job.guessed_max_distance = result->max_distance;
+  job.sample_share = contents->share;
+  absl::flat_hash_set<std::string_view> routing_keys;
+  for (const IndexHit& hit : result->hits) {
+    if (hit.distance < result->max_distance && job.sampled_distances.size() < kMaxOrdinaryK &&
+        routing_keys.insert(get_routing_key(hit.id)).second) {
+      job.sampled_distances.push_back(hit.distance);
+    }
+  }
 }
 
 }  // namespace driftless

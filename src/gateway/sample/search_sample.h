@@ -16,9 +16,9 @@ class SearchSample {
  public:
   explicit SearchSample(KeyReplica& keys) : keys_(keys) {}
 
-  // Returns a distance that the job's k-th hit is unlikely to exceed. It searches only what the job's filter
-  // and walls admit, and takes less than about a millisecond.
-  std::optional<uint32_t> guess_max_distance(const SearchJob& job);
+  // Sets or clears the job's guessed_max_distance and sampled_distances. It searches only what the job's
+  // filter and walls admit, and takes less than about a millisecond.
+  void guess_distances(SearchJob& job);
 
   // The parts have one space, and `share` of all documents. Waits until no search uses the former parts, so
   // that the caller frees their memory.

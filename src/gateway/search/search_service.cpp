@@ -231,7 +231,7 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
   if (const Status status = embed_query(job); !status) {
     co_return tl::unexpected(status.error());
   }
-  job.guessed_max_distance = sample_.guess_max_distance(job);
+  sample_.guess_distances(job);
   Result<UnverifiedAnswer> result = co_await await_callback<Result<UnverifiedAnswer>>([&](auto on_finished) {
     context_.search_loop.dispatch([this, job, on_finished = std::move(on_finished)]() mutable {
       SearchDriver& driver = job.request->is_batch ? batch_driver_ : driver_;

@@ -5,7 +5,8 @@
 
 namespace driftless {
 
-std::optional<uint32_t> bound_last_distance(IndexQuery query, const SearchScope& scope, WorkCost max_cost) {
+std::optional<BoundedResult> bound_last_distance(IndexQuery query, const SearchScope& scope,
+                                                 WorkCost max_cost) {
   thread_local const auto workspace =
       std::make_unique<ScanWorkspace>(get_supported_instruction_sets().back());
   const std::unique_ptr<Search> search = Search::create(std::move(query), scope);
@@ -14,7 +15,10 @@ std::optional<uint32_t> bound_last_distance(IndexQuery query, const SearchScope&
     search->run_step(cost, max_cost, *workspace);
   }
   const int32_t distance = search->collector.get_max_distance();
-  return search->error || distance == initial_distance ? std::nullopt : std::optional<uint32_t>(distance);
+  if (search->error || distance == initial_distance) {
+    return std::nullopt;
+  }
+  return BoundedResult{static_cast<uint32_t>(distance), search->collector.make_hits().value_or(IndexHits())};
 }
 
 }  // namespace driftless

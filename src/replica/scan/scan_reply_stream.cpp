@@ -65,7 +65,8 @@ void ScanReplyStream::add_reply(QueryReply reply) {
   std::erase_if(reply.hits, [max_distance = late_max_distances_[reply.query_index].load()](
                                 const SearchHit& hit) { return hit.distance > max_distance; });
   limit_reply_documents(reply, limits.max_document_count);
-  passages_.add_texts(std::move(reply), limits.text_count, shard_map_,
+  const uint32_t text_count = count_documents_with_text(reply.hits, limits);
+  passages_.add_texts(std::move(reply), text_count, shard_map_,
                       std::bind_front(&ScanReplyStream::queue_reply, shared_from_this()));
 }
 

@@ -54,6 +54,26 @@ TEST(ScanPlan, takes_a_later_document_of_the_sample_for_more_hits_or_fewer_searc
   EXPECT_EQ(choose_sample_rank(10, 0.02, routes), 4);
 }
 
+TEST(ScanPlan, sampled_documents_of_other_peers_displace_the_texts_of_a_reply) {
+  SearchJob job = make_job();
+  job.guessed_max_distance = 100;
+  job.sampled_distances = {15, 35};
+  job.sample_share = 0.02;
+  std::vector plans{ScanPlan{std::make_shared<SearchJob>(job), plan_scan(job)}};
+  plan_call(plans, 1.0 / 32);
+  const auto count_documents = [&](std::initializer_list<uint32_t> distances) {
+    std::vector<SearchHit> hits;
+    for (const uint32_t distance : distances) {
+      hits.push_back({.id = std::to_string(distance), .distance = distance});
+    }
+    return count_documents_with_text(hits, plans.front().limits);
+  };
+  EXPECT_EQ(count_documents({1, 2, 3, 4, 5}), 4);
+  EXPECT_EQ(count_documents({10, 20, 30, 31}), 3);
+  EXPECT_EQ(count_documents({40, 50, 60, 70}), 2);
+  EXPECT_EQ(count_documents({15, 20, 30, 31}), 4);
+}
+
 TEST(ScanPlan, ends_a_reply_with_the_first_hit_of_its_last_document) {
   QueryReply reply;
   for (const char* id : {"a#3", "a#0", "a", "b#1", "a#1", "c#0", "a#2"}) {
