@@ -69,3 +69,24 @@ At 15,000/s, and with a jitter of 5 ms, `narrow-fleet` refuses nothing before or
 - **The median is still 56 to 71 ms in a long overload.** The queues in front of admission count only at the clients, and their share was not measured. A queueing delay that the nodes report would give all
   gateways one signal, and need no base latency.
 - **A cluster that has become slower by less than the allowance** keeps its old base latency until the load is low. After an overload, it may refuse more than it has to.
+
+## Delays that are no queue
+
+On contended hosts, gateways refused up to 8% with three quarters of all cores idle. The likely course is that their base latency came from a quiet moment, the hosts then added 50 ms, and the limit fell
+without shortening anything. The simulator's `oversubscribed` [reproduces that](search-handoffs.md).
+
+| Option | Verdict |
+|---|---|
+| Higher thresholds | Every real overload would get them too. |
+| The fastest reply of a search, as in CoDel | On a contended gateway, even that is slow. Not built. |
+| **Count only the nodes' own time, unless the gateway is busy** | Chosen. Nodes already report it. Other delays count beyond 200 ms, since a saturated tunnel or node loop is a queue that nobody measures. |
+
+The gateway is busy at 80% of a loop's core, of its quota, or of the cores that it may use. The last was added for gateways that share their cores with nodes, where no thread reaches 80%. Withheld time counts in none.
+
+| Simulator, 6,000/s | Refused before, % | After |
+|---|---|---|
+| Wake-ups of 0.9 ms, with a fetch, three runs | 1.7, 0.3, 5.9 | 0 |
+| Wake-ups of 1.3 ms, three runs | 0.8, 0, 2.1 | 0 |
+| Wake-ups of 0.35 ms at 12,000/s, two runs | 13.8, 13.1 | 0, 0.01 |
+
+The price is in the last row, where the tunnels are near saturation: the median rose from 63 and 69 ms to 86 and 94.

@@ -38,3 +38,20 @@ In the latency simulator, on `narrow-fleet` with one tier at 6,000 searches/s, s
 At 96 real nodes, a few gateways on contended hosts set the p99, and the count of open requests did not avoid them well enough. The benchmark now multiplies that count plus one by a gateway's recent mean latency, which fades
 in a second. The Python client multiplies the count itself, so that a single thread still keeps its connection. The benchmark also opens its TLS connections beforehand: it makes only four handshakes at a time, so the requests of a
 stall had waited for them. No gain of either change has been measured.
+
+## The exponent
+
+A gateway's open requests are its rate times its latency. So with a cost of open requests times latency, one that takes twice as long still gets a quarter of the others' rate, and sets the p99. In the simulator's
+[`oversubscribed`](search-handoffs.md), with two seeds of 3 or 4 s, in ms:
+
+| Exponent of the latency | Half-life | p50 | p99 |
+|---|---|---|---|
+| 1 | 1 s | 29, 29 | 91, 96 |
+| 2 | 1 s | 29, 29 | 87, 90 |
+| 4 | 1 s | 30, 31 | 72, 82 |
+| 4 | 4 s | 31, 32 | 69, 75 |
+| 8 | 1 s | 40, 42 | 111, 114 |
+| 4, and a second request to another gateway after 30 ms, for up to 10% | 1 s | 35, 35 | 81, 82 |
+| The same after 40 ms | 1 s | 34, 34 | 76, 78 |
+
+The exponent is now 4 and the half-life 2 s, in the benchmark and the Python client. With 4 s, a gateway would be avoided for 20 s after one pause. With 8, the best gateways saturate. The second request only added load, and was deleted.

@@ -126,9 +126,9 @@ void LoadGenerator::schedule_request(RequestRecord& record, std::atomic<size_t>&
                                      HttpRequest request, Duration timeout, ResponseCallback on_response) {
   const size_t thread_index = random_.draw_integer(0, options_.thread_count - 1);
   ++unfinished_count_;
-  auto finish = [this, &open_count, on_response = std::move(on_response)](
-                    const Result<HttpResponse>& response, TimePoint send_time, size_t gateway_index) mutable {
-    on_response(response, send_time, gateway_index);
+  auto finish = [this, &open_count,
+                 on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
+    on_response(response);
     --open_count;
     --unfinished_count_;
   };
@@ -147,21 +147,23 @@ void LoadGenerator::schedule_request(RequestRecord& record, std::atomic<size_t>&
 
 void LoadGenerator::send_request(size_t thread_index, RequestRecord& record, HttpRequest request,
                                  Duration timeout, ResponseCallback on_response) {
-  const TimePoint send_time = Clock::now();
-  const size_t index = gateways_.start_request(send_time);
+  const TimePoint start_time = Clock::now();
+  const size_t index = record.gateway_index = gateways_.start_request(start_time);
   const bool is_search = request.target == "/v1/search";
   get_client(thread_index, index)
-      .send(std::move(request), timeout,
-            [this, &record, index, send_time, is_search,
-             on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
-              const TimePoint now = record.reply_time = Clock::now();
-              record.outcome = classify_response(response);
-              gateways_.finish_request(now, index, /*has_failed=*/!response || response->status >= 500);
-              if (is_search && record.outcome == Outcome::kFull) {
-                gateways_.record_latency(now, index, now - send_time);
-              }
-              on_response(response, send_time, index);
-            });
+      .send(
+          std::move(request), timeout,
+          [this, &record, index, start_time, is_search,
+           on_response = std::move(on_response)](const Result<HttpResponse>& response) mutable {
+            const TimePoint now = record.reply_time = Clock::now();
+            record.outcome = classify_response(response);
+            gateways_.finish_request(now, index, /*has_failed=*/!response || response->status >= 500);
+            if (is_search && record.outcome == Outcome::kFull) {
+              gateways_.record_latency(now, index, now - start_time);
+            }
+            on_response(response);
+          },
+          [&record] { record.send_time = Clock::now(); });
 }
 
 void LoadGenerator::schedule_search(TimePoint scheduled_time) {
@@ -177,17 +179,15 @@ void LoadGenerator::schedule_search(TimePoint scheduled_time) {
   }
   schedule_request(
       record, searches_in_flight_, std::move(request), milliseconds(options_.timeout_ms) + kSearchGracePeriod,
-      [this, &record, query = std::move(query)](const Result<HttpResponse>& response, TimePoint send_time,
-                                                size_t gateway_index) mutable {
-        record.gateway_index = gateway_index;
+      [this, &record, query = std::move(query)](const Result<HttpResponse>& response) mutable {
         if (record.outcome != Outcome::kFull) {
           return;
         }
         if (Result<Answer> answer = parse_answer(response->body)) {
           record.outcome = answer->is_partial ? Outcome::kPartial : Outcome::kFull;
           record.excluded_shards = answer->excluded_shards;
-          record.latency_parts = divide_latency(record, send_time, answer->took_ms,
-                                                find_header(response->headers, "Server-Timing"));
+          record.latency_parts =
+              divide_latency(record, answer->took_ms, find_header(response->headers, "Server-Timing"));
           query.walls.requested = wall_driver_ ? wall_driver_->get_requested_state() : WallState();
           offer_sample({std::move(query), record.scheduled_time, record.reply_time, std::move(*answer)});
         } else {
@@ -230,7 +230,7 @@ void LoadGenerator::schedule_write(TimePoint scheduled_time) {
     request.body += '}';
   }
   schedule_request(record, writes_in_flight_, std::move(request), kWriteTimeout,
-                   [](const auto&... /*results*/) {});
+                   [](const Result<HttpResponse>& /*response*/) {});
 }
 
 Outcome LoadGenerator::classify_response(const Result<HttpResponse>& response) {

@@ -71,8 +71,7 @@ class LoadGenerator {
   }
 
  private:
-  using ResponseCallback =
-      Callback<void(const Result<HttpResponse>&, TimePoint send_time, size_t gateway_index)>;
+  using ResponseCallback = Callback<void(const Result<HttpResponse>&)>;
 
   LoadGenerator(const Corpus& corpus, LoadOptions options);
 
@@ -81,7 +80,7 @@ class LoadGenerator {
   void schedule_write(TimePoint scheduled_time);
   HttpClient& get_client(size_t thread_index, size_t gateway_index);
   // Sends the request at its scheduled time, unless open_count is at its limit then, and completes the
-  // record. on_response runs afterwards, and gets the time and the gateway of the request too.
+  // record. on_response runs afterwards.
   void schedule_request(RequestRecord& record, std::atomic<size_t>& open_count, HttpRequest request,
                         Duration timeout, ResponseCallback on_response);
   void send_request(size_t thread_index, RequestRecord& record, HttpRequest request, Duration timeout,

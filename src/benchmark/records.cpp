@@ -19,15 +19,14 @@ double find_duration_ms(std::string_view server_timing, std::string_view prefix)
 
 }  // namespace
 
-LatencyParts divide_latency(const RequestRecord& record, TimePoint send_time, double took_ms,
-                            std::string_view server_timing) {
+LatencyParts divide_latency(const RequestRecord& record, double took_ms, std::string_view server_timing) {
   using Milliseconds = std::chrono::duration<double, std::milli>;
   const double batch_ms = find_duration_ms(server_timing, "batch;dur=");
   const double scan_ms = find_duration_ms(server_timing, "scan;dur=");
   const double node_ms = find_duration_ms(server_timing, "node;dur=");
   const double fetch_ms = find_duration_ms(server_timing, "fetch;dur=");
-  const std::array parts_ms{Milliseconds(send_time - record.scheduled_time).count(),
-                            Milliseconds(record.reply_time - send_time).count() - took_ms,
+  const std::array parts_ms{Milliseconds(record.send_time - record.scheduled_time).count(),
+                            Milliseconds(record.reply_time - record.send_time).count() - took_ms,
                             took_ms - batch_ms - scan_ms - fetch_ms,
                             batch_ms,
                             scan_ms - node_ms,

@@ -26,6 +26,8 @@ struct RequestRecord {
   TimePoint scheduled_time;  // The request is never sent before this.
   TimePoint reply_time;
   Outcome outcome = Outcome::kDropped;
+  TimePoint send_time;  // When it had a connection.
+  uint32_t gateway_index = 0;
 };
 
 // The parts of a search's latency, which add up to it. docs/internals/benchmark.md explains them.
@@ -38,7 +40,6 @@ struct SearchRecord : RequestRecord {
   QueryKind kind = QueryKind::kKeywords;
   FilterKind filter_kind = FilterKind::kNone;
   std::vector<uint32_t> excluded_shards;
-  uint32_t gateway_index = 0;
   LatencyParts latency_parts{};  // Of an answered search.
 };
 
@@ -83,7 +84,6 @@ struct AnswerLog {
 [[nodiscard]] Result<Answer> parse_answer(std::string_view body);
 
 // server_timing is the header of the answer. Without one, the gateway's part includes those that follow it.
-LatencyParts divide_latency(const RequestRecord& record, TimePoint send_time, double took_ms,
-                            std::string_view server_timing);
+LatencyParts divide_latency(const RequestRecord& record, double took_ms, std::string_view server_timing);
 
 }  // namespace driftless

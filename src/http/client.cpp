@@ -32,6 +32,7 @@ struct PendingRequest {
   HttpRequest request;
   TimePoint deadline;
   ResponseCallback on_response;
+  Callback<void()> on_sending;
 };
 
 class HttpConnection;
@@ -61,16 +62,18 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   bool is_open() const { return !is_closed_; }
 
-  void start_request(HttpRequest request, TimePoint deadline, ResponseCallback on_response) {
+  void start_request(PendingRequest pending) {
+    HttpRequest& request = pending.request;
     head_ = fmt::format("{} {}{} HTTP/1.1\r\nHost: {}\r\n", request.method, pool_->path_prefix,
                         request.target, pool_->address);
     request.headers.insert(request.headers.end(), pool_->default_headers.begin(),
                            pool_->default_headers.end());
     append_header_lines(head_, request.headers, request.body.size());
     body_ = std::move(request.body);
-    on_response_ = std::move(on_response);
+    on_response_ = std::move(pending.on_response);
+    on_sending_ = std::move(pending.on_sending);
     parser_.emplace(kMaxResponseBodyBytes);
-    set_deadline(deadline);
+    set_deadline(pending.deadline);
     if (stream_) {
       write_request();
       return;
@@ -112,6 +115,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   void write_request() {
+    if (auto on_sending = std::exchange(on_sending_, nullptr)) {
+      on_sending();
+    }
     is_writing_ = true;
     // The kernel would otherwise retransmit an abandoned request, which could undo a later one.
     stream_->set_reset_on_close(true);
@@ -171,6 +177,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::string head_;
   std::string body_;
   ResponseCallback on_response_;
+  Callback<void()> on_sending_;
   bool is_writing_ = false;
   bool is_closed_ = false;
 };
@@ -195,7 +202,7 @@ void start_pending_requests(const std::shared_ptr<ConnectionPool>& pool) {
     PendingRequest pending = std::move(pool->pending_requests.front());
     pool->pending_requests.pop_front();
     connection = connection ? connection : std::make_shared<HttpConnection>(pool);
-    connection->start_request(std::move(pending.request), pending.deadline, std::move(pending.on_response));
+    connection->start_request(std::move(pending));
   }
 }
 
@@ -238,10 +245,12 @@ HttpClient::~HttpClient() {
   });
 }
 
-void HttpClient::send(HttpRequest request, Duration timeout, ResponseCallback on_response) {
+void HttpClient::send(HttpRequest request, Duration timeout, ResponseCallback on_response,
+                      Callback<void()> on_sending) {
   pool_->loop.dispatch([pool = pool_, request = std::move(request), deadline = Clock::now() + timeout,
-                        on_response = std::move(on_response)]() mutable {
-    pool->pending_requests.push_back({std::move(request), deadline, std::move(on_response)});
+                        on_response = std::move(on_response), on_sending = std::move(on_sending)]() mutable {
+    pool->pending_requests.push_back(
+        {std::move(request), deadline, std::move(on_response), std::move(on_sending)});
     start_pending_requests(pool);
   });
 }
@@ -252,8 +261,8 @@ void HttpClient::open_connections(const HttpRequest& request, size_t connection_
     pool->max_idle_time = kMaxPreopenedIdleTime;
     for (size_t index = 0; index < connection_count; ++index) {
       std::make_shared<HttpConnection>(pool)->start_request(
-          request, deadline,
-          [unanswered](const Result<HttpResponse>& /*response*/) { unanswered->count_down(); });
+          {request, deadline,
+           [unanswered](const Result<HttpResponse>& /*response*/) { unanswered->count_down(); }});
     }
   });
   unanswered->wait();

@@ -21,8 +21,10 @@ class HttpClient {
                                                                   HttpHeaders default_headers = {});
   ~HttpClient();
 
-  // Runs on_response once, on the loop's thread.
-  void send(HttpRequest request, Duration timeout, Callback<void(Result<HttpResponse>)> on_response);
+  // Runs on_response once, on the loop's thread. Before it, on_sending runs there once the request has a
+  // connection.
+  void send(HttpRequest request, Duration timeout, Callback<void(Result<HttpResponse>)> on_response,
+            Callback<void()> on_sending = nullptr);
 
   // Blocks the caller, which must not be the loop's thread.
   [[nodiscard]] Result<HttpResponse> send_blocking(HttpRequest request, Duration timeout);

@@ -50,7 +50,7 @@ void SearchAdmission::enqueue_batch_search(const SearchRequest& request, BatchAd
 void SearchAdmission::release(const SearchRequest& request, std::optional<Duration> latency,
                               Duration node_time) {
   const TimePoint now = Clock::now();
-  const bool is_busy = utilization_.get_max_utilization() >= AdmissionControl::kBusyUtilization;
+  const bool is_busy = get_utilization() >= AdmissionControl::kBusyUtilization;
   MutexLock lock(mutex_);
   if (request.is_batch) {
     batch_admission_.release(now, latency);
@@ -58,7 +58,7 @@ void SearchAdmission::release(const SearchRequest& request, std::optional<Durati
   } else {
     select_control(request).release(now, latency,
                                     latency && !is_busy ? *latency - node_time : Duration::zero());
-    set_search_limit(ordinary_control_.get_limit());
+    set_admission_gauges(ordinary_control_.get_limit(), get_utilization());
   }
 }
 

@@ -91,9 +91,12 @@ void count_node_request(NodeRequestKind kind) {
   counters[to_underlying(kind)]->Increment();
 }
 
-void set_search_limit(double search_count) {
-  static prometheus::Gauge& gauge = get_gauge("search_limit", "Searches that may run at once.");
-  gauge.Set(search_count);
+void set_admission_gauges(double search_limit, double utilization) {
+  static prometheus::Gauge& limit_gauge = get_gauge("search_limit", "Searches that may run at once.");
+  static prometheus::Gauge& utilization_gauge = get_gauge(
+      "gateway_utilization", "Utilization of the busiest event loop or of the cores, at the last search.");
+  limit_gauge.Set(search_limit);
+  utilization_gauge.Set(utilization);
 }
 
 }  // namespace driftless

@@ -31,6 +31,6 @@ enum class NodeRequestKind { kSent, kHedged, kFailed };
 
 void count_node_request(NodeRequestKind kind);
 
-void set_search_limit(double search_count);
+void set_admission_gauges(double search_limit, double utilization);
 
 }  // namespace driftless
