@@ -87,3 +87,6 @@ Each machine's disk is two file systems, of 24 and 8 GiB. The word index is on t
 
 One machine cannot lose unsynced writes, or cut its processes off at the level of packets between kernels. Do the promises hold at 400 shards when whole
 zones lose power or are partitioned? The audit runs on 24 two-core nodes, three machines for etcd, controllers and gateways, and one client.
+
+On `2c5715f5`, the scenario `features` with seed 31 ran for 170 s. It had three partitions, five power losses, 83 drifts and 10 changes of the model.
+Two of the power losses hit all nodes, and one of those all other servers too. The check of 321,369 requests found no violation.
