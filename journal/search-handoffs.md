@@ -65,6 +65,9 @@ the second finds nothing. A search's own system calls are those of its request a
 | A reply has at most 96 spare texts instead of 192, so a gateway with large batches fetches | Model at 15,000/s, one seed: 4% refused instead of 17% on 8 gateways, and none instead of 1.5% on 12, with a p99 of 144 instead of 227 ms. At 6,000/s, 0.7% of the searches fetched instead of 0.6%. With 64, 1.3% were refused, but batches at 6,000/s would come close to the limit. |
 | One search renews the refusals of a drifted shard after 250 ms, and they count for 300 | Before, they expired after 100 ms, and all searches of the next round trip asked 90 replicas. Model with 30 drifted shards, three seeds: p99 57, 55 and 54 ms instead of 64, 67 and 62. |
 
+Together, at 32 groups with TLS and a key, a search took the gateway 1.91, 1.99 and 1.94 ms instead of 2.20, 2.18 and 2.08. That was at 250/s on four busy cores that also ran the 32 nodes, so a search had 10 to 14
+requests of its own, twice as many as in the real runs. The search loop had 1.0 to 1.1 ms of it instead of 1.1 to 1.3.
+
 A blocked audit write must not stop a loop. `RWF_NOWAIT` does not work for appends to ext4, and io_uring hands them to a worker, which is the same wake-up. So a standby thread runs the loop once a write has
 blocked for 50 to 300 ms, and after one slow write the audit thread takes over until the disk is quick again.
 
