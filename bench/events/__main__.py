@@ -13,8 +13,6 @@ import time
 from pathlib import Path
 from typing import Any
 
-from bench.fleet.sampler import TICKS_PER_S
-
 from .injection import EVENTS, Experiment
 from .local_cluster import NODE_COUNT, LocalCluster, wait_until
 
@@ -85,13 +83,13 @@ class Benchmark:
             f"--answer-log={answer_log}",
         ) as traffic:
             time.sleep(start_time + MARGIN_S - time.time())
-            start_thread_ticks = self._cluster.read_thread_ticks()
+            start_thread_times_ns = self._cluster.read_thread_times_ns()
             EVENTS[event](self._experiment)
             end_time = time.time()
             time.sleep(1)  # The controller learns of the event's last step with a heartbeat.
             wait_until(self._cluster.is_verified)
             recovery_s = time.time() - end_time
-            thread_ticks = self._cluster.read_thread_ticks() - start_thread_ticks
+            thread_times_ns = self._cluster.read_thread_times_ns() - start_thread_times_ns
             time.sleep(MARGIN_S)
             step = json.loads(traffic.communicate(b"\n")[0])["steps"][0]
         models = models | {self._experiment.models[0]} if self._arguments.check_count else set()
@@ -105,8 +103,7 @@ class Benchmark:
             **summarize_step(step, allows_partial=event == "drift_storm"),
             "full_answers_after_s": round(max(find_last_partial_time(step) - end_time, 0), 1),
             "core_s": {
-                name: round(ticks / TICKS_PER_S)
-                for name, ticks in thread_ticks.most_common(THREAD_NAME_COUNT)
+                name: round(time_ns / 1e9) for name, time_ns in thread_times_ns.most_common(THREAD_NAME_COUNT)
             },
             "checked_count": sum(check["checked"] for check in checks),
             "wrong_count": sum(check["wrong"] for check in checks),

@@ -14,8 +14,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from bench.fleet.sampler import TICKS_PER_S, read_task_time
-
 NODE_COUNT = 3
 MAX_IDLE_CORES = 1
 
@@ -109,21 +107,20 @@ class LocalCluster:
 
     def is_idle(self) -> bool:
         """Takes two seconds. The nodes build layouts and word indexes after a load or a start."""
-        start_ticks = self.read_thread_ticks()
+        start_times_ns = self.read_thread_times_ns()
         time.sleep(2)
-        return (
-            self.read_thread_ticks() - start_ticks
-        ).total() < 2 * MAX_IDLE_CORES * TICKS_PER_S and self.is_verified()
+        busy_s = (self.read_thread_times_ns() - start_times_ns).total() / 1e9
+        return busy_s < 2 * MAX_IDLE_CORES and self.is_verified()
 
-    def read_thread_ticks(self) -> collections.Counter[str]:
-        """Returns the processor ticks of all running processes, by thread name."""
-        ticks: collections.Counter[str] = collections.Counter()
+    def read_thread_times_ns(self) -> collections.Counter[str]:
+        """Returns the processor time of all running processes, by thread name."""
+        times_ns: collections.Counter[str] = collections.Counter()
         for entry in self._read_manifest()["processes"]:
             with contextlib.suppress(OSError):
                 for thread in Path(f"/proc/{entry['pid']}/task").iterdir():
-                    name, seconds = read_task_time(thread)
-                    ticks[name] += round(seconds * TICKS_PER_S)
-        return ticks
+                    name = (thread / "comm").read_text().strip()
+                    times_ns[name] += int((thread / "schedstat").read_text().split()[0])
+        return times_ns
 
     def _get_pid(self, name: str) -> int:
         return int(
