@@ -66,13 +66,12 @@ class Benchmark:
         return round(CAPACITY_SHARE * float(capacity))
 
     def measure_event(self, event: str, rate: int) -> dict[str, Any]:
-        answer_log, start_time = self._experiment.directory / "answers", time.time() + 3 + WARM_UP_S
+        answer_log = self._experiment.directory / "answers"
         burst_s = self._experiment.duration_s if event == "write_burst" else 0
         models = {self._experiment.models[0]}
         with self._start_traffic(
             f"--rate={rate}",
             f"--warmup={WARM_UP_S}",
-            f"--start-time={start_time - WARM_UP_S}",
             f"--window={WINDOW_S}",
             "--timeline-step=1",
             f"--duration={WINDOW_S * (1 + (MARGIN_S + burst_s) // WINDOW_S)}",
@@ -81,8 +80,12 @@ class Benchmark:
             f"--burst-duration={burst_s}",
             f"--check-count={self._arguments.check_count}",
             f"--answer-log={answer_log}",
+            stderr=subprocess.PIPE,
         ) as traffic:
-            time.sleep(start_time + MARGIN_S - time.time())
+            if b"sending traffic\n" not in (traffic.stderr or ()):  # Reads only up to that line.
+                sys.exit(f"the load generator ended with exit code {traffic.wait()} before {event}")
+            start_time = time.time() + WARM_UP_S
+            time.sleep(WARM_UP_S + MARGIN_S)
             start_thread_times_ns = self._cluster.read_thread_times_ns()
             EVENTS[event](self._experiment)
             end_time = time.time()
@@ -97,7 +100,6 @@ class Benchmark:
         return {
             "event": event,
             "rate": rate,
-            "traffic_delay_s": round(step["start_unix_s"] - start_time, 1),
             "event_s": round(end_time - start_time - MARGIN_S, 1),
             "recovery_s": round(recovery_s, 1),
             **summarize_step(step, allows_partial=event == "drift_storm"),
@@ -110,12 +112,12 @@ class Benchmark:
             "wrong_examples": [example for check in checks for example in check["examples"]],
         }
 
-    def _start_traffic(self, *options: str) -> subprocess.Popen[bytes]:
+    def _start_traffic(self, *options: str, stderr: int | None = None) -> subprocess.Popen[bytes]:
         urls = ",".join(self._cluster.list_urls())
         command = self._cluster.build_command(
             "bench", "run", *self._corpus_options, "--url", urls, "--threads=4", *options
         )
-        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=stderr)
 
     def _check_answers(self, answer_log: Path, model: Path) -> Any:
         options = [*self._corpus_options, f"--model={model}", f"--answer-log={answer_log}"]
@@ -126,7 +128,7 @@ class Benchmark:
 
 def find_last_partial_time(step: dict[str, Any]) -> float:
     points = [point for point in step["timeline"] if point["searches"]["partial"]]
-    return float(step["start_unix_s"] + (points[-1]["start_s"] + points[-1]["duration_s"] if points else 0))
+    return float(step["start_unix_s"] + points[-1]["start_s"] + points[-1]["duration_s"]) if points else 0
 
 
 def summarize_step(step: dict[str, Any], allows_partial: bool) -> dict[str, Any]:
