@@ -25,7 +25,7 @@ start_benchmark() {
 
 start_benchmark failures 0-15 --base-port 7700 --count 10000000 --shards 2 --node-cores 3 --duration 8 \
   --events drift_storm node_killed node_paused node_suspended_30 node_suspended_90 rolling_restart node_added none
-start_benchmark burst 16-26 --base-port 7800 --count 4000000 --shards 4 --node-cores 2 --duration 600 --events write_burst
+start_benchmark burst 16-26 --base-port 7800 --count 2000000 --shards 4 --node-cores 2 --duration 600 --events write_burst
 start_benchmark maintenance 27-31 --base-port 7900 --count 1000000 --shards 2 --node-cores 1 --events none backup model_upgrade
 for _ in 1 2 3; do
   wait -n

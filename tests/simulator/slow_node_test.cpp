@@ -19,6 +19,7 @@ class SlowNode : public Scenario, public testing::WithParamInterface<uint64_t> {
                    proto::MemberReport& report) {
     for (proto::ReplicaStatus& replica : *report.mutable_replicas()) {
       replica.set_is_node_slow(detectors[node].is_slow());
+      replica.set_node_phase(node == stopping_node ? proto::NODE_PHASE_STOPPING : proto::NODE_PHASE_RUNNING);
       if (!unverified_nodes.contains(node)) {
         proto::SpaceReport& space = *replica.mutable_vectors()->add_spaces();
         space.set_space(settings.active().space());
@@ -68,6 +69,7 @@ class SlowNode : public Scenario, public testing::WithParamInterface<uint64_t> {
   NodeList nodes;  // In an order that depends on the seed, so that each index is the primary for some seeds.
   std::map<std::string, SuspensionDetector> detectors;
   std::set<std::string> unverified_nodes;
+  std::string stopping_node;
   std::vector<std::string> acknowledged_ids;
   TimePoint now;
   size_t write_count = 0;
@@ -81,6 +83,16 @@ TEST_P(SlowNode, delays_no_write_and_returns_at_full_speed) {
   EXPECT_FALSE(is_admitted(nodes[0]));
   run_writes({}, seconds(12));
   EXPECT_TRUE(is_admitted(nodes[0]));
+  expect_recovery_with(NodeList(acknowledged_ids));
+}
+
+TEST_P(SlowNode, delays_no_write_by_exiting_after_it_has_reported_that_it_stops) {
+  stopping_node = nodes[0];
+  run_writes({}, seconds(1));
+  EXPECT_FALSE(is_admitted(nodes[0]));
+  get_node(nodes[0]).cut_power();
+  stopping_node.clear();
+  EXPECT_GT(run_writes({}, seconds(5)), 0.99);
   expect_recovery_with(NodeList(acknowledged_ids));
 }
 
