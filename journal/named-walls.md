@@ -64,6 +64,23 @@ With 4 shards, a change took 18 to 32 ms in the median. The walls added 19 MB to
 | Search with a common phrase | 7.55, 6.86, 7.02 | 9.85, 9.47, 9.68 |
 | Update by filter | 20.7, 17.3, 18.2 | 97.0, 82.5, 85.9 |
 
+## Cheaper counts and updates
+
+`bench/security/measure_requests.py` on such clusters, with one caller and no change of a wall. Milliseconds of processor time of the gateway and the node, the median of three runs.
+
+| Request | Without walls | With walls, before | Ratios | After | Ratios |
+|---|---|---|---|---|---|
+| Count of everything | 0.6 + 0.3 | 0.9 + 2.4 | 3.5, 2.9, 4.2 | 0.8 + 1.6 | 2.5, 2.6, 2.3 |
+| Count of one office | 0.8 + 0.7 | 1.0 + 2.5 | 2.6, 2.1, 2.6 | 0.9 + 1.7 | 1.7, 1.9, 1.8 |
+| Update of one document | 1.7 + 7.1 | 29.7 + 41.9 | 5.8, 6.6, 6.3 | 6.8 + 11.9 | 2.2, 1.8, 2.2 |
+| Update of one matter | 5.0 + 79 | 31.9 + 114 | 2.2, 1.9, 2.1 | 10.7 + 68 | 1.3, 1.4, 0.9 |
+
+- A mask of 64 bits for a wall's principals stands in the index, so most `deny` walls are skipped without being read. That is the whole gain of the counts.
+- The gateway parsed each excluding wall for each update. It now keeps a wall's text in three parts, and concatenates those. That and the mask are the gateway's gain.
+- The node compiled all values for each update. They now come in 128 chunks by their hash, which the node caches. A change of a wall alters one chunk, and most `allow_only` chunks are the same for all callers.
+
+Rejected: logging only the walls that the survey's matches touch, since a write between the survey and the start can bring another value.
+
 ## What failed
 
 - A node that had missed a change and reached the controller only through a relay refused restricted callers until the next change. Gateways now update one node after another.
@@ -72,8 +89,8 @@ With 4 shards, a change took 18 to 32 ms in the median. The walls added 19 MB to
 ## Next steps
 
 - A change commits a barrier on every shard, which is 400 log entries. A primary with no earlier write pending could answer after a read fence instead.
-- An update or delete by filter compiles and logs the walls that exclude its caller. The primary could apply a reference while it lists the matches, and log the verdicts with each step.
+- An update or delete by filter logs the walls that exclude its caller. The primary could apply a reference while it lists the matches, and log the verdicts with each step.
 - A delete takes two rounds. It could carry the wall values that the caller last read, and a change of a wall field could be checked on the primary first.
-- A count of everything, and a common phrase, ask once for each distinct value of each table: about 0.4 ms for 65,536 rows.
+- A count of everything, and a common phrase, ask once for each distinct value of each table: about 0.2 ms for 65,536 rows. A table could cache which of its values have a wall.
 - The lease itself is still coroutines with I/O, so the simulation models it as a flag.
 - Deleted walls keep a record for ever.

@@ -7,9 +7,42 @@
 
 namespace driftless {
 
+namespace {
+
 namespace json = boost::json;
 
-NamedWall::NamedWall(proto::WallRecord record) : record_(std::move(record)) {
+// Returns the operand of the first condition that accepts a list of values, or null.
+json::value* find_value_list(json::value& filter) {
+  json::value* list = nullptr;
+  visit_conditions(filter, [&](std::string_view /*field*/, json::value& operand) {
+    for (auto& [name, value] : expand_operators(operand)) {
+      list = list == nullptr && (name == "any_of" || name == kAnySpellingOperator) ? &value : list;
+    }
+  });
+  return list;
+}
+
+NamedWall::FilterParts split_filter(json::value filter) {
+  json::value* list = find_value_list(filter);
+  if (list == nullptr) {
+    return {.prefix = format_json(filter)};
+  }
+  const std::string values =
+      format_json(json::array(view_elements(*list).begin(), view_elements(*list).end()));
+  *list = json::array(1, 0);
+  const std::string other_text = format_json(filter);
+  *list = json::array();
+  const std::string text = format_json(filter);
+  const size_t offset = std::ranges::mismatch(text, other_text).in1 - text.begin();
+  return {text.substr(0, offset), values.substr(1, values.size() - 2), text.substr(offset)};
+}
+
+}  // namespace
+
+NamedWall::NamedWall(proto::WallRecord record)
+    : is_allow_only_(record.is_allow_only() && !record.is_deleted()),
+      principal_mask_(record.is_deleted() ? 0 : compute_principal_mask(record.principals())),
+      record_(std::move(record)) {
   Result<json::value> bound = bind_wall_filter(record_);
   if (!bound) {
     return;
@@ -25,6 +58,14 @@ bool NamedWall::excludes_viewer(const Viewer& viewer) const {
     return std::binary_search(record_.principals().begin(), record_.principals().end(), principal);
   });
   return record_.is_allow_only() ? !is_listed && !viewer.is_admin : is_listed;
+}
+
+const NamedWall::FilterParts& NamedWall::get_filter_parts() const {
+  std::call_once(parts_flag_, [this] {
+    parts_ =
+        std::make_unique<const FilterParts>(split_filter(bind_wall_filter(record_).value_or(json::object())));
+  });
+  return *parts_;
 }
 
 Result<json::value> bind_wall_filter(const proto::WallRecord& record) {

@@ -2,12 +2,24 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "access/viewer.h"
 #include "access/wall.h"
+#include "common/hash.h"
 #include "proto/access.pb.h"
 
 namespace driftless {
+
+// Has one bit for each principal, so lists whose masks are disjoint have none in common.
+template <typename Principals>
+uint64_t compute_principal_mask(const Principals& principals) {
+  uint64_t mask = 0;
+  for (const std::string& principal : principals) {
+    mask |= uint64_t{1} << (hash_bytes(principal) % 64);
+  }
+  return mask;
+}
 
 // Immutable.
 class NamedWall {
@@ -20,8 +32,25 @@ class NamedWall {
   const Filter& get_filter() const { return filter_; }
   const std::vector<WallField>& get_fields() const { return fields_; }
   bool excludes_viewer(const Viewer& viewer) const;
+  bool is_allow_only() const { return is_allow_only_; }
+  uint64_t get_principal_mask() const { return principal_mask_; }
+
+  // The text of bind_wall_filter(), divided around the elements of its first list of values. Walls with the
+  // same prefix and suffix together cover what one with all their values does. Without such a list, values
+  // and suffix are empty.
+  struct FilterParts {
+    std::string prefix;
+    std::string values;
+    std::string suffix;
+  };
+  const FilterParts& get_filter_parts() const;
 
  private:
+  // These two repeat the record, so that most walls need not read it.
+  const bool is_allow_only_;
+  const uint64_t principal_mask_;
+  mutable std::once_flag parts_flag_;
+  mutable std::unique_ptr<const FilterParts> parts_;
   proto::WallRecord record_;
   Filter filter_;
   std::vector<WallField> fields_;

@@ -15,7 +15,9 @@ bool is_viewer_restricted(const Viewer& viewer, const WallIndex& walls) {
 }
 
 Visibility::Visibility(std::shared_ptr<const Viewer> viewer, WallIndexPointer walls)
-    : viewer_(std::move(viewer)), walls_(std::move(walls)) {
+    : viewer_(std::move(viewer)),
+      walls_(std::move(walls)),
+      principal_mask_(compute_principal_mask(viewer_->principals)) {
   if (viewer_->key_wall) {
     for (const auto& wall_condition : viewer_->key_wall->get_conditions()) {
       const Result<Filter>& filter = wall_condition->get_filter();
@@ -53,8 +55,7 @@ bool Visibility::admits_passage(std::span<const FieldAttributes> fields) const {
          std::ranges::none_of(inverted_requirements_, is_satisfied) &&
          std::ranges::none_of(unanchored_walls_,
                               [&](const NamedWall* wall) { return wall->get_filter().matches(fields); }) &&
-         !walls_->has_anchored_wall(fields,
-                                    [&](const NamedWall& wall) { return wall.excludes_viewer(*viewer_); });
+         !walls_->has_anchored_wall(fields, [&](const NamedWall& wall) { return is_excluded_by(wall); });
 }
 
 bool Visibility::admits_metadata(std::string_view metadata) const {
@@ -72,7 +73,7 @@ bool Visibility::admits_update(std::string_view assignments,
     return is_changed(*condition) && !condition->matches(fields);
   };
   const auto hides_passage = [&](const NamedWall& wall) {
-    return std::ranges::all_of(wall.get_filter().conditions, is_changed) && wall.excludes_viewer(*viewer_) &&
+    return std::ranges::all_of(wall.get_filter().conditions, is_changed) && is_excluded_by(wall) &&
            wall.get_filter().matches(fields);
   };
   return std::ranges::none_of(requirements_, is_violated) &&
@@ -101,12 +102,14 @@ Restriction::Effect Visibility::find_effect(size_t field_index, std::string_view
   }
   Effect effect = Effect::kNone;
   walls_->has_anchored_wall(
-      walls_->get_anchor_fields()[field_index - long_denials_.size()], attribute, [&](const NamedWall& wall) {
-        if (wall.excludes_viewer(*viewer_)) {
+      walls_->get_anchor_fields()[field_index - long_denials_.size()], attribute,
+      [&](const NamedWall& wall) {
+        if (is_excluded_by(wall)) {
           effect = wall.get_filter().conditions.size() == 1 ? Effect::kHides : Effect::kDependsOnPassage;
         }
         return effect == Effect::kHides;
-      });
+      },
+      principal_mask_);
   return effect;
 }
 

@@ -21,6 +21,12 @@ class Visibility final : public Restriction, public std::enable_shared_from_this
   const Viewer& get_viewer() const { return *viewer_; }
   const WallIndex& get_walls() const { return *walls_; }
 
+  // False for a deleted wall.
+  bool is_excluded_by(const NamedWall& wall) const {
+    return (wall.get_principal_mask() & principal_mask_) == 0 ? wall.is_allow_only() && !viewer_->is_admin
+                                                              : wall.excludes_viewer(*viewer_);
+  }
+
   // metadata has the form of Passage::metadata.
   bool admits_metadata(std::string_view metadata) const;
   // Whether a visible passage stays so if the fields, which are from encode_field(), get the values in
@@ -37,6 +43,7 @@ class Visibility final : public Restriction, public std::enable_shared_from_this
  private:
   const std::shared_ptr<const Viewer> viewer_;
   const WallIndexPointer walls_;
+  const uint64_t principal_mask_;
   bool hides_everything_ = false;
   // Conditions that the filter index can use. A visible passage satisfies each.
   std::vector<const Condition*> requirements_;

@@ -2,7 +2,7 @@
 
 #include "access/file_line.h"
 #include "access/stored_wall_values.h"
-#include "access/wall_reference.h"
+#include "access/wall_expansion.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/passage.h"

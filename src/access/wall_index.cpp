@@ -101,7 +101,7 @@ void WallIndex::update_entries(const IndexedWall& indexed, int change) {
     }
   }
   if (indexed.anchor != nullptr) {
-    update_anchor({wall, indexed.anchor}, change);
+    update_anchor({wall, indexed.anchor, wall->get_principal_mask(), wall->is_allow_only()}, change);
     return;
   }
   update_vector(unanchored_walls_, wall, change);
@@ -195,7 +195,7 @@ std::vector<const NamedWall*> WallIndex::list_unanchored_walls(const Viewer& vie
 }
 
 bool WallIndex::has_anchored_wall(const AnchorField& field, std::string_view attribute,
-                                  WallPredicate predicate) const {
+                                  WallPredicate predicate, std::optional<uint64_t> principal_mask) const {
   const auto first_byte = static_cast<uint8_t>(attribute.empty() ? 0 : attribute.front());
   for (uint64_t lengths = field.prefix_lengths[first_byte % field.prefix_lengths.size()];
        lengths != 0 && std::cmp_less_equal(std::countr_zero(lengths), attribute.size());
@@ -203,8 +203,10 @@ bool WallIndex::has_anchored_wall(const AnchorField& field, std::string_view att
     const auto* anchors =
         anchors_.find_value(hash_bytes(attribute.substr(0, std::countr_zero(lengths)), field.seed));
     if (anchors != nullptr && std::ranges::any_of(*anchors, [&](const Anchor& anchor) {
-          return anchor.condition->matches_attribute(attribute) && anchor.condition->fields == field.fields &&
-                 predicate(*anchor.wall);
+          const bool admits_principals =
+              principal_mask && !anchor.is_allow_only && (anchor.principal_mask & *principal_mask) == 0;
+          return !admits_principals && anchor.condition->matches_attribute(attribute) &&
+                 anchor.condition->fields == field.fields && predicate(*anchor.wall);
         })) {
       return true;
     }

@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 
 #include "access/named_wall.h"
 #include "access/persistent_map.h"
@@ -47,8 +48,10 @@ class WallIndex {
   std::vector<const NamedWall*> list_unanchored_walls(const Viewer& viewer) const;
 
   std::span<const AnchorField> get_anchor_fields() const { return anchor_fields_; }
-  // Whether predicate holds for a wall whose anchor accepts attribute, which is in field.
-  bool has_anchored_wall(const AnchorField& field, std::string_view attribute, WallPredicate predicate) const;
+  // Whether predicate holds for a wall whose anchor accepts attribute, which is in field. With a
+  // compute_principal_mask(), it may skip the walls that admit those principals.
+  bool has_anchored_wall(const AnchorField& field, std::string_view attribute, WallPredicate predicate,
+                         std::optional<uint64_t> principal_mask = std::nullopt) const;
   // Whether predicate holds for a wall that has an anchor, and covers the passage.
   bool has_anchored_wall(std::span<const FieldAttributes> passage, WallPredicate predicate) const;
   // Whether predicate holds for any wall without an anchor.
@@ -62,6 +65,9 @@ class WallIndex {
   struct Anchor {
     const NamedWall* wall = nullptr;
     const Condition* condition = nullptr;
+    // Those of the wall, which a lookup then need not read.
+    uint64_t principal_mask = 0;
+    bool is_allow_only = false;
 
     bool operator==(const Anchor&) const = default;
   };

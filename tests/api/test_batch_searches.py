@@ -157,6 +157,15 @@ def test_groups_respect_the_filter_the_phrases_and_min_score(cluster, oracle):
     assert list_grouped_hits(answer) == rank_groups(oracle, QUERIES[0], "matter", range(20), 3, is_selected)
 
 
+def test_groups_keep_the_document_scope_of_phrases(cluster, oracle):
+    selection = {"contains": "insurance", "scope": "document"}
+    selected_ids = {passage["id"] for passage in cluster.client.list_passages(**selection)}
+    answer = cluster.client.search(QUERIES[0], k=20, collapse="matter", hits_per_group=5, **selection)
+    assert list_grouped_hits(answer) == rank_groups(
+        oracle, QUERIES[0], "matter", range(20), 5, lambda passage, _: passage["id"] in selected_ids
+    )
+
+
 def test_reranked_groups_are_those_of_their_reranked_best_hits(cluster):
     options = {"k": 5, "collapse": "document", "rerank": True}
     leaders = cluster.client.search(QUERIES[0], **options)["hits"]

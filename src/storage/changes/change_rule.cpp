@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "access/wall_reference.h"
+#include "access/wall_expansion.h"
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
 #include "common/json.h"

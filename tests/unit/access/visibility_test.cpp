@@ -6,6 +6,7 @@
 
 #include "access/stored_wall_values.h"
 #include "access/wall_definition.h"
+#include "access/wall_expansion.h"
 #include "access/wall_guard.h"
 #include "access/wall_reference.h"
 #include "access/wall_table.h"
@@ -60,24 +61,52 @@ std::string generate_metadata(std::mt19937& random) {
   return metadata + R"("other":1})";
 }
 
-bool is_admitted_by_effects(const Visibility& visibility, const Filter& filter,
-                            std::span<const FieldAttributes> fields) {
-  Restriction::Effect effect = visibility.depends_on_every_passage() ? Restriction::Effect::kDependsOnPassage
-                                                                     : Restriction::Effect::kNone;
-  for (size_t index = 0; index < visibility.get_fields().size(); ++index) {
+bool is_admitted_by_effects(const Condition& condition, std::span<const FieldAttributes> fields) {
+  using enum Restriction::Effect;
+  const Restriction* restriction = condition.restriction.get();
+  Restriction::Effect effect =
+      restriction == nullptr || restriction->depends_on_every_passage() ? kDependsOnPassage : kNone;
+  for (size_t index = 0; restriction != nullptr && index < restriction->get_fields().size(); ++index) {
     for (const auto& [field, attributes] : fields) {
       for (const std::string& attribute :
            std::span(attributes)
-               .first(visibility.get_fields()[index]->contains(field) ? attributes.size() : 0)) {
-        effect = std::max(effect, visibility.find_effect(index, attribute));
+               .first(restriction->get_fields()[index]->contains(field) ? attributes.size() : 0)) {
+        effect = std::max(effect, restriction->find_effect(index, attribute));
       }
     }
   }
+  return effect == kDependsOnPassage ? condition.matches(fields) : effect == kNone;
+}
+
+bool is_admitted_by_effects(const Filter& filter, std::span<const FieldAttributes> fields) {
   return std::ranges::all_of(filter.conditions, [&](const Condition& condition) {
-    return !condition.restriction || effect == Restriction::Effect::kDependsOnPassage
-               ? condition.matches(fields)
-               : effect == Restriction::Effect::kNone;
+    return is_admitted_by_effects(condition, fields);
   });
+}
+
+TEST(VisibilityTest, merged_walls_of_an_expansion_cover_what_they_did_apart) {
+  WallTable table;
+  std::vector<NamedWallPointer> walls;
+  for (int client = 0; client < 1000; ++client) {
+    walls.push_back(make_wall(
+        fmt::format(R"({{"name":"w{0}","filter":{{"client":["c{0}","[],{0}"]{1}}},"{2}":["group:{3}"]}})",
+                    client, client % 3 == 0 ? "" : fmt::format(R"(,"office":"o{}")", client % 3),
+                    client % 2 == 0 ? "allow_only" : "deny", client % 5)));
+  }
+  table.merge_walls(walls, {});
+  for (const char* group : {"group:0", "group:1", "group:7"}) {
+    const Visibility visibility(make_viewer({group}), table.get_index());
+    const Filter expanded = parse_expanded_filter(expand_walls(visibility)).value();
+    for (int index = 0; index < 4004; ++index) {
+      const int client = index / 4;
+      const bool is_covered = client < 1000 && (client % 3 == 0 || client % 3 == 1 + index % 2);
+      const bool is_listed = fmt::format("group:{}", client % 5) == group;
+      const std::string metadata = fmt::format(R"({{"client":"{}{}","office":"o{}"}})",
+                                               index % 4 < 2 ? "c" : "[],", client, 1 + index % 2);
+      ASSERT_EQ(expanded.matches(extract_attributes(metadata)), !is_covered || is_listed == (client % 2 == 0))
+          << group << " " << metadata;
+    }
+  }
 }
 
 TEST(VisibilityTest, every_form_agrees_with_a_test_of_each_wall_while_walls_change) {
@@ -127,7 +156,8 @@ TEST(VisibilityTest, every_form_agrees_with_a_test_of_each_wall_while_walls_chan
         ++outcome_counts[is_visible ? 1 : 0];
         ASSERT_TRUE(is_visible || !reference.empty());
         ASSERT_EQ(visibility->admits_metadata(metadata), is_visible);
-        ASSERT_EQ(is_admitted_by_effects(*visibility, restricted, fields), is_visible);
+        ASSERT_EQ(is_admitted_by_effects(restricted, fields), is_visible);
+        ASSERT_EQ(is_admitted_by_effects(expanded, fields), is_visible);
         ASSERT_EQ(expanded.matches(fields), is_visible);
       }
     }

@@ -1,0 +1,101 @@
+#include "access/wall_expansion.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "common/concurrency/mutex.h"
+#include "common/hash.h"
+#include "common/json.h"
+
+namespace driftless {
+namespace {
+
+namespace json = boost::json;
+
+// Walls that differ only in a list of values are merged into this many filters of each kind. Most of those
+// are the same for other callers and after the change of a wall, so a node has compiled them already.
+constexpr uint32_t kChunkCount = 64;
+
+// Thread-safe.
+class CompiledWallCache {
+ public:
+  NamedWallPointer compile_wall(std::string filter) {
+    if (const MutexLock lock(mutex_); walls_.contains(filter)) {
+      return walls_.at(filter);
+    }
+    proto::WallRecord record;
+    record.set_name(compute_sha256(filter));
+    record.set_filter(std::move(filter));
+    record.set_is_allow_only(true);
+    auto wall = std::make_shared<const NamedWall>(std::move(record));
+    const MutexLock lock(mutex_);
+    filter_bytes_ += wall->get_record().filter().size();
+    if (filter_bytes_ > kMaxFilterBytes) {
+      walls_.clear();
+      filter_bytes_ = 0;
+    }
+    walls_.try_emplace(wall->get_record().filter(), wall);
+    return wall;
+  }
+
+ private:
+  // A compiled filter takes about 20 times its text.
+  static constexpr size_t kMaxFilterBytes = size_t{1} << 20;
+
+  Mutex mutex_;
+  absl::flat_hash_map<std::string_view, NamedWallPointer> walls_ GUARDED_BY(mutex_);  // By their filters.
+  size_t filter_bytes_ GUARDED_BY(mutex_) = 0;
+};
+
+// Its line is a JSON list of the filters that cover the hidden passages.
+class ExpandedWallSource final : public RestrictionSource {
+ public:
+  bool is_ready(std::string_view /*line*/) const override { return false; }
+
+  Status add_restriction(std::string_view line, Filter& filter) const override {
+    static CompiledWallCache cache;
+    const Result<json::value> filters = parse_json(line.substr(1));
+    DRIFTLESS_RETURN_IF_ERROR(filters);
+    const auto walls = std::make_shared<WallIndex>();
+    for (const json::value& covering_filter : view_elements(*filters)) {
+      walls->store_wall(cache.compile_wall(format_json(covering_filter)));
+    }
+    std::make_shared<const Visibility>(std::make_shared<const Viewer>(), walls)->restrict_filter(filter);
+    return {};
+  }
+};
+
+}  // namespace
+
+std::string expand_walls(const Visibility& visibility) {
+  // By the text around the values, and the number of the chunk.
+  absl::flat_hash_map<std::tuple<std::string_view, std::string_view, uint32_t>, std::vector<std::string_view>>
+      chunks;
+  visibility.get_walls().visit_records([&](const NamedWall& wall) {
+    if (visibility.is_excluded_by(wall)) {
+      const auto& [prefix, values, suffix] = wall.get_filter_parts();
+      const uint32_t chunk = hash_bytes(values) % kChunkCount + (wall.is_allow_only() ? kChunkCount : 0);
+      chunks[{prefix, suffix, chunk}].push_back(values);
+    }
+  });
+  std::vector<std::string> filters;
+  for (auto& [key, values] : chunks) {
+    std::ranges::sort(values);
+    values.erase(std::ranges::unique(values).begin(), values.end());
+    std::erase(values, "");
+    filters.push_back(fmt::format("{}{}{}", std::get<0>(key), fmt::join(values, ","), std::get<1>(key)));
+  }
+  std::ranges::sort(filters);
+  const std::shared_ptr<const KeyWall>& key_wall = visibility.get_viewer().key_wall;
+  return (filters.empty() ? "" : fmt::format("{}[{}]\n", kRestrictionMark, fmt::join(filters, ","))) +
+         (key_wall ? key_wall->get_filter_text() : "");
+}
+
+Result<Filter> parse_expanded_filter(std::string_view text) {
+  const ExpandedWallSource source;
+  return parse_filter_text(text, &source);
+}
+
+}  // namespace driftless

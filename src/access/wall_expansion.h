@@ -1,0 +1,14 @@
+// A caller's walls as a restriction line that holds their values. A log entry needs this form, because it has
+// to mean the same on every replica and at any later time.
+#pragma once
+
+#include "access/visibility.h"
+
+namespace driftless {
+
+// Returns a filter that holds the walls which exclude the viewer.
+std::string expand_walls(const Visibility& visibility);
+// parse_filter_text() for a text that may have such a part. Thread-safe.
+[[nodiscard]] Result<Filter> parse_expanded_filter(std::string_view text);
+
+}  // namespace driftless
