@@ -51,6 +51,9 @@ of 200 queries, or of 20 with `collapse`. One client sent them one after another
 | 300 documents | 3.95 | 3.42 | 260,040 |
 | With 3 hits each | 18.1 | 23.9 | 745,695 |
 
+With 200,000 passages in 400 shards on two nodes, all servers took 2.7 ms for k=10, 0.85 ms through `/v1/searches`, and 0.44 ms with `id` and `score` there. Three hits each made 10 documents
+cost 6.5 ms instead of 2.9, and 300 matters 134 ms instead of 14.
+
 ## Next steps
 
 - The first step of `hits_per_group` reads and checks texts that the second reads again. Only hits without the field need them.

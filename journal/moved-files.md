@@ -52,6 +52,8 @@ document with a later wall has lost its file.
 
 A source without a later wall costs a sync nothing more, and another load one listing, which the gateway skips in a cluster without walls. With a later
 wall, the files are hashed before the first write. A sync completes the unchanged ones in that pass, so it hashes only changed files twice.
+A sync of 30,000 unchanged files in 400 shards, one with a later wall, took 6.6, 6.4 and 6.4 s, against 7.1, 6.5 and 6.3 s without the check, on three cores of a busy machine.
+The listing grows with the source, so a small load without `--sync` into a source of millions takes as long as a sync's listing. So does the check for a walled key, within one request.
 
 The whole load stops, and not only its new files, because a renamed file can also take the name of an open document. A file that is edited in place does not
 stop it: the gateway refuses that one amendment. A walled key cannot be told which hidden documents exist, so it is refused for the whole source.
