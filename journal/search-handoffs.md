@@ -96,7 +96,8 @@ A search took 2.5 core-ms at 6,000/s: 1.2 in scans, 0.55 on the nodes' loops, an
 
 ## Next steps
 
-- **The target of 0.13 ms on one shard is out of reach while every hit is embedded again.** That alone takes about 0.16 ms.
+- **The target of 0.13 ms on one shard is out of reach while every hit is embedded again.** At 4,000/s on two cores of a busy Xeon, with GCC and plain HTTP, a search took 0.30, 0.29 and 0.32 ms. About half is the embedder, and outside it only `memmove` and the kernel exceed about 1%.
+  So two gateway cores cannot reach 12,000 searches/s either.
 - At 32 groups, 58% of the search loop is bytes: 9% receiving, 34% TLS before the change above, and 15% copying and freeing texts. Nine texts in ten lose the merge. A reply whose texts follow its protobuf message would let the
   gateway copy only those that precede the round's k-th hit so far.
 - A node's loop spends a quarter of its time on a snapshot for each shard and request, when it has 100 shards.
