@@ -138,7 +138,7 @@ class PythonInterface:
     def __init__(self, url: str) -> None:
         self._client = Client(url)
 
-    def count_passages(self, conditions: Conditions, **options: str) -> int:
+    def count_passages(self, conditions: Conditions, **options: Any) -> int:
         if group_field := options.pop("group_by", None):
             return len(self._client.count_groups(group_field, conditions, **options))
         return self._client.count_passages(conditions, **options)
