@@ -108,13 +108,13 @@ def record_history(settings, administrator, run_fault_round, metrics_urls, durat
     return violations + join_processes(start_processes(run_final_process, settings, CLIENT_PROCESS_COUNT))
 
 
-def check_history(directory, distances, shard_count):
+def check_history(directory, distances, shard_count, max_split_count):
     gc.disable()  # The records hold millions of objects and no cycles.
     records = []
     for path in directory.glob("*.record.gz"):
         with gzip.open(path, "rt") as lines:
             records.extend(map(json.loads, lines))
-    checker = Checker(distances, shard_count)
+    checker = Checker(distances, shard_count, max_split_count)
     return checker.check_records(records), checker.counts
 
 
@@ -179,7 +179,9 @@ def main():
     if not arguments.gateways and not violations:
         deployment.kill_processes(deployment.names)
 
-    history_violations, counts = check_history(directory, distances, administrator.shard_count)
+    history_violations, counts = check_history(
+        directory, distances, administrator.shard_count, scenario.max_split_count
+    )
     violations += history_violations
     (directory / "violations.jsonl").write_text(
         "".join(json.dumps(violation) + "\n" for violation in violations)

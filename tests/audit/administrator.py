@@ -31,6 +31,7 @@ def is_healthy(state):
     return (
         state.get("active_controller")
         and state["shards"]
+        and not state.get("split")
         and not any(shard.get("blocked_reason") or not shard["replicas"] for shard in state["shards"])
         and all(replica["state"] == "verified" for shard in state["shards"] for replica in shard["replicas"])
     )
@@ -41,7 +42,8 @@ class Administrator:
         self.secrets = {}
         self.fault_counts = collections.Counter()
         self.pair_counts = {}
-        self.shard_count = 0
+        self.shard_count = 0  # Before any split.
+        self._shard_ids = []  # Of the last state, including the children that are being copied.
         self._client = Client(urls, generator, self.secrets)
         self._gateway_names = gateway_names
         self._generator = generator
@@ -62,7 +64,7 @@ class Administrator:
         wall = wall or (WALL if self._scenario.has_features else PLAIN_WALL)
         state = self.wait_until_healthy()
         self.shard_count = len(state["shards"])
-        space, model_path = next(iter(self._model_paths.items()))
+        space, model_path = list(self._model_paths.items())[self._scenario.first_model_index]
         if state["space"] != space:
             self._require_success("POST", "/v1/space/upgrade", model_path.read_bytes())
             self.wait_until_healthy(is_upgrade_allowed=False)
@@ -105,7 +107,7 @@ class Administrator:
         generator = self._generator
         drift = {**generator.choice(DRIFTS), "seed": generator.randint(1, 1000)}
         shard = {
-            "shard": generator.randrange(self.shard_count),
+            "shard": generator.choice(self._shard_ids),
             "stored_fraction": generator.choice(self._scenario.stored_fractions),
         }
         gateway = {"gateway": generator.choice(self._gateway_names)}
@@ -125,11 +127,22 @@ class Administrator:
             model_path = next(path for space, path in self._model_paths.items() if space != state["space"])
             self.send_fault("upgrade", "POST", "/v1/space/upgrade", model_path.read_bytes())
 
+    def start_splits(self):
+        """Request up to three more shards. Return whether the cluster has accepted that."""
+        state = self.get_state() if self._scenario.max_split_count else {}
+        shard_count = len(state.get("shards", []))
+        max_shard_count = self.shard_count + self._scenario.max_split_count
+        if not state.get("active_controller") or shard_count == max_shard_count:
+            return False
+        body = {"shard_count": min(shard_count + self._generator.randint(1, 3), max_shard_count)}
+        return self.send_fault("split", "POST", "/v1/shards/split", body)
+
     def send_fault(self, kind, method, path, body=None):
         """Send a request that other faults may make fail. Only a success counts as a fault."""
         response = self._client.send_request(method, path, body, timeout_s=3)
         detail = [path, body if isinstance(body, dict) else None, response.status, response.body.decode()]
         (self.log_fault if response.status == 200 else self.log_event)(kind, detail)
+        return response.status == 200
 
     def start_erasure(self):
         return self._require_success("POST", "/v1/erasures")["id"]
@@ -154,7 +167,12 @@ class Administrator:
 
     def get_state(self):
         response = self._client.send_request("GET", "/v1/cluster", timeout_s=3)
-        return response.parse_json() if response.status == 200 else {}
+        state = response.parse_json() if response.status == 200 else {}
+        if state.get("shards"):
+            self._shard_ids = [
+                shard["shard"] for shard in state["shards"] + state.get("auxiliary_shards", [])
+            ]
+        return state
 
     def wait_until_healthy(self, is_upgrade_allowed=True):
         """Return the cluster state once every replica has been verified for STABLE_PERIOD_S."""

@@ -6,7 +6,7 @@ from math import inf
 
 from .client import CONNECTION_LOST, NOT_SENT
 from .condition_checker import check_conditions
-from .dataset import compute_shard, list_passage_ids
+from .dataset import list_covering_shards, list_passage_ids
 from .document_checker import DocumentChecker
 from .metadata import METADATA, build_metadata, is_inside_wall
 from .recorder import is_unapplied
@@ -38,11 +38,12 @@ def list_passages(record):
 class Checker:
     """distances maps each space ID to its TextDistances. `violations` lists {kind, detail, record}."""
 
-    def __init__(self, distances, shard_count):
+    def __init__(self, distances, shard_count, max_split_count=0):
         self.violations = []
         self.counts = collections.Counter()
         self._distances = distances
         self._shard_count = shard_count
+        self._max_split_count = max_split_count
         self._writes = {}
         self._writes_by_id = {}
 
@@ -82,7 +83,9 @@ class Checker:
                 record, list_passages(record)
             )
         table = StateTable(
-            [write for writes in self._writes_by_id.values() for write in writes], self._shard_count
+            [write for writes in self._writes_by_id.values() for write in writes],
+            self._shard_count,
+            self._max_split_count,
         )
         searches = [record for record in answers if record["operation"] == "search"]
         SearchChecker(table, self._writes, self._distances, self._report).check_searches(searches)
@@ -126,6 +129,8 @@ class Checker:
             expected_statuses = {200, 403} if record["key"] == "walled" else {200}
         elif operation in ("get", "document"):
             expected_statuses = {200, 404}
+        elif operation == "export" and self._max_split_count:
+            expected_statuses = {200, 409}
         else:
             expected_statuses = {200, 409} if record.get("after") else {200}
         if status not in expected_statuses | FAILURE_STATUSES:
@@ -243,14 +248,18 @@ class Checker:
                 self._report(f"stale_{operation}", str(write), record)
         if operation == "get":
             passage = record["passage"]
-            expected = (record["id"], compute_shard(record["id"], self._shard_count), True)
-            if (passage["id"], passage["shard"], passage["space"] in self._distances) != expected:
+            if (
+                passage["id"] != record["id"]
+                or passage["shard"] not in list_covering_shards(record["id"], self._shard_count)
+                or passage["shard"] >= self._shard_count + 2 * self._max_split_count
+                or passage["space"] not in self._distances
+            ):
                 self._report("malformed_reply", "wrong id, shard or space", record)
         elif operation == "erasure":
             self._check_erasure(record)
         elif operation == "export":
             for passage_id in self._writes_by_id.keys() - {passage["id"] for passage in record["passages"]}:
-                if compute_shard(passage_id, self._shard_count) == record["shard"]:
+                if record["shard"] in list_covering_shards(passage_id, self._shard_count):
                     self._check_absence("missing_from_export", passage_id, record)
 
     def _check_document_read(self, record):

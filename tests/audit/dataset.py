@@ -19,6 +19,8 @@ DOCUMENT_PREFIX = "contracts/"
 MAX_DOCUMENT_PASSAGE_COUNT = 12
 # A paragraph above this size becomes one passage of its document.
 MIN_PARAGRAPH_BYTES = 200
+# An audit splits each of the first shards into at most 2 ** MAX_SPLIT_DEPTH.
+MAX_SPLIT_DEPTH = 6
 
 
 def find_document_id(passage_id):
@@ -29,16 +31,22 @@ def list_passage_ids(document_id):
     return [f"{document_id}#{index}" for index in range(MAX_DOCUMENT_PASSAGE_COUNT)]
 
 
-def compute_shard(passage_id, shard_count):
-    """Return the jump consistent hash of the XXH3-64 of the passage's document, or else of passage_id."""
+def list_covering_shards(passage_id, shard_count):
+    """Return the shard of passage_id among the cluster's first shard_count, and then after each split.
+
+    The first is the jump consistent hash of the XXH3-64 of the passage's document, or else of passage_id.
+    """
     match = re.fullmatch(r"(.+)#(0|[1-9][0-9]{0,5})", passage_id, re.DOTALL)
     key = xxhash.xxh3_64_intdigest((match[1] if match and int(match[2]) < 131072 else passage_id).encode())
-    shard, next_shard = -1, 0
+    routing_hash, shard, next_shard = key, -1, 0
     while next_shard < shard_count:
         shard = next_shard
         key = (key * 2862933555777941757 + 1) % 2**64
         next_shard = int((shard + 1) * (2**31 / ((key >> 33) + 1)))
-    return shard
+    shards = [shard]
+    for depth in range(MAX_SPLIT_DEPTH):
+        shards.append(shard_count + 2 * shards[-1] + (routing_hash >> 63 - depth & 1))
+    return shards
 
 
 def generate_ids(id_count):

@@ -9,6 +9,7 @@ from support.network import LOOPBACK_SETUP, Host, run_script
 from support.waiting import wait_until
 
 RPC_PORT, HTTP_PORT, ETCD_CLIENT_PORT, ETCD_PEER_PORT = 13000, 13001, 13002, 13003
+EXIT_TIMEOUT_S = 60
 # They have hosts and directories of their own, and the --name of the first process of their role.
 LEFTOVER_NAMES = ["controller-leftover", "node-leftover", "gateway-leftover"]
 
@@ -25,6 +26,7 @@ class Deployment:
         run_script(LOOPBACK_SETUP + "echo 1 > /proc/sys/net/ipv4/ip_forward")
         self._scenario = scenario
         self.has_zones = scenario.has_zones
+        self.has_handovers = scenario.has_handovers
         self._process_counts = {"etcd": 3, "controller": 2, "node": scenario.node_count, "gateway": 3}
         self.names = [name for role in self._process_counts for name in self.list_names(role)]
         self.directory = directory
@@ -73,6 +75,21 @@ class Deployment:
         self.send_signal(names, signal.SIGKILL)
         for name in self._processes.keys() & names:
             self._processes.pop(name).wait()
+
+    def terminate_processes(self, names):
+        """Send SIGTERM, and require a clean exit."""
+        self.require_no_crash()
+        self.send_signal(names, signal.SIGTERM)
+        self.send_signal(names, signal.SIGCONT)
+        for name in self._processes.keys() & names:
+            try:
+                exit_code = self._processes[name].wait(EXIT_TIMEOUT_S)
+            except subprocess.TimeoutExpired:
+                raise AssertionError(f"{name} still runs {EXIT_TIMEOUT_S} s after SIGTERM") from None
+            del self._processes[name]
+            # A process that has just started has no signal handler yet.
+            if exit_code not in (0, -signal.SIGTERM):
+                raise AssertionError(f"{name} exited with code {exit_code} after SIGTERM")
 
     def send_signal(self, names, signal_number):
         for name in self._processes.keys() & names:

@@ -9,6 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 FAULT_PERIOD_S = 12
 # One round in this many restores etcd instead of losing a disk. The fault model excludes both at once.
 RESTORE_ROUND_INTERVAL = 3
+# About the duration of a small shard's split, so that a fault can hit each of its stages.
+MAX_SPLIT_FAULT_DELAY_S = 1
+SUSPENSION_COUNT = 10
 
 
 class FaultInjector:
@@ -52,12 +55,16 @@ class FaultInjector:
             lambda: deployment.start_processes(deployment.names): 6,
             lambda: deployment.set_cut_links(set()): 2,
         }
+        if deployment.has_handovers:
+            actions |= {self._terminate_nodes: 5, self._suspend_node_repeatedly: 2, self._drain_node: 2}
         restore_count = administrator.fault_counts["etcd_restore"]
         deadline = time.monotonic() + FAULT_PERIOD_S
         with ThreadPoolExecutor(1) as executor:
             api_faults = executor.submit(administrator.run_api_faults, FAULT_PERIOD_S)
             while time.monotonic() < deadline:
                 time.sleep(self._generator.uniform(0, 1.8))
+                if administrator.start_splits():
+                    time.sleep(self._generator.uniform(0, MAX_SPLIT_FAULT_DELAY_S))
                 self._generator.choices(list(actions), actions.values())[0]()
             if is_restore_round and administrator.fault_counts["etcd_restore"] == restore_count:
                 self._restore_etcd()
@@ -94,6 +101,23 @@ class FaultInjector:
         self._deployment.kill_processes(self._deployment.names)
         self._administrator.log_fault("kill_all", None)
         self._deployment.start_processes(self._deployment.names)
+
+    def _terminate_nodes(self):
+        names = self._generator.sample(self._deployment.list_names("node"), self._generator.choice([1, 1, 2]))
+        self._administrator.log_fault("terminate", names)
+        self._deployment.terminate_processes(names)
+        if self._generator.random() < 0.7:
+            self._deployment.start_processes(names)
+
+    def _suspend_node_repeatedly(self):
+        """No suspension reaches the failure timeout, so only the node's own report evicts it."""
+        names = [self._generator.choice(self._deployment.list_names("node"))]
+        self._administrator.log_fault("slow_node", names)
+        for _ in range(SUSPENSION_COUNT):
+            self._deployment.send_signal(names, signal.SIGSTOP)
+            time.sleep(self._generator.uniform(0.25, 0.5))
+            self._deployment.send_signal(names, signal.SIGCONT)
+            time.sleep(0.1)
 
     def _pause_processes(self):
         names = self._choose_processes()

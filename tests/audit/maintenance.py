@@ -10,7 +10,7 @@ import subprocess
 import time
 
 from .client_processes import open_record_file
-from .dataset import compute_shard
+from .dataset import list_covering_shards
 from .node_files import DAMAGES, damage_file, find_tags, group_files_by_kind, list_temporary_pack_times
 from .recorder import compact_passage
 
@@ -122,7 +122,7 @@ class Maintenance:
         shards = [{} for _ in range(settings.shard_count)]
         for path in sorted(directory.glob("passages-*.jsonl.gz")):
             for passage in map(json.loads, gzip.decompress(path.read_bytes()).splitlines()):
-                shard = compute_shard(passage["id"], settings.shard_count)
+                shard = list_covering_shards(passage["id"], settings.shard_count)[0]
                 if passage.get("delete"):
                     del shards[shard][passage["id"]]
                 else:

@@ -167,6 +167,11 @@ class Recorder:
         request = {"query": query, "k": k, "filter": filter_index, "options": options, "after": after}
         return self._record("search", response, key, **request, reply=reply)
 
+    def read_cluster_state(self):
+        """Return None after a failure. It is not recorded."""
+        response = self._client.send_request("GET", "/v1/cluster", timeout_s=self._export_timeout_s)
+        return response.parse_json() if response.status == 200 else None
+
     def send_export(self, shard):
         """Read all pages of shard, as a backup does. The record spans them all."""
         passages, parameters, start = {}, {"shard": shard}, None

@@ -31,6 +31,12 @@ class Scenario:
     has_leftovers: bool = False
     # Puts process I of each role in zone I mod 3, makes faults hit whole zones, and adds drains and rebuilds.
     has_zones: bool = False
+    # Up to this many shards split, each shortly before a fault.
+    max_split_count: int = 0
+    # Adds SIGTERM, repeated suspensions and more drains, after which nodes give up their shards.
+    has_handovers: bool = False
+    # The cluster starts with this one of dataset.fit_models(). Only the last has layouts and a search sample.
+    first_model_index: int = 0
 
 
 SCENARIOS = {
@@ -56,6 +62,30 @@ SCENARIOS = {
     ),
 }
 SCENARIOS["features"] = replace(SCENARIOS["fetched"], has_features=True, has_leftovers=True)
+# A model upgrade and a split exclude each other, so upgrades are rare.
+SCENARIOS["splits"] = replace(
+    SCENARIOS["features"],
+    shard_count=2,
+    id_count=12_000,
+    gateway_arguments=("--sample-share=0.2",),
+    upgrade_probability=0.1,
+    max_split_count=46,
+    has_handovers=True,
+    first_model_index=1,
+)
+# Each node has about 10 shards in its layouts, and single ones drift, leave and return.
+SCENARIOS["handovers"] = Scenario(
+    shard_count=20,
+    node_count=6,
+    id_count=100_000,
+    text_count=30_000,
+    gateway_arguments=("--sample-share=0.05",),
+    upgrade_probability=0,
+    has_layouts=True,
+    has_zones=True,
+    has_handovers=True,
+    first_model_index=1,
+)
 SCENARIOS["large_features"] = replace(SCENARIOS["large"], has_features=True)
 # Each shard has enough versions for a text pack.
 SCENARIOS["damage"] = Scenario(

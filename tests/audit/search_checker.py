@@ -105,15 +105,19 @@ class SearchChecker:
         reply = record["reply"]
         shards = reply["shards"]
         excluded = {entry["shard"] for entry in shards["excluded"]}
+        split_count = shards["total"] - self._table.shard_count
         if (
-            shards["total"] != self._table.shard_count
-            or shards["searched"] + len(excluded) != self._table.shard_count
+            not 0 <= split_count <= self._table.max_split_count
+            or shards["searched"] + len(excluded) != shards["total"]
+            or not all(0 <= shard - split_count < shards["total"] for shard in excluded)
             or reply["partial"] != bool(excluded)
             or not {entry["reason"] for entry in shards["excluded"]} <= EXCLUSION_REASONS
             or (excluded and not record["options"].get("allow_partial", True))
         ):
             return "invalid_shard_report", str(shards)
-        if any(self._table.shards[hit["id"]] in excluded for hit in reply["hits"]):
+        if self._table.is_in_shards(
+            [self._table.id_ranks[hit["id"]] for hit in reply["hits"]], excluded
+        ).any():
             return "hit_from_excluded_shard", str(shards)
         return None
 
@@ -172,8 +176,8 @@ class SearchChecker:
             return visible_counts[np.searchsorted(visible_ids, ids)]
 
         is_eligible = is_visible & (states["text"] >= 0) & metadata_mask[states["metadata"]]
-        for entry in reply["shards"]["excluded"]:
-            is_eligible &= states["shard"] != entry["shard"]
+        excluded_shards = [entry["shard"] for entry in reply["shards"]["excluded"]]
+        is_eligible &= ~self._table.is_in_shards(states["id"], excluded_shards)
         distances = text_distances[states["text"]]
         is_eligible &= distances <= distance_limit
         ids, texts = states["id"][is_eligible], states["text"][is_eligible]

@@ -2,12 +2,11 @@
 
 import numpy as np
 
-from .dataset import compute_shard
+from .dataset import list_covering_shards
 from .metadata import COLLAPSE_KEYS, FILTERS, METADATA, is_inside_wall
 
 STATE_TYPE = [
     ("id", "i8"),
-    ("shard", "i8"),
     ("text", "i8"),
     ("metadata", "i8"),
     ("from", "f8"),
@@ -31,13 +30,14 @@ def number_values(values):
 class StateTable:
     """writes have their final visibility bounds. An ID is its rank in `ids`, and a delete has the text -1."""
 
-    def __init__(self, writes, shard_count):
+    def __init__(self, writes, shard_count, max_split_count):
         self.ids = sorted({write.id for write in writes}, key=str.encode)
         self.id_ranks = {passage_id: rank for rank, passage_id in enumerate(self.ids)}
-        self.shards = {passage_id: compute_shard(passage_id, shard_count) for passage_id in self.ids}
+        self._covering_shards = np.array([list_covering_shards(each, shard_count) for each in self.ids])
         self.shard_count = shard_count
+        self.max_split_count = max_split_count
         rows = [
-            (self.id_ranks[write.id], self.shards[write.id], -1 if write.text is None else write.text)
+            (self.id_ranks[write.id], -1 if write.text is None else write.text)
             + (write.metadata, write.visible_from, write.visible_until)
             for write in writes
         ]
@@ -48,6 +48,12 @@ class StateTable:
         self.by_text = {name: states[name][order] for name in ("text", "id", "metadata")}
         self._document_groups = number_values(each.rpartition("#")[0] or None for each in self.ids)
         self._groups = {field: number_values(map(key, METADATA)) for field, key in COLLAPSE_KEYS.items()}
+
+    def is_in_shards(self, id_ranks, shards):
+        """Return, for each of id_ranks, whether one of shards holds or has held its key."""
+        if not shards or not len(id_ranks):
+            return np.zeros(len(id_ranks), dtype=bool)
+        return np.isin(self._covering_shards[id_ranks], list(shards)).any(axis=1)
 
     def get_groups(self, field, id_ranks, metadata_indexes):
         """Return equal integers for the states that collapse by field, and 0 for those that count singly."""

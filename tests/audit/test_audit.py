@@ -5,7 +5,7 @@ import pytest
 from support.scoring import CodeMatrix, Query
 
 from .checker import Checker
-from .dataset import TextDistances, compute_shard
+from .dataset import TextDistances, list_covering_shards
 from .metadata import build_metadata
 from .recorder import MUST_BE_ABSENT, build_document_lines
 from .workload import HIDDEN_METADATA_INDEX, VISIBLE_METADATA_INDEX
@@ -29,7 +29,7 @@ def build_passage(tag):
     metadata, distance = build_metadata(build_line(tag)["metadata"], tag), TEXTS[tag] ** 2
     passage = {"id": tag[0], "text": TEXTS[tag], "metadata": metadata, "version": int(tag[1])}
     passage.update(distance=distance, score=1 - distance / (2 * 127**2), copy_count=1)
-    return {**passage, "shard": compute_shard(tag[0], SHARD_COUNT), "space": "old"}
+    return {**passage, "shard": list_covering_shards(tag[0], SHARD_COUNT)[0], "space": "old"}
 
 
 def build_record(operation, start, status=200, key="admin", **fields):
@@ -92,12 +92,35 @@ def build_history():
     ]
 
 
-def check_history(records):
-    return {violation["kind"] for violation in Checker(DISTANCES, SHARD_COUNT).check_records(records)}
+def check_history(records, max_split_count=0):
+    checker = Checker(DISTANCES, SHARD_COUNT, max_split_count)
+    return {violation["kind"] for violation in checker.check_records(records)}
 
 
 def test_correct_history_passes():
     assert check_history(build_history()) == set()
+
+
+def build_split_search(tags, excluded_shard):
+    """Both of the first shards have been split."""
+    shards = {"total": 4, "searched": 3, "excluded": [{"shard": excluded_shard, "reason": "drifted"}]}
+    return build_search(20, tags, {"k": 10}, [excluded_shard], shards=shards, next_cursor=None)
+
+
+def test_partial_answer_may_lack_only_the_passages_of_the_excluded_child():
+    tags = ["e5", "c3", "d4", "a6"]
+    shards = {tag: list_covering_shards(tag[0], SHARD_COUNT) for tag in tags}
+    parent, child = shards["e5"][:2]
+    remaining_tags = " ".join(tag for tag in tags if shards[tag][1] != child)
+    for record, max_split_count, expected_kinds in [
+        (build_split_search(remaining_tags, child), 2, set()),
+        (build_split_search(remaining_tags, child), 1, {"invalid_shard_report"}),
+        (build_split_search(remaining_tags, parent), 2, {"invalid_shard_report"}),
+        (build_split_search(" ".join(tags), child), 2, {"hit_from_excluded_shard"}),
+        (build_split_search("", child ^ 1), 2, {"missing_hit"}),
+        (build_record("export", 20, shard=child, passages=[]), 2, {"missing_from_export"}),
+    ]:
+        assert check_history([*build_history(), record], max_split_count) == expected_kinds
 
 
 @pytest.mark.parametrize(
@@ -115,7 +138,7 @@ def test_correct_history_passes():
         ("invalid_shard_report", build_search(20, "e5", excluded_shards=[0], partial=False)),
         (
             "hit_from_excluded_shard",
-            build_search(20, "e5", excluded_shards=[compute_shard("e", SHARD_COUNT)]),
+            build_search(20, "e5", excluded_shards=[list_covering_shards("e", SHARD_COUNT)[0]]),
         ),
         ("hit_outside_filter", build_search(20, "e5", {"filter": 1})),
         ("wrong_copy_count", build_search(20, "e5 c3", {"options": {"collapse": True}})),
@@ -128,7 +151,7 @@ def test_correct_history_passes():
         ("unexpected_status", build_get(20, "c", "c3", key="revoked")),
         (
             "missing_from_export",
-            build_record("export", 20, shard=compute_shard("c", SHARD_COUNT), passages=[]),
+            build_record("export", 20, shard=list_covering_shards("c", SHARD_COUNT)[0], passages=[]),
         ),
     ],
 )

@@ -110,7 +110,7 @@ class Worker:
         while not stop_event.is_set():
             choice = self._generator.random()
             if choice < 20 / len(self._settings.ids):  # An export's cost grows with the number of IDs.
-                self._recorder.send_export(self._generator.randrange(self._settings.shard_count))
+                self._recorder.send_export(self._generator.choice(self._list_shard_ids(with_auxiliary=True)))
             elif choice < 0.03:
                 self._recorder.send_get(self._choose_id(), self._generator.choice(["revoked", "anonymous"]))
             elif choice < 0.4:
@@ -118,6 +118,13 @@ class Worker:
             else:
                 self._search_randomly(self._choose_text())
             time.sleep(self._settings.scenario.think_time_s)
+
+    def _list_shard_ids(self, with_auxiliary):
+        """An export of an auxiliary shard, which is split or still being copied, must fail or be complete."""
+        state = self._recorder.read_cluster_state() if self._settings.scenario.max_split_count else None
+        if not state:
+            return range(self._settings.shard_count)
+        return [shard["shard"] for shard in state["shards"] + state["auxiliary_shards"] * with_auxiliary]
 
     def resolve_pending_writes(self, deadline=math.inf):
         deadline = min(deadline, time.monotonic() + FINAL_TIMEOUT_S)
@@ -133,7 +140,7 @@ class Worker:
         requests = [(send_get, passage_id) for passage_id in ids[worker_index::worker_count]]
         requests += [
             (self._recorder.send_export, shard)
-            for shard in range(worker_index, self._settings.shard_count, worker_count)
+            for shard in self._list_shard_ids(with_auxiliary=False)[worker_index::worker_count]
         ]
         requests += [
             (send_search, query, 20, 0, {"allow_partial": False})

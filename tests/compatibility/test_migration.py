@@ -98,6 +98,17 @@ def test_cluster_up_migrates_while_reads_stay_exact(release, stopped_cluster):
     assert "different passages" not in "".join(map(cluster.read_log, cluster.list_names("node")))
 
 
+def test_migrated_shards_split(release, stopped_cluster):
+    stopped_cluster.start_all()
+    admin = connect(stopped_cluster, release.secrets["admin"])
+    versions = {passage["id"]: passage["version"] for passage in admin.list_passages()}
+    stopped_cluster.run_command(
+        "shards", "split", "--to", 2 * SHARD_COUNT, "--wait", "--api-key", release.secrets["admin"]
+    )
+    release.check_cluster(stopped_cluster)
+    assert {passage["id"]: passage["version"] for passage in admin.list_passages()} == versions
+
+
 def test_migrated_documents_accept_changes(release, stopped_cluster):
     stopped_cluster.start_all()
     admin = connect(stopped_cluster, release.secrets["admin"])

@@ -31,6 +31,15 @@ SCENARIO = Scenario(shard_count=6, think_time_s=0.03, upgrade_probability=0.3, m
 SCENARIOS = {
     "direct": SCENARIO,
     "fetched": replace(SCENARIO, gateway_arguments=("--max-spare-texts=0",), has_restores=True),
+    "splits": replace(
+        SCENARIO,
+        shard_count=1,
+        upgrade_probability=0.1,
+        has_restores=True,
+        max_split_count=31,
+        has_handovers=True,
+        first_model_index=1,
+    ),
 }
 # Each list is a process, and each element a thread: its method of Worker, and whether it uses the long group.
 CLIENT_PROCESSES = [

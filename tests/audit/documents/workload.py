@@ -11,7 +11,7 @@ import time
 from urllib.parse import quote, urlencode
 
 from ..client import NOT_SENT, Client
-from ..dataset import compute_shard
+from ..dataset import list_covering_shards
 from .dataset import (
     DOCUMENT_IDS,
     GROUPS,
@@ -229,7 +229,7 @@ class Worker:
             name
             for name in record["documents"]
             if (is_complete or name in hit_documents)
-            and compute_shard(f"{name}#0", self._settings.scenario.shard_count) not in excluded
+            and excluded.isdisjoint(list_covering_shards(f"{name}#0", self._settings.scenario.shard_count))
         ]
         operation = "partial_search" if excluded else "search"
         self._record_passages(reply["hits"], operation=operation, is_complete=is_complete, **record, **times)

@@ -8,6 +8,7 @@ import random
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -24,6 +25,7 @@ from .checker import check_records
 from .workload import LAWYERS, MATTERS, Worker
 
 SCENARIO = Scenario(shard_count=4, upgrade_probability=0, max_drift_interval_s=12, has_restores=True)
+SCENARIOS = {"direct": SCENARIO, "splits": replace(SCENARIO, shard_count=1, max_split_count=31)}
 # The method of Worker that each thread runs, and its argument.
 CLIENT_THREADS = [
     *(("run_wall_changes", matter) for matter in MATTERS),
@@ -37,6 +39,7 @@ def parse_arguments():
     parser.add_argument(
         "--output-directory", type=Path, required=True, help="a new directory for records and logs"
     )
+    parser.add_argument("--scenario", choices=SCENARIOS, default="direct")
     parser.add_argument("--seed", type=int, default=1, help="fixes the random choices, not the timing")
     parser.add_argument("--round-count", type=int, default=20, help="every third round restores etcd")
     parser.add_argument("--binary", default=os.environ.get("DRIFTLESS_BINARY", "build/driftless"))
@@ -76,13 +79,14 @@ def main():
         )
     directory = arguments.output_directory.resolve()
     directory.mkdir(parents=True)
-    texts = generate_texts(arguments.seed, SCENARIO.text_count)
+    scenario = SCENARIOS[arguments.scenario]
+    texts = generate_texts(arguments.seed, scenario.text_count)
     model_paths, _ = fit_models(arguments.binary, texts, directory, False)
-    deployment = Deployment(arguments.binary, directory, SCENARIO)
+    deployment = Deployment(arguments.binary, directory, scenario)
     with open(directory / "faults.jsonl", "w") as log_file:
         generator, gateway_names = random.Random(arguments.seed), deployment.list_names("gateway")
         administrator = Administrator(
-            deployment.urls, gateway_names, generator, model_paths, log_file, SCENARIO
+            deployment.urls, gateway_names, generator, model_paths, log_file, scenario
         )
         administrator.prepare_cluster(
             dict.fromkeys(["matter", "kind"], "keyword"), {"deny": {"matter": "other"}}

@@ -44,17 +44,26 @@ def test_checker_reports_only_what_an_acknowledged_change_forbids(record, expect
     assert [violation["kind"] for violation in check_records([*CHANGES, record])[0]] == expected_kinds
 
 
-def test_acknowledged_change_binds_every_route_under_faults(tmp_path):
+def run_audit(directory, *arguments):
+    """Require that it finds no violation, and return its summary."""
     if error := find_isolation_error():
         pytest.fail(error)
-    directory = tmp_path / "audit"
     command = [sys.executable, "-m", "audit.walls", "--output-directory", directory, "--binary", BINARY]
     environment = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])}
-    subprocess.run([*command, "--seed=1", "--round-count=3"], env=environment)
+    subprocess.run([*command, "--seed=1", *arguments], env=environment)
     assert (directory / "violations.jsonl").read_text() == ""
-    summary = json.loads((directory / "summary.json").read_text())
+    return json.loads((directory / "summary.json").read_text())
+
+
+def test_acknowledged_change_binds_every_route_under_faults(tmp_path):
+    summary = run_audit(tmp_path / "audit", "--round-count=3")
     routes = list_reads("alpha") | list_writes("alpha", 0)
     assert {f"{state}_{route}" for state in ("open", "closed") for route in routes} <= summary[
         "counts"
     ].keys()
     assert summary["faults"]["etcd_restore"]
+
+
+def test_acknowledged_change_binds_while_shards_split_under_faults(tmp_path):
+    summary = run_audit(tmp_path / "audit", "--scenario=splits", "--round-count=1")
+    assert summary["faults"]["split"] and summary["counts"]["wall_changes"]
