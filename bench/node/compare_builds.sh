@@ -131,9 +131,9 @@ case $action in
     ;;
   check)
     select_cluster "$1"
-    for log in "$directory"/answers.*; do
-      "$binary" bench check "${corpus[@]}" --model "$directory/model" --answer-log "$log" 2>>"$directory/client.log"
-    done | jq -s -r '"checked=\(map(.check.checked) | add) wrong=\(map(.check.wrong) | add)"'
+    logs=("$directory"/answers.*)
+    "$binary" bench check "${corpus[@]}" --model "$directory/model" "${logs[@]/#/--answer-log=}" 2>>"$directory/client.log" |
+      jq -r --arg directory "$directory" '"\($directory): checked=\(.check.checked) wrong=\(.check.wrong)"'
     ;;
   down)
     select_cluster "$1"
