@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Compares the processor time per search of a running cluster with that of a FAISS IVF index, in turn.
 
-The cluster is from `bench/node/compare_builds.sh load`. FAISS (`pip install faiss-cpu`) gets the format 2 codes of
+The cluster is from `bench/node/compare_builds.sh load`. FAISS gets the format 2 codes of
 the same corpus and of mixed queries, from `driftless model embed`. It runs in this process, and returns no texts.
 Each measurement is printed as one JSON object.
 """
@@ -14,22 +14,32 @@ import time
 from pathlib import Path
 from typing import Any
 
-import faiss  # type: ignore[import-not-found]
+import faiss  # type: ignore[import]
 import numpy as np
 
 DIMENSION_COUNT = 128
 HIT_COUNT = 10
+LIST_COUNT = 4096
 RECALL_QUERY_COUNT = 1000
 TRAINING_ROW_COUNT = 250_000
 
 
 def read_codes(path: Path) -> Any:
-    return np.fromfile(path, np.int8).reshape(-1, DIMENSION_COUNT).astype(np.float32)
+    """The components are shifted to 0 to 255, which changes no distance."""
+    return np.fromfile(path, np.int8).reshape(-1, DIMENSION_COUNT).astype(np.float32) + 128
 
 
 def build_index(vectors: Any) -> Any:
-    index = faiss.index_factory(DIMENSION_COUNT, "IVF4096,SQ8_direct_signed")
-    index.by_residual = False  # Residuals are not integers, so the lossless quantizer would truncate them.
+    # Residuals are not integers, so the lossless quantizer would truncate them.
+    encodes_residuals = False
+    index = faiss.IndexIVFScalarQuantizer(
+        faiss.IndexFlatL2(DIMENSION_COUNT),
+        DIMENSION_COUNT,
+        LIST_COUNT,
+        faiss.ScalarQuantizer.QT_8bit_direct,
+        faiss.METRIC_L2,
+        encodes_residuals,
+    )
     index.train(vectors[:TRAINING_ROW_COUNT])
     index.add(vectors)
     return index
@@ -54,14 +64,23 @@ def measure_cluster(directory: Path, in_flight_count: int, rate: int, seed: int)
     command = [(directory / "binary").read_text().strip(), "bench", "run"]
     command += (directory / "corpus_arguments").read_text().splitlines()
     command += [f"--url={(directory / 'url').read_text().strip()}", f"--model={directory / 'model'}"]
-    command += [f"--max-in-flight={in_flight_count}", f"--rate={rate}", f"--query-seed={seed}", f"--k={HIT_COUNT}"]
+    command += [
+        f"--max-in-flight={in_flight_count}",
+        f"--rate={rate}",
+        f"--query-seed={seed}",
+        f"--k={HIT_COUNT}",
+    ]
     command += ["--filter-kind=none", "--write-rate=0", "--warmup=0", "--duration=3", "--check-count=30"]
     command += [f"--answer-log={directory}/answers.{in_flight_count}-{seed}"]
     start_seconds = read_server_seconds(directory)
     report = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
     searches = report["steps"][0]["searches"]
     processor_us = 1e6 * (read_server_seconds(directory) - start_seconds) / searches["full"]
-    return {"in_flight": in_flight_count, "processor_us": round(processor_us), "per_s": searches["full_per_s"]}
+    return {
+        "in_flight": in_flight_count,
+        "processor_us": round(processor_us),
+        "per_s": searches["full_per_s"],
+    }
 
 
 def main() -> None:

@@ -211,6 +211,54 @@ TEST(FilterIndexTest, a_narrow_filter_on_documents_reads_only_their_rows) {
   }
 }
 
+// Each index has a layout of its own with 96 accepted rows. It has some of the query's three terms, so the
+// bounds of the layouts differ.
+TEST(FilterIndexTest, a_direct_scan_of_many_layouts_is_exact_and_skips_rows) {
+  constexpr size_t kIndexCount = 30;
+  constexpr size_t kAcceptedRowCount = 96 * kIndexCount;
+  constexpr size_t kQueryCount = 8;
+  CellCorpus corpus(CellDistribution::kClustered, 16, 1);
+  std::mt19937 random(1);
+  std::deque<MirroredIndex> indexes;
+  std::vector<IndexSnapshotPointer> snapshots;
+  ReferenceIndex reference;
+  for (size_t index = 0; index < kIndexCount; ++index) {
+    MirroredIndex& rows = indexes.emplace_back(
+        ShardIndexOptions{.defers_layouts_during_load = false, .cells = {.flush_row_count = 20}});
+    rows.index.set_scorer(corpus.get_scorer());
+    for (int row = 0; row < 1200; ++row) {
+      CellPassage passage;
+      ASSERT_TRUE(
+          decode_cell_passage(corpus.generate_passage(), *corpus.get_scorer()->find_cell_axes(), passage));
+      passage.terms.clear();
+      visit_bits(index % 8 & random() & random(), [&](size_t bit) { passage.terms.push_back(bit + 1); });
+      rows.put(fmt::format("{}-{}", index, row), encode_cell_passage(passage, 16),
+               fmt::format(R"({{"a":{}}})", row / 12));
+    }
+    rows.finish_maintenance();
+    snapshots.push_back(rows.index.get_snapshot());
+    reference.insert(rows.reference.begin(), rows.reference.end());
+  }
+  for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
+    for (const uint32_t hit_count : {3, 100'000}) {
+      ScanEngine engine({.instruction_set = instruction_set});
+      for (size_t count = 0; count < kQueryCount; ++count) {
+        CellQuery cell_query = decode_cell_query(corpus.generate_query()).value();
+        cell_query.terms = {{1, 30}, {2, 60}, {3, 120}};
+        const IndexQuery query{.vector = encode_cell_query(cell_query),
+                               .k = hit_count,
+                               .filter = make_filter(R"({"a":{"lt":8}})")};
+        ASSERT_EQ(engine.search(snapshots, {query}).value().front(),
+                  search_reference(reference, query, corpus.get_scorer()));
+      }
+      engine.stop();
+      const auto stage_counts = engine.get_statistics().stage_pair_counts;
+      EXPECT_EQ(stage_counts[0], 0);
+      EXPECT_EQ(stage_counts[3] < kQueryCount * kAcceptedRowCount * 3 / 4, hit_count == 3) << stage_counts[3];
+    }
+  }
+}
+
 TEST(FilterIndexTest, a_direct_scan_fails_on_a_damaged_partition_until_its_repair) {
   FilteredIndex rows(CellDistribution::kClustered);
   put_documents(rows, 1000);
