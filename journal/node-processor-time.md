@@ -78,7 +78,8 @@ The warmer waits while the process's memory changes, which covers a start, a loa
 
 The hosts of those nodes withheld 1.6 to 2.5 of their six cores. A request woke one thread, which woke the next, so it waited for each of those cores in turn. A shared condition variable can also
 block its notifier in glibc 2.36, until an earlier waiter has run. A request now wakes three threads, each by its own condition variable, the most recently idle first. I could not withhold cores here,
-so the gain in latency is unknown. AB_RESULT
+so the gain in latency is unknown. With the texts read for each query, it left the processor time as it was:
+586, 575, 619 µs before and 608, 602, 586 after, in turn on 2 million passages and a busy machine.
 
 ## Next steps
 
