@@ -1,15 +1,10 @@
 """Arranges the schedules in which a request or a fault meets a split."""
 
-import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.client import Client
-from support.oracle import compute_shard
 from support.recovery import erase_disks, kill_all_processes, restore_etcd_snapshot, save_etcd_snapshot
-from support.splits import list_shard_ids, split_shards
-from support.waiting import wait_until
+from support.splits import split_shards
 
 NOTES = [{"id": f"note-{index}", "text": "a note", "metadata": {"kind": "note"}} for index in range(40)]
 
