@@ -40,6 +40,8 @@ def tmp_path(tmp_path, request):
     yield tmp_path
     if request.session.testsfailed == failure_count:
         shutil.rmtree(tmp_path, ignore_errors=True)
+        # pytest reuses the name of a missing directory, and tests that share a cluster derive IDs from it.
+        tmp_path.mkdir(exist_ok=True)
 
 
 @pytest.fixture(scope="session")
