@@ -65,13 +65,15 @@ Those runs preceded the restriction of prompts. Six more with pauses followed it
 The audit's scenario `zones` found no violation in one run of 75 s (seed 1, 57,641 operations). The script on growth from 6 to 12 nodes counts 4 replica sets
 and 4.1 requests for each search, as in a new cluster.
 
-## What remains: four voters
+## Four voters
 
-A move adds a voter and then removes one. With three zones, the two are in one zone for a few heartbeats. That is half of the voters and no majority, but
-neither is the rest. From the planner's rules, and not from a test: if that zone is lost then, the shard is left out until the planner drops a dead voter. It may do so
-only once three voters know of the activation, and otherwise the shard waits for one of the two nodes. The step lasts as long as another voter is
-out of sync, because the planner removes a healthy voter only if all are healthy. If the shard is the floor shard, other failovers wait for it.
+A move adds a voter and then removes one. With three zones, the two are in one zone for a few heartbeats, or for as long as another voter is out of sync. That is half of the voters and no majority, but
+neither is the rest. If that zone was lost then, the shard was left out until the planner dropped a dead voter. It could do so
+only once three voters knew of the activation, and otherwise the shard waited for one of the two nodes.
 
 Removing first leaves two voters, which is worse. The fix is a joint quorum for that epoch: a majority of the old voters and one of the new. For A1, A2, B
-and C, that adds the single quorum {B, C} to the sets of three. It needs a mark on the leaving member, a quorum predicate in place of `compute_majority` (fences,
-publication, the planner's rules 2 to 4, the checks after a restore, and the routes), no removal of B or C from such an epoch, and removal checks in the simulator.
+and C, that adds the single quorum {B, C} to the sets of three. It is built as half votes for A1 and A2, so that one sum replaces two majorities in the fences, in publication, in the planner's
+rules 2 to 4 and in the checks after a restore. B or C may not leave such an epoch, because A1 and A2 would then be a majority beside {B, C}.
+
+Counts that only delay something still ask for any three voters: the floor reads, text handovers, the comparison of replicas and model upgrades. The loss of B and C together now stops
+the shard in that step, as it does before and after.

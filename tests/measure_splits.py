@@ -14,8 +14,8 @@ from support.history import ACKNOWLEDGED
 from support.splits import split_shards
 from support.workload import Workload
 
-CHECKED_PASSAGE_COUNT = 10000
-# No query has these words, so the checker need not know the other passages.
+# The workload writes these. Any further passages are filler, which the checker of searches does not know.
+CHECKED_PASSAGE_COUNT = 40000
 FILLER_TEXT = " ".join(f"qz{index}x" for index in range(100))
 
 
@@ -52,7 +52,7 @@ def main():
     parser.add_argument("--passages", type=int, default=200000)
     parser.add_argument("--rate", type=int, default=100, help="Of searches, and of writes")
     arguments = parser.parse_args()
-    passages = generate_passages(CHECKED_PASSAGE_COUNT, seed=1)
+    passages = generate_passages(min(arguments.passages, CHECKED_PASSAGE_COUNT), seed=1)
     filler_count = arguments.passages - len(passages)
     with tempfile.TemporaryDirectory() as directory:
         model_path = f"{directory}/default.model"
@@ -71,6 +71,8 @@ def main():
                 times.append(time.monotonic())
             for name, period in (("before", times[:2]), ("during", times[1:])):
                 print(name, json.dumps(summarize_period(workload.history, *period)), flush=True)
+            if filler_count:
+                workload.history.searches.clear()
             embedders = {get_model_space(model_path): Embedder(model_path)}
             final_passages = workload.check_promises(embedders, arguments.shards, arguments.shards)
             assert cluster.client.count_passages() == len(final_passages) + filler_count

@@ -26,6 +26,14 @@ size_t compute_majority(const MemberList& members) {
          1;
 }
 
+size_t compute_quorum_weight(const MemberList& members) {
+  size_t total_weight = 0;
+  for (const proto::ShardMember& member : members) {
+    total_weight += get_vote_weight(member);
+  }
+  return total_weight / 2 + 1;
+}
+
 bool is_activated(const proto::ShardConfiguration& configuration) {
   return configuration.epoch() != 0 && configuration.activated().epoch() == configuration.epoch();
 }
@@ -40,8 +48,8 @@ bool admits_no_member(const MemberList& previous, const MemberList& next) {
   };
   return count_voters(previous) == count_voters(next) && std::ranges::all_of(next, [&](const auto& member) {
            const auto* earlier = find_member(previous, member.node());
-           return member.is_in_sync() ? is_in_sync(previous, member.node(), member.incarnation())
-                                      : !member.is_voter() || (earlier != nullptr && earlier->is_voter());
+           return (!member.is_in_sync() || is_in_sync(previous, member.node(), member.incarnation())) &&
+                  (!member.is_voter() || (earlier != nullptr && get_vote_weight(*earlier) == get_vote_weight(member)));
          });
 }
 

@@ -1,6 +1,7 @@
 // Queries on a shard configuration.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,10 +18,28 @@ const proto::ShardMember* find_member(const MemberList& members, std::string_vie
 
 bool is_in_sync(const MemberList& members, std::string_view node, Incarnation incarnation);
 
-// Returns the size of a majority of the voters.
+// Any this many voters are a quorum. Fewer can be one during a move.
 size_t compute_majority(const MemberList& members);
 
-// Whether next has the same voters as previous, and only in-sync incarnations that previous has too.
+// In half votes.
+inline size_t get_vote_weight(const proto::ShardMember& member) {
+  return member.is_voter() ? 2 - size_t{member.has_half_vote()} : 0;
+}
+
+// Returns the least weight of a quorum, which is more than half of the total.
+size_t compute_quorum_weight(const MemberList& members);
+
+// Whether the members for which is_counted returns true are a quorum.
+template <typename Predicate>
+bool has_quorum(const MemberList& members, Predicate is_counted) {
+  size_t weight = 0;
+  for (const proto::ShardMember& member : members) {
+    weight += std::invoke(is_counted, member) ? get_vote_weight(member) : 0;
+  }
+  return weight >= compute_quorum_weight(members);
+}
+
+// Whether next has the same votes as previous, and only in-sync incarnations that previous has too.
 bool admits_no_member(const MemberList& previous, const MemberList& next);
 
 // Whether the current epoch is activated, so that writes commit.

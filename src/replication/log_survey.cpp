@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "replication/configuration.h"
 
@@ -129,8 +130,7 @@ bool LogSurvey::can_old_quorum_survive(const std::vector<std::string>& in_sync_n
     return member.is_in_sync() && !has_stopped(member) &&
            !(is_serving(member.node()) && std::ranges::count(in_sync_nodes, member.node()) != 0);
   };
-  return static_cast<size_t>(std::ranges::count_if(activated_.members(), may_serve)) >=
-         compute_majority(activated_.members());
+  return has_quorum(activated_.members(), may_serve);
 }
 
 std::vector<std::string> LogSurvey::list_unassigned_logs() const {
@@ -177,27 +177,32 @@ bool LogSurvey::is_confirmed_by_closed_log(const std::string& node, const std::s
          std::ranges::none_of(report.later_epochs(), std::bind_front(is_dropped_by, published));
 }
 
-std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
-                                                             size_t voter_count) const {
+std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<std::string>& in_sync_nodes) const {
   std::optional<std::string> best_node;
-  size_t report_count = 0;
+  std::set<std::string_view> counted_nodes;
   for (const auto& node : in_sync_nodes) {
     const auto* report = find_report(node);
-    report_count += is_lost(node) ? 1 : 0;
+    if (is_lost(node)) {
+      counted_nodes.insert(node);
+    }
     // A report that predates the activated epoch may be a delayed one of an earlier incarnation.
     if (report == nullptr || is_serving(node) || report->epoch() < activated_.epoch()) {
       continue;
     }
-    ++report_count;
+    counted_nodes.insert(node);
     if (!has_obsolete_log(node) &&
         (!best_node || get_log_end(*report) > get_log_end(*find_report(*best_node)))) {
       best_node = node;
     }
   }
-  report_count += std::ranges::count_if(in_sync_nodes, [&](const auto& node) {
+  std::ranges::copy_if(in_sync_nodes, std::inserter(counted_nodes, counted_nodes.end()), [&](const auto& node) {
     return best_node && is_confirmed_by_closed_log(*best_node, node);
   });
-  if (!best_node || report_count <= voter_count / 2 || are_only_copies_complete() ||
+  const bool is_quorum = activated_.epoch() == 0 ? counted_nodes.size() > in_sync_nodes.size() / 2
+                                                 : has_quorum(activated_.members(), [&](const proto::ShardMember& member) {
+                                                     return counted_nodes.contains(member.node());
+                                                   });
+  if (!best_node || !is_quorum || are_only_copies_complete() ||
       get_log_end(*find_report(*best_node)) < get_committed_point()) {
     return std::nullopt;
   }

@@ -43,8 +43,8 @@ class LogSurvey {
   // Returns the first of the restarted in-sync nodes with the most complete log, once they are a majority of
   // the voters. One of their disks is then intact, and the old epoch can commit nothing more. A lost node
   // counts as one that has restarted with an empty disk. A closed replica counts if it confirms the result.
-  std::optional<std::string> find_recovered_primary(const std::vector<std::string>& in_sync_nodes,
-                                                    size_t voter_count) const;
+  // Before the first activation, in_sync_nodes are the voters.
+  std::optional<std::string> find_recovered_primary(const std::vector<std::string>& in_sync_nodes) const;
 
   // Whether a recovery would trust only databases that were copied from running or crashed nodes, although an
   // absent in-sync member may hold the writes that followed.

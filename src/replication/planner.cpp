@@ -37,10 +37,10 @@ enum class StallPolicy : uint8_t { kAvoid, kIgnore };
 
 // Safety rests on five rules:
 // 1. The primary holds every committed entry (list_safe_primaries).
-// 2. The in-sync set is a majority of the voters (build_configuration).
+// 2. The in-sync set has a majority of the votes (build_configuration).
 // 3. The voters differ by at most one from those of the last activated epoch, and only once that
 //    activation is published (list_voter_sets), so that a read quorum of any earlier epoch includes a member
-//    that knows of it.
+//    that knows of it. While two voters share a vote, only one of them may leave.
 // 4. That member is the incarnation in the read quorum, or has restarted from its disk
 //    (can_old_quorum_survive).
 // 5. No incarnation outside the in-sync set can answer a scan without a fence (plan_activation).
@@ -72,7 +72,7 @@ class Planner {
         sort_by_preference(activated_.epoch() == 0 ? desired_nodes : list_serving_nodes(current));
     recovered_primary_ = required_primary_
                              ? required_primary_
-                             : survey_.find_recovered_primary(in_sync_nodes, list_base_voters().size());
+                             : survey_.find_recovered_primary(in_sync_nodes);
   }
 
   ShardPlan plan() const {
@@ -284,6 +284,34 @@ class Planner {
     return nodes;
   }
 
+  // The source and the destination of a move share a vote, so that the others survive the loss of their zone.
+  // With an even number of replicas, the others would be no majority before or after the move either.
+  NodeList list_half_voters(const NodeList& voters) const {
+    const NodeList base = list_base_voters();
+    NodeList nodes;
+    if (voters == base) {
+      for (const proto::ShardMember& member : activated_.members()) {
+        if (member.has_half_vote()) {
+          nodes.push_back(member.node());
+        }
+      }
+    } else if (voters.size() == desired_nodes_.size() + 1 && base.size() == desired_nodes_.size() && base.size() % 2 == 1) {
+      std::ranges::copy_if(voters, std::back_inserter(nodes), [&](const std::string& node) {
+        return !contains(base, node) || !contains(desired_nodes_, node);
+      });
+    }
+    return nodes.size() == 2 && voters.size() > 2 ? nodes : NodeList();
+  }
+
+  // Whether nodes, which are among voters, have a majority of their votes.
+  bool is_quorum(const NodeList& nodes, const NodeList& voters) const {
+    const NodeList half_voters = list_half_voters(voters);
+    const auto compute_weight = [&](const NodeList& list) {
+      return 2 * list.size() - std::ranges::count_if(list, [&](const auto& node) { return contains(half_voters, node); });
+    };
+    return compute_weight(nodes) > compute_weight(voters) / 2;
+  }
+
   // Returns the replica sets that the next epoch may have, the best choice first.
   std::vector<NodeList> list_voter_sets() const {
     if (forked_node_) {
@@ -292,7 +320,7 @@ class Planner {
     const NodeList base = list_base_voters();
     NodeList remaining_voters = base;
     std::erase_if(remaining_voters, [&](const auto& node) { return survey_.is_lost(node); });
-    if (remaining_voters.size() <= base.size() / 2) {
+    if (!is_quorum(remaining_voters, base)) {
       return {remaining_voters};
     }
     const bool is_published = std::any_of(reports_.begin(), reports_.end(), [&](const auto& entry) {
@@ -302,7 +330,8 @@ class Planner {
       return {base};
     }
     std::vector<NodeList> voter_sets;
-    if (base.size() <= desired_nodes_.size()) {
+    const NodeList half_voters = list_half_voters(base);
+    if (base.size() <= desired_nodes_.size() && half_voters.empty()) {
       for (const auto& node : desired_nodes_) {
         if (!contains(base, node) && is_healthy(node)) {
           voter_sets.push_back(base);
@@ -312,8 +341,10 @@ class Planner {
       voter_sets.push_back(base);
       return voter_sets;
     }
+    // Without another voter, the two that share a vote could be a majority, as the others are now.
+    const NodeList& removable_nodes = half_voters.empty() ? base : half_voters;
     const auto add_removals = [&](auto is_removable) {
-      for (const auto& node : base) {
+      for (const auto& node : removable_nodes) {
         if (is_removable(node)) {
           voter_sets.push_back(base);
           std::erase(voter_sets.back(), node);
@@ -325,6 +356,13 @@ class Planner {
     add_removals([&](const auto& node) {
       return !contains(desired_nodes_, node) && (are_all_healthy || !is_healthy(node));
     });
+    // The move has been redirected, so it starts again from one voter less.
+    if (!half_voters.empty() && std::ranges::any_of(base, [&](const auto& node) {
+          return !contains(desired_nodes_, node) && !contains(half_voters, node);
+        })) {
+      add_removals([&](const auto& node) { return !is_healthy(node); });
+      add_removals([&](const auto& node) { return is_healthy(node); });
+    }
     voter_sets.push_back(base);
     // The last resort: dropping a failed voter from a set of even size lowers the majority.
     add_removals([&](const auto& node) { return !is_healthy(node); });
@@ -348,7 +386,6 @@ class Planner {
     // A primary that is replaced while it is alive has failed to reach a majority.
     const bool is_replacement = !is_in_sync_set_healthy() && primary != current_.primary();
     const bool is_recovery = primary == recovered_primary_ && primary != current_.primary();
-    const size_t majority = voters.size() / 2 + 1;
     NodeList nodes{primary};
     NodeList reserve_nodes;
     for (const auto& node : voters) {
@@ -358,7 +395,7 @@ class Planner {
       }
       if (is_replacement && node == current_.primary() && is_named_incarnation_alive(node)) {
         // Swapping the roles within a pair changes neither the link nor the disks that it depends on.
-        if (majority > 2 || required_primary_) {
+        if (voters.size() > 3 || required_primary_) {
           reserve_nodes.push_back(node);
         }
         continue;
@@ -370,7 +407,7 @@ class Planner {
     std::stable_sort(reserve_nodes.begin(), reserve_nodes.end(),
                      [&](const auto& left, const auto& right) { return rank_node(left) > rank_node(right); });
     const auto is_sufficient = [&] {
-      return nodes.size() >= majority && !survey_.can_old_quorum_survive(nodes);
+      return is_quorum(nodes, voters) && !survey_.can_old_quorum_survive(nodes);
     };
     for (size_t index = 0; index < reserve_nodes.size() && !is_sufficient(); ++index) {
       nodes.push_back(reserve_nodes[index]);
@@ -384,6 +421,7 @@ class Planner {
     if (!in_sync_nodes) {
       return std::nullopt;
     }
+    const NodeList half_voters = list_half_voters(voters);
     NodeList nodes = voters;
     nodes.insert(nodes.end(), desired_nodes_.begin(), desired_nodes_.end());
     proto::ShardConfiguration next = current_;
@@ -405,6 +443,7 @@ class Planner {
       auto& member = *next.add_members();
       member.set_node(node);
       member.set_is_voter(contains(voters, node));
+      member.set_has_half_vote(contains(half_voters, node));
       member.set_is_in_sync(contains(*in_sync_nodes, node));
       if (const auto* report = survey_.find_report(node)) {
         member.set_incarnation(report->incarnation());

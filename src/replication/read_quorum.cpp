@@ -25,9 +25,10 @@ void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, con
     fail_fences();
     return;
   }
+  missing_weight_ = compute_quorum_weight(activated.members()) - get_vote_weight(*find_member(activated.members(), node));
   for (const auto& member : activated.members()) {
     if (member.is_in_sync() && member.node() != node) {
-      peers_.push_back({.node = member.node(), .incarnation = member.incarnation()});
+      peers_.push_back({.node = member.node(), .incarnation = member.incarnation(), .vote_weight = get_vote_weight(member)});
     }
   }
   // Each node starts with its successor by name, so the shards of a group share one message.
@@ -38,12 +39,14 @@ void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, con
 
 template <typename Value>
 Value ReadQuorum::compute_majority_value(Value Peer::*field, Value own_value) const {
-  Value best_value = majority_ == 1 ? own_value : Value{};
+  Value best_value = missing_weight_ == 0 ? own_value : Value{};
   for (const auto& candidate : peers_) {
     const Value value = std::min(candidate.*field, own_value);
-    const size_t peer_count =
-        std::count_if(peers_.begin(), peers_.end(), [&](const Peer& peer) { return peer.*field >= value; });
-    if (peer_count + 1 >= majority_) {
+    size_t weight = 0;
+    for (const Peer& peer : peers_) {
+      weight += peer.*field >= value ? peer.vote_weight : 0;
+    }
+    if (weight >= missing_weight_) {
       best_value = std::max(best_value, value);
     }
   }

@@ -66,6 +66,7 @@ class ReadQuorum {
   struct Peer {
     std::string node;
     Incarnation incarnation = 0;
+    size_t vote_weight = 0;
     LogPosition committed_position{};
     LogPosition served_position{};
     FenceId confirmed_fence = 0;
@@ -92,6 +93,7 @@ class ReadQuorum {
   Epoch activated_epoch_{};
   bool is_member_ = false;
   size_t majority_ = 1;
+  size_t missing_weight_ = 0;  // What the peers must add to this replica's vote for a quorum.
   std::vector<Peer> peers_;  // In the order in which FenceWidth::kFewestPeers selects them.
 
   // published_position_ <= committed_position_.

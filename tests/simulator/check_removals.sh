@@ -393,4 +393,16 @@ check_split_removal "single count of an inherited change"
 replace_text gateway/write/batch_division.cpp 'get_line_index(elements, element_count)' 'part.batch.mutations_size()'
 check_split_removal "line indexes of a divided batch"
 
+replace_text replication/planner.cpp 'half_voters.empty() ? base : half_voters' 'base'
+check_removal "removal of only a voter that shares its vote"
+
+replace_text replication/planner.cpp 'member.set_has_half_vote(contains(half_voters, node));' ''
+check_removal "shared vote of a move"
+
+replace_text replication/read_quorum.cpp '? peer.vote_weight : 0' '? 3 : 0'
+check_removal "weights of a fence's responses"
+
+replace_text replication/planner.cpp 'is_quorum(nodes, voters) && ' 'nodes.size() >= (voters.size() + 1) / 2 && '
+check_removal "weight of the in-sync set"
+
 exit $((missed_count > 0))

@@ -15,6 +15,19 @@ size_t count_voters_missing_from(const MemberList& members, const MemberList& ot
   });
 }
 
+bool do_all_quorums_intersect(const MemberList& previous, const MemberList& next) {
+  for (uint32_t subset = 0; subset < 1U << next.size(); ++subset) {
+    const auto is_in_subset = [&](const proto::ShardMember& member) {
+      const auto index = std::ranges::find(next, member.node(), &proto::ShardMember::node) - next.begin();
+      return (subset >> index & 1U) != 0;
+    };
+    if (has_quorum(next, is_in_subset) && has_quorum(previous, std::not_fn(is_in_subset))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 std::string describe_configuration(const proto::ShardConfiguration& configuration) {
   std::string text = fmt::format("epoch={} activated={} primary={}", configuration.epoch(),
                                  configuration.activated().epoch(), configuration.primary());
@@ -212,7 +225,7 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
   if (!is_activated(next)) {
     return;
   }
-  require(list_serving_nodes(next).size() >= compute_majority(next.members()),
+  require(has_quorum(next.members(), &proto::ShardMember::is_in_sync),
           "the in-sync set of epoch {} is not a majority", next.epoch());
   if (configuration_.activated().epoch() != 0) {
     const auto& previous = configuration_.activated().members();
@@ -225,6 +238,8 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
     });
     require(change_count <= 1 || change_count == declared_count, "epoch {} changes {} voters", next.epoch(),
             change_count);
+    require(declared_count != 0 || do_all_quorums_intersect(previous, next.members()),
+            "a quorum of epoch {} has no member of one of its predecessor", next.epoch());
     statistics_.membership_change_count += change_count;
     check_old_read_quorum(next);
     check_replaced_readers(next);
@@ -233,7 +248,7 @@ void Cluster::check_transition(const proto::ShardConfiguration& next) {
 
 void Cluster::check_old_read_quorum(const proto::ShardConfiguration& next) {
   const MemberList& previous = configuration_.activated().members();
-  const size_t uninformed_count = std::ranges::count_if(previous, [&](const proto::ShardMember& member) {
+  const auto is_uninformed = [&](const proto::ShardMember& member) {
     const Replica* replica = get_node(member.node()).get_replica();
     const bool may_be_running =
         replaced_incarnations_[member.node()].contains(member.incarnation()) ||
@@ -241,9 +256,9 @@ void Cluster::check_old_read_quorum(const proto::ShardConfiguration& next) {
     return member.is_in_sync() && may_be_running &&
            !is_in_sync(next.members(), member.node(), member.incarnation()) &&
            std::ranges::count(declared_nodes_, member.node()) == 0;
-  });
-  require(uninformed_count < compute_majority(previous),
-          "stale read: {} members of epoch {} may serve without knowing of epoch {}", uninformed_count,
+  };
+  require(!has_quorum(previous, is_uninformed),
+          "stale read: {} members of epoch {} may serve without knowing of epoch {}", std::ranges::count_if(previous, is_uninformed),
           configuration_.activated().epoch(), next.epoch());
 }
 

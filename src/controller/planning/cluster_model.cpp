@@ -20,6 +20,14 @@ proto::ReplicaState compare_with_reference(const proto::SpaceReport* report) {
   return report->measured_space() == 0 ? proto::REPLICA_UNVERIFIED : proto::REPLICA_DRIFTED;
 }
 
+bool has_serving_quorum(const proto::ShardConfiguration& configuration, const proto::ShardRoute& route) {
+  return has_quorum(configuration.activated().members(), [&](const proto::ShardMember& member) {
+    return std::ranges::any_of(route.replicas(), [&](const proto::ReplicaRoute& replica) {
+      return replica.is_serving() && replica.node() == member.node();
+    });
+  });
+}
+
 // A replica is withdrawn from searches if its disk hangs or its node is warming up, while a searchable
 // majority remains without it. If its node is stopping, one other replica is enough.
 void withdraw_impaired_replicas(const ClusterModel& model, proto::ShardRoute& route) {
@@ -60,9 +68,7 @@ bool is_searchable(const proto::ReplicaRoute& replica) {
 }
 
 bool ShardState::has_serving_majority() const {
-  const auto serving_count = std::ranges::count_if(route.replicas(), &proto::ReplicaRoute::is_serving);
-  return record && static_cast<size_t>(serving_count) >=
-                       compute_majority(record->configuration().activated().members());
+  return record && has_serving_quorum(record->configuration(), route);
 }
 
 bool ShardState::can_answer_searches() const {
@@ -172,6 +178,9 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     replica.set_is_serving(is_serving_member(configuration, node, status->log().incarnation()));
     replica.set_state(replica.is_serving() ? compare_with_reference(report) : proto::REPLICA_RECOVERING);
     replica.set_is_indexing(replica.is_serving() && report != nullptr && report->is_indexing());
+  }
+  if (has_serving_quorum(configuration, route)) {
+    route.set_majority(std::min<uint32_t>(route.majority(), std::ranges::count_if(route.replicas(), &proto::ReplicaRoute::is_serving)));
   }
   withdraw_impaired_replicas(*this, route);
   return route;

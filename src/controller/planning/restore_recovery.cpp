@@ -223,19 +223,19 @@ std::string check_unconfirmed_configuration(const ShardState& shard,
                                   : configuration.activated().members();
   std::vector<std::string> voters;
   std::vector<std::string> missing_voters;
-  size_t log_count = 0;
   for (const proto::ShardMember& member : members) {
     if (!member.is_voter()) {
       continue;
     }
     voters.push_back(member.node());
-    if (shard.reported_nodes.contains(member.node())) {
-      log_count += shard.nodes_without_log.contains(member.node()) ? 0 : 1;
-    } else if (std::ranges::count(lost_nodes, member.node()) == 0) {
+    if (!shard.reported_nodes.contains(member.node()) && std::ranges::count(lost_nodes, member.node()) == 0) {
       missing_voters.push_back(member.node());
     }
   }
-  if (!shard.is_epoch_inherited || missing_voters.empty() || log_count >= compute_majority(members)) {
+  const auto has_reported_log = [&](const proto::ShardMember& member) {
+    return shard.reported_nodes.contains(member.node()) && !shard.nodes_without_log.contains(member.node());
+  };
+  if (!shard.is_epoch_inherited || missing_voters.empty() || has_quorum(members, has_reported_log)) {
     return {};
   }
   return fmt::format("waiting for logs from a majority of [{}]: [{}] have not reported",
