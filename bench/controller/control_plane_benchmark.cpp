@@ -1,5 +1,6 @@
 // Measures a real controller and etcd under the heartbeats of simulated nodes and gateways. Each has its own
 // connection, listener and view, and its replicas follow every configuration at once. etcd must be empty.
+#include <google/protobuf/wire_format_lite.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -32,7 +33,39 @@ struct Fleet {
   const ClusterView* full_view = nullptr;
   std::vector<double> heartbeat_latencies_ms;
   size_t failed_heartbeat_count = 0;
+  std::string known_decisions;
+  TimePoint known_decisions_time;
+
+  // Returns the part of a complete report that is the same for all members, serialized.
+  const std::string& get_known_decisions() {
+    if (Clock::now() > known_decisions_time + 1s) {
+      proto::HeartbeatRequest request;
+      full_view->add_known_decisions(nullptr, request);
+      known_decisions = request.SerializeAsString();
+      known_decisions_time = Clock::now();
+    }
+    return known_decisions;
+  }
 };
+
+// Returns a HeartbeatResponse, or its ViewUpdate, without the members and the commits. One thread could not parse
+// those for all members.
+std::string omit_cluster_wide_fields(std::string_view message, bool is_update = false) {
+  using Wire = google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()), static_cast<int>(message.size()));
+  std::string output;
+  for (int begin = 0; const uint32_t tag = input.ReadTag(); begin = input.CurrentPosition()) {
+    const int number = Wire::GetTagFieldNumber(tag);
+    if (std::string update; !is_update && number == proto::HeartbeatResponse::kUpdateFieldNumber && Wire::ReadBytes(&input, &update)) {
+      proto::HeartbeatResponse response;
+      response.mutable_update()->ParseFromString(omit_cluster_wide_fields(update, true));
+      output += response.SerializeAsString();
+    } else if (Wire::SkipField(&input, tag) && (!is_update || (number != proto::ViewUpdate::kMembersFieldNumber && number != proto::ViewUpdate::kCommitsFieldNumber))) {
+      output += message.substr(begin, input.CurrentPosition() - begin);
+    }
+  }
+  return output;
+}
 
 class SimulatedMember {
  public:
@@ -75,17 +108,16 @@ class SimulatedMember {
     request.set_round(round_);
     view_.describe_in(request);
     view_.add_known_decisions(&view_, request);
-    if (request.base_sequence() == 0 && &view_ != fleet_.full_view) {
-      for (const auto& [name, member] : fleet_.full_view->members) {
-        *request.add_known_members() = member;
-      }
-      for (const auto& [shard, point] : fleet_.full_view->commits) {
-        (*request.mutable_known_commits())[to_underlying(shard)] = encode_log_point(point);
-      }
-    }
-    client_.call<proto::HeartbeatResponse>(
-        fleet_.controller_address, request, 1s,
-        std::bind_front(&SimulatedMember::handle_response, this, Clock::now()));
+    // Concatenated messages are parsed as their merger.
+    const bool has_full_view = &view_ == fleet_.full_view;
+    std::string payload = request.SerializeAsString();
+    payload += request.base_sequence() == 0 && !has_full_view ? fleet_.get_known_decisions() : "";
+    client_.call_serialized(fleet_.controller_address, get_method_id<proto::HeartbeatRequest>(), std::move(payload), 1s,
+                            [this, has_full_view, start_time = Clock::now()](Result<std::string_view> reply) {
+                              handle_response(start_time, reply.and_then([&](std::string_view bytes) {
+                                return parse_message<proto::HeartbeatResponse>(has_full_view ? std::string(bytes) : omit_cluster_wide_fields(bytes));
+                              }));
+                            });
   }
 
   void handle_response(TimePoint start_time, Result<proto::HeartbeatResponse> response) {
@@ -100,10 +132,6 @@ class SimulatedMember {
     }
     proto::ViewUpdate& update = *response->mutable_update();
     if (update.tenure() != 0) {
-      if (&view_ != fleet_.full_view) {
-        update.clear_members();
-        update.clear_commits();
-      }
       view_.apply_update(update);
       fleet_.credentials.membership.set_cluster_id(view_.settings.cluster_id());
     }

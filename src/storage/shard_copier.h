@@ -17,7 +17,7 @@ struct ShardCopyOptions {
   // One of the two children reports the counts of the parent's changes by filter.
   bool inherits_counts = false;
   // These two bound the work of one import.
-  size_t max_import_bytes = size_t{512} << 10;
+  size_t max_import_bytes = size_t{256} << 10;
   size_t max_version_count = 16384;
 };
 

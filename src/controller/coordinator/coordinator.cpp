@@ -103,6 +103,7 @@ void Coordinator::erase_member(const std::string& name) {
     shard.repair_grants.erase(name);
   }
   model_.members.erase(name);
+  key_revision_ = model_.compute_key_revision();
   member_removal_version_ = ++view_version_;
 }
 
@@ -113,7 +114,7 @@ void Coordinator::handle_shard_change(ShardId shard) {
     state.route = std::move(route);
     state.route_version = ++view_version_;
     have_routes_changed_ = true;
-    are_grants_stale_ = true;
+    are_grants_stale_ |= has_repair_demand_;
   }
   model_.update_passage_count(shard);
   unplanned_shards_.insert(shard);
@@ -128,6 +129,14 @@ void Coordinator::publish_assignment(ShardId shard, const std::string& node) {
 
 void Coordinator::update_repair_grants() {
   if (!std::exchange(are_grants_stale_, false)) {
+    return;
+  }
+  const auto has_needy_replica = [](const auto& member) {
+    return std::ranges::any_of(member.second.replicas,
+                               [](const auto& replica) { return replica.second.vectors().needs_repair_grant(); });
+  };
+  const bool had_demand = std::exchange(has_repair_demand_, std::ranges::any_of(model_.members, has_needy_replica));
+  if (!had_demand && !has_repair_demand_) {
     return;
   }
   std::map<ShardId, std::set<std::string>> grants;

@@ -1,6 +1,7 @@
 // The logic of the active controller, without I/O or clocks: heartbeats and time in, decisions out.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -130,6 +131,10 @@ class Coordinator {
 
   ViewVersion view_version_ = 1;
   ViewVersion member_removal_version_ = 1;
+  // These three keep a heartbeat from reading all members and shards.
+  ViewVersion last_member_version_ = 0;
+  std::map<ViewVersion, ShardId> activations_;  // By ShardState::activation_version.
+  uint64_t key_revision_ = 0;                   // ClusterModel::compute_key_revision().
   Duration next_periodic_time_{};
   Duration next_commit_record_time_{};
   bool has_unrecorded_commits_ = false;
@@ -138,6 +143,8 @@ class Coordinator {
   bool is_warming_up_ = true;
   bool has_unplanned_changes_ = true;
   bool are_grants_stale_ = true;
+  // Whether a replica needed a grant when those were last chosen. Otherwise no route affects them.
+  bool has_repair_demand_ = true;
   bool have_routes_changed_ = false;
   std::set<ShardId> unplanned_shards_;
   std::set<ShardId> obsolete_records_;  // Of removed shards.

@@ -252,7 +252,7 @@ MemberState& Coordinator::add_unreported_member(const proto::Member& member) {
   MemberState& state = model_.members[member.name()];
   if (state.member_version == 0) {
     state.member = member;
-    state.member_version = ++view_version_;
+    last_member_version_ = state.member_version = ++view_version_;
     state.last_heartbeat_time = model_.observed_time;
   }
   return state;
@@ -301,7 +301,8 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
     track_inheritance(state, configuration, is_inherited || (!state.record && options_.is_cluster_inherited));
     if (configuration.activated().epoch() !=
         (state.record ? state.record->configuration().activated().epoch() : 0)) {
-      state.activation_version = ++view_version_;
+      activations_.erase(std::exchange(state.activation_version, ++view_version_));
+      activations_[view_version_] = ShardId{configuration.shard()};
       // Not earlier, or replicas that keep restarting would extend the recovery delay forever.
       state.recovery_start_time.reset();
     }

@@ -56,7 +56,9 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   sender.sequence = request.sequence();
   sender.round = request.round();
-  sender.key_revision = request.key_revision();
+  if (std::exchange(sender.key_revision, request.key_revision()) != request.key_revision()) {
+    key_revision_ = model_.compute_key_revision();
+  }
   sender.applied_view_version = request.tenure() == model_.tenure ? request.view_version() : 0;
   sender.last_heartbeat_time = model_.observed_time;
   apply_known_decisions(request);
@@ -90,11 +92,17 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   }
   if (sender.member.role() == proto::ROLE_GATEWAY) {
     *response.mutable_totals() = model_.compute_totals();
-    has_unplanned_changes_ |= model_.shard_map.has_unfinished_split();
+    // A split's writes wait until each gateway has confirmed the switch.
+    if (const uint32_t count = model_.shard_map.get_split_counts().switched; model_.shard_map.has_unfinished_split() && count != 0) {
+      has_unplanned_changes_ = true;
+      if (sender.applied_view_version < model_.shards[count - 1].switch_version) {
+        prompted_members_.insert(sender.member.name());
+      }
+    }
   }
   sender.has_rebuild_grant = request.report().has_suspect_tables() && may_grant_rebuild(model_, sender);
   response.set_has_rebuild_grant(sender.has_rebuild_grant);
-  response.set_key_revision(model_.compute_key_revision());
+  response.set_key_revision(key_revision_);
   return response;
 }
 
@@ -257,7 +265,8 @@ void Coordinator::update_member(MemberState& state, const proto::Member& member)
                  options_.failure_timeout / std::chrono::milliseconds(1));
   }
   state.member = member;
-  state.member_version = ++view_version_;
+  last_member_version_ = state.member_version = ++view_version_;
+  key_revision_ = model_.compute_key_revision();
   has_unplanned_changes_ = true;
   for (const auto& [shard, version] : state.assignment_versions) {
     handle_shard_change(shard);
@@ -285,9 +294,11 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
   if (model_.settings_version > base_version || update.has_all_members()) {
     *update.mutable_settings() = get_settings(receiver.member.role());
   }
-  for (const auto& [name, state] : model_.members) {
-    if (update.has_all_members() || state.member_version > base_version) {
-      *update.add_members() = state.member;
+  if (update.has_all_members() || last_member_version_ > base_version) {
+    for (const auto& [name, state] : model_.members) {
+      if (update.has_all_members() || state.member_version > base_version) {
+        *update.add_members() = state.member;
+      }
     }
   }
   for (const auto& [shard, version] : receiver.assignment_versions) {
@@ -306,14 +317,16 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       }
     }
   }
-  for (const ShardState& state : model_.shards) {
-    if (receiver.member.role() == proto::ROLE_GATEWAY && state.route_version > base_version) {
-      *update.add_routes() = state.route;
+  if (receiver.member.role() == proto::ROLE_GATEWAY) {
+    for (const ShardState& state : model_.shards) {
+      if (state.route_version > base_version) {
+        *update.add_routes() = state.route;
+      }
     }
-    if (state.record && state.activation_version > base_version) {
-      (*update.mutable_commits())[state.route.shard()] =
-          encode_log_point(get_activated_point(state.record->configuration()));
-    }
+  }
+  for (const auto& [version, shard] : std::ranges::subrange(activations_.upper_bound(base_version), activations_.end())) {
+    (*update.mutable_commits())[to_underlying(shard)] =
+        encode_log_point(get_activated_point(model_.get_shard(shard).record->configuration()));
   }
   return update;
 }

@@ -60,6 +60,7 @@ void Coordinator::remove_shard(ShardId shard) {
     state.closed_logs.erase(shard);
     state.assignment_versions.erase(shard);
   }
+  activations_.erase(model_.get_shard(shard).activation_version);
   if (std::exchange(model_.get_shard(shard), {.is_removed = true}).record) {
     obsolete_records_.insert(shard);
   }
