@@ -48,19 +48,23 @@ struct Fleet {
   }
 };
 
-// Returns a HeartbeatResponse, or its ViewUpdate, without the members and the commits. One thread could not parse
-// those for all members.
+// Returns a HeartbeatResponse, or its ViewUpdate, without the members and the commits. One thread could not
+// parse those for all members.
 std::string omit_cluster_wide_fields(std::string_view message, bool is_update = false) {
   using Wire = google::protobuf::internal::WireFormatLite;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()), static_cast<int>(message.size()));
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
+                                               static_cast<int>(message.size()));
   std::string output;
   for (int begin = 0; const uint32_t tag = input.ReadTag(); begin = input.CurrentPosition()) {
     const int number = Wire::GetTagFieldNumber(tag);
-    if (std::string update; !is_update && number == proto::HeartbeatResponse::kUpdateFieldNumber && Wire::ReadBytes(&input, &update)) {
+    if (std::string update; !is_update && number == proto::HeartbeatResponse::kUpdateFieldNumber &&
+                            Wire::ReadBytes(&input, &update)) {
       proto::HeartbeatResponse response;
       response.mutable_update()->ParseFromString(omit_cluster_wide_fields(update, true));
       output += response.SerializeAsString();
-    } else if (Wire::SkipField(&input, tag) && (!is_update || (number != proto::ViewUpdate::kMembersFieldNumber && number != proto::ViewUpdate::kCommitsFieldNumber))) {
+    } else if (Wire::SkipField(&input, tag) &&
+               (!is_update || (number != proto::ViewUpdate::kMembersFieldNumber &&
+                               number != proto::ViewUpdate::kCommitsFieldNumber))) {
       output += message.substr(begin, input.CurrentPosition() - begin);
     }
   }
@@ -112,12 +116,14 @@ class SimulatedMember {
     const bool has_full_view = &view_ == fleet_.full_view;
     std::string payload = request.SerializeAsString();
     payload += request.base_sequence() == 0 && !has_full_view ? fleet_.get_known_decisions() : "";
-    client_.call_serialized(fleet_.controller_address, get_method_id<proto::HeartbeatRequest>(), std::move(payload), 1s,
-                            [this, has_full_view, start_time = Clock::now()](Result<std::string_view> reply) {
-                              handle_response(start_time, reply.and_then([&](std::string_view bytes) {
-                                return parse_message<proto::HeartbeatResponse>(has_full_view ? std::string(bytes) : omit_cluster_wide_fields(bytes));
-                              }));
-                            });
+    client_.call_serialized(
+        fleet_.controller_address, get_method_id<proto::HeartbeatRequest>(), std::move(payload), 1s,
+        [this, has_full_view, start_time = Clock::now()](Result<std::string_view> reply) {
+          handle_response(start_time, reply.and_then([&](std::string_view bytes) {
+            return parse_message<proto::HeartbeatResponse>(has_full_view ? std::string(bytes)
+                                                                         : omit_cluster_wide_fields(bytes));
+          }));
+        });
   }
 
   void handle_response(TimePoint start_time, Result<proto::HeartbeatResponse> response) {

@@ -49,7 +49,8 @@ bool admits_no_member(const MemberList& previous, const MemberList& next) {
   return count_voters(previous) == count_voters(next) && std::ranges::all_of(next, [&](const auto& member) {
            const auto* earlier = find_member(previous, member.node());
            return (!member.is_in_sync() || is_in_sync(previous, member.node(), member.incarnation())) &&
-                  (!member.is_voter() || (earlier != nullptr && get_vote_weight(*earlier) == get_vote_weight(member)));
+                  (!member.is_voter() ||
+                   (earlier != nullptr && get_vote_weight(*earlier) == get_vote_weight(member)));
          });
 }
 

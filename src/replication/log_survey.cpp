@@ -177,7 +177,8 @@ bool LogSurvey::is_confirmed_by_closed_log(const std::string& node, const std::s
          std::ranges::none_of(report.later_epochs(), std::bind_front(is_dropped_by, published));
 }
 
-std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<std::string>& in_sync_nodes) const {
+std::optional<std::string> LogSurvey::find_recovered_primary(
+    const std::vector<std::string>& in_sync_nodes) const {
   std::optional<std::string> best_node;
   std::set<std::string_view> counted_nodes;
   for (const auto& node : in_sync_nodes) {
@@ -195,13 +196,14 @@ std::optional<std::string> LogSurvey::find_recovered_primary(const std::vector<s
       best_node = node;
     }
   }
-  std::ranges::copy_if(in_sync_nodes, std::inserter(counted_nodes, counted_nodes.end()), [&](const auto& node) {
-    return best_node && is_confirmed_by_closed_log(*best_node, node);
-  });
-  const bool is_quorum = activated_.epoch() == 0 ? counted_nodes.size() > in_sync_nodes.size() / 2
-                                                 : has_quorum(activated_.members(), [&](const proto::ShardMember& member) {
-                                                     return counted_nodes.contains(member.node());
-                                                   });
+  std::ranges::copy_if(
+      in_sync_nodes, std::inserter(counted_nodes, counted_nodes.end()),
+      [&](const auto& node) { return best_node && is_confirmed_by_closed_log(*best_node, node); });
+  const bool is_quorum = activated_.epoch() == 0
+                             ? counted_nodes.size() > in_sync_nodes.size() / 2
+                             : has_quorum(activated_.members(), [&](const proto::ShardMember& member) {
+                                 return counted_nodes.contains(member.node());
+                               });
   if (!best_node || !is_quorum || are_only_copies_complete() ||
       get_log_end(*find_report(*best_node)) < get_committed_point()) {
     return std::nullopt;

@@ -70,9 +70,8 @@ class Planner {
     }
     const NodeList in_sync_nodes =
         sort_by_preference(activated_.epoch() == 0 ? desired_nodes : list_serving_nodes(current));
-    recovered_primary_ = required_primary_
-                             ? required_primary_
-                             : survey_.find_recovered_primary(in_sync_nodes);
+    recovered_primary_ =
+        required_primary_ ? required_primary_ : survey_.find_recovered_primary(in_sync_nodes);
   }
 
   ShardPlan plan() const {
@@ -295,7 +294,8 @@ class Planner {
           nodes.push_back(member.node());
         }
       }
-    } else if (voters.size() == desired_nodes_.size() + 1 && base.size() == desired_nodes_.size() && base.size() % 2 == 1) {
+    } else if (voters.size() == desired_nodes_.size() + 1 && base.size() == desired_nodes_.size() &&
+               base.size() % 2 == 1) {
       std::ranges::copy_if(voters, std::back_inserter(nodes), [&](const std::string& node) {
         return !contains(base, node) || !contains(desired_nodes_, node);
       });
@@ -307,7 +307,8 @@ class Planner {
   bool is_quorum(const NodeList& nodes, const NodeList& voters) const {
     const NodeList half_voters = list_half_voters(voters);
     const auto compute_weight = [&](const NodeList& list) {
-      return 2 * list.size() - std::ranges::count_if(list, [&](const auto& node) { return contains(half_voters, node); });
+      return 2 * list.size() -
+             std::ranges::count_if(list, [&](const auto& node) { return contains(half_voters, node); });
     };
     return compute_weight(nodes) > compute_weight(voters) / 2;
   }

@@ -25,10 +25,13 @@ void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, con
     fail_fences();
     return;
   }
-  missing_weight_ = compute_quorum_weight(activated.members()) - get_vote_weight(*find_member(activated.members(), node));
+  missing_weight_ =
+      compute_quorum_weight(activated.members()) - get_vote_weight(*find_member(activated.members(), node));
   for (const auto& member : activated.members()) {
     if (member.is_in_sync() && member.node() != node) {
-      peers_.push_back({.node = member.node(), .incarnation = member.incarnation(), .vote_weight = get_vote_weight(member)});
+      peers_.push_back({.node = member.node(),
+                        .incarnation = member.incarnation(),
+                        .vote_weight = get_vote_weight(member)});
     }
   }
   // Each node starts with its successor by name, so the shards of a group share one message.

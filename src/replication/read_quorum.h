@@ -94,7 +94,7 @@ class ReadQuorum {
   bool is_member_ = false;
   size_t majority_ = 1;
   size_t missing_weight_ = 0;  // What the peers must add to this replica's vote for a quorum.
-  std::vector<Peer> peers_;  // In the order in which FenceWidth::kFewestPeers selects them.
+  std::vector<Peer> peers_;    // In the order in which FenceWidth::kFewestPeers selects them.
 
   // published_position_ <= committed_position_.
   LogPosition committed_position_;

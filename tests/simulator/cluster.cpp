@@ -258,8 +258,8 @@ void Cluster::check_old_read_quorum(const proto::ShardConfiguration& next) {
            std::ranges::count(declared_nodes_, member.node()) == 0;
   };
   require(!has_quorum(previous, is_uninformed),
-          "stale read: {} members of epoch {} may serve without knowing of epoch {}", std::ranges::count_if(previous, is_uninformed),
-          configuration_.activated().epoch(), next.epoch());
+          "stale read: {} members of epoch {} may serve without knowing of epoch {}",
+          std::ranges::count_if(previous, is_uninformed), configuration_.activated().epoch(), next.epoch());
 }
 
 // No search reaches such an incarnation here, so the checker would not notice its stale answers.

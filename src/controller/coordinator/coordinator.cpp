@@ -132,10 +132,12 @@ void Coordinator::update_repair_grants() {
     return;
   }
   const auto has_needy_replica = [](const auto& member) {
-    return std::ranges::any_of(member.second.replicas,
-                               [](const auto& replica) { return replica.second.vectors().needs_repair_grant(); });
+    return std::ranges::any_of(member.second.replicas, [](const auto& replica) {
+      return replica.second.vectors().needs_repair_grant();
+    });
   };
-  const bool had_demand = std::exchange(has_repair_demand_, std::ranges::any_of(model_.members, has_needy_replica));
+  const bool had_demand =
+      std::exchange(has_repair_demand_, std::ranges::any_of(model_.members, has_needy_replica));
   if (!had_demand && !has_repair_demand_) {
     return;
   }

@@ -93,7 +93,8 @@ Result<proto::HeartbeatResponse> Coordinator::handle_heartbeat(const proto::Hear
   if (sender.member.role() == proto::ROLE_GATEWAY) {
     *response.mutable_totals() = model_.compute_totals();
     // A split's writes wait until each gateway has confirmed the switch.
-    if (const uint32_t count = model_.shard_map.get_split_counts().switched; model_.shard_map.has_unfinished_split() && count != 0) {
+    if (const uint32_t count = model_.shard_map.get_split_counts().switched;
+        model_.shard_map.has_unfinished_split() && count != 0) {
       has_unplanned_changes_ = true;
       if (sender.applied_view_version < model_.shards[count - 1].switch_version) {
         prompted_members_.insert(sender.member.name());
@@ -324,7 +325,8 @@ proto::ViewUpdate Coordinator::collect_update(const MemberState& receiver) const
       }
     }
   }
-  for (const auto& [version, shard] : std::ranges::subrange(activations_.upper_bound(base_version), activations_.end())) {
+  for (const auto& [version, shard] :
+       std::ranges::subrange(activations_.upper_bound(base_version), activations_.end())) {
     (*update.mutable_commits())[to_underlying(shard)] =
         encode_log_point(get_activated_point(model_.get_shard(shard).record->configuration()));
   }

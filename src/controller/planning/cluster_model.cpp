@@ -180,7 +180,8 @@ proto::ShardRoute ClusterModel::compute_route(ShardId shard) const {
     replica.set_is_indexing(replica.is_serving() && report != nullptr && report->is_indexing());
   }
   if (has_serving_quorum(configuration, route)) {
-    route.set_majority(std::min<uint32_t>(route.majority(), std::ranges::count_if(route.replicas(), &proto::ReplicaRoute::is_serving)));
+    route.set_majority(std::min<uint32_t>(
+        route.majority(), std::ranges::count_if(route.replicas(), &proto::ReplicaRoute::is_serving)));
   }
   withdraw_impaired_replicas(*this, route);
   return route;

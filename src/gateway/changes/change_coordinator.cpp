@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/hash.h"
 #include "common/json.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
@@ -16,11 +15,6 @@ using Progress = proto::FilterChangeProgress;
 constexpr uint32_t kListedMatchCount = 8192;
 constexpr size_t kMaxIntentBytes = size_t{1} << 20;
 
-// Both children inherit the anchor's record, so a retry finds it after any split.
-ShardId choose_anchor(const ShardMap& shard_map, std::string_view change_id, std::string_view document_id) {
-  return shard_map.find_document_shard(document_id.empty() ? change_id : document_id);
-}
-
 }  // namespace
 
 ChangeCoordinator::ChangeCoordinator(const GatewayContext& context, const ApiRequest& request,
@@ -33,11 +27,16 @@ ChangeCoordinator::ChangeCoordinator(const GatewayContext& context, const ApiReq
       definition_(std::move(definition)),
       attempt_(std::move(change_id), ShardId{}) {}
 
+// Both children inherit the anchor's record, so a retry finds it after any split.
+const std::string& ChangeCoordinator::get_anchor_key() const {
+  return document_id_.empty() ? attempt_.get_change_id() : document_id_;
+}
+
 Task<Status> ChangeCoordinator::survey_shards() {
   const auto survey = [this] {
     const ShardMap shard_map = context_.topology_source.get_shard_map();
     const std::string change_id = attempt_.get_change_id();
-    attempt_ = ChangeAttempt(change_id, choose_anchor(shard_map, change_id, document_id_), shard_map);
+    attempt_ = ChangeAttempt(change_id, shard_map.find_document_shard(get_anchor_key()), shard_map);
     definition_.set_document_id(document_id_);
     return survey_attempt_shards();
   };
@@ -192,7 +191,9 @@ Task<Status> ChangeCoordinator::record_intents(const std::string& requested_filt
 Task<Status> ChangeCoordinator::commit_record(ShardId shard, proto::FilterChangeRecord record) {
   proto::WriteBatch batch;
   *batch.mutable_filter_change() = std::move(record);
-  return commit_barrier(context_, shard, request_, std::move(batch));
+  // Of a split anchor's children, only one has the cancellation of a later attempt.
+  return commit_barrier(context_, shard, request_, std::move(batch),
+                        shard == attempt_.get_anchor() ? get_anchor_key() : "");
 }
 
 Task<Status> ChangeCoordinator::start_on_shard(ShardId shard) {

@@ -30,6 +30,7 @@ class ChangeCoordinator {
   Task<Result<uint64_t>> run_change(const std::string& requested_filter, ChangeAudit& matches);
 
  private:
+  const std::string& get_anchor_key() const;
   Task<Status> survey_attempt_shards();
   Task<Status> survey_shard(ShardId shard, bool checks_matches);
   Task<Status> survey_other_shards();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/concurrency/coroutine.h"
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "gateway/changes/document_field_announcement.h"
@@ -132,11 +133,12 @@ void watch_primary(EventLoop& loop, const Predicate& is_replaced, const std::str
 class ShardWrite {
  public:
   ShardWrite(const GatewayContext& context, ShardId shard, proto::WriteBatch batch,
-             ClientConnection client_connection, OverloadPolicy overload_policy)
+             ClientConnection client_connection, OverloadPolicy overload_policy, std::string leading_key = {})
       : context_(context),
         shard_(shard),
         client_connection_(std::move(client_connection)),
-        overload_policy_(overload_policy) {
+        overload_policy_(overload_policy),
+        leading_key_(std::move(leading_key)) {
     *request_.mutable_batch() = std::move(batch);
   }
 
@@ -206,7 +208,9 @@ class ShardWrite {
     bool has_applied_part = false;
     const ShardVisitor send_part = [&](ShardId child) -> Task<Status> {
       BatchPart& part = *std::ranges::find(*parts, child, &BatchPart::shard);
-      ShardWrite write(context_, child, std::move(part.batch), client_connection_, overload_policy_);
+      const bool changes_passages = !part.element_indexes.empty() || part.batch.filter_change().has_start();
+      ShardWrite write(context_, child, std::move(part.batch), client_connection_, overload_policy_,
+                       leading_key_);
       write.deadline_ = deadline_;
       write.is_outcome_unknown_ = is_outcome_unknown_;
       const Result<proto::WriteResponse> reply = co_await write.send_batch();
@@ -215,12 +219,14 @@ class ShardWrite {
       } else if (status || reply.error().code == ErrorCode::kUnavailable) {
         status = tl::unexpected(reply.error());
       }
-      has_applied_part |= reply && !part.element_indexes.empty();
-      co_return Status();
+      has_applied_part |= reply && changes_passages;
+      co_return leading_key_.empty() ? Status() : status;
     };
     std::vector<ShardId> children(parts->size());
     std::ranges::transform(*parts, children.begin(), &BatchPart::shard);
-    std::ignore = co_await visit_shards(std::move(children), SIZE_MAX, send_part);
+    std::ranges::stable_partition(
+        children, [&](ShardId child) { return shard_map.covers_hash(child, hash_bytes(leading_key_)); });
+    std::ignore = co_await visit_shards(std::move(children), leading_key_.empty() ? SIZE_MAX : 1, send_part);
     if (!status && has_applied_part) {
       status =
           make_error(ErrorCode::kUnavailable, "{}; a part of the write is applied", status.error().message);
@@ -387,6 +393,7 @@ class ShardWrite {
   const ShardId shard_;
   const ClientConnection client_connection_;
   const OverloadPolicy overload_policy_;
+  const std::string leading_key_;  // See commit_barrier().
   TimePoint deadline_ = Clock::now() + kWriteTimeout;
   proto::WriteRequest request_;
   // Both belong to the current attempt.
@@ -446,9 +453,13 @@ Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context
 }
 
 Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
-                            proto::WriteBatch barrier) {
-  const ClientConnection connection = make_client_connection(request);
-  const auto reply = co_await commit_to_shard(context, shard, std::move(barrier), connection);
+                            proto::WriteBatch barrier, std::string leading_key) {
+  const auto reply = co_await await_callback<Result<proto::WriteResponse>>([&](auto on_done) {
+    spawn_task(context.cluster_loop,
+               run_write({context, shard, std::move(barrier), make_client_connection(request),
+                          OverloadPolicy::kWait, std::move(leading_key)},
+                         std::move(on_done)));
+  });
   co_return reply ? Status() : tl::unexpected(reply.error());
 }
 

@@ -45,8 +45,9 @@ Task<Result<proto::WriteResponse>> commit_to_shard(const GatewayContext& context
                                                    ClientConnection client_connection);
 
 // Commits a batch without mutations. A write that failed or was abandoned before the call is then visible to
-// reads, or is never applied.
+// reads, or is never applied. If the shard has been split and leading_key is not empty, the successor with
+// that routing key commits the batch first, and its failure keeps the batch from the others.
 Task<Status> commit_barrier(const GatewayContext& context, ShardId shard, const ApiRequest& request,
-                            proto::WriteBatch barrier);
+                            proto::WriteBatch barrier, std::string leading_key = {});
 
 }  // namespace driftless
