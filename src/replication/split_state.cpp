@@ -31,6 +31,9 @@ Status check_split_permits_reads(const proto::ShardState& state) {
   if (state.split().stage() == proto::SPLIT_RETIRED) {
     return make_error(ErrorCode::kUnavailable, "the shard has been split");
   }
+  if (state.split().stage() == proto::SPLIT_COPYING) {
+    return make_error(ErrorCode::kUnavailable, "the shard is being copied from its parent");
+  }
   return {};
 }
 

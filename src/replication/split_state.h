@@ -9,7 +9,7 @@ namespace driftless {
 
 // Fails with kNotPrimary unless the shard accepts changes of its passages, request records or schema copy.
 [[nodiscard]] Status check_split_permits_writes(const proto::ShardState& state);
-// Fails with kUnavailable once the shard's children may have later writes.
+// Fails with kUnavailable while the shard is being copied, and once its children may have later writes.
 [[nodiscard]] Status check_split_permits_reads(const proto::ShardState& state);
 
 // Whether the shard, if it is a child, may still copy from its parent.

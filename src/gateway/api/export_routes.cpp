@@ -116,6 +116,11 @@ Task<HttpResponse> handle_page_export(const GatewayContext& context, const ApiRe
   if (!export_request) {
     co_return make_error_response(export_request.error());
   }
+  if (topology.shard_map.is_pending_child(ShardId{export_request->shard()})) {
+    co_return make_error_response(
+        {ErrorCode::kConflict,
+         fmt::format("shard {} has not replaced its parent yet", export_request->shard())});
+  }
   Result<proto::ExportResponse> page = co_await request_page(context, *topology.view, *export_request);
   if (const ShardMap shard_map = context.topology_source.get_shard_map();
       !page && shard_map.is_split(ShardId{export_request->shard()})) {
