@@ -33,9 +33,6 @@ SplitPlan plan_seal(const ShardMap& map, ShardId parent, const SplitEvidence& ev
   if (wait.empty() && !evidence.parent.is_healthy) {
     wait = describe_wait(parent, {}, "has a replica that is not ready");
   }
-  if (wait.empty() && !evidence.has_turn) {
-    wait = describe_wait(parent, {}, "waits for an earlier split");
-  }
   if (!wait.empty()) {
     return {.waiting_for = std::move(wait)};
   }

@@ -21,8 +21,6 @@ struct SplitShardEvidence {
 struct SplitEvidence {
   SplitShardEvidence parent;
   std::array<SplitShardEvidence, 2> children;
-  // The children of all earlier splits accept writes. Only then may this one stall its own.
-  bool has_turn = false;
   // The gateways know of the switch, or have had enough time to learn of it.
   bool is_switch_known = false;
 };

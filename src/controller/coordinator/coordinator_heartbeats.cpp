@@ -191,12 +191,12 @@ void Coordinator::apply_report(MemberState& sender, const proto::HeartbeatReques
        request.base_sequence() == 0 && replica != sender.replicas.end();) {
     changed_shards.insert(replica->first);
     replica = sender.replicas.erase(replica);
-    are_grants_stale_ = true;
+    are_grants_stale_ |= has_repair_demand_;
   }
   for (const uint32_t number : request.closed_shards()) {
     if (const ShardId shard{number}; sender.replicas.erase(shard) > 0) {
       changed_shards.insert(shard);
-      are_grants_stale_ = true;
+      are_grants_stale_ |= has_repair_demand_;
     }
   }
   for (const proto::ReplicaStatus& status : request.report().replicas()) {

@@ -70,16 +70,11 @@ void start_splits(const ClusterModel& model, SplitCounts& counts, SplitStep& ste
   if (count_planned_shards(model.shard_map) >= model.cluster.target_shard_count()) {
     return;
   }
-  std::map<std::string_view, size_t> split_counts;  // By node.
-  for (uint32_t number = counts.finished; number < counts.started; ++number) {
-    for (const proto::ReplicaRoute& replica : model.get_shard(ShardId{number}).route.replicas()) {
-      ++split_counts[replica.node()];
-    }
-  }
   const auto is_busy = [&](const std::string& node) {
-    return split_counts[node] >=
-           std::clamp<size_t>(model.members.at(node).replicas.size() / kReplicasPerSplit, 1,
-                              kMaxSplitsPerNode);
+    const auto& replicas = model.members.at(node).replicas;
+    const size_t split_count = std::distance(replicas.lower_bound(ShardId{counts.finished}),
+                                             replicas.lower_bound(ShardId{counts.started}));
+    return split_count >= std::clamp<size_t>(replicas.size() / kReplicasPerSplit, 1, kMaxSplitsPerNode);
   };
   // One record of the capacity is left for the cluster record.
   for (ShardMap map = model.shard_map.with_split_counts(counts);
@@ -93,9 +88,6 @@ void start_splits(const ClusterModel& model, SplitCounts& counts, SplitStep& ste
     const auto& nodes = model.get_shard(parent).record->desired_nodes();
     if (std::ranges::any_of(nodes, is_busy)) {
       return;
-    }
-    for (const std::string& node : nodes) {
-      ++split_counts[node];
     }
     for (const ShardId child : map.get_children(parent)) {
       proto::ShardRecord& record = *step.decision.written.emplace_back().mutable_shard();
@@ -139,8 +131,10 @@ SplitStep plan_split_step(const ClusterModel& model) {
   const ShardMap& map = model.shard_map;
   SplitStep step;
   SplitCounts counts = map.get_split_counts();
-  SplitEvidence evidence{.has_turn = true};
-  for (uint32_t number = counts.finished; number < counts.started; ++number) {
+  SplitEvidence evidence;
+  // A split may stall its writes only once the children of all earlier ones accept theirs.
+  bool has_turn = true;
+  for (uint32_t number = counts.finished; has_turn && number < counts.started; ++number) {
     const ShardId parent{number};
     const auto [lower_child, upper_child] = map.get_children(parent);
     evidence.parent = collect_shard_evidence(model, parent);
@@ -148,7 +142,7 @@ SplitStep plan_split_step(const ClusterModel& model) {
                          collect_shard_evidence(model, upper_child)};
     evidence.is_switch_known = map.is_split(parent) && is_switch_known(model, model.get_shard(parent));
     SplitPlan plan = plan_split(map, parent, evidence);
-    evidence.has_turn &= plan.may_finish;
+    has_turn = plan.may_finish || to_underlying(parent) + 1 < map.get_split_counts().switched;
     step.requested_stages[parent] = plan.parent_stage;
     step.requested_stages[lower_child] = step.requested_stages[upper_child] = plan.child_stage;
     if (step.waiting_for.empty()) {

@@ -17,7 +17,7 @@ bool is_splitting(const ClusterModel& model);
 [[nodiscard]] Result<Decision> plan_split_target(const ClusterModel& model, uint32_t target_shard_count);
 
 struct SplitStep {
-  // For each shard of an unfinished split.
+  // For the shards of the splits whose turn has come.
   std::map<ShardId, proto::SplitStage> requested_stages;
   Decision decision;
   // Of the split that is furthest ahead. Empty if none waits.

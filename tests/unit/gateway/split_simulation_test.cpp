@@ -370,7 +370,6 @@ class SplitSimulation {
           plan_split(map_, parent,
                      {.parent = collect_evidence(parent),
                       .children = {collect_evidence(lower_child), collect_evidence(upper_child)},
-                      .has_turn = true,
                       .is_switch_known = draw(3) == 0});
       request_stage(parent, plan.parent_stage);
       request_stage(lower_child, plan.child_stage);
