@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/spirit/home/x3.hpp>
 #include <charconv>
 
@@ -16,6 +18,30 @@ namespace x3 = boost::spirit::x3;
 
 constexpr size_t kMaxQuotedBytes = 30;
 
+// Whether other research systems give the unquoted word a meaning that its reading as a term would ignore.
+bool has_foreign_syntax(std::string_view word) {
+  constexpr std::array<std::string_view, 7> kConnectors{"ADJ",   "ANDNOT", "BUT", "NEAR",
+                                                        "ONEAR", "WITHIN", "XOR"};
+  constexpr std::array<std::string_view, 15> kPrefixes{
+      "-", "+", "!", "/", "w/", "W/", "<", ">", "[", "{", "'", "\u2018", "\u201A", "\u00AB", "\u00BB"};
+  if (word == "%" || word.find_first_of("|~^?") != std::string_view::npos ||
+      std::ranges::count(kConnectors, word.substr(0, word.find_last_not_of("0123456789") + 1)) != 0 ||
+      std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return word.starts_with(prefix); })) {
+    return true;
+  }
+  // A field name, as in client:acme, or a proximity connector without a space before it, as in rent/5.
+  for (size_t index = 1; index < word.size(); ++index) {
+    const std::string_view rest = word.substr(index + 1);
+    const bool is_distance =
+        rest == "s" || rest == "p" || (!rest.empty() && absl::ascii_isdigit(rest.front()));
+    if (!absl::ascii_isdigit(word[index - 1]) &&
+        (word[index] == ':' || (word[index] == '/' && is_distance))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Receives the parts of an expression in postfix order. Each part is a view of the text, and each method
 // returns false after an error.
 class ExpressionBuilder {
@@ -27,15 +53,14 @@ class ExpressionBuilder {
     if (lowercase == "and" || lowercase == "or" || lowercase == "not") {
       return report_error(word.data(), "write a connector in capitals, or put the word in quotation marks");
     }
-    // Other systems read these as connectors.
-    if (word == "%" || word.starts_with('-') || word.starts_with('+') ||
-        word.find('|') != std::string_view::npos) {
-      return report_error(word.data(), "write AND, OR or NOT, or put the term in quotation marks");
-    }
     if (text_.substr(word.end() - text_.begin()).starts_with('(')) {
       return report_error(word.data(), "put a term that has parentheses in quotation marks");
     }
-    return add_phrase(word);
+    return add_phrase(word) &&
+           (!has_foreign_syntax(word) ||
+            report_error(
+                word.data(),
+                "write AND, OR or NOT, or /N between spaces, or put the term in double quotation marks"));
   }
 
   bool add_phrase(std::string_view text) {

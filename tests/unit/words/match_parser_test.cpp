@@ -82,6 +82,20 @@ TEST(MatchParserTest, an_error_names_its_position_and_its_cause) {
   }
 }
 
+TEST(MatchParserTest, refuses_the_syntax_of_other_systems_outside_quotation_marks) {
+  for (const std::string_view term :
+       {"BUT",         "NEAR",        "NEAR5", "ADJ",    "ADJ/3", "XOR",  "ANDNOT", "WITHIN",
+        "indemnify/5", "indemnify/p", "/5fee", "w/sent", "!fee",  "^2",   "fee^2",  "licens?",
+        "client:acme", "'as",         "‘as",   "«as",    "[2020", ">2020"}) {
+    const Result<proto::TextExpression> expression = parse_match(fmt::format("rent {} tax", term));
+    ASSERT_FALSE(expression) << term;
+    EXPECT_THAT(expression.error().message, HasSubstr("position 6,"));
+    EXPECT_TRUE(parse_match(fmt::format("rent \"{}\" tax", term))) << term;
+  }
+  EXPECT_FALSE(parse_match("\"force majeure\"~5"));
+  EXPECT_TRUE(parse_match("but near NEARLY ADJUST and/or 24/7 95/46/EC A/S AT&T 10:30 buyer's §5 €5 5%"));
+}
+
 TEST(MatchParserTest, refuses_an_expression_beyond_its_limits) {
   std::string match = "a";
   for (size_t count = 1; count < kMaxMatchTermCount; ++count) {
