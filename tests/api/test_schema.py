@@ -246,6 +246,14 @@ def test_suggest_reads_a_manifest(cluster, tmp_path):
     assert cluster.run_command("schema", "suggest", path).stdout == "driftless schema set fee --type number\n"
 
 
+def test_suggest_reads_a_manifest_with_the_flags_of_load(cluster, tmp_path):
+    path = tmp_path / "export.csv"
+    path.write_bytes("DocID;File Path;fee\r\n1001;a.pdf;€15\r\n".encode("windows-1252"))
+    flags = ("--path-column", "File Path", "--id-column", "DocID", "--encoding", "windows-1252")
+    result = cluster.run_command("schema", "suggest", path, *flags)
+    assert result.stdout == "driftless schema set fee --type number\n"
+
+
 def test_load_names_the_field_with_nan(cluster, tmp_path):
     path = tmp_path / "frame.jsonl"
     for number in ("nan", "inf", "-inf"):

@@ -6,6 +6,7 @@
 
 #include "cli/client/client_options.h"
 #include "cli/commands.h"
+#include "cli/passages/manifest_options.h"
 #include "cli/standard_streams.h"
 #include "common/json.h"
 #include "common/limits.h"
@@ -80,10 +81,10 @@ class FieldSurvey {
   std::map<std::string, TypeSuggestion> suggestions_;
 };
 
-Status suggest_for_file(const std::filesystem::path& path) {
+Status suggest_for_file(const std::filesystem::path& path, const ManifestSyntax& syntax) {
   FieldSurvey survey;
   if (absl::EqualsIgnoreCase(path.extension().string(), ".csv")) {
-    return read_manifest(path, {}).map([&](const std::vector<ManifestRow>& rows) {
+    return read_manifest(path, syntax).map([&](const std::vector<ManifestRow>& rows) {
       for (const ManifestRow& row : rows) {
         survey.add_metadata(row.metadata);
       }
@@ -179,9 +180,12 @@ void add_schema_commands(CLI::App& app) {
   auto path = std::make_shared<std::string>();
   CLI::App* suggest =
       parent->add_subcommand("suggest", "Print the `schema set` commands that the values allow");
-  suggest->add_option("FILE", *path, "A JSON Lines file or a CSV manifest; without it, the stored passages");
-  set_client_callback(*suggest, [path](GatewayClient& client) {
-    return path->empty() ? suggest_for_cluster(client) : suggest_for_file(*path);
+  CLI::Option* file = suggest->add_option(
+      "FILE", *path, "A JSON Lines file or a CSV manifest; without it, the stored passages");
+  auto syntax = std::make_shared<ManifestSyntax>();
+  add_manifest_syntax_options(*suggest, file, *syntax);
+  set_client_callback(*suggest, [path, syntax](GatewayClient& client) {
+    return path->empty() ? suggest_for_cluster(client) : suggest_for_file(*path, *syntax);
   });
 }
 

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/passages/input_files.h"
 #include "cli/passages/load_files.h"
+#include "cli/passages/manifest_options.h"
 #include "cli/passages/metadata_options.h"
 #include "ingest/document_file.h"
 
@@ -45,16 +46,7 @@ void add_manifest_options(CLI::App& command, InputOptions& options) {
                       "each metadata field")
           ->check(CLI::ExistingFile)
           ->needs("--documents");
-  ManifestSyntax& syntax = options.manifest_syntax;
-  command.add_option("--path-column", syntax.path_column, "The manifest's column of file paths")
-      ->capture_default_str()
-      ->needs(manifest);
-  command
-      .add_option("--id-column", syntax.id_column, "The manifest's column of document IDs, if it is not id")
-      ->needs(manifest);
-  command.add_option("--encoding", syntax.encoding, "The manifest's encoding, such as windows-1252")
-      ->capture_default_str()
-      ->needs(manifest);
+  add_manifest_syntax_options(command, manifest, options.manifest_syntax);
 }
 
 void add_document_options(CLI::App& command, LoadCommandOptions& options) {
