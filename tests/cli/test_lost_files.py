@@ -124,14 +124,41 @@ def test_sync_deletes_documents_whose_walls_were_declared(workspace):
     assert "2 deleted" in workspace.load_files(*flags).stdout
 
 
-def test_sync_follows_declared_ids_whatever_their_walls_are(workspace):
-    for name in "abc":
-        workspace.write_file(f"{name}.txt", f"The contract {name}.")
-    workspace.write_file("list.csv", f"id,path\n{SECRET_ID},a.txt\nb,b.txt\n")
+def load_manifest(workspace):
+    workspace.write_file("secret.txt", "The terms of the merger.")
+    workspace.write_file("public.txt", "The opening hours.")
+    workspace.write_file("list.csv", f"id,path\n{SECRET_ID},secret.txt\nroom/public.txt,public.txt\n")
     workspace.load_files("--manifest", "list.csv", access="open")
+
+
+@pytest.mark.parametrize("wall", ["set_field", "removed_field", "id"])
+def test_sync_stops_if_a_declared_id_with_a_later_wall_has_lost_its_row(workspace, wall):
+    load_manifest(workspace)
+    hide_secret(workspace, wall)
+    workspace.write_file("secret.txt", "The amended terms of the merger.")
+    for rows in ("", "version-2,secret.txt\n"):
+        workspace.write_file("list.csv", f"id,path\nroom/public.txt,public.txt\n{rows}")
+        assert MESSAGE in workspace.expect_refusal("--manifest", "list.csv", "--sync", access="open")
+
+
+def test_declared_id_keeps_its_later_wall_under_another_path(workspace):
+    load_manifest(workspace)
     hide_secret(workspace)
-    workspace.write_file("list.csv", "id,path\nc,c.txt\n")
-    assert "2 deleted" in workspace.load_files("--manifest", "list.csv", "--sync", access="open").stdout
+    (workspace.directory / "secret.txt").unlink()
+    workspace.write_file("renamed.txt", "The amended terms of the merger.")
+    workspace.write_file("list.csv", f"id,path\n{SECRET_ID},renamed.txt\n")
+    result = workspace.load_files("--manifest", "list.csv", "--sync", access="restricted")
+    assert "1 deleted" in result.stdout
+    assert workspace.list_documents() == {SECRET_ID: {"access": "restricted"}}
+
+
+def test_load_without_sync_may_omit_a_declared_id_with_a_later_wall(workspace):
+    load_manifest(workspace)
+    hide_secret(workspace)
+    workspace.write_file("new.txt", "Another contract.")
+    workspace.write_file("list.csv", "id,path\nnew,new.txt\n")
+    workspace.load_files("--manifest", "list.csv", access="open")
+    assert workspace.list_documents().keys() == {SECRET_ID, "room/public.txt", "new"}
 
 
 def test_load_of_some_files_needs_the_walled_one_only_to_exist(workspace):

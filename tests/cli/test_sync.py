@@ -306,7 +306,7 @@ def test_move_to_a_declared_id_is_refused_if_a_wall_names_the_old_one(workspace)
     workspace.load_files("--manifest", "list.csv")
     workspace.create_key("read", document="old")
     workspace.write_file("list.csv", "id,path\nnew,a.txt\n")
-    assert "has moved from old, which a wall hides" in workspace.expect_refusal(
+    assert "the file of old (a wall names this ID)" in workspace.expect_refusal(
         "--manifest", "list.csv", "--sync"
     )
 

@@ -5,6 +5,7 @@
 
 #include "cli/passages/document_adoption.h"
 #include "cli/passages/document_ids.h"
+#include "cli/passages/file_digest.h"
 
 namespace driftless {
 namespace {
@@ -83,8 +84,10 @@ Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
     DRIFTLESS_RETURN_IF_ERROR(documents);
     for (const StoredFile& document : documents->later_wall_documents) {
       if (!may_remove_walls_) {
-        // Only a sync has to name all files of its source.
-        check.add_document(document, !is_sync && has_existing_file(document, first_file->path));
+        // Only a sync has to name all files of its source. A declared ID does not say where its file is.
+        const bool has_declared_id = document.digest.find(kDeclaredIdMark) != std::string::npos;
+        check.add_document(document,
+                           !is_sync && (has_declared_id || has_existing_file(document, first_file->path)));
       }
     }
     if (is_sync) {

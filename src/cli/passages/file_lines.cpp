@@ -90,11 +90,7 @@ Status check_file(const FileTask& task, const std::vector<std::string>& ids) {
   return {};
 }
 
-// A declared ID follows its file, which therefore cannot be lost.
 std::string record_declared_fields(const FileTask& task, const json::object& metadata) {
-  if (!task.file->id.empty()) {
-    return "";
-  }
   // The gateway refuses the line of a file for which this fails.
   return parse_date_order(task.date_order)
       .and_then([&](const DateOrderRules& rules) { return serialize_metadata(metadata, rules); })
@@ -105,8 +101,10 @@ std::string record_declared_fields(const FileTask& task, const json::object& met
 void add_documents(const FileTask& task, const std::vector<std::string>& file_ids,
                    const std::string& content_digest, const FileContents& contents, FileLines& result) {
   json::object metadata = parse_metadata(task.file->metadata);
-  const std::string digest = format_stored_digest(content_digest + record_declared_fields(task, metadata),
-                                                  contents.documents.size());
+  const std::string digest =
+      format_stored_digest(content_digest + std::string(task.file->id.empty() ? "" : kDeclaredIdMark) +
+                               record_declared_fields(task, metadata),
+                           contents.documents.size());
   metadata[kSourceField] = task.source;
   if (task.adopt && contents.documents.front().passages) {
     task.adopt(*contents.documents.front().passages, metadata);
