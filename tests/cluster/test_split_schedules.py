@@ -1,10 +1,15 @@
 """Arranges the schedules in which a request or a fault meets a split."""
 
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from support.client import Client
+from support.oracle import compute_shard
 from support.recovery import erase_disks, kill_all_processes, restore_etcd_snapshot, save_etcd_snapshot
-from support.splits import split_shards
+from support.splits import list_shard_ids, split_shards
+from support.waiting import wait_until
 
 NOTES = [{"id": f"note-{index}", "text": "a note", "metadata": {"kind": "note"}} for index in range(40)]
 
@@ -25,6 +30,51 @@ def read_versions(cluster):
 
 def list_nodes(cluster, shard_index):
     return [replica["node"] for replica in cluster.wait_until_verified()["shards"][shard_index]["replicas"]]
+
+
+def find_primary(cluster):
+    replicas = cluster.wait_until_verified()["shards"][0]["replicas"]
+    return next(replica["node"] for replica in replicas if replica["primary"])
+
+
+def test_change_that_is_cancelled_after_a_split_starts_on_no_child(start_cluster):
+    """Its gateway has surveyed the parent, and is paused before the start reaches a log."""
+    cluster = start_cluster(shards=1)
+    client = cluster.get_client(1)
+    client.load_passages(NOTES)
+    primary = find_primary(cluster)
+    request = ("POST", "/v1/delete", {"filter": {"kind": "note"}, "confirm": True})
+    headers = {"Idempotency-Key": "delete"}
+    with ThreadPoolExecutor(1) as executor, contextlib.closing(Client(cluster.urls[0])) as first_client:
+        cluster.pause_processes(primary)
+        first_attempt = executor.submit(first_client.send_request, *request, headers)
+        time.sleep(0.8)
+        cluster.pause_processes("gateway-0")
+        try:
+            cluster.resume_processes(primary)
+            start_split(client, 2)
+            wait_until(lambda: list_shard_ids(client.get_cluster_state()) == [1, 2], "the map is switched")
+            # On a busy machine, a failover can let the first attempt start before the pause.
+            assert client.send_request(*request, headers | {"Cancel-Request": "true"}).status in (200, 409)
+            client.load_passages(NOTES)
+        finally:
+            cluster.resume_processes("gateway-0")
+        response = first_attempt.result()
+    assert client.count_passages() == len(NOTES), response
+
+
+def test_export_of_a_child_that_is_being_copied_is_complete_or_refused(start_cluster, sample_passages):
+    cluster = start_cluster(shards=1)
+    cluster.client.load_passages(sample_passages)
+    expected_count = sum(compute_shard(passage["id"], 1, 1) == 1 for passage in sample_passages)
+    start_split(cluster.client, 2)
+    path = "/v1/export/passages?shard=1"
+    response = wait_until(
+        lambda: (reply := cluster.client.send_request("GET", path)).status == 200 and reply,
+        "shard 1 is exported",
+        interval_s=0,
+    )
+    assert int(response.headers["Driftless-Passage-Count"]) == expected_count
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,46 @@
+# An independent check of splits, handovers and shared layouts
+
+**By** a tester who wrote none of that code (a model).
+
+## Problem
+
+Only their authors had tested online splits, the handover at SIGTERM, the eviction of slow nodes and shared layouts. The audit's checkers assumed a fixed shard count.
+
+## Method
+
+The promises are those of [guarantees.md](../docs/guarantees.md). The checkers now accept any shard that has held a passage's key, and require that an excluded
+shard belongs to the map that the reply's `total` implies. The scenario `splits` requests a split up to a second before each fault, and also exports the auxiliary shards. Then each
+step of [the protocol](../docs/internals/splits.md) was read for a schedule that breaks it.
+
+## Findings
+
+| Find | Promise | Found by | Fix |
+|---|---|---|---|
+| A gateway had surveyed a shard for a delete by filter, and was paused. The shard split, and the client cancelled the delete and wrote 40 passages. The gateway then sent its start to both children, of which only one had the cancellation. It replied 409, and had deleted 17 of the 40. | P6, P7 | Reading | `177f0c5c` |
+| The export of a child that was still being copied answered 200, with none or a part of its passages. No command requests that. | P4 | Reading, and the audit | `bab1fc80` |
+| The manual did not say that a sealed shard's writes need a controller. | | Reading | Two rows in `guarantees.md` |
+
+`tests/cluster/test_split_schedules.py` has a test for each of the first two, which failed before its fix.
+
+## Schedules that found nothing
+
+- Two of three nodes are declared lost during the copy, and after the switch. All three are drained during a split.
+- etcd is restored to before a split, while the children's nodes are away or empty, and other nodes know the map.
+- Clusters of all four releases are migrated and then split. Only that of 0.2.0 remains as a test.
+- Run once, and not kept: clusters with one and two replicas, damaged text packs on two of a parent's three replicas, 25 runs of `restore --only-missing` during 23 splits, and full restores into a splitting cluster.
+
+The shared vote of a move was read for quorums that do not intersect, and none was found. No test holds a shard in its seal while the controllers are away. One attempt missed that window.
+
+## Random faults
+
+The machine's load average was 100 to 155 on 32 cores, and two audits shared four cores.
+
+| Build | Audit, scenario, seed | Checked | Violations |
+|---|---|---|---|
+| `cd371a94` | Main, `splits`, 1 | 95,275 requests, 15 splits | Exports of children that were being copied |
+| | Main, `splits`, 2 | 152,609 requests, 15 splits, 11 times SIGTERM | The same |
+| | Documents, `splits`, 1 and 3 | 246,086 observations of documents, 83 backups, 4 erasures | 0 |
+| | Walls, `splits`, 1 | 186 changes of walls | 0 |
+| | Main, `handovers`, 1 | 145,720 requests, 13 times SIGTERM, 3 slow nodes, 4 drains, 15 drifts | 0 |
+
+The runs of `splits` with seed 1 had no SIGTERM, suspensions or search sample. No run had over 100,000 passages, so large merges of layouts remain unchecked under faults.
