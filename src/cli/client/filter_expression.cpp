@@ -18,6 +18,8 @@ struct Expression {
   std::string_view operator_name;
   std::string value;
   bool is_quoted = false;
+
+  bool is_null() const { return !is_quoted && value == "null"; }
 };
 
 bool starts_with_quote(std::string_view text) {
@@ -37,6 +39,13 @@ tl::unexpected<Error> make_literal_error(std::string_view flag, std::string_view
                     "{0} must be FIELD{1}VALUE with one literal value, got \"{2}\"; repeat {0} for each "
                     "value, and quote one that contains ,;|*= as in {0} 'client{1}\"A*Star\"'",
                     flag, symbol, text);
+}
+
+tl::unexpected<Error> make_null_error(std::string_view flag, std::string_view text, std::string_view cause) {
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} \"{}\": null means no value, {}. For that word, write \"null\" in double quotation marks", flag,
+      text, cause);
 }
 
 Result<Expression> parse_expression(std::string_view flag, std::string_view text) {
@@ -80,10 +89,20 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
       return make_literal_error(flag, "!=", text);
     }
     json::object& operators = filter.emplace(field, json::object()).first->value().as_object();
-    if (name.ends_with("_of")) {
+    if (expression->is_null()) {
+      if (!name.ends_with("_of") ||
+          operators.emplace("exists", name == "none_of").first->value() != (name == "none_of")) {
+        return make_null_error(flag, text, "so a field takes either =null or !=null");
+      }
+    } else if (name.ends_with("_of")) {
       operators.emplace(name, json::array()).first->value().as_array().emplace_back(value);
     } else if (!operators.emplace(name, value).second) {
       return make_error(ErrorCode::kInvalidArgument, "{} \"{}\" repeats a bound", flag, text);
+    }
+    // The operators of one field must all hold, whereas several = are alternatives.
+    if (const json::value* exists = operators.if_contains("exists");
+        exists != nullptr && !exists->as_bool() && operators.contains("any_of")) {
+      return make_null_error(flag, text, "and cannot be one of several alternatives");
     }
     if (skips_unreadable) {
       operators[kSkipOperator] = true;
@@ -93,7 +112,7 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
 }
 
 Result<json::object> parse_field_values(std::string_view flag, const std::vector<std::string>& expressions,
-                                        bool reads_null) {
+                                        bool allows_null) {
   json::object fields;
   for (const std::string_view text : expressions) {
     const Result<Expression> expression = parse_expression(flag, text);
@@ -101,12 +120,13 @@ Result<json::object> parse_field_values(std::string_view flag, const std::vector
         (!expression->is_quoted && resembles_syntax(expression->value))) {
       return make_literal_error(flag, "=", text);
     }
+    if (expression->is_null() && !allows_null) {
+      return make_null_error(flag, text, "which only a filter can select");
+    }
     fields.emplace(expression->field, json::array())
         .first->value()
         .as_array()
-        .push_back(reads_null && !expression->is_quoted && expression->value == "null"
-                       ? json::value()
-                       : json::value(expression->value));
+        .push_back(expression->is_null() ? json::value() : json::value(expression->value));
   }
   return fields;
 }

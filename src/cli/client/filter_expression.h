@@ -14,15 +14,15 @@ inline constexpr const char* kSkipUnreadableHelp =
 // Each expression is a field, one of = != < <= > >=, and a value, which may be quoted as a JSON string.
 // Several = or != of one field form a list. Returns the API's filter object. flag names the option in error
 // messages. A misread != would accept everything, so its value is checked as by parse_field_values.
-// skips_unreadable sets kSkipOperator in each condition.
+// An unquoted null means no value. skips_unreadable sets kSkipOperator in each condition.
 [[nodiscard]] Result<boost::json::object> parse_filter_expressions(
     std::string_view flag, const std::vector<std::string>& expressions, bool skips_unreadable = false);
 
 // Parses FIELD=VALUE expressions into metadata or a key's `deny`. Each field gets a list. A misread one
 // would defeat a wall, so an unquoted value that resembles a list, a pattern or a second condition is an
-// error.
+// error. So is an unquoted null, unless allows_null is set.
 [[nodiscard]] Result<boost::json::object> parse_field_values(std::string_view flag,
                                                              const std::vector<std::string>& expressions,
-                                                             bool reads_null = false);
+                                                             bool allows_null = false);
 
 }  // namespace driftless

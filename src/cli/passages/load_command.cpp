@@ -24,7 +24,7 @@ Status run_load(GatewayClient& client, LoadCommandOptions options) {
     return load_files(client, options.load);
   }
   Result<boost::json::object> metadata =
-      parse_metadata_expressions("--metadata", options.metadata_expressions, /*reads_null=*/true);
+      parse_metadata_expressions("--metadata", options.metadata_expressions);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   options.inputs.metadata = std::move(*metadata);
   options.inputs.manifest_syntax.ignored_columns = options.load.ignored_fields;

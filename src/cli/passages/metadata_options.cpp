@@ -8,9 +8,8 @@
 namespace driftless {
 
 Result<boost::json::object> parse_metadata_expressions(std::string_view flag,
-                                                       const std::vector<std::string>& expressions,
-                                                       bool reads_null) {
-  return parse_field_values(flag, expressions, reads_null).map([](boost::json::object metadata) {
+                                                       const std::vector<std::string>& expressions) {
+  return parse_field_values(flag, expressions, /*allows_null=*/true).map([](boost::json::object metadata) {
     for (auto& [field, values] : metadata) {
       values = boost::json::value(values.as_array().size() == 1 ? values.at(0) : values);
     }

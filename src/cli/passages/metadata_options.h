@@ -13,9 +13,9 @@ class App;
 namespace driftless {
 
 // Parses FIELD=VALUE expressions. A repeated field becomes a list. flag names the option in error messages.
-// With reads_null, an unquoted null is no string.
+// An unquoted null is no string.
 [[nodiscard]] Result<boost::json::object> parse_metadata_expressions(
-    std::string_view flag, const std::vector<std::string>& expressions, bool reads_null = false);
+    std::string_view flag, const std::vector<std::string>& expressions);
 
 // Adds --date-order. date_order becomes the input of parse_date_order().
 void add_date_order_option(CLI::App& command, std::string& date_order);
