@@ -107,6 +107,24 @@ TEST(AntiEntropy, only_the_replica_that_missed_a_delete_is_rebuilt) {
   EXPECT_FALSE(shard.get_node(1).is_source_damaged);
 }
 
+// The tree takes some ranges from the restore, and the edited ones from the store as it was at the start.
+TEST(AntiEntropy, a_replica_that_is_edited_during_its_restore_agrees_with_its_peers) {
+  constexpr size_t kPassageCount = 20'000;
+  TestShard shard(3, std::chrono::milliseconds(10));
+  shard.load_passages(kPassageCount);
+  TestNode& node = shard.get_node(2);
+  for (size_t restart = 0; restart < 4; ++restart) {
+    shard.reopen_replica(2);
+    node.comparison = ComparisonResult::kInconclusive;
+    for (size_t edit = 0; edit < 4 * restart; ++edit) {
+      shard.write({{fmt::format("passage-{}", (edit * 7919 + restart) % kPassageCount), "edited"}});
+    }
+    ASSERT_TRUE(wait_until([&] { return node.comparison != ComparisonResult::kInconclusive; }));
+    EXPECT_EQ(node.comparison, ComparisonResult::kConfirmed);
+    ASSERT_FALSE(node.is_source_damaged);
+  }
+}
+
 TEST(AntiEntropy, replicas_of_another_epoch_have_no_vote) {
   TestShard shard(3, std::chrono::milliseconds(10));
   shard.load_passages(100);
