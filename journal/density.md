@@ -133,7 +133,7 @@ Alternated runs with a million passages, on eight cores of an idle AMD EPYC mach
 
 The earlier commit's runs vary too much to show whether the load is slower. Two trainings, about 2 s in which the writes can wait, are a fixed part of the later ones.
 
-One run with 13 shards of 5 million gave 377.9 bytes. What is left:
+One run with 13 shards of 5 million gave 377.9 bytes. What was left then, and is continued in [node-peaks.md](node-peaks.md):
 
 - **The load's peaks.** At 228,000 passages/s on 32 cores, the disk reached 486 bytes a passage (29.4 GiB), and anonymous memory 402 (24.3 GiB, against 195 afterwards). Neither is attributed. Print the kinds of
   the largest sample first. I suspect compactions of the last level, which have a low priority, and layouts that await their merge. Writes should then wait for both, as they do for packs.

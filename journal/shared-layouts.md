@@ -38,7 +38,8 @@ answers were exact.
 | The same, `--searched-shards 1` (one run) | Mixed | 52 | 190 | |
 | 6.5 million, 13, `--check-count 4`, under a falling load | Mixed | 552, 555, 357 | 216, 171, 158 | 161 and 144 |
 
-**Shards of 5 million were not timed, and no memory peak was measured.** The gain of 1.35 is the prototype's, and the peaks above are calculations.
+**Shards of 5 million were not timed.** The gain of 1.35 is the prototype's, and the peaks above are calculations. [node-peaks.md](node-peaks.md) has the measured ones,
+and what became of steps 2 and 5 below.
 
 ## Next steps
 
