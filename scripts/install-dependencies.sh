@@ -17,7 +17,7 @@ if [[ "${1:-build}" == test ]]; then
     chromium chromium-driver fonts-dejavu-core python3-build python3-jsonschema python3-pip python3-selenium
     python3-setuptools python3-wheel dpkg-dev fakeroot file rocksdb-tools systemd
     dbconfig-sqlite3 glewlwyd python3-jwcrypto
-    etcd-client haproxy nginx pandoc prometheus python3-zstandard
+    etcd-client haproxy nginx pandoc prometheus python3-zstandard python3-aiohttp
   )
   # Debian has no small S3 server. Without MinIO, the tests of S3 repositories are skipped.
   minio_directory=$HOME/.cache/driftless/minio

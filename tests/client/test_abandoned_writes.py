@@ -82,7 +82,7 @@ def proxy(cluster):
 
 
 @pytest.fixture
-def client(proxy):
+def client(proxy, both_clients):
     with Client(proxy.url, retry_timeout_s=0) as client:
         yield client
 

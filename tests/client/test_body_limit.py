@@ -62,6 +62,7 @@ def test_load_splits_batches_and_rejects_only_the_oversized_line(cluster, proxy_
     check_last_writes_are_stored(cluster)
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_client_splits_batches_and_rejects_only_the_oversized_write(cluster, proxy_url):
     with Client(proxy_url) as client, pytest.raises(BulkError) as raised:
         client.write_passages(Passage(**line) for line in LINES)

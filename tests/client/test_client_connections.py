@@ -23,7 +23,7 @@ def tls_directory(tmp_path_factory):
 
 
 @pytest.fixture
-def connect(tls_directory):
+def connect(tls_directory, both_clients):
     """connect(respond) returns a client of an HTTPS server that calls respond(handler) for each request."""
 
     def connect_client(respond, client_context=None, **options):
@@ -65,6 +65,7 @@ def test_errors_can_leave_a_process_pool(error):
     assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
 
 
+@pytest.mark.parametrize("both_clients", ["sync"], indirect=True)
 def test_fork_copies_no_lock_of_the_tls_library(connect, tls_directory):
     library_lock, is_in_handshake, has_forked = threading.Lock(), threading.Event(), threading.Event()
 
@@ -136,10 +137,11 @@ def test_write_is_repeated_after_a_silence_longer_than_the_retry_timeout(connect
             has_stalled.set()
             handler.rfile.read()
 
-    monkeypatch.setattr("driftless.client.DOCUMENT_TIMEOUT_S", 5)
+    monkeypatch.setattr("driftless.operations.DOCUMENT_TIMEOUT_S", 5)
     assert connect(respond, retry_timeout_s=4).write_documents([Document("a", "text")]) == 1
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_header_values_and_the_refusal_of_a_dry_run(start_cluster):
     cluster = start_cluster(shards=1, nodes=1, gateways=1, controllers=1)
     secret_line = cluster.run_command("key", "create", "root", "--role", "admin").stdout

@@ -41,11 +41,13 @@ def test_document_command_fails_instead_of_printing_two_versions(cluster):
     assert result.returncode == 1 and "changed during the read" in result.stderr
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_python_client_reads_a_changed_document_again(cluster):
     with run_amending_proxy(cluster, "once", ["Seller", "Vendor"]) as url, Client(url) as client:
         assert [each.text for each in client.get_document("once")] == make_clauses(PASSAGE_COUNT, "Vendor")
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_python_client_gives_up_a_document_that_changes_during_every_read(cluster):
     proxy = run_amending_proxy(cluster, "always", itertools.cycle(["Seller", "Vendor"]))
     with proxy as url, Client(url) as client, pytest.raises(UnavailableError, match="changed during each"):

@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler
 
 import pytest
-from driftless import Client, transport
+from driftless import Client, gateway
+from driftless.blocking_gateway import BlockingGateway
 from support.http_server import serve_http
 
 TIMEOUT_S = 30
@@ -51,7 +52,7 @@ class FakeGateways:
 
 
 @pytest.fixture
-def gateways():
+def gateways(both_clients):
     with contextlib.ExitStack() as stack:
         yield FakeGateways(stack, 3)
 
@@ -86,7 +87,7 @@ def test_concurrent_requests_are_divided_evenly(gateways, executor):
 
 
 def test_refusing_gateway_comes_last_until_its_failure_expires(gateways, executor, monkeypatch):
-    monkeypatch.setattr(transport, "AVOIDANCE_S", 3600)
+    monkeypatch.setattr(gateway, "AVOIDANCE_S", 3600)
     with Client(gateways.urls[:2]) as client:
         [refusing_index] = gateways.trace_request(client)
         other_index = 1 - refusing_index
@@ -99,14 +100,14 @@ def test_refusing_gateway_comes_last_until_its_failure_expires(gateways, executo
             assert gateways.arrivals.get(timeout=TIMEOUT_S) == other_index
 
         gateways.statuses[refusing_index] = 200
-        monkeypatch.setattr(transport, "AVOIDANCE_S", 0)
+        monkeypatch.setattr(gateway, "AVOIDANCE_S", 0)
         assert executor.submit(gateways.trace_request, client).result(TIMEOUT_S) == [refusing_index]
 
 
 def test_open_requests_weigh_more_on_a_gateway_with_slow_searches(monkeypatch):
-    monkeypatch.setattr(transport.Gateway, "count_open_requests", lambda _: 2)
-    monkeypatch.setattr(transport, "LATENCY_HALF_LIFE_S", 3600)
-    slow, fast = (transport.Gateway("http://127.0.0.1:1", None, {}) for _ in range(2))
+    monkeypatch.setattr(gateway.Gateway, "count_open_requests", lambda _: 2)
+    monkeypatch.setattr(gateway, "LATENCY_HALF_LIFE_S", 3600)
+    slow, fast = (BlockingGateway("http://127.0.0.1:1", None, {}) for _ in range(2))
     for _ in range(100):
         slow.record_search_latency(0.1)
         fast.record_search_latency(0.01)

@@ -60,6 +60,7 @@ def test_forked_processes_get_their_own_replies(cluster):
 @pytest.mark.parametrize(
     "passage_id", ["a/../b", "./b", "/b", "b/", "..", "../bulk", "b?x#y", "%62", "a+b &id=b"]
 )
+@pytest.mark.usefixtures("both_clients")
 def test_a_normalizing_proxy_does_not_change_an_id(cluster, normalizing_proxy_url, passage_id):
     cluster.client.put_passage("b", "unrelated")
     with Client(normalizing_proxy_url) as client:
@@ -74,7 +75,7 @@ def test_a_normalizing_proxy_does_not_change_an_id(cluster, normalizing_proxy_ur
 def test_a_missing_route_is_not_a_missing_passage(cluster, monkeypatch):
     with Client(cluster.urls[0]) as client:
         assert client.get_passage("absent") is None
-        monkeypatch.setattr("driftless.client.make_passage_path", lambda _: "/v1/unknown")
+        monkeypatch.setattr("driftless.operations.make_passage_path", lambda _: "/v1/unknown")
         with pytest.raises(RequestError) as raised:
             client.get_passage("absent")
     assert (raised.value.code, raised.value.resource) == ("not_found", None)

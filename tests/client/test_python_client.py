@@ -23,6 +23,7 @@ TIMEOUT_MS = 30_000
 
 
 @pytest.mark.smoke
+@pytest.mark.usefixtures("both_clients")
 def test_round_trips_passages_and_searches_exactly(start_cluster, sample_passages):
     cluster = start_cluster()
     with Client(cluster.urls) as client:
@@ -84,6 +85,7 @@ def test_reports_invalid_input_and_applies_the_rest(start_cluster, monkeypatch):
         assert client.get_passage("b").text == "new"
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_fails_over_from_a_killed_and_from_a_paused_gateway(start_cluster):
     cluster = start_cluster(shards=1)
     names = cluster.list_names("gateway")
@@ -125,6 +127,7 @@ def test_declares_lists_and_removes_a_field(start_cluster):
         assert client.get_schema() == []
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_uses_tls_and_an_api_key(start_cluster):
     cluster = start_cluster(shards=1, tls=True)
     tls_directory = cluster.directory / "tls"
@@ -166,6 +169,7 @@ def test_reads_a_document_and_updates_its_metadata(start_cluster):
         assert client.get_document("unknown") is None
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_loads_finds_and_deletes_whole_contracts(start_cluster):
     text = "\n\n".join(["The tenant shall " + "pay and " * 30 + "report."] * 3)
     with Client(start_cluster().urls) as client:
@@ -201,6 +205,7 @@ def test_loads_finds_and_deletes_whole_contracts(start_cluster):
         assert client.delete_passages({"document": {"none_of": "lease-2"}}, confirm=True) == 3
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_conditional_writes_fail_after_a_change(start_cluster):
     with Client(start_cluster().urls) as client:
         first_version = client.put_passage("a", "first", if_none_match="*")

@@ -11,7 +11,7 @@ import pytest
 from driftless import BulkError, Client, DriftlessError, Passage, UnknownOutcomeError
 from support.client import Client as DirectClient
 
-pytestmark = pytest.mark.xdist_group("client_retries")
+pytestmark = [pytest.mark.xdist_group("client_retries"), pytest.mark.usefixtures("both_clients")]
 
 
 @pytest.fixture(scope="module")

@@ -2,10 +2,12 @@
 
 import json
 
+import pytest
 from driftless import Client, RequestError
 from support.http_proxy import run_http_proxy
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_client_runs_many_searches_in_few_requests(start_cluster):
     cluster = start_cluster(shards=2, replicas=1, nodes=1)
     cluster.client.load_passages(
@@ -37,18 +39,19 @@ def test_client_runs_many_searches_in_few_requests(start_cluster):
     assert request_sizes == [0, 256, 46]
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_client_retries_only_the_searches_that_were_refused(monkeypatch):
     answer = {"hits": [], "space": "1", "took_ms": 1, "partial": False}
     refusal = {"status": 429, "error": {"code": "overloaded", "message": "busy"}}
     replies = iter([[answer, refusal, answer], [answer | {"space": "2"}]])
     queries = []
 
-    def send_request(request):
+    async def send_request(request):
         queries.append([search["query"] for search in json.loads(request.body)["searches"]])
         return {"results": next(replies)}
 
     client = Client()
-    monkeypatch.setattr(client._transport, "send_request", send_request)
+    monkeypatch.setattr(client._operations._transport, "send_request", send_request)
     results = client.run_searches({"query": query} for query in "abc")
     assert [result.space for result in results] == ["1", "2", "1"]
     assert queries == [["a", "b", "c"], ["b"]]

@@ -38,6 +38,7 @@ def test_version_of_a_walled_key_is_not_an_unconditional_write(start_cluster):
 
 
 @pytest.mark.parametrize("number", ["33.333333333333333333", "-0.10000000000000001", "9007199254740993.5"])
+@pytest.mark.usefixtures("both_clients")
 def test_long_decimal_survives_a_get_and_a_put(cluster, number):
     cluster.run_command(
         "load", "-", input=f'{{"id": "a", "text": "Old.", "rate": {number}, "rates": [{number}]}}'
@@ -65,6 +66,7 @@ def test_mean_of_long_decimals_can_be_printed_and_written(cluster):
         assert client.get_passage("share").metadata["share"] == float(repr(mean)) == (share + 0.5) / 2
 
 
+@pytest.mark.usefixtures("both_clients")
 def test_write_that_cannot_be_encoded_does_not_stop_the_others(cluster, monkeypatch):
     monkeypatch.setattr("driftless.bulk.MAX_BATCH_LINE_COUNT", 2)
     writes = [Passage(f"w{index}", "Rent.", {"run": "encoding"}) for index in range(9)]

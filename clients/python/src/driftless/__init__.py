@@ -1,5 +1,6 @@
 """Client for the Driftless exact semantic search cluster."""
 
+from driftless.async_client import AsyncClient
 from driftless.backups import Backup, RestoreResult
 from driftless.client import Client
 from driftless.csv_export import write_csv
@@ -29,6 +30,7 @@ from driftless.models import (
 from driftless.walls import Wall
 
 __all__ = [
+    "AsyncClient",
     "Backup",
     "BulkError",
     "Client",

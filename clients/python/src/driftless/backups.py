@@ -3,13 +3,13 @@
 import json
 import os
 import secrets
-from collections.abc import Iterator
 from dataclasses import dataclass, fields
 from pathlib import Path
 
+from driftless.gateway import Request
 from driftless.json_codec import encode_json
 from driftless.models import Filter, JsonObject
-from driftless.transport import Request, Transport
+from driftless.transport import Transport
 
 STEP_TIMEOUT_S = 120.0
 MARKER_NAME = "driftless-repository.json"
@@ -98,33 +98,33 @@ class BackupMethods:
 
     _transport: Transport
 
-    def create_backup(self, repository: Repository, *, full: bool = False) -> Backup:
+    async def create_backup(self, repository: Repository, *, full: bool = False) -> Backup:
         """Returns when the nodes have added a backup. With full, it reuses nothing of earlier ones."""
-        *_, reply = self._send_steps(
+        *_, reply = await self._send_steps(
             "create", resolve_repository(repository, may_create=True), {"full": full}
         )
         return convert_backup(reply)
 
-    def list_backups(self, repository: Repository) -> list[Backup]:
+    async def list_backups(self, repository: Repository) -> list[Backup]:
         """Returns the backups, oldest first."""
-        (reply,) = self._send_steps("list", resolve_repository(repository), {})
+        (reply,) = await self._send_steps("list", resolve_repository(repository), {})
         return list(map(convert_backup, reply["backups"]))
 
-    def verify_backup(self, repository: Repository, backup: str | None = None) -> int:
+    async def verify_backup(self, repository: Repository, backup: str | None = None) -> int:
         """Returns the passage count of that backup or the latest. Raises RequestError if it is damaged."""
-        replies = self._send_steps("verify", resolve_repository(repository), {"backup": backup})
+        replies = await self._send_steps("verify", resolve_repository(repository), {"backup": backup})
         return sum(reply["matched"] for reply in replies)
 
-    def prune_backups(
+    async def prune_backups(
         self, repository: Repository, *, keep_last: int | None = None, keep_days: int | None = None
     ) -> list[str]:
         """Removes the backups that neither argument keeps, except the latest, and returns their IDs."""
-        replies = self._send_steps(
+        replies = await self._send_steps(
             "prune", resolve_repository(repository), {"keep_last": keep_last, "keep_days": keep_days}
         )
         return [backup for reply in replies for backup in reply["removed"]]
 
-    def restore_missing_passages(
+    async def restore_missing_passages(
         self,
         repository: Repository,
         filter: Filter | None = None,
@@ -139,19 +139,20 @@ class BackupMethods:
             "backup": backup,
             "allow_wall_removal": allow_wall_removal,
         }
-        replies = list(self._send_steps("restore", resolve_repository(repository), body))
+        replies = await self._send_steps("restore", resolve_repository(repository), body)
         return RestoreResult(
             *(sum(reply[field.name] for reply in replies) for field in fields(RestoreResult))
         )
 
-    def _send_steps(self, action: str, location: dict[str, str], body: JsonObject) -> Iterator[JsonObject]:
-        """Yields each reply, and continues from it until one is finished."""
+    async def _send_steps(self, action: str, location: dict[str, str], body: JsonObject) -> list[JsonObject]:
+        """Continues from each reply until one is finished, and returns them all."""
+        replies = []
         while True:
             content = encode_json(body | {"repository": location})
-            reply = self._transport.send_request(
+            reply = await self._transport.send_request(
                 Request("POST", f"/v1/backups/{action}", content, timeout_s=STEP_TIMEOUT_S)
             )
-            yield reply
+            replies.append(reply)
             if reply.get("finished", True):
-                return
+                return replies
             body = body | {name: reply[name] for name in ("backup", "cursor") if name in reply}

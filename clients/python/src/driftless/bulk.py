@@ -1,16 +1,19 @@
 """Splits a stream of writes into bulk requests, and accounts for every write."""
 
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncIterable, Iterable
 from dataclasses import dataclass, field
 
 from driftless.errors import BulkError
+from driftless.gateway import Request, is_retryable
 from driftless.json_codec import encode_json
 from driftless.models import Deletion, Document, LineError, ListedPassage, Passage
-from driftless.transport import Request, Transport, is_retryable
+from driftless.transport import AttemptIterator, Transport
 
 BATCH_BYTES = 4 << 20
 MAX_BATCH_LINE_COUNT = 20_000
+# Other tasks of the event loop run after this many writes have been encoded.
+YIELD_INTERVAL_WRITE_COUNT = 1024
 
 Write = Passage | Document | Deletion
 
@@ -23,6 +26,19 @@ class Batch:
     lines: list[bytes] = field(default_factory=list)
     encoding_errors: list[LineError] = field(default_factory=list)
     """The writes that have no line."""
+    size_bytes: int = 0
+
+    def add_write(self, index: int, write: Write) -> None:
+        try:
+            line = encode_write(write) + b"\n"
+        except (TypeError, ValueError, AttributeError, RecursionError) as error:
+            write_id = getattr(write, "id", "")
+            self.encoding_errors.append(LineError(index, write_id, str(error), is_outcome_unknown=False))
+            return
+        self.lines.append(line)
+        self.indexes.append(index)
+        self.ids.append(write.id)
+        self.size_bytes += len(line)
 
     def select_lines(self, offsets: slice) -> "Batch":
         return Batch(self.indexes[offsets], self.ids[offsets], self.lines[offsets])
@@ -38,6 +54,21 @@ def encode_write(write: Write) -> bytes:
     return encode_json(line)
 
 
+class WriteIterator:
+    """Iterates asynchronously over an ordinary iterable. Unlike an async generator, it needs no finalization."""
+
+    def __init__(self, writes: Iterable[Write]) -> None:
+        self._iterator = iter(writes)
+
+    def __aiter__(self) -> "WriteIterator":
+        return self
+
+    async def __anext__(self) -> Write:
+        for write in self._iterator:
+            return write
+        raise StopAsyncIteration
+
+
 @dataclass
 class BulkSender:
     transport: Transport
@@ -46,7 +77,7 @@ class BulkSender:
     batch_bytes: int = BATCH_BYTES
     """Shrinks after a 413, which a proxy with a lower body limit sends."""
 
-    def _send_batch(self, batch: Batch) -> tuple[list[LineError], bool]:
+    async def _send_batch(self, batch: Batch) -> tuple[list[LineError], bool]:
         """Returns the batch's errors, and whether they all concern single invalid writes.
 
         The whole batch is repeated under one idempotency key, so shards that have applied it skip it.
@@ -58,11 +89,11 @@ class BulkSender:
         pending = dict.fromkeys(range(len(batch.ids)), "")  # The last message for each unacknowledged offset.
         unknown_offsets: set[int] = set()
         is_complete = False
-        for attempt in self.transport.generate_attempts(request):
+        async for attempt in AttemptIterator(self.transport, request):
             is_too_large = attempt.rejection is not None and attempt.rejection.status == 413
             if is_too_large and len(pending) == len(batch.ids) > 1 and not unknown_offsets:
                 self.batch_bytes = min(self.batch_bytes, len(body) // 2)
-                return self._send_halves(batch)
+                return await self._send_halves(batch)
             if attempt.reply is None:
                 pending = dict.fromkeys(pending, str(attempt.rejection or attempt.failure))
                 unknown_offsets.update(pending if attempt.is_outcome_unknown else ())
@@ -89,43 +120,37 @@ class BulkSender:
             self.transport.abandon_write(request)
         return line_errors, is_complete
 
-    def send_writes(self, writes: Iterable[Write]) -> int:
+    async def send_writes(self, writes: Iterable[Write] | AsyncIterable[Write]) -> int:
         submitted_count = 0
         errors: list[LineError] = []
-        for batch in self._split_batches(writes):
-            batch_errors, is_complete = self._send_batch(batch) if batch.ids else ([], True)
-            submitted_count += len(batch.ids) + len(batch.encoding_errors)
-            errors += sorted(batch_errors + batch.encoding_errors, key=lambda error: error.index)
-            if not is_complete:
-                break  # A later write of the same ID must not overtake one whose outcome is unknown.
+        batch = Batch()
+
+        async def flush_batch() -> bool:
+            batch_errors, is_complete = await self._send_batch(batch) if batch.ids else ([], True)
+            errors.extend(sorted(batch_errors + batch.encoding_errors, key=lambda error: error.index))
+            return is_complete
+
+        async for write in WriteIterator(writes) if isinstance(writes, Iterable) else writes:
+            batch.add_write(submitted_count, write)
+            submitted_count += 1
+            if batch.size_bytes >= self.batch_bytes or len(batch.ids) >= MAX_BATCH_LINE_COUNT:
+                if not await flush_batch():
+                    break  # A later write of the same ID must not overtake one whose outcome is unknown.
+                batch = Batch()
+            elif submitted_count % YIELD_INTERVAL_WRITE_COUNT == 0:
+                await self.transport.sleep(0)
+        else:
+            await flush_batch()
         if errors:
             raise BulkError(submitted_count, errors)
         return submitted_count
 
-    def _split_batches(self, writes: Iterable[Write]) -> Iterator[Batch]:
-        batch, size_bytes = Batch(), 0
-        for index, write in enumerate(writes):
-            try:
-                batch.lines.append(encode_write(write) + b"\n")
-            except (TypeError, ValueError, AttributeError, RecursionError) as error:
-                write_id = getattr(write, "id", "")
-                batch.encoding_errors.append(LineError(index, write_id, str(error), is_outcome_unknown=False))
-                continue
-            batch.indexes.append(index)
-            batch.ids.append(write.id)
-            size_bytes += len(batch.lines[-1])
-            if size_bytes >= self.batch_bytes or len(batch.ids) >= MAX_BATCH_LINE_COUNT:
-                yield batch
-                batch, size_bytes = Batch(), 0
-        if batch.ids or batch.encoding_errors:
-            yield batch
-
-    def _send_halves(self, batch: Batch) -> tuple[list[LineError], bool]:
+    async def _send_halves(self, batch: Batch) -> tuple[list[LineError], bool]:
         middle = len(batch.ids) // 2
-        errors, is_complete = self._send_batch(batch.select_lines(slice(middle)))
+        errors, is_complete = await self._send_batch(batch.select_lines(slice(middle)))
         second_half = batch.select_lines(slice(middle, None))
         if is_complete:
-            second_errors, is_complete = self._send_batch(second_half)
+            second_errors, is_complete = await self._send_batch(second_half)
         else:
             second_errors = [
                 LineError(

@@ -1,115 +1,91 @@
-"""The public client."""
+"""The synchronous client. It runs the coroutines of Operations without an event loop."""
 
-import dataclasses
+import functools
 import ssl
+import sys
 import time
-import uuid
-import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, Literal, TypeVar
-from urllib.parse import quote, urlencode
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from typing import Concatenate, ParamSpec, TypeVar
 
-from driftless.backups import BackupMethods
-from driftless.bulk import BulkSender
-from driftless.errors import DriftlessError, IncompleteChangeError, RequestError, UnavailableError
-from driftless.json_codec import encode_json
-from driftless.models import (
-    Condition,
-    Default,
-    Deletion,
-    Document,
-    FieldDeclaration,
-    FieldType,
-    Filter,
-    Group,
-    JsonObject,
-    ListedPassage,
-    Metadata,
-    Passage,
-    Phrases,
-    Scope,
-    SearchAnswer,
-    StoredPassage,
-    Version,
-)
-from driftless.searches import (
-    SEARCH_GRACE_PERIOD_S,
-    SearchListMethods,
-    complete_fields,
-    convert_highlights,
-    convert_result,
-)
-from driftless.transport import Gateway, Request, Transport
-from driftless.walls import WallMethods
+from driftless.blocking_gateway import BlockingGateway
+from driftless.gateway import Gateway
+from driftless.models import WallRemoval
+from driftless.operations import Operations
 
-SELECTION_TIMEOUT_S = 120.0
-DOCUMENT_TIMEOUT_S = 120.0
-CHANGE_TIMEOUT_S = 600.0
-POLL_INTERVAL_S = 0.5
-MAX_PAGE_SIZE = 1000
-MAX_GROUP_PAGE_SIZE = 100_000
-MAX_DOCUMENT_READ_COUNT = 5
-
-Model = TypeVar("Model", FieldDeclaration, Group, ListedPassage, StoredPassage)
+Parameters = ParamSpec("Parameters")
+Value = TypeVar("Value")
 
 
-def convert_reply(model: type[Model], reply: JsonObject) -> Model:
-    """Ignores the fields that a newer server adds."""
-    reply = convert_highlights(reply)
-    return model(
-        **{field.name: reply[field.name] for field in dataclasses.fields(model) if field.name in reply}
-    )
+class BlockingOperations(Operations):
+    _caller_stack_level = Operations._caller_stack_level + 2  # run_blocking and call_method.
+
+    def _create_gateway(
+        self, url: str, ssl_context: ssl.SSLContext | None, headers: dict[str, str]
+    ) -> Gateway:
+        return BlockingGateway(url, ssl_context, headers)
+
+    async def _sleep(self, duration_s: float) -> None:
+        time.sleep(duration_s)
 
 
-def make_passage_path(passage_id: str) -> str:
-    """The ID is a query parameter, because a proxy may normalize a path such as a/../b."""
-    return "/v1/passage?id=" + quote(passage_id, safe="")
+def run_blocking(awaitable: Awaitable[Value]) -> Value:
+    """Runs an awaitable that never suspends."""
+    try:
+        next(awaitable.__await__())
+    except StopIteration as stop:
+        value: Value = stop.value
+        return value
+    raise TypeError("an argument needs an event loop: pass an ordinary iterable, or use AsyncClient")
 
 
-def make_schema_path(field: str) -> str:
-    return "/v1/schema/" + quote(field, safe="")
+def wrap_method(
+    method: Callable[Concatenate[Operations, Parameters], Awaitable[Value]],
+) -> Callable[Concatenate["Client", Parameters], Value]:
+    @functools.wraps(method)
+    def call_method(self: "Client", /, *arguments: Parameters.args, **options: Parameters.kwargs) -> Value:
+        return run_blocking(method(self._operations, *arguments, **options))
+
+    return call_method
 
 
-def encode_text_conditions(
-    contains: Phrases, excludes: Phrases, match: str | None, scope: Scope | None
-) -> JsonObject:
-    """Returns the request fields of the text conditions."""
-    fields: JsonObject = {
-        name: [phrases] if isinstance(phrases, str) else list(phrases)
-        for name, phrases in (("contains", contains), ("excludes", excludes))
-        if phrases or isinstance(phrases, str)
-    }
-    return fields | {name: value for name, value in (("match", match), ("scope", scope)) if value is not None}
+def wrap_generator(
+    method: Callable[Concatenate[Operations, Parameters], AsyncIterator[Value]],
+) -> Callable[Concatenate["Client", Parameters], Iterator[Value]]:
+    @functools.wraps(method)
+    def call_method(
+        self: "Client", /, *arguments: Parameters.args, **options: Parameters.kwargs
+    ) -> Iterator[Value]:
+        return iterate_blocking(method(self._operations, *arguments, **options))
+
+    return call_method
 
 
-def encode_conditions(conditions: Mapping[str, Condition | None]) -> dict[str, str]:
-    """Takes and returns values by header name."""
-    for name, tag in conditions.items():
-        if tag is None or tag == "":
-            raise ValueError(
-                f'{name.lower().replace("-", "_")} is {tag!r}, expected an etag, a version or "*": an API key '
-                "with a wall gets no versions, so pass get_passage(id).etag, or omit the argument"
-            )
-    return {name: str(tag) for name, tag in conditions.items() if tag is not Default.UNCONDITIONAL}
+def iterate_blocking(iterator: AsyncIterator[Value]) -> Iterator[Value]:
+    # An event loop of this thread would adopt each generator that starts here, and end it when the loop closes.
+    hooks = sys.get_asyncgen_hooks()
+    try:
+        sys.set_asyncgen_hooks(None, None)
+        try:
+            first_value = run_blocking(anext(iterator))
+        finally:
+            sys.set_asyncgen_hooks(*hooks)
+        yield first_value
+        while True:
+            yield run_blocking(anext(iterator))
+    except StopAsyncIteration:
+        return
 
 
-def encode_header(parameter_name: str, value: str) -> str:
-    """Returns the text that http.client sends as value in UTF-8. An error omits value, which may be a secret."""
-    value = value.strip()
-    if any(character < " " and character != "\t" for character in value):
-        raise ValueError(f"{parameter_name} must not contain a line break or another control character")
-    return value.encode().decode("latin-1")
-
-
-class Client(BackupMethods, SearchListMethods, WallMethods):
+class Client:
     """A thread-safe client of one cluster.
 
     A request goes to the gateway with the fewest open requests. If that one fails or refuses, it goes to the
-    next, and is repeated for retry_timeout_s.
-    Repeated writes are applied once. ssl_context verifies https gateways; the default trusts the system's
-    certificate authorities. date_order converts metadata such as 01/03/2024 to YYYY-MM-DD. It is "dmy", "mdy"
-    or "ymd", or a list such as "signed=dmy:1950,matter=keep". wall_removal says which writes may take a passage out of another
-    key's wall: none if "strict", all if "allow", and by default those that give the field another value.
+    next, and is retried for retry_timeout_s. A retried write is applied once.
+
+    ssl_context verifies https gateways; the default trusts the system's certificate authorities.
+    date_order converts metadata such as 01/03/2024 to YYYY-MM-DD. It is "dmy", "mdy" or "ymd", or a list such as
+    "signed=dmy:1950,matter=keep". wall_removal says which writes may take a passage out of another key's wall:
+    none if "strict", all if "allow", and by default those that give the field another value.
     """
 
     def __init__(
@@ -120,15 +96,16 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
         ssl_context: ssl.SSLContext | None = None,
         retry_timeout_s: float = 30.0,
         date_order: str | None = None,
-        wall_removal: Literal["strict", "refuse", "allow"] = "refuse",
+        wall_removal: WallRemoval = "refuse",
     ) -> None:
-        headers = {} if api_key is None else {"Authorization": f"Bearer {encode_header('api_key', api_key)}"}
-        headers |= {} if date_order is None else {"Date-Order": encode_header("date_order", date_order)}
-        headers |= {} if wall_removal == "refuse" else {"Wall-Removal": wall_removal}
-        gateways = [Gateway(url, ssl_context, headers) for url in ([urls] if isinstance(urls, str) else urls)]
-        if not gateways:
-            raise ValueError("urls must name at least one gateway")
-        self._transport = Transport(gateways, retry_timeout_s)
+        self._operations = BlockingOperations(
+            urls,
+            api_key=api_key,
+            ssl_context=ssl_context,
+            retry_timeout_s=retry_timeout_s,
+            date_order=date_order,
+            wall_removal=wall_removal,
+        )
 
     def __enter__(self) -> "Client":
         return self
@@ -136,366 +113,33 @@ class Client(BackupMethods, SearchListMethods, WallMethods):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def close(self) -> None:
-        self._transport.close()
-
-    def search(
-        self,
-        query: str,
-        *,
-        k: int = 10,
-        filter: Filter | None = None,
-        contains: Phrases = (),
-        excludes: Phrases = (),
-        match: str | None = None,
-        scope: Scope | None = None,
-        collapse: bool | str = False,
-        hits_per_group: int | None = None,
-        min_score: float | None = None,
-        fields: Sequence[str] | None = None,
-        highlight: bool = False,
-        rerank: bool = False,
-        cursor: str | None = None,
-        priority: Literal["interactive", "batch"] | None = None,
-        timeout_ms: int = 1000,
-    ) -> SearchAnswer:
-        """Returns the exact top k over all shards.
-
-        Only passages that match filter, and have every phrase of contains and none of excludes, are searched.
-        match adds terms and connectors, such as "indemnif! /5 negligence". With scope="document", these three
-        are decided on whole documents.
-        collapse=True gives one hit per text, and a field name one hit per value of that metadata field.
-        With hits_per_group, each of the k best values has that many. Hits below min_score are left out.
-        fields names the members to read beside id, distance, score and version. Others are empty or None.
-        With highlight, each hit has the ranges of its matched words.
-        With rerank, returns the k hits of the exact top max(k, 50) with the highest rerank_score.
-        With priority="batch", the search yields to interactive ones.
-
-        Raises PartialAnswerError, which carries the hits of the other shards, if any shard was left out.
-        """
-        options: JsonObject = {
-            "filter": filter,
-            "collapse": collapse or None,
-            "highlight": highlight or None,
-            "rerank": rerank or None,
-            "cursor": cursor,
-        }
-        body = {"query": query, "k": k, "timeout_ms": timeout_ms} | encode_text_conditions(
-            contains, excludes, match, scope
-        )
-        options |= {"hits_per_group": hits_per_group, "min_score": min_score, "priority": priority}
-        options["fields"] = complete_fields(fields)
-        body |= {name: value for name, value in options.items() if value is not None}
-        timeout_s = max(timeout_ms, 0) / 1000 + SEARCH_GRACE_PERIOD_S
-        reply = self._transport.send_request(
-            Request("POST", "/v1/search", encode_json(body), timeout_s=timeout_s)
-        )
-        result = convert_result(reply)
-        if isinstance(result, DriftlessError):
-            raise result
-        return result
-
-    def get_passage(self, passage_id: str) -> StoredPassage | None:
-        """Returns None if the passage does not exist."""
-        try:
-            return convert_reply(
-                StoredPassage, self._transport.send_request(Request("GET", make_passage_path(passage_id)))
-            )
-        except RequestError as error:
-            if error.status == 404 and error.resource == "passage":  # An unknown path is an error.
-                return None
-            raise
-
-    def put_passage(
-        self,
-        passage_id: str,
-        text: str,
-        metadata: Metadata | None = None,
-        *,
-        idempotency_key: str | None = None,
-        if_match: Condition = Default.UNCONDITIONAL,
-        if_none_match: Condition = Default.UNCONDITIONAL,
-    ) -> Version:
-        """Inserts or replaces a passage. Returns its version once it is durable.
-
-        if_match and if_none_match take an etag, a version or "*". If one fails, RequestError has status 412.
-        None raises ValueError, because it is the version that an API key with a wall gets.
-        """
-        body = encode_json({"text": text, "metadata": dict(metadata or {})})
-        conditions = {"If-Match": if_match, "If-None-Match": if_none_match}
-        return self._send_write("PUT", passage_id, body, idempotency_key, conditions)
-
-    def delete_passage(
-        self,
-        passage_id: str,
-        *,
-        idempotency_key: str | None = None,
-        if_match: Condition = Default.UNCONDITIONAL,
-    ) -> Version:
-        """Returns the version of the deletion once it is durable, also if the passage did not exist."""
-        return self._send_write("DELETE", passage_id, None, idempotency_key, {"If-Match": if_match})
-
-    def write_passages(self, writes: Iterable[Passage | Deletion]) -> int:
-        """Applies any number of writes, in order for each ID, and returns their count.
-
-        Raises BulkError unless all were acknowledged. Invalid writes do not stop the valid ones.
-        """
-        return BulkSender(self._transport, "/v1/bulk").send_writes(writes)
-
-    def write_documents(self, writes: Iterable[Document | Deletion]) -> int:
-        """Like write_passages, for whole documents. Each replaces, or deletes, all its earlier passages.
-
-        An amendment keeps the stored metadata fields that it does not name.
-        """
-        return BulkSender(self._transport, "/v1/documents", DOCUMENT_TIMEOUT_S).send_writes(writes)
-
-    def get_document(
-        self, document_id: str, *, start: int = 0, limit: int | None = None
-    ) -> list[ListedPassage] | None:
-        """Returns the passages from ID#start on, in their order, or None if the document does not exist.
-
-        They belong to one version: the read starts again if the document changes between two pages.
-        """
-        for _ in range(MAX_DOCUMENT_READ_COUNT):
-            try:
-                passages = self._read_unchanged_document(document_id, start, limit)
-            except RequestError as error:
-                if error.status == 404 and error.resource == "document":
-                    return None
-                raise
-            if passages is not None:
-                return passages
-        raise UnavailableError(
-            f"the document {document_id!r} changed during each of {MAX_DOCUMENT_READ_COUNT} reads"
-        )
-
-    def _read_unchanged_document(
-        self, document_id: str, start: int, limit: int | None
-    ) -> list[ListedPassage] | None:
-        """Returns None if the digests of two pages differ."""
-        passages: list[ListedPassage] = []
-        digests: set[str | None] = set()
-        while True:
-            page_size = MAX_PAGE_SIZE if limit is None else min(limit - len(passages), MAX_PAGE_SIZE)
-            query = urlencode({"id": document_id, "start": start, "limit": page_size})
-            page = self._transport.send_request(Request("GET", f"/v1/document?{query}"))
-            digests.add(page.get("digest"))
-            if len(digests) > 1:
-                return None
-            passages += (convert_reply(ListedPassage, passage) for passage in page["passages"])
-            if page["next_start"] is None or len(passages) == limit:
-                return passages
-            start = page["next_start"]
-
-    def count_passages(
-        self,
-        filter: Filter | None = None,
-        *,
-        contains: Phrases = (),
-        excludes: Phrases = (),
-        match: str | None = None,
-        scope: Scope | None = None,
-        distinct: str | None = None,
-    ) -> int:
-        """Counts the passages that satisfy filter and the text conditions, which are those of search.
-
-        With distinct, counts the different values that they have in that metadata field instead.
-        """
-        body = {"filter": filter, "distinct": distinct} | encode_text_conditions(
-            contains, excludes, match, scope
-        )
-        return int(self._send_selection("/v1/count", body)["count"])
-
-    def count_groups(
-        self,
-        group_by: str,
-        filter: Filter | None = None,
-        *,
-        contains: Phrases = (),
-        excludes: Phrases = (),
-        match: str | None = None,
-        scope: Scope | None = None,
-        distinct: str | None = None,
-    ) -> list[Group]:
-        """Like count_passages, but for each value of the metadata field group_by. The largest group is first."""
-        body: JsonObject = {
-            "filter": filter,
-            "group_by": group_by,
-            "distinct": distinct,
-            "limit": MAX_GROUP_PAGE_SIZE,
-        }
-        body |= encode_text_conditions(contains, excludes, match, scope)
-        groups = (convert_reply(Group, group) for group in self._read_pages("/v1/count", body, "groups"))
-        return sorted(groups, key=lambda group: -group.count)
-
-    def list_passages(
-        self,
-        filter: Filter | None = None,
-        *,
-        contains: Phrases = (),
-        excludes: Phrases = (),
-        match: str | None = None,
-        scope: Scope | None = None,
-        sort: str | None = None,
-        descending: bool = False,
-        highlight: bool = False,
-        page_size: int = 1000,
-    ) -> Iterator[ListedPassage]:
-        """Yields every match, ordered by the declared field sort, if it is given, and then by ID.
-
-        The caller may edit or delete passages meanwhile, but should not change the field sort.
-        """
-        if descending and sort is None:
-            raise ValueError("descending=True needs sort, the name of a declared field")
-        body: JsonObject = {"filter": filter, "limit": page_size, "highlight": highlight or None}
-        body |= encode_text_conditions(contains, excludes, match, scope)
-        if sort is not None:
-            body["sort"] = {"field": sort, "direction": "desc" if descending else "asc"}
-        for passage in self._read_pages("/v1/list", body, "passages"):
-            yield convert_reply(ListedPassage, passage)
-
-    def delete_passages(
-        self,
-        filter: Filter,
-        *,
-        dry_run: bool = False,
-        confirm: bool = False,
-        idempotency_key: str | None = None,
-    ) -> int:
-        """Deletes every match of a non-empty filter. Returns how many all attempts deleted.
-
-        With dry_run, returns the number of matches and changes nothing. Without confirm, a filter that is
-        a likely mistake raises RequestError: one that names an unknown field, has only negative conditions,
-        misses another spelling of a value, or has a bound that may be a date or an amount. A dry run issues a
-        warning instead.
-        """
-        body = {"filter": filter, "dry_run": dry_run, "confirm": confirm}
-        return int(self._send_change("/v1/delete", body, idempotency_key)["deleted_count"])
-
-    def update_passages(
-        self,
-        filter: Filter,
-        *,
-        set: Metadata | None = None,
-        remove: Sequence[str] = (),
-        dry_run: bool = False,
-        confirm: bool = False,
-        idempotency_key: str | None = None,
-    ) -> int:
-        """Sets and removes metadata fields of every match. Returns how many all attempts matched.
-
-        dry_run and confirm are as for delete_passages.
-        """
-        body = {
-            "filter": filter,
-            "set": dict(set or {}),
-            "remove": remove,
-            "dry_run": dry_run,
-            "confirm": confirm,
-        }
-        return int(self._send_change("/v1/update", body, idempotency_key)["updated_count"])
-
-    def erase_deleted_passages(self, *, timeout_s: float = 3600.0) -> None:
-        """Returns when no file of any node holds what was deleted or replaced before the call.
-
-        After timeout_s, raises a TimeoutError that names the awaited replicas. The erasure continues.
-        """
-        deadline = time.monotonic() + timeout_s
-        erasure = self._transport.send_request(Request("POST", "/v1/erasures"))
-        while not erasure["done"]:
-            if time.monotonic() >= deadline:
-                raise TimeoutError(
-                    f"after timeout_s={timeout_s}, the erasure waits for {erasure['waiting_for']}"
-                )
-            time.sleep(POLL_INTERVAL_S)
-            erasure = self._transport.send_request(Request("GET", f"/v1/erasures/{erasure['id']}"))
-
-    def declare_field(
-        self, field: str, type: FieldType, format: str | None = None, *, required: bool = False
-    ) -> None:
-        """Returns when every shard has the declaration. Raises RequestError if a stored passage does not fit."""
-        body = encode_json({"type": type, "format": format, "required": required})
-        self._transport.send_request(
-            Request("PUT", make_schema_path(field), body, timeout_s=CHANGE_TIMEOUT_S)
-        )
-
-    def remove_declaration(self, field: str) -> None:
-        """The field keeps its values."""
-        self._transport.send_request(Request("DELETE", make_schema_path(field), timeout_s=CHANGE_TIMEOUT_S))
-
-    def get_schema(self) -> list[FieldDeclaration]:
-        """Returns the declared fields, ordered by name."""
-        reply = self._transport.send_request(Request("GET", "/v1/schema"))
-        return [convert_reply(FieldDeclaration, declaration) for declaration in reply["fields"]]
-
-    def get_cluster_state(self) -> dict[str, Any]:
-        """Returns the reply of GET /v1/cluster."""
-        return self._transport.send_request(Request("GET", "/v1/cluster"))
-
-    def split_shards(self, shard_count: int, *, timeout_s: float = 86400.0) -> None:
-        """Splits shards until there are shard_count, and waits for that. Needs an admin key.
-
-        After timeout_s, raises a TimeoutError that says what the splits wait for. They continue.
-        """
-        deadline = time.monotonic() + timeout_s
-        request = Request("POST", "/v1/shards/split", encode_json({"shard_count": shard_count}))
-        self._transport.send_request(request)
-        # The state lacks the field while no controller answers.
-        while (split := (state := self.get_cluster_state()).get("split", "a controller")) is not None:
-            if time.monotonic() >= deadline:
-                raise TimeoutError(f"after timeout_s={timeout_s}, the splits wait for {split}")
-            time.sleep(POLL_INTERVAL_S)
-        if len(state["shards"]) < shard_count:
-            raise DriftlessError(f"the splits have stopped at {len(state['shards'])} of {shard_count} shards")
-
-    def _send_selection(self, path: str, body: JsonObject) -> JsonObject:
-        return self._transport.send_request(
-            Request("POST", path, encode_json(body), timeout_s=SELECTION_TIMEOUT_S)
-        )
-
-    def _read_pages(self, path: str, body: JsonObject, member: str) -> Iterator[JsonObject]:
-        while True:
-            page = self._send_selection(path, body)
-            yield from page[member]
-            if page["next_cursor"] is None:
-                return
-            body = body | {"cursor": page["next_cursor"]}
-
-    def _send_change(self, path: str, body: JsonObject, idempotency_key: str | None) -> JsonObject:
-        """Sends a request that changes the matches of a filter. A dry run has no outcome that could be unknown."""
-        may_be_repeated = bool(idempotency_key) and not body["dry_run"]
-        idempotency_key = None if body["dry_run"] else idempotency_key or str(uuid.uuid4())
-        timeout_s = SELECTION_TIMEOUT_S if body["dry_run"] else CHANGE_TIMEOUT_S
-        try:
-            reply = self._transport.send_request(
-                Request("POST", path, encode_json(body), idempotency_key, timeout_s),
-                may_be_repeated=may_be_repeated,
-            )
-        except RequestError as error:
-            if may_be_repeated and error.status == 409:
-                raise IncompleteChangeError(str(error)) from None
-            raise
-        if reply.get("refusal"):
-            warnings.warn(f"this would be refused: {reply['refusal']}", stacklevel=3)
-        return reply
-
-    def _send_write(
-        self,
-        method: str,
-        passage_id: str,
-        body: bytes | None,
-        idempotency_key: str | None,
-        conditions: dict[str, Condition],
-    ) -> Version:
-        request = Request(
-            method,
-            make_passage_path(passage_id),
-            body,
-            idempotency_key or str(uuid.uuid4()),
-            headers=encode_conditions(conditions),
-            ids=[passage_id],
-        )
-        version: Version = self._transport.send_request(request, may_be_repeated=bool(idempotency_key))[
-            "version"
-        ]
-        return version
+    close = wrap_method(Operations.close)
+    search = wrap_method(Operations.search)
+    get_passage = wrap_method(Operations.get_passage)
+    put_passage = wrap_method(Operations.put_passage)
+    delete_passage = wrap_method(Operations.delete_passage)
+    write_passages = wrap_method(Operations.write_passages)
+    write_documents = wrap_method(Operations.write_documents)
+    get_document = wrap_method(Operations.get_document)
+    count_passages = wrap_method(Operations.count_passages)
+    count_groups = wrap_method(Operations.count_groups)
+    list_passages = wrap_generator(Operations.list_passages)
+    delete_passages = wrap_method(Operations.delete_passages)
+    update_passages = wrap_method(Operations.update_passages)
+    erase_deleted_passages = wrap_method(Operations.erase_deleted_passages)
+    declare_field = wrap_method(Operations.declare_field)
+    remove_declaration = wrap_method(Operations.remove_declaration)
+    get_schema = wrap_method(Operations.get_schema)
+    get_cluster_state = wrap_method(Operations.get_cluster_state)
+    split_shards = wrap_method(Operations.split_shards)
+    run_searches = wrap_generator(Operations.run_searches)
+    put_wall = wrap_method(Operations.put_wall)
+    put_walls = wrap_method(Operations.put_walls)
+    delete_wall = wrap_method(Operations.delete_wall)
+    get_wall = wrap_method(Operations.get_wall)
+    list_walls = wrap_method(Operations.list_walls)
+    create_backup = wrap_method(Operations.create_backup)
+    list_backups = wrap_method(Operations.list_backups)
+    verify_backup = wrap_method(Operations.verify_backup)
+    prune_backups = wrap_method(Operations.prune_backups)
+    restore_missing_passages = wrap_method(Operations.restore_missing_passages)

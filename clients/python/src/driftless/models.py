@@ -14,6 +14,7 @@ Filter = Mapping[str, Any] | Sequence[Mapping[str, Any]]
 # One phrase, or several.
 Phrases = str | Sequence[str]
 Scope = Literal["passage", "document"]
+WallRemoval = Literal["strict", "refuse", "allow"]
 JsonObject = dict[str, Any]
 # None for an API key with a filter.
 Version = int | None

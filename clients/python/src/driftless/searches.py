@@ -2,14 +2,15 @@
 
 import itertools
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import fields
 from typing import Any
 
 from driftless.errors import DriftlessError, PartialAnswerError, RequestError, UnavailableError
+from driftless.gateway import Request, is_retryable
 from driftless.json_codec import encode_json
 from driftless.models import ExcludedShard, Highlight, Hit, JsonObject, SearchAnswer
-from driftless.transport import Request, Transport, is_retryable
+from driftless.transport import Transport
 
 # How much longer than timeout_ms a search waits for a gateway before it tries the next.
 SEARCH_GRACE_PERIOD_S = 2.0
@@ -66,9 +67,9 @@ def split_requests(bodies: Iterator[bytes]) -> Iterator[list[bytes]]:
 class SearchListMethods:
     _transport: Transport
 
-    def run_searches(
+    async def run_searches(
         self, searches: Iterable[Mapping[str, Any]], *, priority: str = "batch", timeout_ms: int = 10_000
-    ) -> Iterator[SearchAnswer | DriftlessError]:
+    ) -> AsyncIterator[SearchAnswer | DriftlessError]:
         """Sends many searches in few requests, and yields their results in order.
 
         A search maps the parameters of search() to values. priority and timeout_ms are their defaults.
@@ -83,9 +84,12 @@ class SearchListMethods:
             return encode_json(body | {"fields": complete_fields(body.get("fields"))})
 
         for bodies in split_requests(map(encode_search, searches)):
-            yield from self._send_searches(bodies, max_timeout_ms)
+            for result in await self._send_searches(bodies, max_timeout_ms):
+                yield result
 
-    def _send_searches(self, bodies: list[bytes], timeout_ms: int) -> list[SearchAnswer | DriftlessError]:
+    async def _send_searches(
+        self, bodies: list[bytes], timeout_ms: int
+    ) -> list[SearchAnswer | DriftlessError]:
         results: dict[int, SearchAnswer | DriftlessError] = {}
         open_indexes = list(range(len(bodies)))
         deadline_s = time.monotonic() + self._transport.retry_timeout_s
@@ -93,9 +97,11 @@ class SearchListMethods:
             body = b'{"searches":[' + b",".join(bodies[index] for index in open_indexes) + b"]}"
             round_count = -(-len(open_indexes) // CONCURRENT_SEARCH_COUNT)
             timeout_s = round_count * timeout_ms / 1000 + SEARCH_GRACE_PERIOD_S
-            reply = self._transport.send_request(Request("POST", "/v1/searches", body, timeout_s=timeout_s))
+            reply = await self._transport.send_request(
+                Request("POST", "/v1/searches", body, timeout_s=timeout_s)
+            )
             results.update(zip(open_indexes, map(convert_result, reply["results"]), strict=True))
             open_indexes = [index for index in open_indexes if isinstance(results[index], UnavailableError)]
             if not open_indexes or time.monotonic() + RETRY_DELAY_S >= deadline_s:
                 return list(results.values())
-            time.sleep(RETRY_DELAY_S)
+            (await self._transport.sleep(RETRY_DELAY_S))

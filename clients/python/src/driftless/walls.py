@@ -5,9 +5,10 @@ from dataclasses import dataclass
 from urllib.parse import quote
 
 from driftless.errors import RequestError
+from driftless.gateway import Request
 from driftless.json_codec import encode_json
 from driftless.models import Filter, JsonObject
-from driftless.transport import Request, Transport
+from driftless.transport import Transport
 
 CHANGE_TIMEOUT_S = 600.0
 
@@ -39,29 +40,31 @@ class WallMethods:
 
     _transport: Transport
 
-    def put_wall(self, wall: Wall) -> None:
+    async def put_wall(self, wall: Wall) -> None:
         """Creates the wall, or replaces the one of its name."""
-        self._change_walls("PUT", make_wall_path(wall.name), encode_wall(wall))
+        (await self._change_walls("PUT", make_wall_path(wall.name), encode_wall(wall)))
 
-    def put_walls(self, walls: Iterable[Wall]) -> None:
+    async def put_walls(self, walls: Iterable[Wall]) -> None:
         """The same for many walls. If one is invalid, none is stored."""
-        self._change_walls("POST", "/v1/walls", b"\n".join(map(encode_wall, walls)))
+        (await self._change_walls("POST", "/v1/walls", b"\n".join(map(encode_wall, walls))))
 
-    def delete_wall(self, name: str) -> None:
+    async def delete_wall(self, name: str) -> None:
         """Raises RequestError if no wall has ever had that name."""
-        self._change_walls("DELETE", make_wall_path(name))
+        (await self._change_walls("DELETE", make_wall_path(name)))
 
-    def get_wall(self, name: str) -> Wall | None:
+    async def get_wall(self, name: str) -> Wall | None:
         try:
-            return convert_wall(self._transport.send_request(Request("GET", make_wall_path(name))))
+            return convert_wall(await self._transport.send_request(Request("GET", make_wall_path(name))))
         except RequestError as error:
             if error.status == 404:
                 return None
             raise
 
-    def list_walls(self) -> list[Wall]:
+    async def list_walls(self) -> list[Wall]:
         """Returns all walls, ordered by name."""
-        return list(map(convert_wall, self._transport.send_request(Request("GET", "/v1/walls"))["walls"]))
+        return list(
+            map(convert_wall, (await self._transport.send_request(Request("GET", "/v1/walls")))["walls"])
+        )
 
-    def _change_walls(self, method: str, path: str, body: bytes | None = None) -> None:
-        self._transport.send_request(Request(method, path, body, timeout_s=CHANGE_TIMEOUT_S))
+    async def _change_walls(self, method: str, path: str, body: bytes | None = None) -> None:
+        (await self._transport.send_request(Request(method, path, body, timeout_s=CHANGE_TIMEOUT_S)))

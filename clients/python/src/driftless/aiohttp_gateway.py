@@ -1,0 +1,133 @@
+"""Reaches a gateway through aiohttp."""
+
+import asyncio
+import contextlib
+import socket
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+from yarl import URL
+
+from driftless.gateway import CONNECT_TIMEOUT_S, Attempt, Gateway, Request, set_reset_on_close
+
+# Further requests to one gateway wait for a connection, so that many tasks do not exhaust the file descriptors.
+MAX_CONNECTION_COUNT = 128
+
+
+@dataclass
+class Exchange:
+    """The connection of one request. aiohttp would close it gracefully, and so still deliver the request."""
+
+    timeout_s: float
+    transport: asyncio.Transport | None = None
+    has_timed_out: bool = False
+    _timer: asyncio.TimerHandle | None = None
+
+    def attach_transport(self, transport: asyncio.Transport) -> None:
+        self.transport = transport
+        self._socket = transport.get_extra_info("socket")
+        set_reset_on_close(self._socket, True)
+        # The read timeout of aiohttp does not cover a stalled upload.
+        self._timer = asyncio.get_running_loop().call_later(self.timeout_s, self._handle_timeout)
+
+    def handle_release(self) -> None:
+        """An idle connection closes gracefully."""
+        with contextlib.suppress(OSError):
+            set_reset_on_close(self._socket, False)
+
+    def cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def abort_connection(self) -> None:
+        """The shutdown also ends a graceful close, and reaches the gateway if a fork has copied the socket."""
+        if self.transport is not None:
+            with contextlib.suppress(OSError):
+                set_reset_on_close(self._socket, True)
+                self._socket.shutdown(socket.SHUT_RDWR)
+            if not self.transport.is_closing():  # A closed TLS transport fails to abort.
+                self.transport.abort()
+
+    def _handle_timeout(self) -> None:
+        self.has_timed_out = True
+        self.abort_connection()
+
+
+current_exchange: ContextVar[Exchange] = ContextVar("current_exchange")
+
+
+class ExchangeConnector(aiohttp.TCPConnector):
+    """Attaches each connection to current_exchange."""
+
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        exchange = current_exchange.get()
+        # Since version 3.10, aiohttp retries a PUT or DELETE, which would hide the first unknown outcome.
+        if exchange.transport is not None:
+            raise aiohttp.ClientConnectionError("the connection was lost before the response")
+        connection = await super().connect(*arguments, **options)
+        try:
+            if connection.transport is None or connection.transport.is_closing():
+                raise aiohttp.ClientConnectionError("the connection was closed before the request")
+            exchange.attach_transport(connection.transport)
+            connection.add_callback(exchange.handle_release)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+
+class AiohttpGateway(Gateway):
+    _session: aiohttp.ClientSession | None = None
+    _is_close_pending = False
+
+    async def close(self) -> None:
+        """Closing the session would interrupt its open requests, so the last of them does that."""
+        self._is_close_pending = self.count_open_requests() > 0
+        if not self._is_close_pending and self._session is not None:
+            session, self._session = self._session, None
+            await session.close()
+
+    async def send_request(self, request: Request) -> Attempt:
+        try:
+            return await super().send_request(request)
+        finally:
+            if self._is_close_pending:
+                await self.close()
+
+    def _open_session(self) -> aiohttp.ClientSession:
+        """A session needs a running event loop, which the constructor may lack."""
+        if self._session is None:
+            options: dict[str, Any] = {} if self._ssl_context is None else {"ssl": self._ssl_context}
+            connector = ExchangeConnector(limit=MAX_CONNECTION_COUNT, **options)
+            self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+        return self._session
+
+    async def _exchange_messages(self, request: Request, headers: dict[str, str]) -> Attempt:
+        exchange = Exchange(request.timeout_s)
+        token = current_exchange.set(exchange)
+        try:
+            response = await self._open_session().request(
+                request.method,
+                URL(self._url.rstrip("/") + request.path, encoded=True),
+                data=request.body,
+                headers=headers,
+                allow_redirects=False,
+                timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=request.timeout_s),
+            )
+            exchange.cancel_timer()
+            body = await response.read()
+        except (aiohttp.ClientError, asyncio.TimeoutError, OSError) as error:  # noqa: UP041 (Python 3.10)
+            exchange.abort_connection()
+            cause = f"no response within {request.timeout_s} s" if exchange.has_timed_out else error
+            return Attempt(failure=f"{self._url}: {cause}", is_outcome_unknown=exchange.transport is not None)
+        except BaseException:  # CancelledError, for example.
+            exchange.abort_connection()
+            raise
+        finally:
+            exchange.cancel_timer()
+            current_exchange.reset(token)
+        if response.status == 413:  # The server may have responded before it has read the body.
+            exchange.abort_connection()
+        return self._parse_response(response.status, response.reason or "", response.headers.get, body)
