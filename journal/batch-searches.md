@@ -24,9 +24,9 @@ The two steps read at different times. The gateway starts again if a group's bes
 
 ## `fields`
 
-A search without text skips the check of the winners, which is half of a gateway's time. That check finds a flipped bit in a node's memory, and the manual says so. Keeping it would
-have saved only the reply's bytes. Metadata is stored in one row with the text, so `metadata` still reads that row on the node, which replaces the text by its page and clause. Such
-hits are fetched after the merge, so that no loser is read.
+The first version, `55326cbc`, read no text unless `fields` had it. That skipped the check of the winners, which is half of a gateway's time, and the rows with `fields`
+below show its gain. But that check is what notices a flipped bit in a hit's ID or distance. An option that shapes the reply must not admit a wrong result, so
+`fields` now saves only the reply's bytes.
 
 ## `min_score`
 

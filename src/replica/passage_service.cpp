@@ -4,7 +4,6 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
-#include "common/passages/stored_text.h"
 #include "query/filter.h"
 #include "replica/passage_reader.h"
 #include "replica/scan/reply_text_reader.h"
@@ -44,17 +43,6 @@ void append_passage(std::string& response, std::string_view row) {
   response.append(row);
 }
 
-// See PassageReference.omits_text. An empty row stays empty.
-void remove_text(std::string& row) {
-  proto::StoredPassage passage;
-  if (!row.empty() && passage.ParseFromString(row)) {
-    PassageLayout layout = decode_layout(passage.text());
-    layout.margins.clear();
-    append_layout(passage.mutable_text()->assign(" "), layout);
-    passage.SerializeToString(&row);
-  }
-}
-
 // Returns a serialized FetchResponse, built from the stored bytes. Without may_block, it fails unless the
 // passages are few and in the page cache.
 Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view payload, bool may_block = true) {
@@ -85,9 +73,6 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
       DRIFTLESS_RETURN_IF_ERROR(reader.visit_remaining_passages(store_row));
     }
     for (int index = 0; index < count && response.size() < kFullReplyBytes; ++index) {
-      if (request.passages(first + index).omits_text()) {
-        remove_text(rows[index]);
-      }
       append_passage(response, rows[index]);
       rows[index].clear();
     }

@@ -148,10 +148,9 @@ void SearchCoordinator::complete_texts(TimePoint now, SearchId id, Search& searc
   const std::vector<SearchHit>& hits = search.result.answer.hits;
   std::vector<FetchedText> texts;
   for (size_t index = 0; index < hits.size(); ++index) {
-    if (hits[index].text.empty() && job.request->content != HitContent::kNone) {
-      texts.push_back({{routes->find_shard(hits[index].id), hits[index].version, hash_bytes(hits[index].id),
-                        job.request->content == HitContent::kMetadata},
-                       index});
+    if (hits[index].text.empty()) {
+      texts.push_back(
+          {{routes->find_shard(hits[index].id), hits[index].version, hash_bytes(hits[index].id)}, index});
     }
   }
   if (texts.empty()) {

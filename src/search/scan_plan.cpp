@@ -80,7 +80,7 @@ ScanLimits plan_scan(const SearchJob& job) {
   const uint32_t previous_hit_count = request.cursor ? request.cursor->hit_count : 0;
   return {
       .k = request.is_collapsed() ? std::min(request.k + previous_hit_count, kMaxCollapsedScanK) : request.k,
-      .text_count = previous_hit_count == 0 && request.content == HitContent::kText ? request.k : 0,
+      .text_count = previous_hit_count == 0 ? request.k : 0,
       // Every peer may hold a passage of each collapsed hit.
       .may_guess = !request.is_collapsed()};
 }

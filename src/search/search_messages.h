@@ -97,8 +97,7 @@ struct ScanReplies {
 struct TextReference {
   ShardId shard{};
   Version version = 0;
-  uint64_t id_hash = 0;     // Of the hit's ID, which a flipped bit in the index may have changed.
-  bool omits_text = false;  // For HitContent::kMetadata.
+  uint64_t id_hash = 0;  // Of the hit's ID, which a flipped bit in the index may have changed.
 };
 
 struct PassageText {

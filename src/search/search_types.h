@@ -40,13 +40,6 @@ struct SearchCursor {
   std::vector<ShardExclusion> excluded;
 };
 
-// What the hits of a search have. Without its text, a hit's distance is not verified.
-enum class HitContent : uint8_t {
-  kNone,
-  kMetadata,  // And a text that has only the page and the clause.
-  kText,      // And the metadata.
-};
-
 struct SearchRequest {
   std::string query;
   uint32_t k = 10;
@@ -61,7 +54,6 @@ struct SearchRequest {
   // See IndexQuery::group_keys. The cursor then gives only the space and the excluded shards.
   std::vector<ValueDigest> group_keys;
   std::optional<double> min_score;
-  HitContent content = HitContent::kText;
   // Set if filter or collapse_field depends on the schema. A shard with a later one rejects the search.
   std::optional<uint64_t> schema_version;
   std::optional<SearchCursor> cursor;

@@ -113,7 +113,7 @@ def test_fields_select_the_members_of_each_hit(cluster, fields, k):
         expected_hits = [{name: hit[name] for name in fields if name in hit} for hit in answer["hits"]]
         assert reduced_answer["hits"] == expected_hits
         assert reduced_answer["next_cursor"] == answer["next_cursor"]
-        assert (count_received_texts(cluster) > text_count) == ("text" in fields or "rerank" in options)
+        assert count_received_texts(cluster) > text_count, "the gateway checks each hit against its text"
 
 
 @pytest.mark.parametrize("field", ["document", "matter", "size"])

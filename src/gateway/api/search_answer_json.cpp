@@ -103,14 +103,6 @@ Result<HitFields> HitFields::parse(const boost::json::value& names) {
   return fields;
 }
 
-HitContent HitFields::get_content() const {
-  if (has_field(kText)) {
-    return HitContent::kText;
-  }
-  return has_field(kPage) || has_field(kClause) || has_field(kMetadata) ? HitContent::kMetadata
-                                                                        : HitContent::kNone;
-}
-
 Result<std::string> format_search_answer(const SearchAnswer& answer, const AnswerFormat& format,
                                          MemoryReservation& memory) {
   constexpr size_t kOverheadBytes = 160;

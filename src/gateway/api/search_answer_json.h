@@ -31,8 +31,6 @@ class HitFields {
   [[nodiscard]] static Result<HitFields> parse(const boost::json::value& names);
 
   bool has_field(Field field) const { return (mask_ >> field & 1) != 0; }
-  // Returns what a search has to read for them.
-  HitContent get_content() const;
 
  private:
   uint16_t mask_ = UINT16_MAX;

@@ -184,8 +184,6 @@ Result<ApiSearch> parse_search_request(std::string_view body, std::string_view m
       count != nullptr && !count->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(parse_hits_per_group(*count, request));
   }
-  request.content =
-      request.reranked_hit_count || search.has_highlights ? HitContent::kText : search.fields.get_content();
   if (json::value* filter = document->get_object().if_contains("filter");
       filter != nullptr && !filter->is_null()) {
     DRIFTLESS_RETURN_IF_ERROR(

@@ -154,7 +154,6 @@ Task<Result<SearchAnswer>> search_groups(const GatewayContext& context, SearchSe
                                          SchemaPointer schema, SearchRequest request) {
   const TimePoint deadline = Clock::now() + request.timeout;
   SearchRequest leader_search = request;
-  leader_search.content = std::max(request.content, HitContent::kMetadata);
   std::vector<SearchHit> previous_hits;
   while (Clock::now() < deadline) {
     request.memory->resize(0);

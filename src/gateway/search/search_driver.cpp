@@ -25,8 +25,7 @@ Result<std::vector<PassageText>> decode_texts(std::span<const TextReference> ref
       texts[index] = {std::move(*passage.mutable_text()), std::move(*passage.mutable_metadata())};
     }
   }
-  count_received_texts(TextSource::kFetch,
-                       std::ranges::count(references.first(texts.size()), false, &TextReference::omits_text));
+  count_received_texts(TextSource::kFetch, texts.size());
   return texts;
 }
 
@@ -165,11 +164,10 @@ void SearchDriver::execute_action(const UpdateScan& action) {
 
 void SearchDriver::execute_action(SendFetch action) {
   proto::FetchRequest request;
-  for (const auto& [shard, version, id_hash, omits_text] : action.references) {
+  for (const auto& [shard, version, id_hash] : action.references) {
     proto::PassageReference& reference = *request.add_passages();
     reference.set_shard(to_underlying(shard));
     reference.set_version(version);
-    reference.set_omits_text(omits_text);
   }
   count_node_request(NodeRequestKind::kSent);
   select_client(action.address)

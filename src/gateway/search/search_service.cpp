@@ -273,9 +273,6 @@ Task<Status> SearchService::verify_answer(SearchJob& job, SearchAnswer& answer) 
   // The largest answers go to workers of a lower priority, so that no ordinary search waits behind them.
   const size_t byte_count = count_hit_bytes(answer.hits);
   const bool is_batch = job.request->is_batch;
-  if (job.request->content != HitContent::kText) {
-    co_return verify_hits();
-  }
   if (!is_batch && (byte_count <= kMaxInlineVerificationBytes || byte_count > kMaxInlineEmbeddingBytes ||
                     admission_.get_utilization() < kMaxInlineVerificationUtilization)) {
     co_return co_await run_sized_work(context_, byte_count, verify_hits);

@@ -89,9 +89,7 @@ Status verify_winners(const GatewayContext& context, SearchJob& job, std::span<S
     return make_error(ErrorCode::kUnavailable, "the model of space {} is not loaded",
                       format_space_id(job.space));
   }
-  const auto mismatches = job.request->content == HitContent::kText
-                              ? find_mismatches(context.drift, job, model->get_scorer(), hits)
-                              : std::vector<const SearchHit*>();
+  const auto mismatches = find_mismatches(context.drift, job, model->get_scorer(), hits);
   observe_stage(SearchStage::kVerify, Clock::now() - start_time);
   DRIFTLESS_RETURN_IF_ERROR(mismatches);
   if (mismatches->empty()) {
