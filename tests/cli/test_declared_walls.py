@@ -155,3 +155,14 @@ def test_file_names_each_required_field(start_cluster, tmp_path):
         result = cluster.run_command("load", "--documents", tmp_path / "a.txt", check=False)
         assert result.returncode == 1 and "matter" in result.stderr
         cluster.run_command("load", "--documents", tmp_path / "a.txt", *flags)
+
+
+@pytest.mark.parametrize("value", ["acme,globex", "acme|globex", "acme*", "[acme]"])
+def test_wall_refuses_a_value_that_resembles_a_list_or_a_pattern(workspace, value):
+    workspace.write_document("contract", "The terms.", client=value)
+    command = ("wall", "set", "conflict", "--deny=key:ann")
+    result = workspace.run_command(*command, f"--filter=client={value}", check=False)
+    assert result.returncode == 1 and "one literal value" in result.stderr
+    workspace.run_command(*command, f'--filter=client="{value}"')
+    assert value in workspace.run_command("wall", "show", "conflict").stdout
+    workspace.run_command("wall", "delete", "conflict")

@@ -21,7 +21,7 @@ struct WallOptions {
 };
 
 Status set_wall(GatewayClient& client, const WallOptions& options) {
-  Result<json::object> filter = parse_filter_expressions("--filter", options.filter_expressions);
+  Result<json::object> filter = parse_wall_filter_expressions("--filter", options.filter_expressions);
   DRIFTLESS_RETURN_IF_ERROR(filter);
   Result<json::object> spellings = parse_field_values("--any-spelling", options.spelling_expressions);
   DRIFTLESS_RETURN_IF_ERROR(spellings);

@@ -111,6 +111,18 @@ Result<json::object> parse_filter_expressions(std::string_view flag,
   return filter;
 }
 
+Result<json::object> parse_wall_filter_expressions(std::string_view flag,
+                                                   const std::vector<std::string>& expressions) {
+  for (const std::string_view text : expressions) {
+    if (const Result<Expression> expression = parse_expression(flag, text);
+        expression && expression->operator_name == "any_of" && !expression->is_quoted &&
+        resembles_syntax(expression->value)) {
+      return make_literal_error(flag, "=", text);
+    }
+  }
+  return parse_filter_expressions(flag, expressions);
+}
+
 Result<json::object> parse_field_values(std::string_view flag, const std::vector<std::string>& expressions,
                                         bool allows_null) {
   json::object fields;

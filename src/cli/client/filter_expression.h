@@ -18,6 +18,10 @@ inline constexpr const char* kSkipUnreadableHelp =
 [[nodiscard]] Result<boost::json::object> parse_filter_expressions(
     std::string_view flag, const std::vector<std::string>& expressions, bool skips_unreadable = false);
 
+// The same for the filter of a named wall. A misread = would hide nothing, so its value is checked too.
+[[nodiscard]] Result<boost::json::object> parse_wall_filter_expressions(
+    std::string_view flag, const std::vector<std::string>& expressions);
+
 // Parses FIELD=VALUE expressions into metadata or a key's `deny`. Each field gets a list. A misread one
 // would defeat a wall, so an unquoted value that resembles a list, a pattern or a second condition is an
 // error. So is an unquoted null, unless allows_null is set.
