@@ -60,3 +60,18 @@ stop it: the gateway refuses that one amendment. A walled key cannot be told whi
 
 Not covered, by design: a file outside the source, such as one that is itself an argument, and a file that is renamed and edited while a new file takes its
 name. Both look exactly like a copy. Checking the sources of all directories above an argument would list 30 million documents for each single file.
+
+## Declared IDs and attachments
+
+The first form of that rule exempted an ID from a manifest, which "follows its file", and counted an attachment as present while its e-mail was. Another
+independent tester (a model) exposed a contract through each: a row that was absent for one sync, a new ID together with an edit, and an e-mail that was saved
+again with the attachment renamed or missing. Each sync exited with 0.
+
+| Option | Outcome |
+|---|---|
+| Keep the hidden document, and continue the sync | Not built: covers the absent row, but not the new ID. |
+| Match the new row by its path | Not built: an export may rename its files every night. |
+| **Apply the one rule to all documents** | Chosen. A declared ID has lost its file when a sync finds no row for it, and an attachment when its e-mail has other bytes. |
+
+The cost is that a manifest's sync also stops when a document with a later wall is removed on purpose, and that a key from which such a wall hides a document cannot load
+that manifest. A load without `--sync` may list only some rows, so there a new ID with new bytes is still a copy with only its declared metadata.

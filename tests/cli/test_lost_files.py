@@ -1,5 +1,7 @@
 """A load stops if a document with a later wall has lost its file, which may have been renamed."""
 
+from email.message import EmailMessage
+
 import pytest
 
 pytestmark = pytest.mark.xdist_group("lost_files")
@@ -172,3 +174,33 @@ def test_load_of_some_files_needs_the_walled_one_only_to_exist(workspace):
     workspace.load_files("--manifest", "../list.csv", directory="room", access="open")
     (workspace.directory / SECRET_ID).unlink()
     assert MESSAGE in workspace.expect_refusal("--manifest", "list.csv", access="open")
+
+
+def write_mail(workspace, *attachment_names):
+    mail = EmailMessage()
+    mail.set_content("See the attachments.")
+    for name in attachment_names:
+        mail.add_attachment("The terms of the merger.", filename=name)
+    workspace.write_file("room/mail.eml", mail.as_string())
+
+
+@pytest.mark.parametrize("attachment_names", [[], ["renamed.txt"]], ids=["absent", "renamed"])
+def test_attachment_does_not_leave_its_wall_when_its_mail_changes(workspace, attachment_names):
+    attachment_id = "room/mail.eml/secret.txt"
+    write_mail(workspace, "secret.txt")
+    workspace.load_files("room", access="open")
+    workspace.run_command("update", "--filter", f"document={attachment_id}", "--set", "access=restricted")
+    workspace.create_key("read", access="restricted")
+    assert "2 documents unchanged" in workspace.load_files("room", "--sync", access="open").stdout
+    write_mail(workspace, *attachment_names)
+    for flags in ([], ["--sync"]):
+        assert f"the file of {attachment_id}" in workspace.expect_refusal("room", *flags, access="open")
+
+
+def test_declared_id_below_another_is_no_attachment(workspace):
+    load_manifest(workspace)
+    hide_secret(workspace)
+    workspace.write_file("index.txt", "The index of the room.")
+    workspace.write_file("list.csv", "id,path\nroom,index.txt\n")
+    workspace.load_files("--manifest", "list.csv", access="open")
+    assert MESSAGE in workspace.expect_refusal("--manifest", "list.csv", "--sync", access="open")

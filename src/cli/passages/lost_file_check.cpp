@@ -27,9 +27,15 @@ void LostFileCheck::add_file(const FileSurvey& file) {
   const std::string_view bytes_digest = get_bytes_digest(file.content_digest);
   bool has_stored_bytes = file.has_stored_bytes;
   visit_documents(file.id, [&](Document& document) {
-    document.has_same_bytes =
+    const bool is_attachment = document.stored.id != file.id;
+    if (is_attachment && document.stored.digest.ends_with(format_stored_digest("", 1))) {
+      return;  // The only document of another file, whose declared ID starts with this one.
+    }
+    document.has_same_bytes |=
         !bytes_digest.empty() && get_bytes_digest(document.stored.digest) == bytes_digest;
-    document.has_file = document.has_same_bytes || !file.has_other_origin;
+    // An e-mail with other bytes may lack the attachment, or have it under another name.
+    document.has_file =
+        document.has_same_bytes || (!file.has_other_origin && (!is_attachment || bytes_digest.empty()));
     has_stored_bytes |= document.has_same_bytes;
   });
   if (const auto entry = has_moved_by_digest_.find(bytes_digest);
