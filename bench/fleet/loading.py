@@ -156,7 +156,9 @@ def direct_load(machine: Machine) -> None:
 
 
 def execute_load(machine: Machine) -> None:
-    start_gateway(machine, "loader", machine.list_hosts().index(machine.host), f"--model={machine.model}")
+    # A search sample would take a quarter of a node's memory. Another version may lack the option.
+    options = [f"--model={machine.model}", *([] if machine.server_driftless else ["--sample-share=0"])]
+    start_gateway(machine, "loader", machine.list_hosts().index(machine.host), *options)
     try:
         machine.wait_until(lambda: fetch_json(machine.get_url("loader") + "/readyz"), "the loader is ready")
         execute_tasks(machine, "load", functools.partial(load_selection, machine), MAX_TASKS_PER_MACHINE)
