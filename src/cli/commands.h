@@ -23,6 +23,7 @@ void add_controller_command(CLI::App& app);
 void add_space_commands(CLI::App& app);
 void add_nodes_commands(CLI::App& app);
 void add_shards_commands(CLI::App& app);
+void add_finalize_upgrade_command(CLI::App& cluster);
 void add_load_command(CLI::App& app);
 void add_erase_command(CLI::App& app);
 void add_backup_command(CLI::App& app);

@@ -8,6 +8,7 @@
 #include "controller/controller_metrics.h"
 #include "controller/coordinator/state_report.h"
 #include "controller/migration_driver.h"
+#include "controller/planning/release_upgrade.h"
 #include "membership/cluster_identity.h"
 #include "placement/shard_map.h"
 
@@ -35,6 +36,14 @@ std::vector<EtcdMemberState> list_etcd_members(const ControllerOptions& options,
     members[index] = {options.etcd_zones.empty() ? "" : options.etcd_zones[index], is_alive[index]};
   }
   return members;
+}
+
+// Every frame that reveals a decision must carry the cluster version of that decision.
+Status store_cluster_version(const Decision& decision) {
+  for (const proto::StoredRecord& record : decision.written) {
+    DRIFTLESS_RETURN_IF_ERROR(raise_cluster_version(ClusterVersion{record.cluster().cluster_version()}));
+  }
+  return {};
 }
 
 }  // namespace
@@ -108,6 +117,7 @@ Status ActiveTenure::load_records() {
     records->push_back(std::move(*record));
   }
   const proto::ClusterRecord& cluster = records->front().cluster();
+  DRIFTLESS_RETURN_IF_ERROR(raise_cluster_version(ClusterVersion{cluster.cluster_version()}));
   options_.credentials.membership.set_cluster_id(cluster.cluster_id());
   spdlog::info("active for cluster {}: shard_count={} replica_count={} space={}", cluster.cluster_id(),
                cluster.shard_count() + cluster.shard_map().switched_split_count(), cluster.replica_count(),
@@ -126,6 +136,7 @@ Result<proto::StoredRecord> ActiveTenure::create_cluster() {
   Decision decision;
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster();
   cluster.set_cluster_id(encode_hex(generate_random_bytes(8)));
+  cluster.set_cluster_version(to_underlying(get_release().max_version));
   cluster.set_shard_count(options_.shard_count);
   *cluster.mutable_shard_map() = ShardMap(options_.shard_count).encode();
   cluster.set_replica_count(options_.replica_count);
@@ -159,7 +170,7 @@ Status ActiveTenure::commit_decisions() {
 Status ActiveTenure::commit_decision(const Decision& decision, std::unique_lock<std::mutex>& lock) {
   if (decision.get_record_count() > 0) {
     lock.unlock();
-    const Status status = store_.commit(decision);
+    const Status status = store_.commit(decision).and_then([&] { return store_cluster_version(decision); });
     lock.lock();
     DRIFTLESS_RETURN_IF_ERROR(status);
     coordinator_->apply_decision(decision);
@@ -191,6 +202,7 @@ Status ActiveTenure::run_next_command(std::unique_lock<std::mutex>& lock) {
     return status;
   }
   *response.mutable_spaces() = model.cluster.spaces();
+  response.set_cluster_version(get_recorded_version(model.cluster));
   command.respond(response);
   return {};
 }

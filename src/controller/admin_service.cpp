@@ -2,6 +2,7 @@
 
 #include "controller/planning/lost_nodes.h"
 #include "controller/planning/node_removal.h"
+#include "controller/planning/release_upgrade.h"
 #include "controller/planning/shard_splits.h"
 #include "controller/planning/upgrade_plan.h"
 #include "embedding/drift/example_texts.h"
@@ -115,6 +116,9 @@ void register_admin_methods(RpcServer& server, const TenureFinder& find_tenure, 
   register_command<proto::UpgradeAbortRequest>(
       server, find_tenure,
       [](const ClusterModel& model, const auto& /*request*/) { return plan_upgrade_abort(model); });
+  register_command<proto::FinalizeUpgradeRequest>(
+      server, find_tenure,
+      [](const ClusterModel& model, const auto& /*request*/) { return plan_upgrade_finalization(model); });
   register_command<proto::SplitRequest>(server, find_tenure,
                                         [](const ClusterModel& model, const auto& request) {
                                           return plan_split_target(model, request.target_shard_count());

@@ -1,9 +1,11 @@
-// The file that binds a data directory to one cluster.
+// The file that binds a data directory to one cluster, and holds the highest cluster version of its data.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
+#include "common/cluster_version.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -18,6 +20,12 @@ enum class UnknownClusterPolicy : uint8_t { kRejoin, kRefuse };
     const std::filesystem::path& data_directory, UnknownClusterPolicy policy = UnknownClusterPolicy::kRejoin);
 
 [[nodiscard]] Status write_cluster_id(const std::filesystem::path& data_directory,
-                                      std::string_view cluster_id);
+                                      std::string_view cluster_id,
+                                      ClusterVersion version = ClusterVersion::kInitial);
+
+// Returns the cluster version of the directory, or nullopt if it has joined no cluster. Fails if this release
+// does not support that version. It changes no file.
+[[nodiscard]] Result<std::optional<ClusterVersion>> read_stored_cluster_version(
+    const std::filesystem::path& data_directory);
 
 }  // namespace driftless

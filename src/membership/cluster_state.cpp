@@ -18,6 +18,15 @@ json::object format_shard(size_t shard, const proto::ShardRoute& route) {
   return {{"shard", shard}, {"epoch", route.epoch()}, {"replicas", std::move(replicas)}};
 }
 
+json::value format_release(const proto::Member& member) {
+  if (!member.has_release()) {
+    return nullptr;
+  }
+  return json::object{{"name", member.release().name()},
+                      {"min_cluster_version", member.release().min_cluster_version()},
+                      {"max_cluster_version", member.release().max_cluster_version()}};
+}
+
 json::array format_members(const ClusterView& view, proto::MemberRole role) {
   json::array members;
   for (const auto& [name, member] : view.members) {
@@ -26,7 +35,8 @@ json::array format_members(const ClusterView& view, proto::MemberRole role) {
           json::object{{"name", name},
                        {"address", member.address()},
                        {"zone", member.zone().empty() ? json::value() : json::value(member.zone())},
-                       {"alive", member.is_alive()}});
+                       {"alive", member.is_alive()},
+                       {"release", format_release(member)}});
     }
   }
   return members;
@@ -75,6 +85,7 @@ json::object format_cluster_state(const ClusterView& view, const proto::ClusterT
           {"passage_count", totals.passage_count()},
           {"drift_alarm_count", totals.drift_alarm_count()},
           {"cluster_id", view.settings.cluster_id()},
+          {"cluster_version", std::max(view.settings.cluster_version(), 1U)},
           {"replica_count", view.settings.replica_count()},
           {"active_controller", nullptr},
           {"nodes", format_members(view, proto::ROLE_NODE)},

@@ -42,6 +42,14 @@ constexpr Duration kKeyTimeout = 2s;
 // longer for one that does not confirm it.
 constexpr Duration kKeyAnnouncementInterval = kKeyLeaseRetention / 4;
 
+proto::Release encode_release(const ReleaseInfo& release) {
+  proto::Release message;
+  message.set_name(std::string(release.name));
+  message.set_min_cluster_version(to_underlying(release.min_version));
+  message.set_max_cluster_version(to_underlying(release.max_version));
+  return message;
+}
+
 }  // namespace
 
 // One heartbeat is in flight at a time, so updates arrive in order.
@@ -67,6 +75,7 @@ class ControlClient::State {
       member_.set_zone(options_.zone);
       member_.set_address(advertised_address);
       member_.set_is_alive(true);
+      *member_.mutable_release() = encode_release(get_release());
       start_key_announcements();
       send_heartbeat();
     });
@@ -141,6 +150,11 @@ class ControlClient::State {
 
  private:
   Status load_state(const std::string& cluster_id) {
+    const auto version = read_stored_cluster_version(options_.data_directory);
+    DRIFTLESS_RETURN_IF_ERROR(version);
+    DRIFTLESS_RETURN_IF_ERROR(
+        set_cluster_version_store(version->value_or(ClusterVersion::kInitial),
+                                  std::bind_front(write_cluster_id, options_.data_directory, cluster_id)));
     DRIFTLESS_RETURN_IF_ERROR(view_store_.load(cluster_id));
     DRIFTLESS_RETURN_IF_ERROR(keys_.load(cluster_id));
     if (options_.role != proto::ROLE_CONTROLLER) {
@@ -228,6 +242,7 @@ class ControlClient::State {
     *request.mutable_member() = member_;
     request.set_incarnation(incarnation_);
     request.set_cluster_id(cluster_id_);
+    request.set_known_cluster_version(cluster_id_.empty() ? 0 : to_underlying(get_cluster_version()));
     request.set_round(round);
     request.set_last_controller_address(known_addresses_.get_last_controller_address());
     if (view_) {
@@ -299,9 +314,11 @@ class ControlClient::State {
   }
 
   Status apply_update(const proto::ViewUpdate& update) {
+    DRIFTLESS_RETURN_IF_ERROR(raise_cluster_version(ClusterVersion{update.settings().cluster_version()}));
     // From then on the controller of any other cluster refuses this member's heartbeats.
     if (cluster_id_.empty()) {
-      DRIFTLESS_RETURN_IF_ERROR(write_cluster_id(options_.data_directory, update.settings().cluster_id()));
+      DRIFTLESS_RETURN_IF_ERROR(
+          write_cluster_id(options_.data_directory, update.settings().cluster_id(), get_cluster_version()));
       DRIFTLESS_RETURN_IF_ERROR(load_state(update.settings().cluster_id()));
     }
     if (!view_ || view_->tenure != update.tenure()) {

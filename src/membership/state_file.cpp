@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <sstream>
-
 #include "common/files/file.h"
 #include "common/hash.h"
 
@@ -36,16 +34,6 @@ Result<std::optional<std::string>> read_checksummed_file(const std::filesystem::
     return std::nullopt;
   }
   return content;
-}
-
-Result<std::string> read_state_file_cluster_id(const std::filesystem::path& path) {
-  return read_checksummed_file(path).map([](const std::optional<std::string>& content) {
-    std::istringstream lines(content.value_or(""));
-    std::string line;
-    std::getline(lines, line);  // The format version.
-    std::getline(lines, line);
-    return line;
-  });
 }
 
 StateFile::StateFile(std::filesystem::path path, Callback<std::string() const> serialize)

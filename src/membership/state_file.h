@@ -18,9 +18,6 @@ namespace driftless {
 // Returns an empty string if the file is missing, and nothing if it does not match its checksum.
 [[nodiscard]] Result<std::optional<std::string>> read_checksummed_file(const std::filesystem::path& path);
 
-// Returns the cluster ID in the header of a StateFile, or an empty string if the file is missing or damaged.
-[[nodiscard]] Result<std::string> read_state_file_cluster_id(const std::filesystem::path& path);
-
 // A checksummed file that follows a value in memory. Thread-safe.
 class StateFile {
  public:

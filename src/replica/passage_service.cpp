@@ -4,6 +4,7 @@
 
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
+#include "common/unknown_fields.h"
 #include "query/filter.h"
 #include "replica/passage_reader.h"
 #include "replica/scan/reply_text_reader.h"
@@ -51,6 +52,7 @@ Result<std::string> fetch_passages(const ReplicaHost& host, std::string_view pay
     return make_error(ErrorCode::kInvalidArgument, "cannot parse a FetchRequest from {} bytes",
                       payload.size());
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(request));
   if (!may_block && request.passages_size() > kMaxLoopPassageCount) {
     return make_error(ErrorCode::kTooLarge, "{} passages are too many for the event loop",
                       request.passages_size());

@@ -101,6 +101,7 @@ void RpcConnection::send(Frame frame) {
   if (!is_closed_) {
     frame.sender_cluster = membership_.get_tag();
     frame.key_revision = membership_.get_announced_key_revision();
+    frame.cluster_version = get_cluster_version();
     append_frame(queued_frames_, frame);
     schedule_write();
   }
@@ -150,6 +151,11 @@ Status RpcConnection::dispatch_frames() {
       DRIFTLESS_RETURN_IF_ERROR(side_ == Side::kClient ? check_server_name(server_name_, (*frame)->payload)
                                                        : check_server_name((*frame)->payload, server_name_));
     } else {
+      // RpcServer does the same for requests.
+      if (side_ == Side::kClient && (*frame)->sender_cluster == membership_.get_tag() &&
+          membership_.get_tag() != ClusterTag::kNone) {
+        DRIFTLESS_RETURN_IF_ERROR(raise_cluster_version((*frame)->cluster_version));
+      }
       on_frame_(*this, **frame);
     }
   }

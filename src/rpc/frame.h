@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/cluster_version.h"
 #include "rpc/credentials.h"
 #include "rpc/message.h"
 
@@ -20,6 +21,7 @@ struct Frame {
   ClusterTag sender_cluster{};
   uint64_t key_revision = 0;  // See ClusterMembership::announce_key_revision.
   bool is_partial = false;    // Set in a successful reply that further replies to the call follow.
+  ClusterVersion cluster_version = ClusterVersion::kInitial;  // The sender's.
 };
 
 // frame.payload has at most kMaxFramePayloadBytes.

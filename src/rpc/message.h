@@ -6,6 +6,7 @@
 
 #include "common/hash.h"
 #include "common/result.h"
+#include "common/unknown_fields.h"
 
 namespace driftless {
 
@@ -17,6 +18,7 @@ MethodId get_method_id() {
   return method;
 }
 
+// Refuses a message with an unknown field or enum value.
 template <typename Message>
 [[nodiscard]] Result<Message> parse_message(std::string_view payload) {
   Message message;
@@ -24,6 +26,7 @@ template <typename Message>
     return make_error(ErrorCode::kCorruption, "cannot parse {} from {} bytes", message.GetTypeName(),
                       payload.size());
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(message));
   return message;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include "rpc/connection.h"
 
@@ -25,10 +26,23 @@ void write_reply(RpcConnection& connection, uint64_t call_id, Result<std::string
             : Frame{.call_id = call_id, .error = reply.error().code, .payload = reply.error().message});
 }
 
+// Rate-limited, because the sender of a notification does not learn of the failure.
+void log_refused_notification(const Error& error) {
+  constexpr auto kLogInterval = std::chrono::seconds(5);
+  static std::atomic<TimePoint> next_log_time;
+  if (const TimePoint now = Clock::now(); now >= next_log_time.load()) {
+    next_log_time = now + kLogInterval;
+    spdlog::warn("refused an RPC notification: {}", error.message);
+  }
+}
+
 }  // namespace
 
 void ReplyStream::send_reply(Result<std::string> reply, bool is_partial) const {
   if (call_id_ == 0) {
+    if (!reply) {
+      log_refused_notification(reply.error());
+    }
     return;
   }
   loop_->post(
@@ -46,11 +60,22 @@ class RpcServer::Dispatcher {
 
   void dispatch_request(RpcConnection& connection, const Frame& request) {
     ReplyStream stream(loop, connection.weak_from_this(), request.call_id);
-    if (request.sender_cluster != credentials.membership.get_tag() &&
-        !methods_without_membership.contains(request.method)) {
-      stream.finish(make_error(ErrorCode::kUnavailable, "the {} has not joined the cluster yet",
-                               request.sender_cluster == ClusterTag::kNone ? "caller" : "peer"));
-      return;
+    if (!methods_without_membership.contains(request.method)) {
+      if (request.sender_cluster != credentials.membership.get_tag()) {
+        // A process that is still joining gets notifications, which are retransmitted.
+        if (request.call_id != 0) {
+          stream.finish(make_error(ErrorCode::kUnavailable, "the {} has not joined the cluster yet",
+                                   request.sender_cluster == ClusterTag::kNone ? "caller" : "peer"));
+        }
+        return;
+      }
+      if (const Status status = request.sender_cluster == ClusterTag::kNone
+                                    ? Status()
+                                    : raise_cluster_version(request.cluster_version);
+          !status) {
+        stream.finish(make_error(ErrorCode::kUnavailable, "{}", status.error().message));
+        return;
+      }
     }
     const auto handler = handlers.find(request.method);
     if (handler == handlers.end()) {

@@ -77,9 +77,11 @@ class RpcServer {
   void register_notification(Callback<void(Request)> handler) {
     register_serialized(
         get_method_id<Request>(),
-        [handler = std::move(handler)](std::string_view payload, Responder<std::string>) mutable {
+        [handler = std::move(handler)](std::string_view payload, Responder<std::string> respond) mutable {
           if (auto request = parse_message<Request>(payload)) {
             handler(std::move(*request));
+          } else {
+            respond(tl::unexpected(request.error()));
           }
         });
   }
@@ -87,7 +89,8 @@ class RpcServer {
   // The payload is valid during the handler's call.
   void register_serialized(MethodId method, Callback<void(std::string_view, Responder<std::string>)> handler);
 
-  // Serves the method also while the caller or this process has not joined a cluster.
+  // Serves the method also while the caller or this process has not joined a cluster. Its requests do not
+  // raise the cluster version of this process, because a copy of the cluster may send them.
   template <typename Request>
   void allow_without_membership() {
     allow_without_membership(get_method_id<Request>());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/unknown_fields.h"
 #include "proto/epoch_floor.pb.h"
 
 namespace driftless {
@@ -247,6 +248,7 @@ Result<ScanReplies> decode_scan_response(std::string_view payload, std::span<con
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorruption, "cannot parse a ScanResponse from {} bytes", payload.size());
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(response));
   if (response.elapsed_us() > kMaxTimeUs) {
     return make_error(ErrorCode::kCorruption, "a scan reply has elapsed_us={}: expected 0 to {}",
                       response.elapsed_us(), kMaxTimeUs);

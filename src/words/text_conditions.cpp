@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "common/json.h"
+#include "common/unknown_fields.h"
 #include "words/text/characters.h"
 #include "words/text/match_parser.h"
 #include "words/text/phrase.h"
@@ -172,6 +173,7 @@ Result<TextConditions> detach_text_conditions(std::string_view& filter) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the text conditions of a filter of {} bytes are malformed", filter.size());
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(conditions));
   filter.remove_prefix(begin + size_bytes);
   return conditions;
 }

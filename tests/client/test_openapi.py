@@ -171,6 +171,7 @@ def call_admin_operations(api, cluster, other_model_path):
         api.call_operation(operation_id)
     api.call_operation("getErasure", id=api.call_operation("startErasure")["id"])
 
+    api.call_operation("finalizeUpgrade")
     api.call_operation("splitShards")
     wait_until(lambda: not api.call_operation("getClusterState")["split"], "the splits have finished")
 

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
+#include <map>
+#include <span>
 
 #include "cli/client/client_options.h"
 #include "cli/commands.h"
@@ -78,6 +80,44 @@ void print_members(std::string_view role, const json::array& members) {
   fmt::print("{:<14}{}{}\n", role, members.size(), notes);
 }
 
+// Names up to three of the members, which the JSON lists in full.
+std::string format_names(std::span<const std::string> names) {
+  constexpr size_t kMaxNameCount = 3;
+  return fmt::format(
+      "{}{}", fmt::join(names.first(std::min(names.size(), kMaxNameCount)), ", "),
+      names.size() > kMaxNameCount ? fmt::format(" and {} more", names.size() - kMaxNameCount) : "");
+}
+
+void print_releases(const json::object& state) {
+  std::map<std::string, std::vector<std::string>> names_by_release;
+  for (const char* role : {"controllers", "gateways", "nodes"}) {
+    for (const json::value& member : state.at(role).as_array()) {
+      const json::value& release = member.at("release");
+      names_by_release[release.is_null() ? "unknown" : format_text(release.at("name"))].push_back(
+          format_text(member.at("name")));
+    }
+  }
+  std::vector<std::string> releases;
+  releases.reserve(names_by_release.size());
+  for (const auto& [release, names] : names_by_release) {
+    releases.push_back(names_by_release.size() == 1 ? release
+                                                    : fmt::format("{} on {}", release, format_names(names)));
+  }
+  fmt::print("release       {}{}; cluster version {}\n", releases.size() > 1 ? "mixed: " : "",
+             fmt::join(releases, "; "), state.at("cluster_version").as_int64());
+  const json::value* upgrade = state.if_contains("release_upgrade");
+  if (upgrade == nullptr || upgrade->is_null()) {
+    return;
+  }
+  std::vector<std::string> outdated_names;
+  std::ranges::transform(upgrade->at("outdated_members").as_array(), std::back_inserter(outdated_names),
+                         format_text);
+  fmt::print("              cluster version {} {}\n", upgrade->at("target_cluster_version").as_int64(),
+             outdated_names.empty()
+                 ? "is pending: run `driftless cluster finalize-upgrade`, which prevents a rollback"
+                 : "needs the newer release on " + format_names(outdated_names));
+}
+
 void print_zones(const json::array& zones) {
   std::vector<std::string> names;
   std::string warnings;
@@ -133,6 +173,9 @@ void print_state(const json::object& state) {
              format_count(state.at("drift_alarm_count")));
   for (const char* role : {"nodes", "gateways", "controllers"}) {
     print_members(role, state.at(role).as_array());
+  }
+  if (state.contains("cluster_version")) {
+    print_releases(state);
   }
   if (const json::value* zones = state.if_contains("zones"); zones != nullptr && !zones->as_array().empty()) {
     print_zones(zones->as_array());

@@ -150,11 +150,13 @@ void add_down_command(CLI::App& cluster) {
 }  // namespace
 
 void add_cluster_commands(CLI::App& app) {
-  CLI::App& cluster = *app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  CLI::App& cluster = *app.add_subcommand(
+      "cluster", "Run a whole cluster on this machine, or finalize the upgrade of any cluster");
   cluster.require_subcommand(1);
   add_up_command(cluster);
   add_start_command(cluster);
   add_down_command(cluster);
+  add_finalize_upgrade_command(cluster);
 }
 
 }  // namespace driftless

@@ -11,6 +11,7 @@
 #include "common/files/descriptor_table.h"
 #include "common/metrics.h"
 #include "http/server.h"
+#include "membership/cluster_identity.h"
 #include "rpc/stream.h"
 
 namespace driftless {
@@ -148,6 +149,7 @@ Status prepare_server(ServerOptions& options) {
   // The timeout lets a predecessor that was just killed finish exiting.
   static const auto lock = DirectoryLock::acquire(options.data_directory, std::chrono::seconds(2));
   DRIFTLESS_RETURN_IF_ERROR(lock);
+  DRIFTLESS_RETURN_IF_ERROR(read_stored_cluster_version(options.data_directory));
   return restrict_directory(options.data_directory);
 }
 

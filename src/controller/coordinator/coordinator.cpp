@@ -8,6 +8,7 @@
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/disk_health.h"
 #include "controller/planning/node_reachability.h"
+#include "controller/planning/release_upgrade.h"
 #include "controller/planning/repair_grants.h"
 #include "controller/planning/replica_health.h"
 #include "controller/planning/upgrade_plan.h"
@@ -53,6 +54,7 @@ bool Coordinator::is_accepting_commands() const {
 proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {
   proto::ClusterSettings settings;
   settings.set_cluster_id(model_.cluster.cluster_id());
+  settings.set_cluster_version(get_recorded_version(model_.cluster));
   settings.set_shard_count(model_.cluster.shard_count());
   if (model_.cluster.has_shard_map()) {
     *settings.mutable_shard_map() = model_.cluster.shard_map();

@@ -103,7 +103,7 @@ class Coordinator {
   bool plan_placement(ShardId shard, Decision& decision);
   void apply_record(const proto::StoredRecord& record, bool is_inherited);
   MemberState& add_unreported_member(const proto::Member& member);
-  MemberState& add_node(const std::string& name, const std::string& address, const std::string& zone = {});
+  MemberState& add_node(const proto::NodeRecord& record);
 
   // In coordinator_floors.cpp.
   void update_floors();

@@ -104,7 +104,8 @@ Decision Coordinator::plan_urgent_decision() {
 void Coordinator::plan_registrations(Decision& decision) const {
   for (const auto& [name, state] : model_.members) {
     const auto is_outdated = [&member = state.member](const auto& record) {
-      return !record || record->address() != member.address() || record->zone() != member.zone();
+      return !record || record->address() != member.address() || record->zone() != member.zone() ||
+             record->release().SerializeAsString() != member.release().SerializeAsString();
     };
     if (state.is_node() && is_outdated(state.record) && decision.has_capacity()) {
       proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
@@ -112,6 +113,7 @@ void Coordinator::plan_registrations(Decision& decision) const {
       record.set_name(name);
       record.set_address(state.member.address());
       record.set_zone(state.member.zone());
+      *record.mutable_release() = state.member.release();
     }
     if (!state.is_node() && is_outdated(state.member_record) && decision.has_capacity()) {
       proto::Member& record = *decision.written.emplace_back().mutable_member() = state.member;
@@ -258,20 +260,22 @@ MemberState& Coordinator::add_unreported_member(const proto::Member& member) {
   return state;
 }
 
-MemberState& Coordinator::add_node(const std::string& name, const std::string& address,
-                                   const std::string& zone) {
+MemberState& Coordinator::add_node(const proto::NodeRecord& record) {
   proto::Member member;
-  member.set_name(name);
-  member.set_address(address);
-  member.set_zone(zone);
-  member.set_is_alive(!address.empty());
+  member.set_name(record.name());
+  member.set_address(record.address());
+  member.set_zone(record.zone());
+  if (!record.release().name().empty()) {
+    *member.mutable_release() = record.release();
+  }
+  member.set_is_alive(!record.address().empty());
   return add_unreported_member(member);
 }
 
 void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inherited) {
   if (record.has_cluster()) {
     const bool have_settings_changed =
-        model_.shards.empty() ||
+        model_.shards.empty() || record.cluster().cluster_version() != model_.cluster.cluster_version() ||
         record.cluster().shard_map().version() != model_.cluster.shard_map().version() ||
         record.cluster().spaces().SerializeAsString() != model_.cluster.spaces().SerializeAsString();
     model_.cluster = record.cluster();
@@ -285,7 +289,7 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
       prompt_members();
     }
   } else if (record.has_node()) {
-    MemberState& state = add_node(record.node().name(), record.node().address(), record.node().zone());
+    MemberState& state = add_node(record.node());
     state.record = record.node();
     for (const auto& [shard, version] : state.assignment_versions) {
       handle_shard_change(shard);
@@ -315,7 +319,10 @@ void Coordinator::apply_record(const proto::StoredRecord& record, bool is_inheri
       state.subscribers.insert(configuration.forked_node());
     }
     for (const std::string& node : state.subscribers) {
-      add_node(node, "");  // Its record is missing if etcd was restored to before its registration.
+      // Its record is missing if etcd was restored to before its registration.
+      proto::NodeRecord unregistered_node;
+      unregistered_node.set_name(node);
+      add_node(unregistered_node);
       publish_assignment(ShardId{configuration.shard()}, node);
     }
     handle_shard_change(ShardId{configuration.shard()});

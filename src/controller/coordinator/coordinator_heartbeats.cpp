@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "controller/coordinator/coordinator.h"
+#include "controller/planning/release_upgrade.h"
 #include "controller/planning/replica_health.h"
 #include "replication/configuration.h"
 
@@ -18,6 +19,7 @@ Status Coordinator::check_sender(const proto::HeartbeatRequest& request) const {
     return make_error(ErrorCode::kConflict, "the data directory of {} belongs to cluster {}, but this is {}",
                       name, request.cluster_id(), model_.cluster.cluster_id());
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_member_release(model_, request));
   const auto found = model_.members.find(name);
   if (found == model_.members.end()) {
     return {};
@@ -153,7 +155,13 @@ void Coordinator::apply_known_members(const proto::HeartbeatRequest& request) {
         found->second.member.role() == gateway.role() && found->second.sequence == 0 &&
         !found->second.member.is_alive()) {
       found->second.last_heartbeat_time = model_.observed_time;
-      update_member(found->second, gateway);
+      // The view may be older than a rollback of the gateway.
+      proto::Member member = gateway;
+      member.clear_release();
+      if (found->second.member.has_release()) {
+        *member.mutable_release() = found->second.member.release();
+      }
+      update_member(found->second, member);
     }
   }
 }

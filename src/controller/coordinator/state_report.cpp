@@ -6,6 +6,7 @@
 #include "controller/coordinator/upgrade_progress.h"
 #include "controller/planning/node_reachability.h"
 #include "controller/planning/node_removal.h"
+#include "controller/planning/release_upgrade.h"
 #include "controller/planning/shard_splits.h"
 #include "controller/planning/upgrade_plan.h"
 #include "membership/cluster_state.h"
@@ -162,6 +163,16 @@ json::value format_split(const ClusterModel& model) {
       {"waiting_for", plan_split_step(model).waiting_for}};
 }
 
+json::value format_release_upgrade(const ClusterModel& model) {
+  const ReleaseUpgrade upgrade = assess_release_upgrade(model);
+  if (upgrade.target_version == get_recorded_version(model.cluster)) {
+    return nullptr;
+  }
+  return json::object{{"target_cluster_version",
+                       upgrade.outdated_members.empty() ? upgrade.common_version : upgrade.target_version},
+                      {"outdated_members", json::value_from(upgrade.outdated_members)}};
+}
+
 json::value format_last_upgrade(const proto::ClusterRecord& cluster) {
   if (!cluster.has_last_upgrade()) {
     return nullptr;
@@ -237,6 +248,7 @@ proto::ClusterStateResponse report_cluster_state(const Coordinator& coordinator,
   add_node_details(model, coordinator.get_options().rebuild_timeout, state["nodes"].as_array());
   state["zones"] = format_zones(coordinator);
   state["upgrade"] = format_upgrade(model);
+  state["release_upgrade"] = format_release_upgrade(model);
   state["last_upgrade"] = format_last_upgrade(model.cluster);
   proto::ClusterStateResponse response;
   response.set_json(json::serialize(state));

@@ -4,6 +4,7 @@
 
 #include "access/wall_definition.h"
 #include "common/random_id.h"
+#include "common/unknown_fields.h"
 #include "controller/etcd/record_format.h"
 #include "security/api_key.h"
 #include "security/wall_changes.h"
@@ -38,7 +39,7 @@ Status parse_key_record(const EtcdEntry& entry, Record& record, uint32_t max_ver
                       "etcd key {} does not hold an API key record of format_version 1 to {}", entry.key,
                       max_version);
   }
-  return {};
+  return check_fields_known(record);
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #include "controller/etcd/record_format.h"
 
+#include "common/cluster_version.h"
+#include "common/unknown_fields.h"
+
 namespace driftless {
 
 std::string make_record_key(const proto::StoredRecord& record) {
@@ -31,6 +34,12 @@ std::string serialize_record(proto::StoredRecord record) {
 Result<proto::StoredRecord> parse_record(const EtcdEntry& entry) {
   proto::StoredRecord record;
   const bool is_parsed = record.ParseFromString(entry.value);
+  if (is_parsed && record.has_cluster()) {
+    // After a restore of etcd, this process knows a higher version than the record.
+    DRIFTLESS_RETURN_IF_ERROR(check_cluster_version(
+        std::max(ClusterVersion{record.cluster().cluster_version()}, get_cluster_version()),
+        "the cluster in etcd"));
+  }
   if (is_parsed && (record.format_version() == 0 || record.format_version() > kRecordFormatVersion)) {
     return make_error(ErrorCode::kCorruption,
                       "etcd key {} has format_version {}, but this program reads 1 to {}", entry.key,
@@ -39,6 +48,7 @@ Result<proto::StoredRecord> parse_record(const EtcdEntry& entry) {
   if (!is_parsed || make_record_key(record) != entry.key) {
     return make_error(ErrorCode::kCorruption, "etcd key {} does not hold a valid record", entry.key);
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(record));
   return record;
 }
 

@@ -21,7 +21,8 @@ std::string make_record_key(const proto::StoredRecord& record);
 
 std::string serialize_record(proto::StoredRecord record);
 
-// Refuses an unknown format version, and a record that does not belong under the entry's key.
+// Refuses an unknown format version, cluster version or field, and a record that does not belong under the
+// entry's key.
 [[nodiscard]] Result<proto::StoredRecord> parse_record(const EtcdEntry& entry);
 
 }  // namespace driftless

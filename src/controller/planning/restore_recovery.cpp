@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "controller/planning/release_upgrade.h"
 #include "replication/configuration.h"
 
 namespace driftless {
@@ -113,6 +114,9 @@ void RestoreRecovery::collect_lost_decisions(const ClusterModel& model,
     shard_map_ = shard_map_.value_or(model.cluster.shard_map());
     merge_shard_map(*shard_map_, request.known_shard_map());
   }
+  if (request.known_cluster_version() > cluster_version_.value_or(get_recorded_version(model.cluster))) {
+    cluster_version_ = request.known_cluster_version();
+  }
   const proto::SpaceSettings& known = request.known_spaces();
   if (!spaces_ && is_lost(known, model)) {
     spaces_ = model.cluster.spaces();
@@ -146,6 +150,11 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
     decision.log_lines.push_back(fmt::format("etcd was rolled back: recovered {} splits from the members",
                                              shard_map_->started_split_count()));
   }
+  if (cluster_version_ > cluster.cluster_version()) {
+    cluster.set_cluster_version(*cluster_version_);
+    decision.log_lines.push_back(fmt::format(
+        "etcd was rolled back: recovered cluster version {} from the members", *cluster_version_));
+  }
   for (const auto& [name, member] : missing_nodes_) {
     if (decision.has_capacity() && !model.members.contains(name)) {
       proto::NodeRecord& record = *decision.written.emplace_back().mutable_node();
@@ -173,6 +182,9 @@ Decision RestoreRecovery::plan_recovery(const ClusterModel& model) const {
 void RestoreRecovery::discard_recovered(const ClusterModel& model) {
   std::erase_if(configurations_, [&](const auto& entry) { return !is_lost(entry.second, model); });
   std::erase_if(missing_nodes_, [&](const auto& entry) { return model.members.contains(entry.first); });
+  if (cluster_version_ <= model.cluster.cluster_version()) {
+    cluster_version_.reset();
+  }
   if (spaces_ && !is_lost(*spaces_, model)) {
     spaces_.reset();
   }

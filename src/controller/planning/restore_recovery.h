@@ -18,12 +18,13 @@ namespace driftless {
 
 class RestoreRecovery {
  public:
-  // Keeps the configurations, spaces, splits and nodes in request that are newer than the model's records.
+  // Keeps the configurations, spaces, splits, nodes and cluster version in request that are newer than the
+  // model's records.
   void collect_lost_decisions(const ClusterModel& model, const proto::HeartbeatRequest& request);
 
   // While this is true, the records are known to be stale, and no member may be sent a view of them.
   bool has_lost_decisions() const {
-    return spaces_ || shard_map_ || !configurations_.empty() || !missing_nodes_.empty();
+    return spaces_ || shard_map_ || cluster_version_ || !configurations_.empty() || !missing_nodes_.empty();
   }
 
   // Returns the records that restore some of the lost decisions. Requires has_lost_decisions().
@@ -35,6 +36,7 @@ class RestoreRecovery {
  private:
   std::map<ShardId, proto::ShardConfiguration> configurations_;
   std::map<std::string, proto::Member> missing_nodes_;  // By name.
+  std::optional<uint32_t> cluster_version_;
   std::optional<proto::SpaceSettings> spaces_;
   std::optional<proto::ShardMap> shard_map_;
   bool is_target_published_ = false;

@@ -45,6 +45,9 @@ template <typename Request>
 void forward_command(ControlClient& control_client, const ApiRequest& api_request, const std::string& node,
                      Request request, HttpResponder respond) {
   const auto format = [](const proto::CommandResponse& response) {
+    if constexpr (std::is_same_v<Request, proto::FinalizeUpgradeRequest>) {
+      return json::object{{"cluster_version", response.cluster_version()}};
+    }
     return json::object{{"space", format_optional_space(response.spaces().active().space())},
                         {"target_space", format_optional_space(response.spaces().target().space())}};
   };
@@ -84,6 +87,10 @@ void handle_upgrade(ControlClient& control_client, ApiRequest request, HttpRespo
 
 void handle_abort(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
   forward_command(control_client, request, "", proto::UpgradeAbortRequest(), std::move(respond));
+}
+
+void handle_finalization(ControlClient& control_client, const ApiRequest& request, HttpResponder respond) {
+  forward_command(control_client, request, "", proto::FinalizeUpgradeRequest(), std::move(respond));
 }
 
 Result<proto::SplitRequest> parse_split_request(const std::string& body) {
@@ -208,6 +215,7 @@ void add_admin_routes(Router& router, ControlClient& control_client) {
   router.add_route(
       {"POST", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_upgrade), kMaxRequestBodyBytes});
   router.add_route({"DELETE", "/v1/space/upgrade", Role::kAdmin, bind_client(handle_abort)});
+  router.add_route({"POST", "/v1/cluster/finalize-upgrade", Role::kAdmin, bind_client(handle_finalization)});
   router.add_route({"POST", "/v1/shards/split", Role::kAdmin, bind_client(handle_split)});
   router.add_route({"PUT", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});
   router.add_route({"DELETE", "/v1/drains/{name}", Role::kAdmin, bind_client(handle_drain)});

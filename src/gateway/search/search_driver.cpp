@@ -5,6 +5,7 @@
 #include "common/hash.h"
 #include "common/metrics.h"
 #include "common/random_id.h"
+#include "common/unknown_fields.h"
 #include "gateway/search/search_metrics.h"
 #include "search/scan_codec.h"
 
@@ -17,6 +18,7 @@ Result<std::vector<PassageText>> decode_texts(std::span<const TextReference> ref
   if (!response.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return make_error(ErrorCode::kCorruption, "cannot parse a FetchResponse from {} bytes", payload.size());
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(response));
   std::vector<PassageText> texts(std::min<size_t>(references.size(), response.passages_size()));
   for (size_t index = 0; index < texts.size(); ++index) {
     proto::StoredPassage& passage = *response.mutable_passages(static_cast<int>(index));

@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "common/passages/stored_text.h"
+#include "common/unknown_fields.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 
@@ -10,6 +11,7 @@ namespace driftless {
 Result<DecodedEntry> decode_entry(const Tables& tables, std::string_view payload) {
   Result<proto::LogRecord> record = tables.parse_row<proto::LogRecord>(payload);
   DRIFTLESS_RETURN_IF_ERROR(record);
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(*record));
   DecodedEntry decoded{.record = std::move(*record)};
   if (decoded.record.has_legacy_write()) {
     DRIFTLESS_RETURN_IF_ERROR(expand_batch(*decoded.record.mutable_legacy_write()));

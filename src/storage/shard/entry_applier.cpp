@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/unknown_fields.h"
 #include "replication/epoch_floors.h"
 #include "replication/split_state.h"
 #include "storage/shard/filter_change_rows.h"
@@ -138,6 +139,7 @@ Status EntryApplier::apply_change_record(proto::FilterChangeRecord& record) {
 Status EntryApplier::apply_import_record(std::string_view payload) {
   Result<proto::ShardImport> import = tables_.parse_row<proto::ShardImport>(payload);
   DRIFTLESS_RETURN_IF_ERROR(import);
+  DRIFTLESS_RETURN_IF_ERROR(check_fields_known(*import));
   if (const Status status = check_import(*import, state_); !status) {
     applied_.versions = tl::unexpected(status.error());
     return {};

@@ -2,6 +2,7 @@
 
 #include <latch>
 
+#include "proto/control.pb.h"
 #include "proto/write.pb.h"
 #include "rpc/broadcast_call.h"
 #include "rpc/client.h"
@@ -151,6 +152,41 @@ TEST_F(RpcTest, serves_only_designated_methods_to_a_caller_without_a_cluster) {
   server_credentials_.membership.set_cluster_id("new");
   EXPECT_EQ(call(make_request("a")).error().message, "the caller has not joined the cluster yet");
   EXPECT_TRUE(client_.call_blocking<StoredPassage>(address_, proto::GetResponse(), 30s));
+}
+
+TEST_F(RpcTest, refuses_request_with_unknown_field_before_its_handler_runs) {
+  StoredPassage request = make_request("a");
+  ASSERT_TRUE(request.MergeFromString("\xC0\x3E\x01"));
+  EXPECT_TRUE(call(request).error().message.starts_with(
+      "driftless.proto.StoredPassage has field 1000, which release"));
+  EXPECT_EQ(call(make_request("a")).value().version(), 1);
+}
+
+TEST(MessageTest, refuses_unknown_fields_and_enum_values_at_any_depth) {
+  const auto is_accepted = [](const proto::HeartbeatRequest& request) {
+    return parse_message<proto::HeartbeatRequest>(request.SerializeAsString()).has_value();
+  };
+  proto::HeartbeatRequest known;
+  known.mutable_report()->add_replicas()->mutable_log()->set_shard(1);
+  (*known.mutable_known_commits())[1].set_epoch(1);
+  EXPECT_TRUE(is_accepted(known));
+
+  proto::HeartbeatRequest request = known;
+  ASSERT_TRUE(request.mutable_report()->mutable_replicas(0)->mutable_log()->MergeFromString("\xC0\x3E\x01"));
+  EXPECT_FALSE(is_accepted(request));
+  request = known;
+  ASSERT_TRUE(request.mutable_known_commits()->at(1).MergeFromString("\xC0\x3E\x01"));
+  EXPECT_FALSE(is_accepted(request));
+  request = known;
+  request.add_known_members()->set_role(static_cast<proto::MemberRole>(3));
+  EXPECT_FALSE(is_accepted(request));
+}
+
+TEST(FrameTest, refuses_a_cluster_version_above_the_supported_ones) {
+  std::string bytes;
+  append_frame(bytes, {.cluster_version = ClusterVersion{to_underlying(get_release().max_version) + 1}});
+  std::string_view input = bytes;
+  EXPECT_TRUE(consume_frame(input).error().message.starts_with("the peer has cluster version"));
 }
 
 TEST(FrameTest, names_both_versions_from_the_first_three_bytes) {

@@ -32,6 +32,21 @@ class ShardStoreTest : public testing::Test, protected TestStorage {
   }
 };
 
+TEST_F(ShardStoreTest, refuses_entry_with_unknown_kind_or_field) {
+  proto::LogRecord write = make_write("request", {{"a", "text"}});
+  const std::string unknown_field = "\xC0\x3E\x01";  // Field 1000.
+  ASSERT_TRUE(write.mutable_write()->mutable_mutations(0)->MergeFromString(unknown_field));
+  for (const std::string& payload : {unknown_field, write.SerializeAsString()}) {
+    const auto applied = store->apply({{{LogPosition{2}, Epoch{1}, payload}}});
+    ASSERT_FALSE(applied);
+    EXPECT_THAT(applied.error().message, testing::HasSubstr("has field 1000"));
+    reopen();
+    EXPECT_THAT(read_all_texts(*store), IsEmpty());
+    EXPECT_LT(store->get_state().applied_position(), 2);
+  }
+  EXPECT_EQ(failure_count, 0);  // The database does not count as damaged.
+}
+
 TEST_F(ShardStoreTest, matches_reference_model_across_restarts) {
   std::mt19937 random(7);
   std::map<std::string, std::string> expected;

@@ -131,6 +131,7 @@ class Client:
     remove_declaration = wrap_method(Operations.remove_declaration)
     get_schema = wrap_method(Operations.get_schema)
     get_cluster_state = wrap_method(Operations.get_cluster_state)
+    finalize_upgrade = wrap_method(Operations.finalize_upgrade)
     split_shards = wrap_method(Operations.split_shards)
     run_searches = wrap_generator(Operations.run_searches)
     put_wall = wrap_method(Operations.put_wall)

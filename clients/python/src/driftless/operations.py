@@ -449,6 +449,11 @@ class Operations(BackupMethods, SearchListMethods, WallMethods, ABC):
         """Returns the reply of GET /v1/cluster."""
         return await self._transport.send_request(Request("GET", "/v1/cluster"))
 
+    async def finalize_upgrade(self) -> int:
+        """Ends a rolling upgrade, which prevents a rollback. Returns the cluster version. Needs an admin key."""
+        reply = await self._transport.send_request(Request("POST", "/v1/cluster/finalize-upgrade"))
+        return int(reply["cluster_version"])
+
     async def split_shards(self, shard_count: int, *, timeout_s: float = 86400.0) -> None:
         """Splits shards until there are shard_count, and waits for that. Needs an admin key.
 

@@ -1,0 +1,1 @@
+target_link_libraries(driftless_common PRIVATE protobuf::libprotobuf)
