@@ -42,5 +42,19 @@ The machine's load average was 100 to 155 on 32 cores, and two audits shared fou
 | | Documents, `splits`, 1 and 3 | 246,086 observations of documents, 83 backups, 4 erasures | 0 |
 | | Walls, `splits`, 1 | 186 changes of walls | 0 |
 | | Main, `handovers`, 1 | 145,720 requests, 13 times SIGTERM, 3 slow nodes, 4 drains, 15 drifts | 0 |
+| `f66269a3`, with both fixes | Main, `zones`, 5 | 104,749 requests | 0 |
+| | Main, `splits`, 3 | 26,330 requests, 2 splits | No wrong answer, but a split did not finish within 120 s, and three client processes timed out |
+| | The same, alone on its cores | 169,788 requests, 19 splits | 0 |
 
 The runs of `splits` with seed 1 had no SIGTERM, suspensions or search sample. No run had over 100,000 passages, so large merges of layouts remain unchecked under faults.
+
+## Open: a full queue of changes by filter
+
+In the run that failed, the load average was about 150, and clients gave up most puts. The audit's clients give up a delete by filter within 4 s, and
+send it again without an idempotency key, so each attempt starts another change. A shard takes one log round trip for each. With a change always running, the seal never got its turn, and the split finished
+within seconds of the clients' end.
+
+The repetition passed, but had the same congestion at its end: eight clients got no delete through for about a minute, 20 s of it without any fault. The gateways' audit logs show the limit of 32 running
+changes. All eight succeeded 0.4 s after the load stopped. That the first run had the same cause is inferred from its timeline.
+
+Two changes would help. One step could finish all running changes that have no match left, and a shard that waits for its seal could refuse new starts as a sealed one does.
