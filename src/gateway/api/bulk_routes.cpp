@@ -29,6 +29,13 @@ Status audit_lines(const ApiRequest& request, std::span<const AuditedLine> lines
   return audit_line_errors(request, result.errors);
 }
 
+Result<std::string> format_reply(const ApiRequest& request, std::span<const AuditedLine> lines,
+                                 const BulkResult& result) {
+  DRIFTLESS_RETURN_IF_ERROR(audit_lines(request, lines, result));
+  DRIFTLESS_RETURN_IF_ERROR(request.requires_acknowledged_line ? check_any_acknowledged(result) : Status());
+  return fmt::format("{{{}}}", format_bulk_fields(result));
+}
+
 Result<BulkPlan> add_restore_attempt(const ApiRequest& request, BulkPlan plan) {
   const std::string_view text = find_header(request.http.headers, kRestoreAttemptHeader);
   if (text.empty()) {
@@ -72,9 +79,7 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
   co_return co_await await_callback<HttpResponse>([&](HttpResponder respond) {
     // Runs on a worker.
     auto send_result = [&request, &lines, respond = std::move(respond)](const BulkResult& result) mutable {
-      respond(make_json_response(audit_lines(request, lines, result).map([&] {
-        return fmt::format("{{{}}}", format_bulk_fields(result));
-      })));
+      respond(make_json_response(format_reply(request, lines, result)));
     };
     write_bulk(context, std::move(*plan), make_client_connection(request), std::move(send_result));
   });
@@ -83,8 +88,12 @@ Task<HttpResponse> handle_bulk(const GatewayContext& context, ApiRequest request
 }  // namespace
 
 void add_bulk_routes(Router& router, const GatewayContext& context) {
-  router.add_route({"POST", "/v1/bulk", Role::kWrite, std::bind_front(handle_bulk, std::cref(context)),
-                    kMaxRequestBodyBytes});
+  router.add_route({.method = "POST",
+                    .path = "/v1/bulk",
+                    .role = Role::kWrite,
+                    .handler = std::bind_front(handle_bulk, std::cref(context)),
+                    .max_body_bytes = kMaxRequestBodyBytes,
+                    .accepts_json_array = true});
 }
 
 }  // namespace driftless

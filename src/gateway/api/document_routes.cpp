@@ -92,7 +92,12 @@ void add_document_routes(Router& router, const GatewayContext& context) {
   add_json_route(router, context,
                  {.method = "GET", .path = "/v1/document", .role = Role::kRead, .has_query_parameters = true},
                  serve_document, "document");
-  add_json_route(router, context, {"POST", "/v1/documents", Role::kWrite, {}, kMaxRequestBodyBytes},
+  add_json_route(router, context,
+                 {.method = "POST",
+                  .path = "/v1/documents",
+                  .role = Role::kWrite,
+                  .max_body_bytes = kMaxRequestBodyBytes,
+                  .accepts_json_array = true},
                  write_documents);
 }
 

@@ -61,6 +61,8 @@ struct ApiRequest {
   std::string path_parameter;
   std::string query_string;  // The target after "?", still percent-encoded.
   Caller caller;
+  // Set if the route accepts a JSON array, and the body as it was sent does not start with an object.
+  bool requires_acknowledged_line = false;
 };
 
 // Sends the response. Call it once, from any thread.
@@ -92,6 +94,8 @@ struct Route {
   RoutePriority priority = RoutePriority::kLimited;
   // Whether the handler parses the query string. Otherwise, a route below /v1/ refuses one.
   bool has_query_parameters = false;
+  // The handler reads JSON Lines, to which the RouteLimiter converts a JSON array.
+  bool accepts_json_array = false;
 };
 
 // Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone, and

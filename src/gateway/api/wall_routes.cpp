@@ -187,7 +187,12 @@ void add_wall_routes(Router& router, const GatewayContext& context, KeyCache& ke
     return ApiCoroutine(std::bind_front(handler, std::cref(context), std::ref(keys)));
   };
   router.add_route({"GET", "/v1/walls", Role::kAdmin, bind_handler(handle_list)});
-  router.add_route({"POST", "/v1/walls", Role::kAdmin, bind_handler(handle_store), kMaxRequestBodyBytes});
+  router.add_route({.method = "POST",
+                    .path = "/v1/walls",
+                    .role = Role::kAdmin,
+                    .handler = bind_handler(handle_store),
+                    .max_body_bytes = kMaxRequestBodyBytes,
+                    .accepts_json_array = true});
   router.add_route(
       {"GET", "/v1/walls/{name}", Role::kAdmin, ApiCoroutine(std::bind_front(handle_get, std::ref(keys)))});
   router.add_route({"PUT", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_store)});

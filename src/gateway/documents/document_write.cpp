@@ -151,6 +151,8 @@ class DocumentWrite {
   Result<std::string> format_reply() {
     std::ranges::sort(result_.errors, {}, &LineError::line_number);
     DRIFTLESS_RETURN_IF_ERROR(audit_line_errors(request_, result_.errors));
+    DRIFTLESS_RETURN_IF_ERROR(request_.requires_acknowledged_line ? check_any_acknowledged(result_)
+                                                                  : Status());
     return fmt::format(R"({{{},"passage_count":{}}})", format_bulk_fields(result_), passage_count_);
   }
 

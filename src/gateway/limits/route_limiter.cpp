@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "gateway/api/array_body.h"
 #include "gateway/selection/shard_selection.h"
 #include "ingest/splitting/punctuation.h"
 
@@ -52,6 +53,7 @@ size_t estimate_splitter_bytes(std::string_view body) {
 RouteLimiter::RouteLimiter(const GatewayContext& context, const Route& route)
     : context_(context),
       has_line_bodies_(route.max_body_bytes > kMaxJsonBodyBytes),
+      accepts_json_array_(route.accepts_json_array),
       splits_documents_(route.path == "/v1/documents"),
       route_hash_(hash_bytes(route.method + route.path)),
       admission_(has_line_bodies_ ? kLineRouteBudgetBytes : kJsonRouteBudgetBytes, kAdmissionTimeout) {}
@@ -66,16 +68,28 @@ TaskExecutor RouteLimiter::make_executor(const ApiRequest& request) const {
 }
 
 Task<HttpResponse> RouteLimiter::run_handler(const ApiHandler& handler, ApiRequest request) {
-  const size_t working_bytes =
-      co_await run_sized_work(context_, has_line_bodies_ ? request.http.body.size() : 0,
-                              [&] { return estimate_working_bytes(request); });
-  if (const Status status = co_await admission_.acquire_memory(working_bytes); !status) {
+  const Result<size_t> working_bytes = co_await run_sized_work(
+      context_, has_line_bodies_ ? request.http.body.size() : 0,
+      [&] { return convert_body(request).map([&] { return estimate_working_bytes(request); }); });
+  if (!working_bytes) {
+    co_return make_error_response(working_bytes.error());
+  }
+  if (const Status status = co_await admission_.acquire_memory(*working_bytes); !status) {
     co_return make_error_response(status.error());
   }
   Task<HttpResponse> handling = run_api_handler(handler, std::move(request));
   HttpResponse response = co_await std::move(handling);
-  admission_.release_memory(working_bytes);
+  admission_.release_memory(*working_bytes);
   co_return response;
+}
+
+Status RouteLimiter::convert_body(ApiRequest& request) const {
+  std::string& body = request.http.body;
+  if (!accepts_json_array_ || starts_with_json_token(body, '{')) {
+    return {};
+  }
+  request.requires_acknowledged_line = true;
+  return starts_with_json_token(body, '[') ? convert_array_to_lines(body) : Status();
 }
 
 // Returns an upper bound. Only a POST selects passages by a filter in its body.

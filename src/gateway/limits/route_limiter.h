@@ -18,11 +18,13 @@ class RouteLimiter {
   Task<HttpResponse> run_handler(const ApiHandler& handler, ApiRequest request);
 
  private:
+  Status convert_body(ApiRequest& request) const;
   size_t count_filter_bytes(const ApiRequest& request) const;
   size_t estimate_working_bytes(const ApiRequest& request) const;
 
   const GatewayContext& context_;
   const bool has_line_bodies_;  // Otherwise a body is one JSON value.
+  const bool accepts_json_array_;
   const bool splits_documents_;
   const uint64_t route_hash_;
   AdmissionQueue admission_;

@@ -165,6 +165,16 @@ void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection c
   context.cluster_loop.post([write = std::move(write)] { write->start_next_shards(); });
 }
 
+Status check_any_acknowledged(const BulkResult& result) {
+  if (result.acknowledged_count != 0 || result.errors.empty()) {
+    return {};
+  }
+  const LineError& line = *std::ranges::max_element(
+      result.errors, {}, [](const LineError& each) { return get_http_status(each.error.code); });
+  return make_error(line.error.code, "0 of {} writes were acknowledged; write {}: {}", result.errors.size(),
+                    line.line_number, line.error.message);
+}
+
 std::string format_bulk_fields(const BulkResult& result) {
   const auto& [acknowledged_count, errors, versions] = result;
   std::string output = fmt::format(R"("acknowledged":{},"errors":[)", acknowledged_count);

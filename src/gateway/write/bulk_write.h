@@ -20,6 +20,10 @@ void append_line_error(std::vector<LineError>& errors, uint64_t line_number, con
 void write_bulk(const GatewayContext& context, BulkPlan plan, ClientConnection client_connection,
                 Callback<void(BulkResult)> on_result);
 
+// Fails if result has errors and no acknowledged line. The code is that of the highest HTTP status, so an
+// unknown outcome takes precedence over a refusal.
+[[nodiscard]] Status check_any_acknowledged(const BulkResult& result);
+
 // Returns `"acknowledged":...,"errors":[...]`.
 std::string format_bulk_fields(const BulkResult& result);
 
