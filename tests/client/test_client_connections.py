@@ -116,6 +116,21 @@ def test_refusal_after_an_idle_period_is_a_known_outcome(connect):
         client.put_passage("a", "text", if_none_match="*")
 
 
+def test_lost_reply_on_a_reused_connection_is_not_hidden_by_the_http_library(connect):
+    statuses = iter([200, None, 401])
+
+    def respond(handler):
+        if (status := next(statuses)) is None:
+            handler.close_connection = True
+        else:
+            handler.send_json(status)
+
+    client = connect(respond)
+    client.put_passage("a", "text")
+    with pytest.raises(driftless.UnknownOutcomeError):
+        client.put_passage("a", "text")
+
+
 def test_batch_is_halved_if_the_server_closes_before_reading_it(connect):
     def respond(handler):
         if int(handler.headers["Content-Length"]) > 1 << 20:

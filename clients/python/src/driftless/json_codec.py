@@ -4,10 +4,14 @@ import json
 from collections.abc import Mapping
 from datetime import date
 from decimal import Decimal
+from json.encoder import encode_basestring_ascii
 from numbers import Integral
 from typing import Any, SupportsFloat
 
 from driftless.models import JsonObject
+
+# The test for dict is several times faster than that for Mapping.
+MAPPING_TYPES = (dict, Mapping)
 
 
 class ExactFloat(float):
@@ -28,12 +32,18 @@ def parse_float(text: str) -> float:
 
 def format_value(value: object) -> str:
     """json.dumps has no hook for the digits of a number, so it gets only the other scalars."""
+    if isinstance(value, str):
+        return encode_basestring_ascii(value)
+    if type(value) is int:
+        return str(value)
+    if isinstance(value, MAPPING_TYPES):
+        return (
+            "{" + ",".join([f"{format_key(key)}:{format_value(each)}" for key, each in value.items()]) + "}"
+        )
     if isinstance(value, ExactFloat | Decimal):
         return str(value)
-    if isinstance(value, str | int | float | None):
+    if isinstance(value, int | float | None):
         return json.dumps(value)
-    if isinstance(value, Mapping):
-        return "{" + ",".join(f"{format_key(key)}:{format_value(each)}" for key, each in value.items()) + "}"
     if isinstance(value, list | tuple):
         return "[" + ",".join(map(format_value, value)) + "]"
     if isinstance(value, date):
@@ -44,9 +54,11 @@ def format_value(value: object) -> str:
 
 
 def format_key(key: object) -> str:
-    if not isinstance(key, str | int | float | None):
+    if isinstance(key, str):
+        return encode_basestring_ascii(key)
+    if not isinstance(key, int | float | None):
         raise TypeError(f"expected a str as the name of a field, got {key!r}")
-    return json.dumps(key if isinstance(key, str) else json.dumps(key))
+    return json.dumps(json.dumps(key))
 
 
 def encode_json(value: JsonObject) -> bytes:

@@ -20,7 +20,7 @@ MAX_REQUEST_SEARCH_COUNT = 256
 FULL_REQUEST_BYTES = 512 * 1024
 RETRY_DELAY_S = 0.5
 
-HIT_FIELDS = [field.name for field in fields(Hit)]
+HIT_DEFAULTS: JsonObject = {field.name: None for field in fields(Hit)} | {"text": ""}
 
 
 def complete_fields(names: Sequence[str] | None) -> list[str] | None:
@@ -35,9 +35,13 @@ def convert_highlights(passage: JsonObject) -> JsonObject:
 
 
 def convert_hit(hit: JsonObject) -> Hit:
-    hit = convert_highlights(hit)
-    values: JsonObject = {"text": "", "metadata": {}}
-    return Hit(**values | {name: hit[name] for name in HIT_FIELDS if name in hit})
+    """Bypasses the __init__ of the frozen dataclass, which takes longer than parsing the hit."""
+    values = {**HIT_DEFAULTS, "metadata": {}, **convert_highlights(hit)}
+    if len(values) > len(HIT_DEFAULTS):  # A member that Hit lacks, such as layout.
+        values = {name: values[name] for name in HIT_DEFAULTS}
+    result = object.__new__(Hit)
+    object.__setattr__(result, "__dict__", values)
+    return result
 
 
 def convert_result(reply: JsonObject) -> SearchAnswer | DriftlessError:
