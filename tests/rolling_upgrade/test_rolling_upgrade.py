@@ -170,6 +170,19 @@ def test_member_that_is_down_prevents_finalization_until_it_is_upgraded_or_remov
     assert read_stored_version(cluster, "node-2") == 2
 
 
+def test_node_without_controller_learns_the_version_from_its_peers(start_cluster):
+    cluster = start_cluster(shards=1, gateways=1, controllers=1)
+    restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
+    cluster.wait_until_verified()
+    cluster.pause_processes("node-2")
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
+    wait_until(lambda: read_stored_version(cluster, "node-0") == 2, "node-0 stores version 2")
+    cluster.kill_processes("controller-0")
+    assert read_stored_version(cluster, "node-2") == 1
+    cluster.resume_processes("node-2")
+    wait_until(lambda: read_stored_version(cluster, "node-2") == 2, "node-2 stores version 2")
+
+
 def test_finalized_version_refuses_rollback_and_survives_restore_of_etcd(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, gateways=1)
     names, controllers = cluster.list_names(*ROLES), cluster.list_names("controller")
