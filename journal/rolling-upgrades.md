@@ -60,3 +60,11 @@ more object, whose symbols hide three archive members. It costs one translation 
 its own version is lower.
 
 The test's load is passages, gets and searches. The other features have no gated change in that build, so they would only repeat their restart tests.
+
+## What the tests catch
+
+| Removed for one run | Test that failed |
+|---|---|
+| The gate in the second build | The roll under load. The 0.3.0 nodes refused the entry, named field 1000, and left service. |
+| The raise by requests and replies | A node without a controller never stored version 2. |
+| The recovery from heartbeats | The cluster reported version 1 after a restore of etcd. |
