@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Installs the missing Debian packages of one group: "build" (default) or "test" (includes "build").
+# "test" also installs the npm packages of clients/typescript.
 set -euo pipefail
 
 packages=(
@@ -19,6 +20,8 @@ if [[ "${1:-build}" == test ]]; then
     dbconfig-sqlite3 glewlwyd python3-jwcrypto
     etcd-client haproxy nginx pandoc prometheus python3-zstandard python3-aiohttp
   )
+  # Node.js from another source includes npm, and conflicts with Debian's.
+  command -v npm >/dev/null || packages+=(npm)
   # Debian has no small S3 server. Without MinIO, the tests of S3 repositories are skipped.
   minio_directory=$HOME/.cache/driftless/minio
   if [[ ! -x "$minio_directory/bin/minio" ]] && command -v micromamba >/dev/null; then
@@ -30,10 +33,15 @@ missing=()
 for package in "${packages[@]}"; do
   [[ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null)" == installed ]] || missing+=("$package")
 done
-((${#missing[@]})) || exit 0
+if ((${#missing[@]})); then
+  privileged=(env DEBIAN_FRONTEND=noninteractive)
+  ((EUID == 0)) || privileged=(sudo "${privileged[@]}")
+  echo "Installing ${missing[*]}"
+  "${privileged[@]}" apt-get update -qq
+  "${privileged[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+fi
 
-privileged=(env DEBIAN_FRONTEND=noninteractive)
-((EUID == 0)) || privileged=(sudo "${privileged[@]}")
-echo "Installing ${missing[*]}"
-"${privileged[@]}" apt-get update -qq
-"${privileged[@]}" apt-get install -y -qq --no-install-recommends "${missing[@]}"
+if [[ "${1:-build}" == test ]]; then
+  cd "$(dirname "$0")/../clients/typescript"
+  [[ node_modules -nt package-lock.json ]] || npm ci --ignore-scripts --no-audit --no-fund
+fi

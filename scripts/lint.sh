@@ -14,7 +14,7 @@ fi
 .tools/bin/ruff check .
 .tools/bin/ruff format --check .
 
-find_code() { find . -type d \( -name "build*" -o -name dist -o -name ".?*" \) -prune -o -type f "$@" -print0; }
+find_code() { find . -type d \( -name "build*" -o -name dist -o -name node_modules -o -name ".?*" \) -prune -o -type f "$@" -print0; }
 find_code -name '*.py' -not -path "./tests/*" | xargs -0 /usr/bin/python3 -m mypy --strict --scripts-are-modules
 find_code \( -name '*.h' -o -name '*.cpp' \) | xargs -0 clang-format --dry-run --Werror
 # GCC 12 miscompiles a coroutine that awaits in a condition and has no local variable.

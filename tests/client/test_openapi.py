@@ -1,5 +1,6 @@
 """/openapi.json describes what a real gateway accepts and returns."""
 
+import json
 import re
 from urllib.parse import quote, urlencode
 
@@ -128,6 +129,7 @@ def call_passage_operations(api):
         api.call_operation(operation_id)
     api.call_operation("getPassage", status=404)
     assert api.call_operation("writePassages")["errors"]
+    api.call_operation("getDocument", status=404)
     assert api.call_operation("search")["hits"]
     assert api.call_operation("runSearches")["results"][0]["hits"]
     assert api.call_operation("runSearches", {"searches": [{"query": " "}]})["results"][0]["error"]
@@ -219,8 +221,22 @@ def test_described_limits_are_the_gateways(api):
     api.call_operation("injectFault", {"kind": "rust", "shard": 0}, status=400)
 
 
+def test_no_property_has_a_default():
+    """openapi-typescript would make it mandatory in a request, so its description states the default."""
+
+    def check_object(value):
+        for name, schema in value.get("properties", {}).items():
+            assert "default" not in schema, name
+        return value
+
+    document = json.loads(
+        (REPOSITORY / "src/gateway/assets/openapi.json").read_text(), object_hook=check_object
+    )
+    assert not [name for name, schema in document["components"]["schemas"].items() if "default" in schema]
+
+
 def test_describes_every_route_in_the_source(api):
     source = "".join(path.read_text() for path in (REPOSITORY / "src").rglob("*.cpp"))
-    routes = set(re.findall(r'\{\s*"([A-Z]+)",\s*"(/[^"]+)",\s*Role::', source))
+    routes = set(re.findall(r'"([A-Z]+)",\s*(?:\.path = )?"(/[^"]+)",\s*(?:\.role = )?Role::', source))
     assert ("POST", "/v1/search") in routes
     assert routes - {(method, path) for method, path, _, _ in api.operations.values()} == set()
