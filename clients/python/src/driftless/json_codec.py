@@ -4,7 +4,6 @@ import json
 from collections.abc import Mapping
 from datetime import date
 from decimal import Decimal
-from json.encoder import encode_basestring_ascii
 from numbers import Integral
 from typing import Any, SupportsFloat
 
@@ -12,6 +11,8 @@ from driftless.models import JsonObject
 
 # The test for dict is several times faster than that for Mapping.
 MAPPING_TYPES = (dict, Mapping)
+
+encode_string = json.JSONEncoder().encode
 
 
 class ExactFloat(float):
@@ -33,7 +34,7 @@ def parse_float(text: str) -> float:
 def format_value(value: object) -> str:
     """json.dumps has no hook for the digits of a number, so it gets only the other scalars."""
     if isinstance(value, str):
-        return encode_basestring_ascii(value)
+        return encode_string(value)
     if type(value) is int:
         return str(value)
     if isinstance(value, MAPPING_TYPES):
@@ -55,7 +56,7 @@ def format_value(value: object) -> str:
 
 def format_key(key: object) -> str:
     if isinstance(key, str):
-        return encode_basestring_ascii(key)
+        return encode_string(key)
     if not isinstance(key, int | float | None):
         raise TypeError(f"expected a str as the name of a field, got {key!r}")
     return json.dumps(json.dumps(key))

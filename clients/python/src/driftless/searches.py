@@ -36,7 +36,7 @@ def convert_highlights(passage: JsonObject) -> JsonObject:
 
 def convert_hit(hit: JsonObject) -> Hit:
     """Bypasses the __init__ of the frozen dataclass, which takes longer than parsing the hit."""
-    values = {**HIT_DEFAULTS, "metadata": {}, **convert_highlights(hit)}
+    values: JsonObject = {**HIT_DEFAULTS, "metadata": {}, **convert_highlights(hit)}
     if len(values) > len(HIT_DEFAULTS):  # A member that Hit lacks, such as layout.
         values = {name: values[name] for name in HIT_DEFAULTS}
     result = object.__new__(Hit)
