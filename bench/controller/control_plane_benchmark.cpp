@@ -12,6 +12,7 @@
 #include "common/elapsed_time.h"
 #include "common/json.h"
 #include "controller/controller.h"
+#include "membership/heartbeat_timeout.h"
 #include "membership/report_encoder.h"
 #include "proto/admin.pb.h"
 #include "rpc/client.h"
@@ -116,8 +117,9 @@ class SimulatedMember {
     const bool has_full_view = &view_ == fleet_.full_view;
     std::string payload = request.SerializeAsString();
     payload += request.base_sequence() == 0 && !has_full_view ? fleet_.get_known_decisions() : "";
+    const Duration timeout = get_heartbeat_timeout(fleet_.full_view->members.size());
     client_.call_serialized(
-        fleet_.controller_address, get_method_id<proto::HeartbeatRequest>(), std::move(payload), 1s,
+        fleet_.controller_address, get_method_id<proto::HeartbeatRequest>(), std::move(payload), timeout,
         [this, has_full_view, start_time = Clock::now()](Result<std::string_view> reply) {
           handle_response(start_time, reply.and_then([&](std::string_view bytes) {
             return parse_message<proto::HeartbeatResponse>(has_full_view ? std::string(bytes)

@@ -13,6 +13,7 @@
 #include "membership/cluster_state.h"
 #include "membership/controller_addresses.h"
 #include "membership/controller_discovery.h"
+#include "membership/heartbeat_timeout.h"
 #include "membership/report_encoder.h"
 #include "proto/access.pb.h"
 #include "proto/admin.pb.h"
@@ -26,7 +27,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHeartbeatInterval = 200ms;
 constexpr Duration kMinHeartbeatInterval = 5ms;
-constexpr Duration kHeartbeatTimeout = 1s;
 // Short, because trying a node delays the search for a new active controller.
 constexpr Duration kFirstRelayTimeout = 300ms;
 // Until then a node calls only the controllers, so that a standby takes over if most nodes are cut off.
@@ -254,8 +254,9 @@ class ControlClient::State {
     keys_.retry_write();
     const bool is_relayed = !relay_address_.empty();
     const std::string address = is_relayed ? relay_address_ : addresses[failure_count_ % addresses.size()];
-    const Duration timeout =
-        is_relayed && address != last_success_address_ ? kFirstRelayTimeout : kHeartbeatTimeout;
+    const Duration timeout = is_relayed && address != last_success_address_
+                                 ? kFirstRelayTimeout
+                                 : get_heartbeat_timeout(view_ ? view_->members.size() : 0);
     rpc_.call<proto::HeartbeatResponse>(
         address, request, timeout,
         [this, address, is_relayed, call = ++call_count_](Result<proto::HeartbeatResponse> response) {
