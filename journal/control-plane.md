@@ -22,7 +22,7 @@ observations, not controlled comparisons.
 
 ## Measurements
 
-`control_plane_benchmark` runs real controllers and etcd against 400 simulated nodes; `docs/internals/controller.md` has its table.
+`control_plane_benchmark` runs a real controller and etcd against simulated nodes. [shard-splits.md](shard-splits.md#the-control-plane) has its results.
 
 With real processes, 400 shards × 3 replicas on 12 empty nodes, on 20 cores at a load average of about 75:
 

@@ -26,3 +26,42 @@ None of the rejected options was built.
 | | **The seal waits for them** | Chosen. Only finished records are inherited, and the lower child keeps their counts. |
 | Floors and the schema | Move them to a child | A second handover, of the one state that every search reads. |
 | | **Shard 0 stays, without passages** | Chosen. |
+
+## Measurements
+
+[docs/performance.md](../docs/performance.md#shard-splits) has the runs with real processes. The seeded simulation (`split_simulation_test.cpp`, 12 seeds) fails for each of 20 removed rules.
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Kills at random points | A primary died just after the seal. Its successor had no write to make the stage stable, so writes waited for the dead node, 7.9 s in that run. | The successor makes the stage stable. |
+| An independent tester | A cancelled change by filter ran on the sibling of its new anchor, and lost data. | The start reaches the new anchor first. |
+| The same tester | An export could read a child before the switch. | It is refused. |
+| The benchmark below | On 1,000 nodes, the first placement never finished. | Cheaper heartbeats, and a timeout that grows with the cluster. |
+
+## The control plane
+
+`control_plane_benchmark --shards 3950 --split-to 4000` runs one real controller and one etcd against 1,000 simulated nodes and 20 gateways. The nodes have real connections and follow every
+configuration at once. All shared three cores at a load average of about 100. The controller used 0.8 to 1.0 cores in every phase, and the database of etcd had 8 to 10 MB.
+
+| Until the gateway sees every shard settled | Seconds, three runs | Failed heartbeats |
+|---|---|---|
+| First placement | 7.3, 5.8, 6.4 | 0 |
+| 50 splits | 12.9, 6.3, 5.6 | 0 |
+| A restart of the controller | 11.5, 14.1, 2.6 | 1,225, 1,301, 695 |
+| Loss of a node | 1.7, 1.6, 3.0 | 0 |
+| Loss of its zone, 333 nodes | 5.2, 4.7, 4.7 | 0 |
+
+At rest it answered about 5,700 heartbeats a second, with a p99 of 165, 139 and 74 ms.
+
+With a fixed heartbeat timeout of 1 s, the first placement of 3,950 shards did not finish in two runs of about 100 s. A heartbeat after a timeout is complete, with all members and commits, so
+the queue never drained. A longer timeout for the complete heartbeats alone finished the placement in 22 s, but the others still timed out behind them.
+
+## Next steps
+
+- Cutovers are serial, and reach 4 to 9 a second on 1,000 nodes. An earlier run from 2,000 to 4,000 shards reached 2.3, and was stopped after about 500 splits.
+- A retry could omit the decisions that this tenure has acknowledged. That would make a new controller's first seconds cheaper, and allow a shorter timeout.
+- `track_stalled_replicas` visits every replica in each tick, which is most of the decision thread's time.
+- Continuous changes by filter, or a load that is faster than the copy, postpone a seal. Nothing throttles them.
+- A child that a controller inherits before its activation waits for all its nodes.
