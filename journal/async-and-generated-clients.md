@@ -38,12 +38,12 @@ continuing. Extending the rule needs `errors` in the error reply, and both sende
 ## Time
 
 `docs/performance.md` has the table. The worst gap that was ours was the Python bulk write: 59-84 µs a passage and 18-24 µs of processor time, beside 43-70 and 13-14 for TypeScript.
-The machine was less busy afterwards, so only the processor times compare. These are three alternated runs of each step alone:
+The machine's load varied, so only the processor times compare. These are three alternated runs of each step alone:
 
 | Change | Before | After |
 |---|---|---|
-| Encode strings and integers without `json.dumps`, for one passage | 10.6-10.9 µs | 3.7-5.2 µs |
-| Create 1,000 hits without the frozen `__init__` | 2.2-4.3 ms | 0.7 ms |
+| Encode strings and integers without `json.dumps`, for one passage | 14.3-16.9 µs | 5.5-6.4 µs |
+| Create 1,000 hits without the frozen `__init__` | 2.5-5.0 ms | 0.7-1.4 ms |
 | Skip the round-trip check of short floats, for 1,000 hits | 3.3-4.8 ms | 3.4-4.3 ms, so it was dropped |
 
 A small TypeScript request costs three times the processor time of a Python one. None of that code is ours, and it was not profiled.
