@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstring>
 #include <numeric>
 #include <vector>
 
@@ -195,6 +196,14 @@ size_t get_decomposition_length(int32_t code_point) {
 size_t count_decomposed_characters(std::string_view text) {
   size_t character_count = 0;
   while (!text.empty()) {
+    if (uint64_t block = 0; text.size() >= sizeof(block)) {
+      std::memcpy(&block, text.data(), sizeof(block));
+      if ((block & 0x8080808080808080) == 0) {
+        character_count += sizeof(block);
+        text.remove_prefix(sizeof(block));
+        continue;
+      }
+    }
     int32_t code_point = 0;
     const auto byte_count =
         utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), &code_point);

@@ -63,11 +63,16 @@ size_t estimate_search_bytes(std::string_view body) {
   if (has_decisive_size(body)) {
     return body.size();
   }
+  // The query weighs more as a part of a filter, and this bound needs no parser.
+  const size_t max_bytes = estimate_filter_bytes(body);
+  if (max_bytes <= kMaxInlineFilterBytes) {
+    return max_bytes;
+  }
   Result<boost::json::value> search = parse_json(body);
   boost::json::value* query =
       search && search->is_object() ? search->get_object().if_contains("query") : nullptr;
   if (query == nullptr) {
-    return estimate_filter_bytes(body);
+    return max_bytes;
   }
   const size_t query_length = count_value_characters(*query);
   query->emplace_null();
