@@ -13,20 +13,15 @@ namespace {
 using BatchFunction = void (*)(const Embedder&, std::span<const std::string_view>);
 
 // What a gateway does with the hits of a search.
-template <bool OmitsOtherTerms>
 void score_hits(const Embedder& embedder, std::span<const std::string_view> texts) {
   static const EncodedVector query =
       embedder.embed_verified({{"termination for convenience"}}, TextRole::kQuery)->front();
-  QueryScorer scorer = QueryScorer::create(embedder.get_bundle()->get_scorer(), query).value();
-  for (const EncodedVector& vector :
-       embedder.embed_passages(texts, Precision::kFast, OmitsOtherTerms ? &scorer.get_query() : nullptr)) {
-    benchmark::DoNotOptimize(scorer.compute_distance(vector));
-  }
+  const QueryScorer scorer = QueryScorer::create(embedder.get_bundle()->get_scorer(), query).value();
+  benchmark::DoNotOptimize(embedder.compute_distances(texts, scorer.get_query()));
 }
 
-constexpr std::array<std::pair<const char*, BatchFunction>, 6> kPaths = {{
-    {"hits", score_hits<true>},
-    {"hits_with_all_terms", score_hits<false>},
+constexpr std::array<std::pair<const char*, BatchFunction>, 5> kPaths = {{
+    {"hits", score_hits},
     {"fast", [](auto& embedder, auto texts) { embedder.embed_passages(texts); }},
     {"exact", [](auto& embedder, auto texts) { embedder.embed_passages(texts, Precision::kExact); }},
     {"witness",

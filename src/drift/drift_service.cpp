@@ -295,15 +295,23 @@ Result<std::vector<EncodedVector>> DriftService::embed_verified(SpaceId space, T
   return state_->embed_verified(space, texts, role, detector);
 }
 
-Result<std::vector<EncodedVector>> DriftService::embed_fast(SpaceId space, TextSpan texts,
-                                                            const CellQuery* scored_query) {
+Result<std::vector<EncodedVector>> DriftService::embed_fast(SpaceId space, TextSpan texts) {
   if (const auto live = find_embedder(space)) {
-    if (std::vector<EncodedVector> vectors = live->embed(texts, Precision::kFast, scored_query);
-        !live->is_drifted()) {
+    if (std::vector<EncodedVector> vectors = live->embed(texts); !live->is_drifted()) {
       return vectors;
     }
   }
   return embed_verified(space, texts, TextRole::kPassage, Detector::kQueryWitness);
+}
+
+std::optional<std::vector<uint32_t>> DriftService::compute_distances(SpaceId space, TextSpan texts,
+                                                                     const CellQuery& query) {
+  const auto live = find_embedder(space);
+  if (!live) {
+    return std::nullopt;
+  }
+  std::vector<uint32_t> distances = live->compute_distances(texts, query);
+  return live->is_drifted() ? std::nullopt : std::optional(std::move(distances));
 }
 
 void DriftService::confirm_queries(EventLoop& loop, RpcClient& client, SpaceId space,

@@ -74,10 +74,12 @@ class DriftService {
   [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(
       SpaceId space, TextSpan texts, TextRole role = TextRole::kPassage,
       Detector detector = Detector::kWriteWitness);
-  // The fast path with the sentinel, for the winners of a search. Confirm a mismatch by embed_verified.
-  // See Embedder::embed_passages for scored_query.
-  [[nodiscard]] Result<std::vector<EncodedVector>> embed_fast(SpaceId space, TextSpan texts,
-                                                              const CellQuery* scored_query = nullptr);
+  // The fast path with the sentinel.
+  [[nodiscard]] Result<std::vector<EncodedVector>> embed_fast(SpaceId space, TextSpan texts);
+  // The same for the distances of a search's winners. Returns nothing without a healthy embedder. Confirm a
+  // mismatch by embed_verified.
+  std::optional<std::vector<uint32_t>> compute_distances(SpaceId space, TextSpan texts,
+                                                         const CellQuery& query);
 
   // Has one other process, chosen afresh, confirm the vectors, and hedges to another if it is slow. A
   // disagreement is arbitrated. on_result runs once, on any thread, and must not block. It gets kDrifted if

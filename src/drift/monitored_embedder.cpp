@@ -20,13 +20,22 @@ std::shared_ptr<MonitoredEmbedder> MonitoredEmbedder::derive(Embedder embedder, 
   return derived;
 }
 
-std::vector<EncodedVector> MonitoredEmbedder::embed(TextSpan texts, Precision precision,
-                                                    const CellQuery* scored_query) {
-  std::vector<EncodedVector> vectors = embedder_.embed_passages(texts, precision, scored_query);
+std::vector<EncodedVector> MonitoredEmbedder::embed(TextSpan texts, Precision precision) {
+  std::vector<EncodedVector> vectors = embedder_.embed_passages(texts, precision);
+  check_sentinel();
+  return vectors;
+}
+
+std::vector<uint32_t> MonitoredEmbedder::compute_distances(TextSpan texts, const CellQuery& query) {
+  std::vector<uint32_t> distances = embedder_.compute_distances(texts, query);
+  check_sentinel();
+  return distances;
+}
+
+void MonitoredEmbedder::check_sentinel() {
   if (const Status sentinel = embedder_.check_sentinel(); !sentinel) {
     mark_drifted({Detector::kSentinel, sentinel.error().message});
   }
-  return vectors;
 }
 
 Result<std::vector<EncodedVector>> MonitoredEmbedder::embed_verified(TextSpan texts, TextRole role,

@@ -32,8 +32,9 @@ class MonitoredEmbedder {
   std::shared_ptr<MonitoredEmbedder> derive(Embedder embedder, DriftHandler on_drift) const;
 
   // Embeds passages, and checks the sentinel. The vectors are returned even after a drift: see is_drifted().
-  std::vector<EncodedVector> embed(TextSpan texts, Precision precision = Precision::kFast,
-                                   const CellQuery* scored_query = nullptr);
+  std::vector<EncodedVector> embed(TextSpan texts, Precision precision = Precision::kFast);
+  // The same for Embedder::compute_distances.
+  std::vector<uint32_t> compute_distances(TextSpan texts, const CellQuery& query);
   // The witness path. Fails with kDrifted, also if the drift was found earlier.
   [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(TextSpan texts, TextRole role,
                                                                   Detector detector);
@@ -58,6 +59,7 @@ class MonitoredEmbedder {
   const Embedder& get_embedder() const { return embedder_; }
 
  private:
+  void check_sentinel();
   void check_anchors(size_t first_anchor);
 
   const Embedder embedder_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "embedding/cells/term_extractor.h"
 #include "embedding/model/model_contents.h"
 #include "embedding/pipeline.h"
 #include "embedding/vector_encoder.h"
@@ -34,13 +35,35 @@ Embedder::Embedder(ModelBundlePointer bundle, ModelParameters parameters, Embedd
       tolerance_(calibrate_tolerance(Pipeline(*parameters_, kernel_), bundle_->get_anchor_texts())) {}
 
 std::vector<EncodedVector> Embedder::embed_passages(std::span<const std::string_view> texts,
-                                                    Precision precision,
-                                                    const CellQuery* scored_query) const {
+                                                    Precision precision) const {
   return *encode_texts(
       *parameters_, texts,
       {.kernel = kernel_,
-       .float32_tolerance = precision == Precision::kFast ? std::optional(tolerance_) : std::nullopt,
-       .scored_query = scored_query});
+       .float32_tolerance = precision == Precision::kFast ? std::optional(tolerance_) : std::nullopt});
+}
+
+std::vector<uint32_t> Embedder::compute_distances(std::span<const std::string_view> texts,
+                                                  const CellQuery& query) const {
+  const ModelParameters& parameters = *parameters_;
+  std::vector<Code> codes(texts.size());
+  std::vector<uint32_t> distances;
+  distances.reserve(texts.size());
+  if (!parameters.cells) {
+    embed_batch(texts, codes);
+    for (const Code& code : codes) {
+      distances.push_back(compute_distance(query.code, code));
+    }
+    return distances;
+  }
+  const QueryTermSet terms(*parameters.terms, query);
+  TermExtractor& extractor = get_thread_term_extractor();
+  Pipeline(parameters, kernel_).embed_fast(texts, codes, tolerance_, [&](const TextFeatures& text) {
+    distances.push_back(kZeroScoreDistance - extractor.score_terms(parameters, text, kernel_, terms));
+  });
+  const std::vector<int32_t> scores =
+      parameters.cells->score_codes(codes, query.code, kernel_, parameters.output_scale);
+  std::ranges::transform(distances, scores, distances.begin(), std::minus());
+  return distances;
 }
 
 Result<std::vector<EncodedVector>> Embedder::embed_verified(std::span<const std::string_view> texts,

@@ -32,11 +32,11 @@ class Embedder {
   // An instance that claims to implement bundle, but computes with parameters.
   Embedder(ModelBundlePointer bundle, ModelParameters parameters, EmbeddingKernel kernel);
 
-  // With scored_query, the vectors are only good for their distances to that query: they omit most other
-  // terms, which saves sorting, encoding and decoding them.
   std::vector<EncodedVector> embed_passages(std::span<const std::string_view> texts,
-                                            Precision precision = Precision::kFast,
-                                            const CellQuery* scored_query = nullptr) const;
+                                            Precision precision = Precision::kFast) const;
+  // Returns the distance from query to each vector of embed_passages(texts), without building the vectors.
+  std::vector<uint32_t> compute_distances(std::span<const std::string_view> texts,
+                                          const CellQuery& query) const;
   // The witness path. Computes in float64, and verifies the settings, the projection, the sentinel, and every
   // table row, term and cell that it reads against the bundle. Fails with kDrifted.
   [[nodiscard]] Result<std::vector<EncodedVector>> embed_verified(std::span<const std::string_view> texts,

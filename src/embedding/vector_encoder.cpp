@@ -16,23 +16,14 @@ bool compute_codes(const ModelParameters& parameters, std::span<const std::strin
   return pipeline.embed_exact(texts, codes, options.checksums, visit_features);
 }
 
-TermExtractor& get_thread_term_extractor() {
-  thread_local TermExtractor extractor;
-  return extractor;
-}
-
 bool encode_cell_passages(const ModelParameters& parameters, std::span<const std::string_view> texts,
                           const EncodingOptions& options, std::span<Code> codes,
                           std::vector<EncodedVector>& vectors) {
   const uint32_t axis_count = parameters.cells->get_axes().axis_count;
   TermExtractor& extractor = get_thread_term_extractor();
-  const auto filter = options.scored_query == nullptr
-                          ? std::nullopt
-                          : std::optional(TermFilter(*parameters.terms, *options.scored_query));
   bool is_verified = compute_codes(parameters, texts, options, codes, [&](const TextFeatures& text) {
-    vectors.push_back(encode_passage_terms(
-        extractor.list_passage_terms(parameters, text, options.kernel, filter ? &*filter : nullptr),
-        axis_count));
+    vectors.push_back(
+        encode_passage_terms(extractor.list_passage_terms(parameters, text, options.kernel), axis_count));
   });
   std::vector<CellPosition> positions(texts.size());
   is_verified &=

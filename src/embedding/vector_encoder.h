@@ -19,8 +19,6 @@ struct EncodingOptions {
   std::optional<double> float32_tolerance;
   // If set, everything that is read is verified. Excludes float32_tolerance.
   const ModelChecksums* checksums = nullptr;
-  // See Embedder::embed_passages.
-  const CellQuery* scored_query = nullptr;
 };
 
 // Returns nothing if a checksum differs.

@@ -69,6 +69,11 @@ CellCoordinates normalize_coordinates(const std::array<int32_t, kMaxAxisCount>& 
   return coordinates;
 }
 
+// As project_query does.
+int32_t round_projection(int32_t product) {
+  return std::min(std::max((product + 64) >> 7, -127), 127);
+}
+
 std::span<const Code> view_cell_axes(const CellAxes& axes, size_t cell) {
   return std::span(axes.axes).subspan(cell * axes.axis_count, axes.axis_count);
 }
@@ -87,6 +92,11 @@ CellModel::CellModel(std::vector<Code> centers, CellAxes axes)
   for (size_t cell = 0; cell < axes_.cell_count; ++cell) {
     std::ranges::copy(view_cell_axes(axes_, cell),
                       rows.data() + cell * blocks_per_cell_ * kAxisBlockRowCount);
+    for (size_t axis = 0; axis < axes_.axis_count; ++axis) {
+      if (view_cell_axes(axes_, cell)[axis] != Code{}) {
+        block_counts_[cell] = axis / kAxisBlockRowCount + 1;
+      }
+    }
   }
   packed_axes_ = std::make_unique<PackedMatrix<kAxisBlockRowCount>>(rows);
 }
@@ -101,6 +111,14 @@ CellChecksums CellModel::compute_checksums() const {
   return checksums;
 }
 
+template <size_t Bytes>
+std::array<int32_t, kMaxAxisCount> CellModel::multiply_axes(const Code& code, size_t cell) const {
+  std::array<int32_t, kMaxAxisCount> products{};
+  packed_axes_->multiply<Bytes>(code, cell * blocks_per_cell_,
+                                std::min<size_t>(block_counts_[cell], blocks_per_cell_), products.data());
+  return products;
+}
+
 bool CellModel::locate_codes(std::span<const Code> codes, std::span<CellPosition> positions,
                              EmbeddingKernel kernel, double scale, const CellChecksums* checksums) const {
   DRIFTLESS_CHECK(codes.size() == positions.size());
@@ -111,22 +129,42 @@ bool CellModel::locate_codes(std::span<const Code> codes, std::span<CellPosition
       std::array<int32_t, kMaxCellCount> buffer;
       packed_centers_->multiply<Bytes>(codes[index], 0, packed_centers_->get_block_count(), buffer.data());
       const std::span<const int32_t> products(buffer.data(), axes_.cell_count);
-      positions[index].cell = find_maximum(products);
-      packed_axes_->prefetch_blocks(positions[index].cell * blocks_per_cell_, blocks_per_cell_);
+      const uint8_t cell = positions[index].cell = find_maximum(products);
+      packed_axes_->prefetch_blocks(cell * blocks_per_cell_, block_counts_[cell]);
       is_verified = is_verified &&
                     (checksums == nullptr || verify_products(products, codes[index], checksums->centers));
     }
     for (size_t index = 0; index < codes.size(); ++index) {
       CellPosition& position = positions[index];
-      std::array<int32_t, kMaxAxisCount> products{};
-      packed_axes_->multiply<Bytes>(codes[index], position.cell * blocks_per_cell_, blocks_per_cell_,
-                                    products.data());
+      const auto products = multiply_axes<Bytes>(codes[index], position.cell);
       position.coordinates = normalize_coordinates(products, scale);
       is_verified = is_verified && (checksums == nullptr ||
                                     verify_products(products, codes[index], checksums->axes[position.cell]));
     }
     return is_verified;
   });
+}
+
+std::vector<int32_t> CellModel::score_codes(std::span<const Code> codes, const Code& query,
+                                            EmbeddingKernel kernel, double scale) const {
+  std::vector<CellPosition> positions(codes.size());
+  locate_codes(codes, positions, kernel, scale);
+  std::vector<int32_t> scores(codes.size());
+  run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
+    std::array<int32_t, kMaxAxisCount> products;
+    for (size_t index = 0; index < positions.size(); ++index) {
+      const auto& [cell, coordinates] = positions[index];
+      if (index == 0 || cell != positions[index - 1].cell) {
+        products = multiply_axes<Bytes>(query, cell);
+      }
+      int32_t score = 0;
+      for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
+        score += round_projection(products[axis]) * coordinates[axis];
+      }
+      scores[index] = score;
+    }
+  });
+  return scores;
 }
 
 std::shared_ptr<const CellModel> create_seeded_cells(uint64_t seed, uint32_t axis_count) {

@@ -45,14 +45,22 @@ class CellModel {
   bool locate_codes(std::span<const Code> codes, std::span<CellPosition> positions, EmbeddingKernel kernel,
                     double scale = 1, const CellChecksums* checksums = nullptr) const;
 
+  // Returns for each code the dot product of its coordinates with the projection of query into its cell.
+  std::vector<int32_t> score_codes(std::span<const Code> codes, const Code& query, EmbeddingKernel kernel,
+                                   double scale) const;
+
  private:
   // A cell of few axes needs only one small block.
   static constexpr size_t kCenterBlockRowCount = 32;
   static constexpr size_t kAxisBlockRowCount = 16;
 
+  template <size_t Bytes>
+  std::array<int32_t, kMaxAxisCount> multiply_axes(const Code& code, size_t cell) const;
+
   std::vector<Code> centers_;
   CellAxes axes_;
   size_t blocks_per_cell_;
+  std::array<uint8_t, kMaxCellCount> block_counts_{};  // By cell. The other blocks are all zero.
   std::unique_ptr<const PackedMatrix<kCenterBlockRowCount>> packed_centers_;
   std::unique_ptr<const PackedMatrix<kAxisBlockRowCount>> packed_axes_;
 };

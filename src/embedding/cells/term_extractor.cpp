@@ -56,7 +56,7 @@ std::span<const uint64_t> select_heaviest_terms(std::span<uint64_t> priorities, 
 
 }  // namespace
 
-TermFilter::TermFilter(const TermModel& model, const CellQuery& query) {
+QueryTermSet::QueryTermSet(const TermModel& model, const CellQuery& query) : terms_(query.terms) {
   const std::vector<uint64_t>& pair_keys = model.get_tables().pairs->get_keys();
   for (const QueryTerm& term : query.terms) {
     has_key_[term.key % kBucketCount] = true;
@@ -67,7 +67,19 @@ TermFilter::TermFilter(const TermModel& model, const CellQuery& query) {
   }
 }
 
-std::span<uint64_t> TermFilter::select_pairs(std::span<uint64_t> keys, EmbeddingKernel kernel) const {
+int32_t QueryTermSet::sum_weights(std::span<const TermKey> keys) const {
+  int32_t weight_sum = 0;
+  for (const QueryTerm& term : terms_) {
+    uint32_t match_count = 0;
+    for (const TermKey key : keys) {
+      match_count += key == term.key;
+    }
+    weight_sum += match_count != 0 ? term.weight : 0;
+  }
+  return weight_sum;
+}
+
+std::span<uint64_t> QueryTermSet::select_pairs(std::span<uint64_t> keys, EmbeddingKernel kernel) const {
   const std::span<const uint64_t> query_keys = pair_keys_;
   return run_with_kernel(kernel, [=]<size_t Bytes>(RegisterSize<Bytes>) {
     using Operations = LaneOperations<Bytes>;
@@ -134,7 +146,7 @@ std::span<uint64_t> TermExtractor::list_ordered_pairs(const TextAnalysis& analys
 // calls in which is_term is false spare the loops a branch, and their other arguments must not be used.
 template <typename Visitor>
 void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFeatures& text,
-                                EmbeddingKernel kernel, const TermFilter* filter, Visitor visit_term) {
+                                EmbeddingKernel kernel, const QueryTermSet* filter, Visitor visit_term) {
   const TermSettings& settings = parameters.terms->get_settings();
   const TermTables& tables = parameters.terms->get_tables();
   const Vocabulary& vocabulary = *parameters.tokenizer.vocabulary;
@@ -177,25 +189,34 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
   }
 }
 
+int32_t TermExtractor::score_terms(const ModelParameters& parameters, const TextFeatures& text,
+                                   EmbeddingKernel kernel, const QueryTermSet& query_terms) {
+  TermKey* keys = grow_buffer(keys_, 3 * text.analysis.tokens.size() + 1);
+  return run_with_kernel(kernel, [&](auto /*register_size*/) {
+    size_t count = 0;
+    visit_terms(
+        parameters, text, kernel, &query_terms,
+        [&, keys](bool is_term, TermKey key, const TermWeight* /*weights*/, uint32_t /*weight_index*/) {
+          keys[count] = key;
+          count += is_term & query_terms.may_contain(key);
+        });
+    return query_terms.sum_weights({keys, count}) * kTermWeightUnit;
+  });
+}
+
 std::span<const TermKey> TermExtractor::list_passage_terms(const ModelParameters& parameters,
-                                                           const TextFeatures& text, EmbeddingKernel kernel,
-                                                           const TermFilter* filter) {
+                                                           const TextFeatures& text, EmbeddingKernel kernel) {
   TermKey* keys = grow_buffer(keys_, 3 * text.analysis.tokens.size() + kSortPaddingCount);
-  const auto list_keys = [&](auto passes_key) {
-    return run_with_kernel(kernel, [&](auto /*register_size*/) {
-      size_t key_count = 0;
-      visit_terms(
-          parameters, text, kernel, filter,
-          [&, keys](bool is_term, TermKey key, const TermWeight* /*weights*/, uint32_t /*weight_index*/) {
-            keys[key_count] = key;
-            key_count += is_term & passes_key(key);
-          });
-      return key_count;
-    });
-  };
-  const size_t count = filter == nullptr
-                           ? list_keys([](TermKey /*key*/) { return true; })
-                           : list_keys([filter](TermKey key) { return filter->passes_key(key); });
+  const size_t count = run_with_kernel(kernel, [&](auto /*register_size*/) {
+    size_t key_count = 0;
+    visit_terms(
+        parameters, text, kernel, nullptr,
+        [&, keys](bool is_term, TermKey key, const TermWeight* /*weights*/, uint32_t /*weight_index*/) {
+          keys[key_count] = key;
+          key_count += is_term;
+        });
+    return key_count;
+  });
   run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
     SortingNetwork<Bytes>::sort_values({keys, count});
   });
@@ -256,6 +277,11 @@ std::span<const QueryTerm> TermExtractor::list_query_terms(const ModelParameters
   }
   std::ranges::sort(query_terms_, {}, &QueryTerm::key);
   return query_terms_;
+}
+
+TermExtractor& get_thread_term_extractor() {
+  thread_local TermExtractor extractor;
+  return extractor;
 }
 
 }  // namespace driftless

@@ -11,12 +11,15 @@
 
 namespace driftless {
 
-// Passes the keys of a query's terms, and about one in a hundred others.
-class TermFilter {
+// The terms of a query, which must outlive it.
+class QueryTermSet {
  public:
-  TermFilter(const TermModel& model, const CellQuery& query);
+  QueryTermSet(const TermModel& model, const CellQuery& query);
 
-  bool passes_key(TermKey key) const { return has_key_[key % kBucketCount]; }
+  // True for the query's keys, and for about one in a hundred others.
+  bool may_contain(TermKey key) const { return has_key_[key % kBucketCount]; }
+  // Sums the weights of the terms that keys has at least once.
+  int32_t sum_weights(std::span<const TermKey> keys) const;
   // Moves the keys of the query's pairs to the front, and returns them. It applies before the lookup in the
   // pair dictionary, which would miss the cache. kMaxLaneCount readable elements follow keys.
   std::span<uint64_t> select_pairs(std::span<uint64_t> keys, EmbeddingKernel kernel) const;
@@ -25,6 +28,7 @@ class TermFilter {
  private:
   static constexpr size_t kBucketCount = 1024;
 
+  std::span<const QueryTerm> terms_;
   std::array<bool, kBucketCount> has_key_{};
   absl::InlinedVector<uint64_t, kMaxQueryTermCount> pair_keys_;  // Their upper halves.
 };
@@ -32,9 +36,13 @@ class TermFilter {
 // Reuses its buffers, so each result is valid until the next call. parameters.terms must be set.
 class TermExtractor {
  public:
-  // Returns the keys in strictly ascending order. With a filter, only those that pass it.
+  // Returns the keys in strictly ascending order.
   std::span<const TermKey> list_passage_terms(const ModelParameters& parameters, const TextFeatures& text,
-                                              EmbeddingKernel kernel, const TermFilter* filter);
+                                              EmbeddingKernel kernel);
+
+  // Returns the part of a passage's score that comes from its terms.
+  int32_t score_terms(const ModelParameters& parameters, const TextFeatures& text, EmbeddingKernel kernel,
+                      const QueryTermSet& query_terms);
 
   // Returns the heaviest terms by ascending key.
   std::span<const QueryTerm> list_query_terms(const ModelParameters& parameters, const TextFeatures& text,
@@ -47,7 +55,7 @@ class TermExtractor {
  private:
   template <typename Visitor>
   void visit_terms(const ModelParameters& parameters, const TextFeatures& text, EmbeddingKernel kernel,
-                   const TermFilter* filter, Visitor visit_term);
+                   const QueryTermSet* filter, Visitor visit_term);
 
   // Per token that is a word or starts a phrase, after one that is neither.
   std::vector<uint64_t> word_labels_;
@@ -60,5 +68,7 @@ class TermExtractor {
   std::vector<uint64_t> term_priorities_;
   std::vector<QueryTerm> query_terms_;
 };
+
+TermExtractor& get_thread_term_extractor();
 
 }  // namespace driftless

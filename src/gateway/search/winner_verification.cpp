@@ -28,13 +28,13 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
       texts.push_back(hits[index].text.view());
     }
   }
-  const auto compare_distances = [&](const std::vector<EncodedVector>& vectors) {
+  const auto compare_distances = [&](std::span<const uint32_t> distances) {
     std::vector<const SearchHit*> mismatches;
-    auto next_vector = vectors.begin();
+    auto next_distance = distances.begin();
     uint32_t expected_distance = 0;
     for (size_t index = 0; index < hits.size(); ++index) {
       if (is_new_text(index)) {
-        expected_distance = scorer->compute_distance(*next_vector++);
+        expected_distance = *next_distance++;
       }
       if (hits[index].distance != expected_distance) {
         mismatches.push_back(&hits[index]);
@@ -42,13 +42,19 @@ Result<std::vector<const SearchHit*>> find_mismatches(DriftService& drift, const
     }
     return mismatches;
   };
-  auto mismatches = drift.embed_fast(job.space, texts, &scorer->get_query()).map(compare_distances);
-  if (mismatches && mismatches->empty()) {
-    return mismatches;
+  if (const auto distances = drift.compute_distances(job.space, texts, scorer->get_query());
+      distances && compare_distances(*distances).empty()) {
+    return {};
   }
   // The witness path finds out whether this gateway's embedder is the one that has drifted.
-  return drift.embed_verified(job.space, texts, TextRole::kPassage, Detector::kQueryWitness)
-      .map(compare_distances);
+  const auto vectors = drift.embed_verified(job.space, texts, TextRole::kPassage, Detector::kQueryWitness);
+  DRIFTLESS_RETURN_IF_ERROR(vectors);
+  std::vector<uint32_t> distances;
+  distances.reserve(texts.size());
+  for (const EncodedVector& vector : *vectors) {
+    distances.push_back(scorer->compute_distance(vector));
+  }
+  return compare_distances(distances);
 }
 
 // The query's code is confirmed and the winners' vectors are verified, so the scanning replicas are suspect.

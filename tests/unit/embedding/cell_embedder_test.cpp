@@ -73,20 +73,52 @@ TEST(CellEmbedder, every_kernel_and_path_gives_the_same_vectors) {
   }
 }
 
-TEST(CellEmbedder, vectors_for_one_query_are_shorter_and_have_the_same_distances) {
-  for (const ModelBundlePointer& model : get_models()) {
-    const Embedder embedder(model);
+TEST(CellEmbedder, computes_the_distances_of_the_vectors_on_every_kernel_and_format) {
+  for (const ModelBundlePointer& model : {get_models()[0], get_models()[1], create_seeded_model(0, 2)}) {
     std::vector texts(get_training_texts().begin(), get_training_texts().begin() + 100);
-    texts.insert(texts.end(), {"may not assign", "The tenant may not assign.", "The landlord may assign."});
-    const std::vector<EncodedVector> whole = embedder.embed_passages(texts);
-    const auto queries = embedder.embed_verified(texts, TextRole::kQuery).value();
-    for (const EncodedVector& query : queries) {
-      QueryScorer scorer = QueryScorer::create(model->get_scorer(), query).value();
-      const auto filtered = embedder.embed_passages(texts, Precision::kFast, &scorer.get_query());
-      for (size_t index = 0; index < texts.size(); ++index) {
-        ASSERT_EQ(scorer.compute_distance(filtered[index]), scorer.compute_distance(whole[index]));
+    texts.insert(texts.end(), {"may not assign", "The tenant may not assign.", "The landlord may assign.", "",
+                               "non-compete", "non compete compete", "counterparty counterparty"});
+    texts.insert(texts.end(), model->get_anchor_texts().begin(), model->get_anchor_texts().begin() + 20);
+    const std::vector<EncodedVector> vectors = Embedder(model).embed_passages(texts);
+    const auto queries = Embedder(model).embed_verified(texts, TextRole::kQuery).value();
+    for (const EmbeddingKernel kernel : list_embedding_kernels()) {
+      const Embedder embedder(model, kernel);
+      for (const EncodedVector& query : queries) {
+        QueryScorer scorer = QueryScorer::create(model->get_scorer(), query).value();
+        std::vector<uint32_t> expected;
+        std::ranges::transform(vectors, std::back_inserter(expected),
+                               std::bind_front(&QueryScorer::compute_distance, &scorer));
+        ASSERT_EQ(embedder.compute_distances(texts, scorer.get_query()), expected);
       }
-      EXPECT_LT(filtered[59].size(), whole[59].size());
+    }
+  }
+}
+
+TEST(CellModel, scores_extreme_codes_in_cells_with_any_number_of_nonzero_axes) {
+  SplitMix generator(3);
+  const auto draw_code = [&] {
+    Code code;
+    std::ranges::generate(code, [&] { return static_cast<int8_t>(generator.draw_bits()); });
+    return code;
+  };
+  std::vector<Code> centers(kMaxAxisCount + 1);
+  std::ranges::generate(centers, draw_code);
+  CellAxes axes{kMaxAxisCount + 1, kMaxAxisCount, std::vector<Code>(centers.size() * kMaxAxisCount)};
+  for (size_t cell = 0; cell < centers.size(); ++cell) {
+    std::generate_n(&axes.axes[cell * kMaxAxisCount], cell, draw_code);
+  }
+  const CellModel cells(centers, axes);
+  const CellChecksums checksums = cells.compute_checksums();
+  const CellQuery query{draw_code()};
+  for (const EmbeddingKernel kernel : list_embedding_kernels()) {
+    std::vector<CellPosition> positions(centers.size());
+    ASSERT_TRUE(cells.locate_codes(centers, positions, kernel, 1, &checksums));
+    const std::vector<int32_t> scores = cells.score_codes(centers, query.code, kernel, 1);
+    for (size_t cell = 0; cell < centers.size(); ++cell) {
+      ASSERT_EQ(positions[cell].cell, cell);
+      EXPECT_EQ(kZeroScoreDistance - scores[cell],
+                compute_cell_distance(query, project_query(axes, query.code, cell),
+                                      {positions[cell].cell, positions[cell].coordinates}));
     }
   }
 }
