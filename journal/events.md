@@ -60,3 +60,19 @@ The write path was not changed.
 - **The descriptor table.** Every event's first window had a p99 of 37 to 175 ms, and so had the control. Linux stalls a threaded process for 32 to 40 ms whenever it doubles its table of file descriptors, which
   happens as connections open. Servers and the load generator now grow it at start. The benchmark also got a warm-up, so the two effects were not separated.
 - [node-phases.md](node-phases.md) has the handover and the warm-up.
+
+## Measurements on an idle machine
+
+[performance.md](../docs/performance.md#failures-and-maintenance) has the final table. An earlier run had the handover, the warm-up and the idle class, but none of the later changes. It had two shards of
+2.5 million, three cores a node, 6,448 searches/s and no answer checks. Without each event's first window, its worst p99 was 8 ms for a kill, a pause, both suspensions, a rolling restart and a backup of 38 s.
+The storm had 11 ms, and then 35 and 63 ms at the return, with 0.25% missed and full answers after 17.9 s. The burst, the upgrade and the added node did not finish within that run's time.
+
+## Next steps
+
+1. **The burst is missed.** The nodes' four busiest kinds of threads took 4.1 of 6 cores, and the gateways' two 2.1 of the 5 that they shared with the client. Which was the limit is not known. Run it with
+   six cores a node, and with a group's share of the fleet's burst, 110 writes/s. Then let the gateway join concurrent puts to one shard into one entry, and keep the vectors of unstable entries
+   from the write's own check, since scans embed them again.
+2. **The return of a drifted shard** had one window of 100 ms, and was not profiled. With two shards, the first replica gets half of the cluster's work, and half of the shards is also what defines the median that
+   bounds the wait. Measure it with 13 shards.
+3. **A backup and an upgrade** need a cluster whose control holds 50 ms. The upgrade's worst window was its first, in which every process loads the model.
+4. Compare the idle class with nice 10 on an idle machine: `setpriv --bounding-set -sys_nice --inh-caps -sys_nice` disables it.
