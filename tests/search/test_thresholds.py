@@ -21,9 +21,17 @@ def count_stage(cluster, stage):
     return sum(int(count) for page in pages for count in re.findall(pattern, page))
 
 
-@pytest.mark.parametrize("fetches", [True, False], ids=["default", "spare_texts"])
+@pytest.mark.parametrize(
+    ("text_arguments", "fetches"),
+    [
+        (["--max-spare-texts=48"], True),
+        (["--max-spare-texts=200", "--fan-out-threads=2"], False),
+        ([], False),
+    ],
+    ids=["fetched", "spare_texts", "default"],
+)
 def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
-    start_cluster, sample_passages, tmp_path, fetches
+    start_cluster, sample_passages, tmp_path, text_arguments, fetches
 ):
     model_path = tmp_path / "cells.model"
     source_path = write_passages(tmp_path / "passages.jsonl", sample_passages)
@@ -42,8 +50,7 @@ def test_wide_searches_are_exact_and_fetch_unless_spare_texts_are_allowed(
         replicas=1,
         nodes=SHARD_COUNT,
         node_threads=1,
-        gateway_argument=arguments
-        + (["--max-spare-texts=48"] if fetches else ["--max-spare-texts=200", "--fan-out-threads=2"]),
+        gateway_argument=arguments + text_arguments,
     )
     cluster.client.load_passages(passages)
     queries = [*make_queries(sample_passages, 59, seed=1), BOILERPLATE]
