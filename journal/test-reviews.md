@@ -1,0 +1,50 @@
+# Review of changed tests
+
+A fault test may be replaced only by one as strict, checked by someone who did not write the change. This review covers the modified and deleted
+lines of `tests` from `a15567d8` to `50d9f5b4`, and the earlier changes that the second table names. The verdicts come from reading: no C++ test was built or run.
+The two restored Python tests pass with a release build of `f2240b1c`. Of the latency simulator, only the tests and scenarios were read, not the models.
+
+## Since `a15567d8`
+
+| Change | Verdict |
+|---|---|
+| Moved files and syncs: a refusal of the whole load replaces "0 deleted" | Stricter. They require that nothing changes. The expected failure now passes in five cases instead of three, and an unreadable new file has its own test. |
+| The sync by a walled key passes `--allow-wall-removal` | Justified. The assertions stay, and `test_lost_files.py` tests the refusal without the flag. |
+| `test_only_missing.py` loses an expected failure | Stricter |
+| `scan_plan_test` expects 3 texts instead of 2 | Justified. It is still an equality, and follows a fetch probability of 0.01 instead of 0.03. |
+| `coordinator_test` | As strict. The seed, workload and refusal limits of `RandomFaultTest` are those of 0.2.0. No commit records its failure at an interim bound of spare texts, so its cause is unreviewed. See the first open item. |
+| Admission bounds | As strict. The fixture's new delays are zero in the old tests, whose bounds stay. The limit of 300 ms is that of a new case, a queue outside the nodes. |
+| `test_refuses_more_groups_than_the_limit` | Stricter. It is renamed, keeps the 400, and also checks all 100,001 groups through pages. |
+| `test_fields_select_the_members_of_each_hit` | Justified. The gateway now needs each text to check its hit, and the test requires that it receives texts. |
+| The `tmp_path` fixture deletes the files of a passed test | As strict. A test that fails only in its teardown loses its files, but still fails. |
+| The simulator counts vote weights instead of members | Stricter. Its old checks use the product's `has_quorum`, as they used `compute_majority`, and a new one requires all quorums of consecutive epochs to intersect. |
+| The history checkers and audits accept splits | As strict with `max_split_count=0`, which all old scenarios have. With splits, any export may get a 409, but the final ones must succeed. |
+| `shard_map_test` | Justified. Split counts replace hash ranges, so a gap cannot be encoded. Balance, coverage and unique IDs are still checked. |
+| `write_conflicts_test`: a digest update is no longer a global entry | Justified. It is an equality that follows an intended change. |
+| Walls and document scope ignore the other case's passages | Justified. Both cases share a cluster, and the first one's passage is rightly visible to the second key. |
+| Client, fuzzer, visibility, term directory, match bounds and fleet driver tests | As strict or stricter: new names, a second client, more assertions and another phase. |
+
+## Earlier
+
+| Change | Verdict |
+|---|---|
+| The impossible phrase search has 450 instead of 50 ms, on one thread | Justified. A descheduled node rightly causes a 429, and the search is now closer to the read budget. A later check requires the refusal at 10 ms. |
+| `many_expensive_searches_share_one_budget` averages 1,500 instead of 500 searches | **Weaker, open.** For a given cost of a search, three times the initial burst would pass. The budget's constants are those of 0.2.0, and the limit of 1.2 on the mean stays. |
+| The same commit drops "a small repair needs no warm-up" from `warm_up_test` | **Weaker, open.** That test would miss a needless warm-up after a repair of 20 rows, which costs time but no answer. |
+| `complete_read_test` | As strict. Descending versions make the read reach the damaged table again. Its two migration tests are in `row_upgrade_test.cpp`. |
+| `test_filter_listing.py` | Justified. A document is on one shard, so it cannot move between listings. The race and the assertions stay. |
+| Ports to text pack 3 | As strict, with more kinds of damage and tighter size limits |
+| Ports to vector file 3 | Justified. Damage now hides a record of up to 16 vectors instead of one, and the tests list exactly which. Each erasure test still finds the bytes before it requires their absence. |
+| Unit tests of aggregators, time slots and compressed replies are deleted | Justified. Their mechanisms are gone. |
+| `test_aggregation.py` is deleted | **Weaker, fixed.** It required full, exact answers up to k=1000 from 12 nodes with one paused. `test_paused_peers.py` restores that, with and without fetches. |
+| The latency simulator's calibration test and its test of 4,000 nodes are deleted | Justified: both ran through aggregators. No test compares the simulator with a real run now, and the largest test has 400 nodes. |
+| The erasure helper skips a command whose directory is gone | Justified. It still times out unless a report names an existing directory. |
+| The field check's timeout gives 503 instead of 429 | As strict. The product changed, but `docs/schema.md` still said 429, and is corrected. |
+| Spare texts by default: `test_thresholds.py` passes the old default as a flag | **Weaker, fixed.** Its case "default" no longer ran the default. A third case does. |
+| Spare texts by default: the wide `RandomFaultTest` | **Weaker, open.** It follows the default, which rose from 48 to 1,000, so fewer of its searches fetch under delays and refusals. The `fetched` audits and cluster tests still do. |
+
+## Open
+
+1. Run both `RandomFaultTest` cases also with `max_spare_text_count = 0`, with the same seed and limits. A busy gateway fetches by default, so a failure there would concern the product.
+2. In the scheduler's test, bound the total delay of the first 500 searches too, and require that expensive searches are still running at the end.
+3. Restore the small repair in `warm_up_test`, or state that format 3 warms up after it.
