@@ -45,8 +45,9 @@ The machine's load average was 100 to 155 on 32 cores, and two audits shared fou
 | `f66269a3`, with both fixes | Main, `zones`, 5 | 104,749 requests | 0 |
 | | Main, `splits`, 3 | 26,330 requests, 2 splits | No wrong answer, but a split did not finish within 120 s, and three client processes timed out |
 | | The same, alone on its cores | 169,788 requests, 19 splits | 0 |
+| `6c713c4e` | Main, `handovers` changed to 700,000 IDs on 6 shards and 4 nodes with splits, 7 | 126,871 requests, 4 splits, 4 times SIGTERM, 4 drifts | 0 |
 
-The runs of `splits` with seed 1 had no SIGTERM, suspensions or search sample. No run had over 100,000 passages, so large merges of layouts remain unchecked under faults.
+The runs of `splits` with seed 1 had no SIGTERM, suspensions or search sample. No run had over 700,000 passages, so the largest merges of layouts remain unchecked under faults.
 
 ## Open: a full queue of changes by filter
 
