@@ -6,11 +6,14 @@
 
 namespace driftless {
 
+inline constexpr uint64_t kFirstMixMultiplier = 0xBF58476D1CE4E5B9;
+inline constexpr uint64_t kSecondMixMultiplier = 0x94D049BB133111EB;
+
 // Bits is uint64_t or a vector of it.
 template <typename Bits>
 [[gnu::always_inline]] constexpr Bits mix_bits(Bits value) {
-  value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
-  value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
+  value = (value ^ (value >> 30)) * kFirstMixMultiplier;
+  value = (value ^ (value >> 27)) * kSecondMixMultiplier;
   return value ^ (value >> 31);
 }
 

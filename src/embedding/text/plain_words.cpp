@@ -27,6 +27,21 @@ constexpr uint64_t create_separator_set(Token::Flag flag) {
   return separators;
 }
 
+template <typename Lanes>
+void mix_lanes(Lanes& values) {
+  values = mix_bits(values);
+}
+
+// On Intel's Golden Lake, vpmullq waits for the previous value of its destination. GCC would reuse one
+// register as the destination in every iteration of a loop, and the latency is 15 cycles.
+[[gnu::target("avx512dq")]] void mix_lanes(Uint64Register<64>& lanes) {
+  Uint64Register<64> values = lanes ^ (lanes >> 30);
+  asm("vpmullq %1, %0, %0" : "+v"(values) : "v"(Uint64Register<64>{} + kFirstMixMultiplier));
+  values ^= values >> 27;
+  asm("vpmullq %1, %0, %0" : "+v"(values) : "v"(Uint64Register<64>{} + kSecondMixMultiplier));
+  lanes = values ^ (values >> 31);
+}
+
 // One run in each lane of a register.
 template <size_t Bytes>
 struct RunLanes : LaneOperations<Bytes> {
@@ -109,10 +124,12 @@ void PlainWords::load_runs(const NormalizedText& text) {
 
 void PlainWords::hash_long_runs(const NormalizedText& text) {
   const std::span<const uint32_t> boundaries = text.get_run_boundaries();
+  const char* bytes = text.get_bytes();
+  uint64_t* keys = keys_.data();
   for (const size_t run : std::span(long_runs_).first(long_run_count_)) {
     const size_t size = std::clamp<size_t>(boundaries[2 * run + 1] - boundaries[2 * run], kMaxInlineBytes + 1,
                                            kMaxPlainWordBytes);
-    keys_[run] = XXH3_64bits(text.get_bytes() + boundaries[2 * run], size);
+    keys[run] = XXH3_64bits(bytes + boundaries[2 * run], size);
   }
 }
 
@@ -179,11 +196,16 @@ template <size_t Bytes>
 void PlainWords::mix_keys(size_t run_count, bool has_stems) {
   using Runs = RunLanes<Bytes>;
   using Lanes = typename Runs::Lanes;
+  uint64_t* keys = keys_.data();
+  uint64_t* stem_keys = stem_keys_.data();
+  const uint64_t* stems = has_stems ? stem_keys : keys;
   for (size_t run = 0; run < run_count; run += Bytes / sizeof(uint64_t)) {
-    const Lanes key = mix_bits(Runs::load_lanes(&keys_[run]));
-    const Lanes stem_key = has_stems ? mix_bits(Runs::load_lanes(&stem_keys_[run])) : key;
-    std::memcpy(&keys_[run], &key, Bytes);
-    std::memcpy(&stem_keys_[run], &stem_key, Bytes);
+    Lanes key = Runs::load_lanes(keys + run);
+    Lanes stem_key = Runs::load_lanes(stems + run);
+    mix_lanes(key);
+    mix_lanes(stem_key);
+    std::memcpy(keys + run, &key, Bytes);
+    std::memcpy(stem_keys + run, &stem_key, Bytes);
   }
 }
 
