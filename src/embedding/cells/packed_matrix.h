@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstdlib>
 #include <span>
 #include <vector>
 
@@ -28,7 +29,10 @@ class PackedMatrix {
         block.entries[dimension / kGroupSize][row % kBlockRowCount][dimension % kGroupSize] =
             rows[row][dimension];
         block.offsets[row % kBlockRowCount] -= 128 * rows[row][dimension];
+        may_saturate_ |=
+            std::abs(rows[row][dimension]) + std::abs(rows[row][dimension ^ 1]) > INT16_MAX / 255;
       }
+      max_squared_norm_ = std::max<int64_t>(max_squared_norm_, compute_squared_norm(rows[row]));
     }
   }
 
@@ -39,8 +43,16 @@ class PackedMatrix {
   // Writes kBlockRowCount dot products for each of block_count blocks.
   template <size_t Bytes>
   void multiply(const Code& code, size_t first_block, size_t block_count, int32_t* products) const {
+    const std::span<const Block> blocks = std::span(blocks_).subspan(first_block, block_count);
+    if constexpr (Bytes == 32) {
+      // By the Cauchy-Schwarz inequality. It holds for the unit vectors of a model.
+      if (!may_saturate_ && max_squared_norm_ * compute_squared_norm(code) <= INT16_MAX * INT16_MAX) {
+        multiply_in_16_bits<Bytes>(blocks, code, products);
+        return;
+      }
+    }
     const Factors<Bytes> factors(code);
-    for (const Block& block : std::span(blocks_).subspan(first_block, block_count)) {
+    for (const Block& block : blocks) {
       multiply_block<Bytes>(block, factors, products);
       products += kBlockRowCount;
     }
@@ -111,7 +123,43 @@ class PackedMatrix {
     }
   }
 
+  // Each dot product must fit in 16 bits. Partial sums may wrap around.
+  template <size_t Bytes>
+  static void multiply_in_16_bits(std::span<const Block> blocks, const Code& code, int32_t* products) {
+    constexpr size_t kRegisterCount = kBlockRowCount * kGroupSize / Bytes;
+    const Factors<64> factors(code);  // Whole bytes.
+    for (const Block& block : blocks) {
+      Int16Register<Bytes> sums[kRegisterCount] = {};
+#pragma GCC unroll 4
+      for (size_t group = 0; group < kGroupCount; ++group) {
+        const auto* entries = reinterpret_cast<const Int32Register<Bytes>*>(block.entries[group]);
+#pragma GCC unroll 4
+        for (size_t index = 0; index < kRegisterCount; ++index) {
+          add_byte_pair_products(entries[index], factors.groups[group], sums[index]);
+        }
+      }
+#pragma GCC unroll 4
+      for (size_t index = 0; index < kRegisterCount; ++index) {
+        auto total = reinterpret_cast<const Int32Register<Bytes>*>(block.offsets)[index];
+        add_dot_products(sums[index], 0x00010001, total);
+        total = total << 16 >> 16;
+        std::memcpy(products + index * Bytes / kGroupSize, &total, Bytes);
+      }
+      products += kBlockRowCount;
+    }
+  }
+
+  static int32_t compute_squared_norm(const Code& code) {
+    int32_t squared_norm = 0;
+    for (const int8_t component : code) {
+      squared_norm += component * component;
+    }
+    return squared_norm;
+  }
+
   std::vector<Block> blocks_;
+  int64_t max_squared_norm_ = 0;  // Of any row.
+  bool may_saturate_ = false;     // Whether add_byte_pair_products can, with some factors.
 };
 
 }  // namespace driftless

@@ -55,6 +55,14 @@ inline void add_dot_products(const Int16Register<16>& values, int32_t factors, I
   sums = result;
 }
 
+// The same for each half of a lane. The sum of its two products saturates, and then sums wraps around.
+[[gnu::target("avx2")]] inline void add_byte_pair_products(const Int32Register<32>& values, int32_t factors,
+                                                           Int16Register<32>& sums) {
+  sums = reinterpret_cast<Int16Register<32>>(
+      _mm256_add_epi16(reinterpret_cast<__m256i>(sums),
+                       _mm256_maddubs_epi16(_mm256_set1_epi32(factors), reinterpret_cast<__m256i>(values))));
+}
+
 // Transposes four registers of bytes. Each lane of the result has the byte at one offset of all four, and
 // the 16 bytes at offset 16 * n of rows[i] afterwards have the offsets from 16 * n + 4 * i on.
 [[gnu::target("avx512bw")]] inline void interleave_rows(Int32Register<64> (&rows)[4]) {

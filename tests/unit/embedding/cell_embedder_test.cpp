@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "embedding/cells/packed_matrix.h"
 #include "embedding/cells/term_model.h"
 #include "embedding/embedder.h"
 #include "embedding/model/cell_section.h"
@@ -119,6 +120,30 @@ TEST(CellModel, scores_extreme_codes_in_cells_with_any_number_of_nonzero_axes) {
       EXPECT_EQ(kZeroScoreDistance - scores[cell],
                 compute_cell_distance(query, project_query(axes, query.code, cell),
                                       {positions[cell].cell, positions[cell].coordinates}));
+    }
+  }
+}
+
+TEST(PackedMatrix, multiplies_exactly_on_both_sides_of_the_limits_of_16_bits) {
+  const auto fill_code = [](size_t count, int value) {
+    Code code{};
+    std::fill_n(code.begin(), count, value);
+    return code;
+  };
+  for (const EmbeddingKernel kernel : list_embedding_kernels()) {
+    for (const size_t count : {1, 2, 4, 8, 127, 128}) {
+      for (int entry = INT8_MIN; entry <= INT8_MAX; ++entry) {
+        const Code row = fill_code(count, entry);
+        const PackedMatrix<16> matrix({&row, 1});
+        for (int component = INT8_MIN; component <= INT8_MAX; ++component) {
+          const Code code = fill_code(count, component);
+          std::array<int32_t, 16> products{};
+          run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
+            matrix.multiply<Bytes>(code, 0, 1, products.data());
+          });
+          ASSERT_EQ(products[0], multiply_codes(row, code)) << count << " " << entry << " " << component;
+        }
+      }
     }
   }
 }
