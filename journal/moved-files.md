@@ -75,3 +75,14 @@ again with the attachment renamed or missing. Each sync exited with 0.
 
 The cost is that a manifest's sync also stops when a document with a later wall is removed on purpose, and that a key from which such a wall hides a document cannot load
 that manifest. A load without `--sync` may list only some rows, so there a new ID with new bytes is still a copy with only its declared metadata.
+
+## Loads of a part of a source
+
+A sync refuses the new version of a hidden contract, and advises repeating the stored value. Doing that for the one file rewrote the record of declared
+fields, so the wall no longer counted as a later one, although the document stayed in its source. After a rename and an edit, the next sync exposed it and exited with 0.
+
+| Option | Outcome |
+|---|---|
+| Keep the whole digest of the declarations | Not built: a sync would no longer restore a field that such a load has overwritten. |
+| Let only a sync write the record | Not built: a source that is never synced could not declare a wall. |
+| **A partial load keeps the stored record** | Chosen. A sync compares the record too, so it replaces an outdated one. |

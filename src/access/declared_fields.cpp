@@ -41,14 +41,14 @@ std::string format_declared_fields(std::string_view metadata) {
   return part;
 }
 
-bool has_declared_fields(std::string_view digest) {
-  return digest.find(kPartPrefix) != std::string_view::npos;
+std::string_view find_declared_fields(std::string_view digest) {
+  digest.remove_prefix(std::min(digest.find(kPartPrefix), digest.size()));
+  return digest.substr(0, digest.find('/'));
 }
 
 bool has_changed_wall_field(std::string_view digest, std::string_view metadata,
                             const WallFields& wall_fields) {
-  std::string_view part = digest.substr(digest.find(kPartPrefix) + 1);
-  part = part.substr(0, part.find('/'));
+  const std::string_view part = find_declared_fields(digest).substr(1);
   std::set<std::string> differing_entries = list_entries(metadata);
   for (size_t offset = 0; offset < part.size(); offset += kEntryDigitCount) {
     if (const auto [entry, is_added] = differing_entries.emplace(part.substr(offset, kEntryDigitCount));

@@ -12,11 +12,11 @@ namespace driftless {
 // has the form of Passage::metadata.
 std::string format_declared_fields(std::string_view metadata);
 
-// Whether digest, a value of kDigestField, has such a part.
-bool has_declared_fields(std::string_view digest);
+// Returns that part of digest, a value of kDigestField, or an empty string if it has none.
+std::string_view find_declared_fields(std::string_view digest);
 
 // Whether one of wall_fields has another value in metadata than digest records. Null counts as absent.
-// Requires has_declared_fields(digest).
+// Requires that digest has such a part.
 bool has_changed_wall_field(std::string_view digest, std::string_view metadata,
                             const WallFields& wall_fields);
 

@@ -204,3 +204,35 @@ def test_declared_id_below_another_is_no_attachment(workspace):
     workspace.write_file("list.csv", "id,path\nroom,index.txt\n")
     workspace.load_files("--manifest", "list.csv", access="open")
     assert MESSAGE in workspace.expect_refusal("--manifest", "list.csv", "--sync", access="open")
+
+
+@pytest.mark.parametrize(
+    ("argument", "source_flags"),
+    [(SECRET_ID, []), (SECRET_ID, ["--source=firm"]), ("room/falcon", ["--source=firm"])],
+    ids=["file", "file_of_named_source", "directory_of_named_source"],
+)
+def test_later_wall_remains_after_a_partial_load_repeats_its_value(workspace, argument, source_flags):
+    secret_id = SECRET_ID if argument == SECRET_ID else f"{argument}/secret.txt"
+    workspace.write_file(secret_id, "The terms of the merger.")
+    workspace.write_file("room/public.txt", "The opening hours.")
+    workspace.load_files("room", "--sync", *source_flags, access="open")
+    workspace.run_command("update", "--filter", f"document={secret_id}", "--set", "access=restricted")
+    workspace.create_key("read", access="restricted")
+    workspace.write_file(secret_id, "The amended terms of the merger.")
+    workspace.load_files(argument, *source_flags, access="restricted")
+    (workspace.directory / secret_id).unlink()
+    workspace.write_file("room/final.txt", "The final terms of the merger.")
+    message = workspace.expect_refusal("room", "--sync", *source_flags, access="open")
+    assert f"the file of {secret_id}" in message
+
+
+def test_sync_declares_the_wall_that_a_partial_load_has_set(workspace):
+    load_room(workspace)
+    workspace.create_key("read", access="restricted")
+    workspace.load_files(SECRET_ID, access="restricted")
+    workspace.load_files("room", "--sync", access="restricted")
+    (workspace.directory / SECRET_ID).unlink()
+    assert (
+        "1 documents unchanged, 1 deleted"
+        in workspace.load_files("room", "--sync", access="restricted").stdout
+    )

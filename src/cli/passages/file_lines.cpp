@@ -90,10 +90,18 @@ Status check_file(const FileTask& task, const std::vector<std::string>& ids) {
   return {};
 }
 
-std::string record_declared_fields(const FileTask& task, const json::object& metadata) {
+std::string record_declared_fields(const FileTask& task) {
+  // The next sync passes the source's own metadata again, so a wall that this load repeats stays a later one.
+  if (task.file->is_partial_load && task.stored_file) {
+    if (const std::string_view fields = find_declared_fields(task.stored_file->digest); !fields.empty()) {
+      return std::string(fields);
+    }
+  }
   // The gateway refuses the line of a file for which this fails.
   return parse_date_order(task.date_order)
-      .and_then([&](const DateOrderRules& rules) { return serialize_metadata(metadata, rules); })
+      .and_then([&](const DateOrderRules& rules) {
+        return serialize_metadata(parse_metadata(task.file->metadata), rules);
+      })
       .map(format_declared_fields)
       .value_or("");
 }
@@ -103,7 +111,7 @@ void add_documents(const FileTask& task, const std::vector<std::string>& file_id
   json::object metadata = parse_metadata(task.file->metadata);
   const std::string digest =
       format_stored_digest(content_digest + std::string(task.file->id.empty() ? "" : kDeclaredIdMark) +
-                               record_declared_fields(task, metadata),
+                               record_declared_fields(task),
                            contents.documents.size());
   metadata[kSourceField] = task.source;
   if (task.adopt && contents.documents.front().passages) {
@@ -172,7 +180,9 @@ FileLines build_file_lines(const FileTask& task) {
   if (task.is_survey) {
     result.survey = {ids.front(), content_digest, !result.unmoved_id.empty(), has_other_origin};
   }
-  if (!complete_ids.empty() && find_stored_digest(task, "").starts_with(content_digest)) {
+  if (const std::string_view digest = find_stored_digest(task, "");
+      !complete_ids.empty() && digest.starts_with(content_digest) &&
+      find_declared_fields(digest) == record_declared_fields(task)) {
     result.unchanged_count = complete_ids.size();
     result.kept_ids = std::move(complete_ids);
     return result;

@@ -92,7 +92,7 @@ Result<InputFiles> expand_arguments(const std::vector<std::string>& arguments, c
       DRIFTLESS_RETURN_IF_ERROR(
           add_directory(path, {.metadata = metadata, .load_id = compute_load_id(path)}, inputs));
     } else if (is_document_file(path)) {
-      inputs.files.push_back({.path = path, .metadata = metadata});
+      inputs.files.push_back({.path = path, .metadata = metadata, .is_partial_load = true});
     } else {
       inputs.files.push_back({.path = path, .is_json_lines = true});
     }
@@ -219,6 +219,7 @@ Result<InputFiles> list_input_files(const std::vector<std::string>& arguments, c
     const std::string load_id = compute_named_load_id(options.source_name);
     for (InputFile& file : inputs->files) {
       file.load_id = load_id;
+      file.is_partial_load = !has_manifest && !options.is_sync;
     }
   }
   return inputs;

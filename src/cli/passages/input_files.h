@@ -16,6 +16,8 @@ struct InputFile {
   std::string id;              // Empty unless a manifest declares it.
   std::string metadata;        // As in Passage::metadata.
   std::string load_id;         // See kLoadField. Empty for a file that an argument names.
+  // Whether the load may cover only a part of the source, so that metadata is not the source's declaration.
+  bool is_partial_load = false;
 };
 
 struct InputFiles {
@@ -29,6 +31,7 @@ struct InputOptions {
   std::string manifest_path;
   ManifestSyntax manifest_syntax;
   std::string source_name;  // If set, it gives the load ID of all files.
+  bool is_sync = false;
 };
 
 // X.pdf and X.pdf.txt are two forms of one contract, and so are X.docx and X.docx.txt. Returns the path of

@@ -27,6 +27,7 @@ Status run_load(GatewayClient& client, LoadCommandOptions options) {
       parse_metadata_expressions("--metadata", options.metadata_expressions);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
   options.inputs.metadata = std::move(*metadata);
+  options.inputs.is_sync = options.load.is_sync;
   options.inputs.manifest_syntax.ignored_columns = options.load.ignored_fields;
   const Result<InputFiles> inputs = list_input_files(options.load.files, options.inputs);
   DRIFTLESS_RETURN_IF_ERROR(inputs);

@@ -47,7 +47,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
     }
   }
   file.has_later_wall =
-      caller.wall_guard && has_declared_fields(file.digest) &&
+      caller.wall_guard && !find_declared_fields(file.digest).empty() &&
       (file.has_wall_on_id || std::ranges::any_of(state.metadata(), [&](const std::string& metadata) {
          return has_changed_wall_field(file.digest, metadata, caller.wall_guard->get_wall_fields());
        }));
