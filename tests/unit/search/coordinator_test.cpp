@@ -196,14 +196,20 @@ class CoordinatorTest : public testing::Test {
   std::map<SearchId, TimePoint> submission_times;
 };
 
-// The parameter selects a wide cluster.
-class RandomFaultTest : public CoordinatorTest, public testing::WithParamInterface<bool> {};
+enum class ClusterKind : uint8_t { kNarrow, kWide, kWideWithFetches };
+class RandomFaultTest : public CoordinatorTest, public testing::WithParamInterface<ClusterKind> {};
 
-INSTANTIATE_TEST_SUITE_P(Widths, RandomFaultTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Widths, RandomFaultTest,
+                         testing::Values(ClusterKind::kNarrow, ClusterKind::kWide,
+                                         ClusterKind::kWideWithFetches));
 
 TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_delays_and_refusals) {
-  if (GetParam()) {
+  const bool is_wide = GetParam() != ClusterKind::kNarrow;
+  if (is_wide) {
     widen_cluster();
+  }
+  if (GetParam() == ClusterKind::kWideWithFetches) {
+    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 0});
   }
   std::mt19937 generator(1);
   std::map<std::string, Duration> total_delays;  // By query.
@@ -236,12 +242,12 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
     EXPECT_GE(total_delays[request.query], request.timeout / 2) << request.query;
     ++refusal_count;
   }
-  EXPECT_LE(refusal_count, GetParam() ? 100 : 35);  // A wide search has more calls that can be late.
+  EXPECT_LE(refusal_count, is_wide ? 100 : 35);  // A wide search has more calls that can be late.
   EXPECT_THAT(count_full_answers(), testing::AllOf(testing::Gt(100), testing::Lt(1000)));
 }
 
 TEST_P(RandomFaultTest, any_guessed_distance_gives_an_exact_answer_under_delays_and_refusals) {
-  if (GetParam()) {
+  if (GetParam() != ClusterKind::kNarrow) {
     widen_cluster();
   }
   std::mt19937 generator(1);
