@@ -23,7 +23,15 @@ Status parse_principals(std::string_view field, const json::value& list, proto::
   }
   std::set<std::string> principals;
   for (const json::value& principal : list.get_array()) {
-    DRIFTLESS_RETURN_IF_ERROR(validate_principal(principal.get_string()));
+    const std::string_view text = principal.get_string();
+    DRIFTLESS_RETURN_IF_ERROR(validate_principal(text));
+    if (text.starts_with(kKeyPrincipal)) {
+      if (const Status status = validate_record_name(json::string(text.substr(kKeyPrincipal.size())));
+          !status) {
+        return make_error(ErrorCode::kInvalidArgument, "a principal key:NAME names one key, whose {}",
+                          status.error().message);
+      }
+    }
     principals.emplace(principal.get_string());
   }
   wall.mutable_principals()->Assign(principals.begin(), principals.end());

@@ -166,3 +166,41 @@ def test_wall_refuses_a_value_that_resembles_a_list_or_a_pattern(workspace, valu
     workspace.run_command(*command, f'--filter=client="{value}"')
     assert value in workspace.run_command("wall", "show", "conflict").stdout
     workspace.run_command("wall", "delete", "conflict")
+
+
+@pytest.mark.parametrize(
+    "principal",
+    [
+        "key:ann,key:bob",
+        "key:ann, bob",
+        "key:ann bob",
+        "group:tax,deals",
+        "user:ann;bob",
+        "user:a user:b",
+        "group:tax*",
+    ],
+)
+def test_wall_refuses_a_principal_that_resembles_a_list_or_a_pattern(workspace, principal):
+    workspace.write_document("contract", "The terms.", client="acme")
+    for flag in ("--deny", "--allow-only"):
+        result = workspace.run_command(
+            "wall", "set", "team", "--filter=client=acme", flag, principal, check=False
+        )
+        if result.returncode == 0:
+            workspace.run_command("wall", "delete", "team")
+        assert result.returncode == 1 and principal.partition(":")[2] in result.stderr
+
+
+def test_group_with_a_comma_needs_quotation_marks(workspace):
+    workspace.write_document("contract", "The terms.", client="acme")
+    command = ("key", "create", "tax-lawyer", "--role=read")
+    result = workspace.run_command(*command, "--group=tax,deals", check=False)
+    assert result.returncode == 1 and "repeat --group" in result.stderr
+    secret = workspace.run_command(*command, '--group="tax,deals"').stdout.strip()
+    principals = ['group:"tax,deals"', "group:CN=Tax,OU=Paris", "user:auth0|42", "group:Deal Team"]
+    workspace.run_command(
+        "wall", "set", "team", "--filter=client=acme", *(f"--deny={each}" for each in principals)
+    )
+    visible_count = workspace.count_passages(secret)
+    workspace.run_command("wall", "delete", "team")
+    assert visible_count == 0

@@ -53,13 +53,15 @@ Status create_key(GatewayClient& client, const KeyOptions& options) {
   DRIFTLESS_RETURN_IF_ERROR(allow);
   const auto deny = parse_field_values("--deny", options.deny_expressions);
   DRIFTLESS_RETURN_IF_ERROR(deny);
+  const auto groups = parse_principal_names("--group", options.groups, /*has_prefixes=*/false);
+  DRIFTLESS_RETURN_IF_ERROR(groups);
   warn_of_unmatched_denials(client, *deny);
   const json::object definition{
       {"name", options.name},
       {"role", options.role},
       {"allow", *allow},
       {"deny", *deny},
-      {"groups", json::value_from(options.groups)},
+      {"groups", *groups},
       {"priority", options.priority},
       {"max_rate", options.max_rate ? json::value(*options.max_rate) : json::value()}};
   const Result<HttpResponse> response =

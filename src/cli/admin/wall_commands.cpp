@@ -32,11 +32,17 @@ Status set_wall(GatewayClient& client, const WallOptions& options) {
   definition["filter"] = spellings->empty() ? json::value(*filter)
                          : filter->empty()  ? json::value(*spellings)
                                             : json::value(json::array{*filter, *spellings});
-  if (!options.allowed_principals.empty()) {
-    definition["allow_only"] = json::value_from(options.allowed_principals);
+  const Result<json::array> allowed =
+      parse_principal_names("--allow-only", options.allowed_principals, /*has_prefixes=*/true);
+  DRIFTLESS_RETURN_IF_ERROR(allowed);
+  const Result<json::array> denied =
+      parse_principal_names("--deny", options.denied_principals, /*has_prefixes=*/true);
+  DRIFTLESS_RETURN_IF_ERROR(denied);
+  if (!allowed->empty()) {
+    definition["allow_only"] = *allowed;
   }
-  if (!options.denied_principals.empty()) {
-    definition["deny"] = json::value_from(options.denied_principals);
+  if (!denied->empty()) {
+    definition["deny"] = *denied;
   }
   return client.request_json({"PUT", "/v1/walls/" + encode_percent(options.name), format_json(definition)})
       .map(warn_of_unconfirmed_gateways);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "access/viewer.h"
 #include "query/filter.h"
 
 namespace driftless {
@@ -31,6 +32,18 @@ bool starts_with_quote(std::string_view text) {
 bool resembles_syntax(const std::string& value) {
   return value.starts_with('[') || value.starts_with('{') ||
          absl::StrReplaceAll(value, {{", ", ""}}).find_first_of(",;|*=") != std::string::npos;
+}
+
+// The commas of an LDAP name such as CN=Tax,OU=Paris separate no principals.
+bool resembles_principal_list(std::string_view name) {
+  return name.find_first_of(name.find('=') != std::string_view::npos ? ";*" : ",;*") !=
+             std::string_view::npos ||
+         starts_with_quote(name) ||
+         std::ranges::any_of(std::array{kKeyPrincipal, kUserPrincipal, kGroupPrincipal},
+                             [&](std::string_view prefix) {
+                               return name.find(fmt::format(" {}", prefix)) != std::string_view::npos ||
+                                      name.find(fmt::format(",{}", prefix)) != std::string_view::npos;
+                             });
 }
 
 tl::unexpected<Error> make_literal_error(std::string_view flag, std::string_view symbol,
@@ -141,6 +154,26 @@ Result<json::object> parse_field_values(std::string_view flag, const std::vector
         .push_back(expression->is_null() ? json::value() : json::value(expression->value));
   }
   return fields;
+}
+
+Result<json::array> parse_principal_names(std::string_view flag, const std::vector<std::string>& arguments,
+                                          bool has_prefixes) {
+  json::array names;
+  for (const std::string_view text : arguments) {
+    const std::string_view prefix = text.substr(0, has_prefixes ? text.find(':') + 1 : 0);
+    const std::string_view name = text.substr(prefix.size());
+    if (const auto quoted = parse_json(name); quoted && quoted->is_string()) {
+      names.emplace_back(std::string(prefix).append(quoted->get_string()));
+    } else if (resembles_principal_list(name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{0} must be one literal name, got \"{1}\"; repeat {0} for each name, and quote one "
+                        "that contains ,;* as in {0} '{2}\"Tax, Paris\"'",
+                        flag, text, has_prefixes ? kGroupPrincipal : "");
+    } else {
+      names.emplace_back(text);
+    }
+  }
+  return names;
 }
 
 }  // namespace driftless

@@ -29,4 +29,10 @@ inline constexpr const char* kSkipUnreadableHelp =
                                                              const std::vector<std::string>& expressions,
                                                              bool allows_null = false);
 
+// Parses the names of groups or, with has_prefixes, principals. A misread one would defeat a wall, so a name
+// that resembles a list or a pattern is an error, unless it is quoted as a JSON string.
+[[nodiscard]] Result<boost::json::array> parse_principal_names(std::string_view flag,
+                                                               const std::vector<std::string>& arguments,
+                                                               bool has_prefixes);
+
 }  // namespace driftless
