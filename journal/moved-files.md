@@ -86,3 +86,14 @@ fields, so the wall no longer counted as a later one, although the document stay
 | Keep the whole digest of the declarations | Not built: a sync would no longer restore a field that such a load has overwritten. |
 | Let only a sync write the record | Not built: a source that is never synced could not declare a wall. |
 | **A partial load keeps the stored record** | Chosen. A sync compares the record too, so it replaces an outdated one. |
+
+## A restore after a move
+
+`restore --only-missing` revived the old ID of a file that a sync had moved since the backup. The contract was then counted twice, and was visible if only its new ID had been put behind a wall.
+
+| Option | Outcome |
+|---|---|
+| Let the restore look for the backup's digests among the live documents | Not built: a query of all shards for each restored document. |
+| **The sync clears the old document's digest before it deletes it** | Chosen. The restore already withholds what was deleted with other metadata. It costs one update for 500 moved documents. |
+
+A file that is renamed and edited is a new document, so its earlier version still returns.

@@ -354,3 +354,23 @@ def test_listing_of_a_load_continues_within_a_shard(start_cluster):
         ids += [file["id"] for file in reply["files"]]
         request["cursor"] = reply["next_cursor"]
     assert sorted(map(int, ids)) == list(range(31_000))
+
+
+def test_restore_does_not_revive_the_old_id_of_a_moved_file(workspace):
+    write_files(workspace, "archive/draft.txt", "archive/removed.txt", "archive/kept.txt")
+    workspace.load_files("archive", access="open")
+    secret = workspace.create_key("read", access="restricted")
+    repository = ("--repository", workspace.directory / "repository")
+    workspace.run_command("backup", *repository)
+    (workspace.directory / "archive/draft.txt").rename(workspace.directory / "archive/final.txt")
+    (workspace.directory / "archive/removed.txt").unlink()
+    workspace.load_files("archive", "--sync", access="open")
+    workspace.run_command("update", "--filter=document=archive/final.txt", "--set=access=restricted")
+    result = workspace.run_command("restore", *repository, "--only-missing", check=False)
+    assert sorted(workspace.list_documents()) == [
+        "archive/final.txt",
+        "archive/kept.txt",
+        "archive/removed.txt",
+    ]
+    assert workspace.count_passages(secret) == 2
+    assert result.returncode == 1 and "1 passages are not restored" in result.stderr

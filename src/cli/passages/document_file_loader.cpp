@@ -263,6 +263,7 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
       keep_documents(list_possible_ids(deferred.file),
                      /*keeps_descendants=*/true);
     } else {
+      moved_bytes_digests_.emplace(get_bytes_digest(deferred.content_digest));
       remaining_files.push_back(std::move(deferred.file));
     }
   }
@@ -354,6 +355,18 @@ void DocumentFileLoader::keep_documents(const std::vector<std::string>& ids, boo
 
 std::vector<std::string> DocumentFileLoader::list_absent_ids() const {
   return {absent_ids_.begin(), absent_ids_.end()};
+}
+
+std::vector<std::string> DocumentFileLoader::list_moved_ids() const {
+  std::vector<std::string> ids;
+  for (const auto& [load_id, documents] : documents_by_load_id_) {
+    for (const auto& [id, digest] : documents) {
+      if (absent_ids_.contains(id) && moved_bytes_digests_.contains(get_bytes_digest(digest))) {
+        ids.push_back(id);
+      }
+    }
+  }
+  return ids;
 }
 
 }  // namespace driftless

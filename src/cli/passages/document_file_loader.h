@@ -32,6 +32,8 @@ class DocumentFileLoader {
   uint64_t get_unchanged_count() const { return unchanged_count_; }
   // Returns the documents of the sync's loads that belong to none of its files. All must have been loaded.
   std::vector<std::string> list_absent_ids() const;
+  // Returns those of them whose file has moved.
+  std::vector<std::string> list_moved_ids() const;
   // Returns the path of a new file whose bytes cannot be read, or an empty string. Any absent document may
   // have moved there.
   const std::string& get_unidentified_path() const { return unidentified_path_; }
@@ -70,6 +72,7 @@ class DocumentFileLoader {
   const bool may_remove_walls_;
   std::map<std::string, DocumentDigests> documents_by_load_id_;  // Empty without a sync.
   std::set<std::string> absent_ids_;
+  std::set<std::string, std::less<>> moved_bytes_digests_;
   std::string unidentified_path_;
   FileOrigins origins_;
   std::vector<std::string> unmoved_ids_;

@@ -3,6 +3,7 @@
 #include "access/wall_fields.h"
 #include "cli/passages/document_file_loader.h"
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "ingest/document_file.h"
 #include "schema/document_source.h"
 #include "schema/line_reader.h"
@@ -132,6 +133,22 @@ class FileLoader {
     });
   }
 
+  // A restore of missing passages withholds those that were deleted with other metadata than its backup has.
+  // Otherwise it would revive the old ID of a moved file, beside the new one and outside its later walls.
+  Status mark_moved_documents() {
+    constexpr size_t kIdsPerUpdate = 500;
+    const std::vector<std::string> ids = document_files_.list_moved_ids();
+    for (std::span remaining_ids = ids; !remaining_ids.empty();) {
+      const std::span group = remaining_ids.first(std::min(remaining_ids.size(), kIdsPerUpdate));
+      const boost::json::object update{
+          {"filter", boost::json::object{{kDocumentField, boost::json::array(group.begin(), group.end())}}},
+          {"set", boost::json::object{{kDigestField, nullptr}}}};
+      DRIFTLESS_RETURN_IF_ERROR(send_write(client_, {"POST", "/v1/update", format_json(update)}).body);
+      remaining_ids = remaining_ids.subspan(group.size());
+    }
+    return {};
+  }
+
   Status delete_absent_documents() {
     std::vector<std::string> ids = document_files_.list_absent_ids();
     if (const std::string& path = document_files_.get_unidentified_path(); !path.empty() && !ids.empty()) {
@@ -140,6 +157,8 @@ class FileLoader {
                       "readable, or remove it from the source",
                       ids.size(), path));
       ids.clear();
+    } else {
+      DRIFTLESS_RETURN_IF_ERROR(mark_moved_documents());
     }
     BulkSender sender(client_, "/v1/documents", make_request_headers(options_), options_.concurrency,
                       std::bind_front(&LoadReport::report_rejection, &report_));
