@@ -204,3 +204,13 @@ def test_group_with_a_comma_needs_quotation_marks(workspace):
     visible_count = workspace.count_passages(secret)
     workspace.run_command("wall", "delete", "team")
     assert visible_count == 0
+
+
+def test_wall_warns_if_its_filter_matches_nothing(workspace):
+    workspace.write_document("room/lease.pdf", "The terms.")
+    for document_id, has_warning in (("./room/lease.pdf", True), ("room", True), ("room/lease.pdf", False)):
+        result = workspace.run_command(
+            "wall", "set", "lease", f"--filter=document={document_id}", "--deny=key:ann"
+        )
+        workspace.run_command("wall", "delete", "lease")
+        assert ("matches no stored passage" in result.stderr) == has_warning

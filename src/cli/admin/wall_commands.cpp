@@ -3,6 +3,7 @@
 #include "cli/admin/security_commands.h"
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
+#include "cli/standard_streams.h"
 #include "query/filter.h"
 #include "schema/line_reader.h"
 
@@ -19,6 +20,16 @@ struct WallOptions {
   std::vector<std::string> denied_principals;
   std::filesystem::path path;
 };
+
+// Catches a misspelled value. It is no error, since a wall may precede the passages that it hides.
+void warn_of_unmatched_filter(GatewayClient& client, const json::value& filter) {
+  constexpr std::chrono::seconds kCountTimeout{2};
+  const Result<json::object> reply = client.request_json(
+      {"POST", "/v1/count", format_json(json::object{{"filter", filter}})}, kCountTimeout);
+  if (reply && reply->at("count") == 0) {
+    print_diagnostic("warning: the wall's filter {} matches no stored passage\n", format_json(filter));
+  }
+}
 
 Status set_wall(GatewayClient& client, const WallOptions& options) {
   Result<json::object> filter = parse_wall_filter_expressions("--filter", options.filter_expressions);
@@ -44,6 +55,7 @@ Status set_wall(GatewayClient& client, const WallOptions& options) {
   if (!denied->empty()) {
     definition["deny"] = *denied;
   }
+  warn_of_unmatched_filter(client, definition.at("filter"));
   return client.request_json({"PUT", "/v1/walls/" + encode_percent(options.name), format_json(definition)})
       .map(warn_of_unconfirmed_gateways);
 }
