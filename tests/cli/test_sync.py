@@ -374,3 +374,10 @@ def test_restore_does_not_revive_the_old_id_of_a_moved_file(workspace):
     ]
     assert workspace.count_passages(secret) == 2
     assert result.returncode == 1 and "1 passages are not restored" in result.stderr
+
+
+def test_sync_skips_the_side_files_of_word_and_macos(workspace):
+    write_files(workspace, "room/lease.txt", "room/~$lease.docx", "room/._lease.pdf", "room/._lease.txt")
+    result = workspace.load_files("room", "--sync")
+    assert list(workspace.list_documents()) == ["room/lease.txt"]
+    assert result.stderr.count("warning: skipped") == 3

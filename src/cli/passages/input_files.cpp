@@ -57,6 +57,9 @@ std::string find_skip_reason(const fs::directory_entry& entry) {
   if (!is_document_file(entry.path())) {
     return fmt::format("which is not {}", kDocumentExtensions);
   }
+  if (const std::string name = entry.path().filename(); name.starts_with("~$") || name.starts_with("._")) {
+    return "which is a lock file of Word or an attribute file of macOS";
+  }
   const std::string text_path = find_other_form(entry.path());
   return text_path.ends_with(kTextExtension) && fs::exists(text_path, error)
              ? fmt::format("because its text is in {}", text_path)
