@@ -56,6 +56,7 @@ std::string omit_cluster_wide_fields(std::string_view message, bool is_update = 
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
                                                static_cast<int>(message.size()));
   std::string output;
+  // NOLINTNEXTLINE(bugprone-infinite-loop): each iteration reads a new tag.
   for (int begin = 0; const uint32_t tag = input.ReadTag(); begin = input.CurrentPosition()) {
     const int number = Wire::GetTagFieldNumber(tag);
     if (std::string update; !is_update && number == proto::HeartbeatResponse::kUpdateFieldNumber &&

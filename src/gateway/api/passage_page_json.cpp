@@ -17,8 +17,9 @@ std::string format_passage_page(const PassagePage& page, const Caller& caller, c
   }
   output.reserve(size_bytes + size_bytes / 4);
   boost::json::array ids;
-  for (const proto::StoredPassage& passage : page.passages) {
-    output += &passage == page.passages.data() ? R"({"id":)" : R"(,{"id":)";
+  for (size_t index = 0; index < page.passages.size(); ++index) {
+    const proto::StoredPassage& passage = page.passages[index];
+    output += index == 0 ? R"({"id":)" : R"(,{"id":)";
     if (caller.audit) {
       ids.emplace_back(passage.id());
     }
@@ -26,7 +27,7 @@ std::string format_passage_page(const PassagePage& page, const Caller& caller, c
     output += ',';
     append_passage_content(output, passage.text(), passage.metadata());
     if (!passage_members.empty()) {
-      output += passage_members[&passage - page.passages.data()];
+      output += passage_members[index];
     }
     // It tells `load` that the version is no column of an export.
     output += fmt::format(R"(,"shard":{})", to_underlying(shard_map.find_passage_shard(passage.id())));

@@ -87,6 +87,7 @@ bool is_admitted_by_effects(const Filter& filter, std::span<const FieldAttribute
 TEST(VisibilityTest, merged_walls_of_an_expansion_cover_what_they_did_apart) {
   WallTable table;
   std::vector<NamedWallPointer> walls;
+  walls.reserve(1000);
   for (int client = 0; client < 1000; ++client) {
     walls.push_back(make_wall(
         fmt::format(R"({{"name":"w{0}","filter":{{"client":["c{0}","[],{0}"]{1}}},"{2}":["group:{3}"]}})",

@@ -34,7 +34,7 @@ TEST(ClusterIdentityTest, treats_every_truncation_and_changed_byte_as_missing_fi
 
 TEST(ClusterIdentityTest, refuses_a_later_cluster_version_also_if_only_the_view_has_it) {
   const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path();
+  const std::filesystem::path& path = directory.get_path();
   const ClusterVersion later_version{to_underlying(get_release().max_version) + 1};
   ASSERT_TRUE(write_cluster_id(path, "cluster", later_version));
   EXPECT_EQ(read_cluster_id(path).error().code, ErrorCode::kConflict);
