@@ -46,16 +46,22 @@ The machine's load average was 100 to 155 on 32 cores, and two audits shared fou
 | | Main, `splits`, 3 | 26,330 requests, 2 splits | No wrong answer, but a split did not finish within 120 s, and three client processes timed out |
 | | The same, alone on its cores | 169,788 requests, 19 splits | 0 |
 | `6c713c4e` | Main, `handovers` changed to 700,000 IDs on 6 shards and 4 nodes with splits, 7 | 126,871 requests, 4 splits, 4 times SIGTERM, 4 drifts | 0 |
+| `0f780f21`, at a load average of 50 to 75 | Documents, `splits`, 12 | 60,145 observations of documents, 7 splits | 0 |
+| | Walls, `splits`, 13 | 110 changes of walls, 27 splits | 0 |
+| | Main, `splits`, 11 | 63,057 requests, without the final read of all passages | No wrong answer, but a split did not finish within 120 s, and four client processes timed out |
 
 The runs of `splits` with seed 1 had no SIGTERM, suspensions or search sample. No run had over 700,000 passages, so the largest merges of layouts remain unchecked under faults.
 
 ## Open: a full queue of changes by filter
 
-In the run that failed, the load average was about 150, and clients gave up most puts. The audit's clients give up a delete by filter within 4 s, and
+In the first run that failed, the load average was about 150, and clients gave up most puts. The audit's clients give up a delete by filter within 4 s, and
 send it again without an idempotency key, so each attempt starts another change. A shard takes one log round trip for each. With a change always running, the seal never got its turn, and the split finished
 within seconds of the clients' end.
 
 The repetition passed, but had the same congestion at its end: eight clients got no delete through for about a minute, 20 s of it without any fault. The gateways' audit logs show the limit of 32 running
 changes. All eight succeeded 0.4 s after the load stopped. That the first run had the same cause is inferred from its timeline.
+
+The run on `0f780f21` failed in the same way at a lower load, and its audit logs show that limit too. No delete by filter succeeded for about 90 s, and half of the puts were given up. In both failed runs
+a split waited meanwhile. Whether its copy adds to the congestion was not measured.
 
 Two changes would help. One step could finish all running changes that have no match left, and a shard that waits for its seal could refuse new starts as a sealed one does.
