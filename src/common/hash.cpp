@@ -1,6 +1,7 @@
 #include "common/hash.h"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 
@@ -8,6 +9,7 @@
 #include <xxhash.h>
 
 #include "common/passages/document_id.h"
+#include "common/result.h"
 
 namespace driftless {
 
@@ -16,9 +18,11 @@ uint64_t hash_bytes(std::string_view bytes, uint64_t seed) {
 }
 
 std::string compute_sha256(std::string_view bytes) {
+  // SHA256() looks the algorithm up in each call, which takes longer than hashing an API key.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
-         reinterpret_cast<unsigned char*>(digest.data()));
+  DRIFTLESS_CHECK(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                             nullptr, kAlgorithm, nullptr) == 1);
   return digest;
 }
 

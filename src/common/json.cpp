@@ -20,20 +20,30 @@ bool needs_escape(char character) {
   return static_cast<unsigned char>(character) < 0x20 || character == '"' || character == '\\';
 }
 
+// Returns a bit for each of 16 bytes that needs an escape.
+uint32_t find_escapes(const char* bytes) {
+  const __m128i block = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
+  // The flipped bit moves the quotation mark next to the control characters.
+  const __m128i flipped = block ^ _mm_set1_epi8(2);
+  return _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_min_epu8(flipped, _mm_set1_epi8(' ')), flipped) |
+                           _mm_cmpeq_epi8(block, _mm_set1_epi8('\\')));
+}
+
 // Returns the length of the longest prefix that needs no escape.
 size_t count_plain_bytes(std::string_view text) {
-  size_t offset = 0;
-  for (; offset + sizeof(__m128i) <= text.size(); offset += sizeof(__m128i)) {
-    const __m128i block = _mm_loadu_si128(reinterpret_cast<const __m128i*>(text.data() + offset));
-    const __m128i is_control = _mm_cmpeq_epi8(block & _mm_set1_epi8(~0x1F), _mm_setzero_si128());
-    const __m128i is_escaped =
-        is_control | _mm_cmpeq_epi8(block, _mm_set1_epi8('"')) | _mm_cmpeq_epi8(block, _mm_set1_epi8('\\'));
-    if (const unsigned escape_mask = _mm_movemask_epi8(is_escaped)) {
+  constexpr size_t kBlockBytes = 2 * sizeof(__m128i);
+  if (text.size() < kBlockBytes) {
+    return std::ranges::find_if(text, [](char byte) { return needs_escape(byte); }) - text.begin();
+  }
+  // The last block overlaps its predecessor.
+  const size_t last_offset = text.size() - kBlockBytes;
+  for (size_t offset = 0;; offset = std::min(offset + kBlockBytes, last_offset)) {
+    const char* block = text.data() + offset;
+    const uint32_t escape_mask = find_escapes(block) | find_escapes(block + sizeof(__m128i)) << 16;
+    if (escape_mask != 0 || offset == last_offset) {
       return offset + std::countr_zero(escape_mask);
     }
   }
-  return std::find_if(text.begin() + offset, text.end(), [](char byte) { return needs_escape(byte); }) -
-         text.begin();
 }
 
 }  // namespace

@@ -1,12 +1,14 @@
 #include "common/types.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <charconv>
 #include <cstring>
 
 namespace driftless {
 
 std::string format_space_id(SpaceId space) {
-  return fmt::format("{:016x}", to_underlying(space));
+  return absl::StrCat(absl::Hex(to_underlying(space), absl::kZeroPad16));
 }
 
 Result<SpaceId> parse_space_id(std::string_view text) {

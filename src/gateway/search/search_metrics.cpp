@@ -1,5 +1,8 @@
 #include "gateway/search/search_metrics.h"
 
+#include <fmt/compile.h>
+
+#include <array>
 #include <vector>
 
 #include "common/metrics.h"
@@ -56,8 +59,11 @@ std::string format_server_timing(const SearchTimes& times) {
   const auto convert_to_ms = [](Duration duration) {
     return static_cast<double>(duration / std::chrono::microseconds(1)) / 1000;
   };
-  return fmt::format("batch;dur={}, scan;dur={}, node;dur={}, fetch;dur={}", convert_to_ms(times.batch),
-                     convert_to_ms(times.scan), convert_to_ms(times.node), convert_to_ms(times.fetch));
+  std::array<char, 160> text;  // A double takes at most 24 characters.
+  return {text.data(),
+          fmt::format_to(text.data(), FMT_COMPILE("batch;dur={}, scan;dur={}, node;dur={}, fetch;dur={}"),
+                         convert_to_ms(times.batch), convert_to_ms(times.scan), convert_to_ms(times.node),
+                         convert_to_ms(times.fetch))};
 }
 
 void count_received_texts(TextSource source, size_t text_count) {
