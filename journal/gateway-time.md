@@ -118,3 +118,5 @@ and link-time optimization are untried. Clang does not flatten the embedding ker
 
 The check that an undeclared field exists could visit every shard, once for each concurrent search, and outlast `timeout_ms` by 5 s. A hit that has the field now spares it, searches share it, and it ends
 with a 429 at the deadline.
+
+[winner-check.md](winner-check.md) has a third profile, and measures what a free check, huge pages and profile-guided optimization would gain.
