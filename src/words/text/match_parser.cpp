@@ -22,8 +22,13 @@ constexpr size_t kMaxQuotedBytes = 30;
 bool has_foreign_syntax(std::string_view word) {
   constexpr std::array<std::string_view, 7> kConnectors{"ADJ",   "ANDNOT", "BUT", "NEAR",
                                                         "ONEAR", "WITHIN", "XOR"};
-  constexpr std::array<std::string_view, 15> kPrefixes{
-      "-", "+", "!", "/", "w/", "W/", "<", ">", "[", "{", "'", "\u2018", "\u201A", "\u00AB", "\u00BB"};
+  constexpr auto kPrefixes = std::to_array<std::string_view>(
+      {"-", "+", "!", "/", "w/", "W/", "<", ">", "[", "{",
+       // Dashes and minus signs, which word processors and input methods substitute for "-".
+       "\u2010", "\u2011", "\u2012", "\u2013", "\u2014", "\u2015", "\u2212", "\uFE63", "\uFF0D",
+       // Quotation marks that do not delimit a phrase.
+       "'", "\u00AB", "\u00BB", "\u2018", "\u2019", "\u201A", "\u201B", "\u201F", "\u2039", "\u203A",
+       "\u300C", "\u300E", "\uFF02", "\uFF07"});
   if (word == "%" || word.find_first_of("|~^?") != std::string_view::npos ||
       std::ranges::count(kConnectors, word.substr(0, word.find_last_not_of("0123456789") + 1)) != 0 ||
       std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return word.starts_with(prefix); })) {

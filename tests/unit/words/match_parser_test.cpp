@@ -84,9 +84,10 @@ TEST(MatchParserTest, an_error_names_its_position_and_its_cause) {
 
 TEST(MatchParserTest, refuses_the_syntax_of_other_systems_outside_quotation_marks) {
   for (const std::string_view term :
-       {"BUT",         "NEAR",        "NEAR5", "ADJ",    "ADJ/3", "XOR",  "ANDNOT", "WITHIN",
-        "indemnify/5", "indemnify/p", "/5fee", "w/sent", "!fee",  "^2",   "fee^2",  "licens?",
-        "client:acme", "'as",         "‘as",   "«as",    "[2020", ">2020"}) {
+       {"BUT",         "NEAR",        "NEAR5",    "ADJ",      "ADJ/3",   "XOR",   "ANDNOT",    "WITHIN",
+        "indemnify/5", "indemnify/p", "/5fee",    "w/sent",   "!fee",    "^2",    "fee^2",     "licens?",
+        "client:acme", "'as",         "‘as",      "«as",      "[2020",   ">2020", "\u2013fee", "\u2014fee",
+        "\u2212fee",   "\uFF0Dfee",   "\u300Cas", "\u2039as", "\uFF02as"}) {
     const Result<proto::TextExpression> expression = parse_match(fmt::format("rent {} tax", term));
     ASSERT_FALSE(expression) << term;
     EXPECT_THAT(expression.error().message, HasSubstr("position 6,"));
