@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import selectors
 import socket
+import weakref
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
@@ -58,8 +60,22 @@ class Exchange:
 current_exchange: ContextVar[Exchange] = ContextVar("current_exchange")
 
 
+def is_idle_connection_closed(transport: asyncio.Transport | None) -> bool:
+    """The event loop may not have read the peer's close yet. A write would then have an unknown outcome."""
+    if transport is None or transport.is_closing():
+        return True
+    with selectors.DefaultSelector() as selector:
+        selector.register(transport.get_extra_info("socket"), selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
 class ExchangeConnector(aiohttp.TCPConnector):
     """Attaches each connection to current_exchange."""
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        # A new connection can be readable too, because of TLS session tickets.
+        self._used_protocols: weakref.WeakSet[Any] = weakref.WeakSet()
 
     async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
         exchange = current_exchange.get()
@@ -67,6 +83,10 @@ class ExchangeConnector(aiohttp.TCPConnector):
         if exchange.transport is not None:
             raise aiohttp.ClientConnectionError("the connection was lost before the response")
         connection = await super().connect(*arguments, **options)
+        while connection.protocol in self._used_protocols and is_idle_connection_closed(connection.transport):
+            connection.close()
+            connection = await super().connect(*arguments, **options)
+        self._used_protocols.add(connection.protocol)
         try:
             if connection.transport is None or connection.transport.is_closing():
                 raise aiohttp.ClientConnectionError("the connection was closed before the request")
