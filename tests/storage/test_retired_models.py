@@ -112,7 +112,10 @@ def test_gateway_with_unreachable_rpc_address_does_not_delay_an_erasure(start_cl
         cluster.start_processes("gateway-1")
         expected = {"name": "gateway-1", "address": address, "alive": True, "zone": None}
         wait_until(
-            lambda: expected in cluster.client.get_cluster_state()["gateways"], "the gateway is listed"
+            lambda: any(
+                expected.items() <= each.items() for each in cluster.client.get_cluster_state()["gateways"]
+            ),
+            "the gateway is listed",
         )
         assert "Erased" in cluster.run_command("erase", "--wait").stdout
 
