@@ -1,7 +1,5 @@
 """What the dashboard shows agrees with the form, the stored documents and the user's key."""
 
-import json
-
 import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
@@ -60,7 +58,7 @@ def block_requests(page):
 def test_context_shows_one_version(page, secured, change):
     write_lease(secured, change, "low")
     add_filter(page, "document", "is", change)
-    search_until(page, '"clause 4"', "Full answer")
+    search_until(page, "clause 4", "Full answer", match='"clause 4"')
     expected_neighbors = [] if change == "amended_before_context" else ["#3", "#5"]
     if expected_neighbors:
         press_button(page, "Show context")
@@ -79,7 +77,7 @@ def test_contexts_of_two_hits_show_one_version(page, secured):
     for index in (4, 20):
         secured.admin.put_passage(f"twice#{index}", "The guarantor pays.", {"document": "twice"})
     add_filter(page, "document", "is", "twice")
-    search_until(page, '"guarantor"', "Full answer")
+    search_until(page, "guarantor", "Full answer", match='"guarantor"')
     wait_for_count(page, ".hit-id", 2)
     press_button(page, "Show context")
     wait_for_count(page, ".neighbor", 2)
@@ -126,100 +124,6 @@ def test_partial_warning_covers_all_pages_and_survives_an_error(page):
     assert warning in read_texts(page, "#search-status.partial")[0]
 
 
-def test_reads_typographic_dashes_and_quotation_marks(page):
-    expected = {f"termination {dash}breach": [[], ["breach"]] for dash in "-\u2013\u2014\u2212\u2011\uff0d"}
-    for opening, closing in ['""', "“”", "””", "„“", "»«", "«»", "''", "\u2018\u2019", "「」"]:
-        expected[f"a {opening}written notice{closing} b"] = [["written notice"], []]
-        expected[f"a ({opening}written notice{closing})"] = [["written notice"], []]
-        expected[f"a \u2013{opening}for cause{closing} {opening}b{closing}"] = [["b"], ["for cause"]]
-    for phrase in ["the “Effective Date” of", "“Term” means", "tenants' rights -a", "所称“生效日”是"]:
-        expected[f"“{phrase}”"] = [[phrase], []]
-    for phrase in ["the “$5” fee", "clause “(b)” applies", "see “§ 5” below"]:
-        expected[f"“{phrase}”"] = [[phrase], []]
-    expected["« la « date » fixée »"] = [[" la « date » fixée "], []]
-    for query in ['"as is","where is"', '"as is"/"where is"', "“as is”“where is”"]:
-        expected[query] = [["as is", "where is"], []]
-    expected["« force majeure »(art. 5)"] = [[" force majeure "], []]
-    expected["« a »,« b »"] = [[" a ", " b "], []]
-    expected["„höhere Gewalt“„grobe Schuld“"] = [["höhere Gewalt", "grobe Schuld"], []]
-    for opening, closing in ['""', "“”", "„“", "«»", "「」"]:
-        exclusion = f"-{opening}where is{closing}"
-        expected[f"{opening}as is{closing},{exclusion}"] = [["as is"], ["where is"]]
-        expected[f"rent;{exclusion}"] = [[], ["where is"]]
-        expected[f"-lease,{exclusion}"] = [[], ["lease", "where is"]]
-    expected['"as is",-software'] = [["as is"], ["software"]]
-    expected["rent -lease,-license;-2019,-2020"] = [[], ["lease", "license", "2019", "2020"]]
-    expected["5.000,-EUR;\u2014and more"] = [[], []]
-    for dash in "\u2013\u2014":
-        expected[f"Supplier {dash}including its affiliates{dash} shall -lease"] = [[], ["lease"]]
-        expected[f"rent non{dash}compete {dash}lease {dash}license"] = [[], ["lease", "license"]]
-        for query in [
-            "may it -if asked-?",
-            "pay -including tax.",
-            "Supplier -including 2020-2021 affiliates- shall",
-            "Supplier -however-shall",
-            "rent -lease -license non-compete",
-        ]:
-            expected[query.replace("-", dash)] = [[], []]
-        expected[f"rent {dash}“for cause” {dash}lease"] = [[], ["for cause", "lease"]]
-        expected[f"rent {dash}O\u2019Brien {dash}AT&T"] = [[], ["O\u2019Brien", "AT&T"]]
-        expected[f'pay {dash}including "VAT"'] = [["VAT"], []]
-        expected[f'the parties {dash}"Buyer" and "Seller"{dash} agree'] = [["Seller"], []]
-    for query in ["rent 5%,-10%", "100-200,-EUR rent", "a change (-10%)", 'pipes of 5",-10"']:
-        expected[query] = [[], []]
-    for query in ["interest at LIBOR \u22120.25", "clauses 4.1 \u20134.5", "prime \u22121/2"]:
-        expected[query] = [[], []]
-    expected["rent -10.2"] = [[], ["10.2"]]
-    expected["-lease rent -license non-compete"] = [[], ["lease", "license"]]
-    expected['-lease,"as is"'] = [["as is"], ["lease,"]]
-    expected["包含“不可抗力”的条款"] = [["不可抗力"], []]
-    expected['notice," and "as is"'] = [["as is"], []]
-    expected["'the tenant's notice'"] = [["the tenant's notice"], []]
-    expected["“不可抗力”条款"] = [["不可抗力"], []]
-    expected["the '90s, a tenant's non\u2013compete \u2013 5\" wide"] = [[], []]
-    parsed = page.execute_script(
-        """return import("./query_syntax.js").then(({ parseQuery }) =>
-          JSON.stringify(arguments[0].map(parseQuery).map(({ contains, excludes }) => [contains, excludes])))""",
-        list(expected),
-    )
-    assert dict(zip(expected, json.loads(parsed), strict=True)) == expected
-    search_until(page, "rent \u2013clause", "Full answer")
-    assert not any("Clause" in text for text in read_texts(page, ".hit-text"))
-
-
-def test_operator_in_the_search_box_is_refused(page):
-    for query, operator in [
-        ('"rent" OR "fee"', "OR"),
-        ("indemnif! loss", "indemnif!"),
-        ("rent /5 fee", "/5"),
-    ]:
-        search_until(page, query, f"“{operator}” is an operator")
-    search_until(page, 'rent "EXPRESS OR IMPLIED"', "Full answer")
-    search_until(page, "rent OR fee", "is an operator")
-    search_until(page, "NO WARRANTY, EXPRESS OR IMPLIED", "Full answer")
-
-
-def test_typographic_dash_excludes_a_word_before_a_negative_decimal(page):
-    expected = {
-        **{
-            f"rent -lease -{number}": ["lease"]
-            for number in ("10.2", "v2.0", "10.2(b)", "10(b)(ii)", "10%", "10.2a", "1,000", "95/46/EC")
-        },
-        "margins of -1, -1,000": [],
-        "rent -2019 -lease,-10.2 -1/2 -license": ["2019", "lease", "license"],
-        "rent -“for cause” -10.2.1": ["for cause"],
-        "margins of -1, -0.5": [],
-        "losses of -1m, -0.5": [],
-        "the rate -LIBOR -0.25 applies": [],
-    }
-    excludes = page.execute_script(
-        """return import("./query_syntax.js").then(({ parseQuery }) =>
-          arguments[0].map((query) => parseQuery(query).excludes))""",
-        [query.replace("-", "\u2013") for query in expected],
-    )
-    assert dict(zip(expected, excludes, strict=True)) == expected
-
-
 def test_revocation_discards_the_queries(browser, secured):
     browser.get(secured.cluster.urls[0])
     sign_in(browser, secured.create_key("revoked"))
@@ -246,7 +150,7 @@ def test_offered_counts_never_belong_to_another_form(page):
     add_filter(page, "document", "is", "lease")
     add_filter(page, "rent", "is", "")
     wait_for_texts(page, "#field-values button", ["low 30"])
-    page.find_element(By.ID, "query").send_keys('"clause 4"')
+    page.find_element(By.ID, "match").send_keys('"clause 4"')
     assert read_texts(page, "#field-values button") == []
     click_element(page, '#filters > :last-child [name="value"]')
     wait_for_texts(page, "#field-values button", ["low 1"])
@@ -265,7 +169,7 @@ def test_removing_a_filter_searches_again_beside_an_empty_row(page):
 
 def test_all_metadata_shows_a_long_value(page, secured):
     secured.admin.put_passage("summary", "An executive summary.", {"summary": "word " * 100})
-    search_until(page, '"executive summary"', "Full answer")
+    search_until(page, "executive summary", "Full answer", match='"executive summary"')
     wait_for_texts(page, ":not([hidden]) > .all-metadata", ["All metadata"])
     press_button(page, "All metadata")
     value = page.find_element(By.CSS_SELECTOR, "#hits .value")

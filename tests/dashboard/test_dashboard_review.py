@@ -68,24 +68,28 @@ def is_focus_in(page, selector):
     return page.execute_script("return document.activeElement.closest(arguments[0]) !== null", selector)
 
 
-def test_reads_phrases_and_excluded_words(page):
-    for query, expected_indexes, note in [
-        ('goods "as is"', {"4", "9"}, "Only passages with “as is”."),
-        ("“as is” -software", {"4"}, "No passages with “software”."),
-        ('as-is goods -"as agreed" -"goods are"', {"9"}, "“as agreed”, “goods are”"),
+def test_terms_and_connectors_select_the_hits(page):
+    for match, expected_indexes in [
+        ('"as is"', {"4", "9"}),
+        ("“as is” AND NOT software", {"4"}),
+        ('NOT ("as agreed" OR "goods are")', {"9"}),
+        ("soft! /2 sold", {"9"}),
     ]:
-        search_until(page, query, "Full answer")
+        search_until(page, "goods", "Full answer", match)
         ids = read_texts(page, ".hit-id")
         assert {hit_id.rpartition("#")[2] for hit_id in ids if hit_id != "verbose"} == expected_indexes
-        assert note in read_texts(page, "#search-notes")[0] and not any("hidden" in hit_id for hit_id in ids)
-    assert "only excludes" in run_search(page, "-software")
-    search_until(page, 'a 5" non-compete - "', "Full answer")
+        assert match in read_texts(page, "#search-notes")[0] and not any("hidden" in hit_id for hit_id in ids)
+    page.refresh()
+    wait_for_text(page, "#search-notes", "soft! /2 sold")
+    assert "The search failed" in run_search(page, "goods", "(sold OR")
+    assert read_texts(page, ".hit-id") == []
+    search_until(page, 'a 5" non-compete -software', "Full answer", match="")
     assert read_texts(page, "#search-notes") == [""]
 
 
 def test_shows_the_neighbors_of_a_hit_up_to_both_ends(page):
     add_filter(page, "document", "is", "a/b #1")
-    search_until(page, '"goods are sold"', "Full answer")
+    search_until(page, "goods are sold", "Full answer", match='"goods are sold"')
     press_button(page, "Show context")
     wait_for_texts(page, ".neighbor small", ["#3", "#5"])
     assert "Clause 5 on goods" in read_texts(page, ".neighbor")[1]
@@ -120,7 +124,7 @@ def test_offers_the_values_of_a_field_with_their_counts(page):
 def test_filters_by_a_clicked_value_and_keeps_the_focus(page):
     add_filter(page, "type", "is", "lease")
     add_filter(page, "type", "is", "license")
-    search_until(page, '"sold as is"', "Full answer")
+    search_until(page, "sold as is", "Full answer", match='"sold as is"')
     assert len(read_texts(page, ".hit-id")) == 6
     page.find_element(By.XPATH, "//ol//button[. = 'license']").send_keys(Keys.ENTER)
     wait_until(lambda: sorted(read_texts(page, ".hit-id")) == ["third#4", "third#9"], "the filter applies")
@@ -147,7 +151,7 @@ def test_explains_an_unknown_collapse_field_and_the_end_of_reranking(page):
 
 
 def test_shortens_long_metadata_until_asked(page):
-    search_until(page, '"verbose schedule"', "Full answer")
+    search_until(page, "verbose schedule", "Full answer", match='"verbose schedule"')
     metadata = page.find_element(By.CSS_SELECTOR, "#hits small")
     assert metadata.rect["height"] < 160 and "Party 99" not in metadata.text
     press_button(page, "All metadata")

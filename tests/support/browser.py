@@ -32,14 +32,20 @@ def submit_form(browser, input_id, value):
     field.send_keys(value, Keys.ENTER)
 
 
-def run_search(browser, query):
-    """Return the status line."""
+def run_search(browser, query, match=None):
+    """Return the status line. `match` replaces the terms and connectors, unless it is None."""
+    if match is not None:
+        field = browser.find_element(By.ID, "match")
+        field.clear()
+        field.send_keys(match)
     submit_form(browser, "query", query)
     return wait_until(lambda: read_texts(browser, "#search-status:not(.muted)"), "the search ends")[0]
 
 
-def search_until(browser, query, expected_status):
-    wait_until(lambda: expected_status in run_search(browser, query), f"a search shows {expected_status!r}")
+def search_until(browser, query, expected_status, match=None):
+    wait_until(
+        lambda: expected_status in run_search(browser, query, match), f"a search shows {expected_status!r}"
+    )
 
 
 def click_element(browser, selector):

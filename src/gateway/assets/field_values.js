@@ -1,7 +1,6 @@
 // Offers the values of a filter's field, with the numbers of their passages.
 import { parseExactJson, requestText } from "./api.js";
 import { createElement, formatCount, getElement } from "./elements.js";
-import { parseQuery } from "./query_syntax.js";
 import { buildFilter, quoteInput, readFilterRow, unquoteInput } from "./search_form.js";
 
 const MAX_OFFERED_VALUE_COUNT = 12;
@@ -19,12 +18,11 @@ export function hideFieldValues() {
   panel.replaceChildren();
 }
 
-// The counts obey the phrases and the filters of the other fields.
+// The counts obey the terms and the filters of the other fields.
 function buildCountRequest(field) {
   const rows = [...getElement("filters").children].map(readFilterRow);
-  const { contains, excludes } = parseQuery(getElement("query").value);
   const filter = buildFilter(rows.filter(([name, , value]) => name !== "" && value !== "" && unquoteInput(name) !== field));
-  return { group_by: field, filter, contains, excludes };
+  return { group_by: field, filter, match: getElement("match").value || undefined };
 }
 
 function chooseValue(row, value) {

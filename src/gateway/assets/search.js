@@ -5,7 +5,6 @@ import { hideFieldValues } from "./field_values.js";
 import { createHitRow } from "./hits.js";
 import { getDocumentId } from "./neighbors.js";
 import { createWordMatcher } from "./passage_text.js";
-import { describeTextConditions, findOperator } from "./query_syntax.js";
 import { buildRequest, fillForm, quoteInput, readForm } from "./search_form.js";
 import { formatSearchLink, loadSearch, saveSearch } from "./search_history.js";
 
@@ -80,7 +79,7 @@ function renderMoreButton() {
 }
 
 function renderNotes({ request, fieldNames, pendingHits, isAtRerankLimit }) {
-  const notes = describeTextConditions(request);
+  const notes = request.match ? [`Only passages that match: ${request.match}`] : [];
   if (typeof request.collapse === "string" && getElement("hits").hasChildNodes() && !fieldNames.has(request.collapse.normalize())) {
     notes.push(`No hit has the field “${request.collapse}”, so every passage is listed.`);
   }
@@ -152,15 +151,6 @@ function runSearch(parameters) {
     return;
   }
   const request = buildRequest(parameters);
-  if (request.query.trim() === "" && request.excludes.length > 0) {
-    renderStatus("error", "The query only excludes words. Add one to search for.");
-    return;
-  }
-  const operator = findOperator(parameters.get("q"));
-  if (operator) {
-    renderStatus("error", `“${operator}” is an operator, which this box does not read. Omit its symbol, or write it in lowercase.`);
-    return;
-  }
   const isQueryWord = createWordMatcher(request.query);
   currentSearch = {
     request,

@@ -1,9 +1,8 @@
 // The search form, and its two serializations: URL parameters and the body of POST /v1/search.
 import { getElement } from "./elements.js";
-import { parseQuery } from "./query_syntax.js";
 
 // Reading texts can take longer than the gateway's default timeout.
-const PHRASE_TIMEOUT_MS = 4000;
+const MATCH_TIMEOUT_MS = 4000;
 
 const form = getElement("search-form");
 
@@ -51,6 +50,7 @@ export function readForm() {
 
 export function fillForm(parameters) {
   getElement("query").value = parameters.get("q") ?? "";
+  getElement("match").value = parameters.get("match") ?? "";
   getElement("collapse").value = parameters.get("collapse") ?? "";
   getElement("collapse-field").value = parameters.get("by") ?? "document";
   getElement("rerank").checked = parameters.has("rerank");
@@ -76,12 +76,11 @@ export function buildFilter(rows) {
 }
 
 export function buildRequest(parameters) {
-  const { query, contains, excludes } = parseQuery(parameters.get("q"));
+  const match = parameters.get("match") ?? undefined;
   return {
-    query,
-    contains,
-    excludes,
-    timeout_ms: contains.length + excludes.length > 0 ? PHRASE_TIMEOUT_MS : undefined,
+    query: parameters.get("q"),
+    match,
+    timeout_ms: match ? MATCH_TIMEOUT_MS : undefined,
     filter: buildFilter(listFilters(parameters)),
     collapse: { text: true, field: (parameters.get("by") ?? "document").trim() }[parameters.get("collapse")],
     rerank: parameters.has("rerank") || undefined,
