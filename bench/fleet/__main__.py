@@ -5,6 +5,7 @@ The machines read each other's result files over plain HTTP: use a private netwo
 
 import argparse
 import math
+import os
 import shlex
 from pathlib import Path
 
@@ -16,6 +17,7 @@ STEPS = {
     "load": loading.load_corpus,
     "measure": phases.measure_phases,
     "check": checking.check_runs,
+    "usage": checking.collect_usage,
     "run": maintenance.run_custom_traffic,
     "storm": maintenance.measure_storm_alone,
     "upgrade": maintenance.measure_upgrade,
@@ -84,6 +86,7 @@ def parse_machine() -> Machine:
         help="searches/s of the other phases, unless the capacity is lower",
     )
     add("--fault-rate", type=int, help="searches/s of the phases with a fault, whatever the capacity")
+    add("--fault-seconds", type=float, help="of the phases with a fault or a burst; by default 2.5 steps")
     add("--write-burst-rate", type=int, default=3500, help="writes/s of the writes phase")
     add("--step-seconds", type=float, default=10)
     add("--storm-shards", type=int, default=30)
@@ -113,6 +116,8 @@ def main() -> None:
     for directory in (machine.data_directory, machine.result_directory):
         directory.mkdir(parents=True, exist_ok=True)
     (machine.result_directory / "failure.signal.json").unlink(missing_ok=True)
+    # The sampler counts the processor time of this process and of its commands.
+    (machine.data_directory / "driver.pid").write_text(str(os.getpid()))
     with machine.signal_failure():
         for step in machine.steps:
             STEPS[step](machine)

@@ -45,13 +45,17 @@ def report_usage(machine: Machine, intervals: dict[str, Any]) -> None:
     machine.write_result("usage.signal", report, is_printed=False)
 
 
-def write_usage(machine: Machine, interval_names: list[str]) -> dict[str, Any]:
+def write_usage(machine: Machine, intervals: dict[str, Any]) -> dict[str, Any]:
     """Returns the fields that the machines' reports add to the check's result."""
     reports = machine.fetch_available_results(machine.list_hosts(), "usage.signal")
     usage = {
         name: summarize_interval(machine, {host: report["rates"][name] for host, report in reports.items()})
-        for name in interval_names
+        for name in intervals
     }
+    rates_by_host = {host: report["rates"] for host, report in reports.items()}
+    hosts = {"nodes": machine.node_hosts, "gateways": machine.gateway_hosts}
+    details = {"hosts": hosts, "intervals": intervals, "rates_by_host": rates_by_host}
+    machine.write_result("usage-by-host", details, is_printed=False)
     machines = collections.Counter(report["machine"] for report in reports.values())
     machine.write_result("usage", {"machines": machines, "intervals": usage}, is_printed=False)
     for name, summary in usage.items():
@@ -63,6 +67,23 @@ def write_usage(machine: Machine, interval_names: list[str]) -> dict[str, Any]:
     return {"lost_hosts": lost_hosts} | summarize_sizes(
         machine, [report["size"] for report in reports.values()]
     )
+
+
+def direct_usage(machine: Machine) -> None:
+    intervals = read_intervals(machine)
+    machine.write_result("measured.signal", {"intervals": intervals}, is_printed=False)
+    if machine.roles == ["control"]:
+        report_usage(machine, intervals)
+    write_usage(machine, intervals)
+
+
+def execute_usage(machine: Machine) -> None:
+    report_usage(machine, machine.fetch_result(machine.control_host, "measured.signal")["intervals"])
+
+
+def collect_usage(machine: Machine) -> None:
+    """The part of the check step that needs no pass over the corpus."""
+    machine.run_roles(direct_usage, execute_usage)
 
 
 def list_failed_phases(machine: Machine) -> list[str]:
@@ -84,7 +105,7 @@ def direct_check(machine: Machine) -> None:
         report_usage(machine, intervals)
     part_count = max(len(machine.node_hosts), machine.count // PART_PASSAGE_COUNT)
     tasks = [Task([f"--part={part}", f"--part-count={part_count}"], part) for part in range(part_count)]
-    jobs = [lambda: write_usage(machine, list(intervals)), lambda: distribute_tasks(machine, "check", tasks)]
+    jobs = [lambda: write_usage(machine, intervals), lambda: distribute_tasks(machine, "check", tasks)]
     machine_fields, _ = map_concurrently(lambda job: job(), jobs)
     errors = sorted({error for task in tasks for error in task.result["examples"]})
     failed_phases = list_failed_phases(machine)

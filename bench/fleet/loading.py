@@ -20,7 +20,7 @@ from typing import Any
 from .deployment import start_gateway
 from .machine import PROBE_TIMEOUT_S, REQUEST_ERRORS, Machine, fetch_json, fetch_text, map_concurrently
 from .tasks import Task, distribute_tasks, execute_tasks
-from .traffic import record_interval
+from .traffic import record_awaited_job, record_job
 
 TASK_PASSAGE_COUNT = 500_000
 # While one task starts or ends, the others keep the group's nodes busy.
@@ -29,11 +29,16 @@ MAX_TASKS_PER_MACHINE = 8
 PROGRESS_INTERVAL_S = 15
 
 
-def plan_tasks(machine: Machine, shards: list[Any]) -> list[Task]:
-    """A group is the shards that have the same nodes, and a task is a range of its passages."""
+def find_groups(shards: list[Any]) -> dict[frozenset[str], list[int]]:
+    """A group is the shards that have the same nodes. Returns them by the names of those nodes."""
     groups = collections.defaultdict(list)
     for shard in shards:
         groups[frozenset(replica["node"] for replica in shard["replicas"])].append(shard["shard"])
+    return groups
+
+
+def plan_tasks(machine: Machine, groups: dict[frozenset[str], list[int]]) -> list[Task]:
+    """A task is a range of one group's passages."""
     tasks = []
     for group, members in enumerate(groups.values()):
         task_count = math.ceil(machine.count * len(members) / machine.shards / TASK_PASSAGE_COUNT)
@@ -111,7 +116,7 @@ def wait_for_layouts(machine: Machine, timeout_s: float | None = None, includes_
             machine.outages.record_probe(name, False)
             return machine.outages.is_lost(name)
         machine.outages.record_probe(name, True)
-        return not re.search(rf"\ndriftless_({gauges}) [1-9]", metrics)
+        return machine.record_host_progress(host, not re.search(rf"\ndriftless_({gauges}) [1-9]", metrics))
 
     def wait_for_host(host: str) -> None:
         machine.wait_until(lambda: has_built_layouts(host), f"{host} has built its layouts", 0.5, timeout_s)
@@ -132,19 +137,32 @@ def summarize_tasks(machine: Machine, tasks: list[Task], start_time: float) -> d
     }
 
 
+def find_finish_times(machine: Machine, groups: list[frozenset[str]], tasks: list[Task]) -> dict[str, float]:
+    """Returns the Unix time at which the last task of each node's groups finished."""
+    hosts = {machine.get_node_name(host): host for host in machine.node_hosts}
+    clock_offset_s = time.time() - time.monotonic()
+    return {
+        hosts[name]: (task.finish_time or 0) + clock_offset_s
+        for task in sorted(tasks, key=lambda task: task.finish_time or 0)
+        for name in groups[task.group]
+    }
+
+
 def direct_load(machine: Machine) -> None:
-    tasks = plan_tasks(machine, machine.wait_until_verified()["shards"])
+    groups = find_groups(machine.wait_until_verified()["shards"])
+    tasks = plan_tasks(machine, groups)
     start_unix_s, start_time = time.time(), time.monotonic()
     with record_progress(machine) as progress:
         distribute_tasks(machine, "load", tasks, TASKS_PER_GROUP)
     load_s = time.monotonic() - start_time
-    record_interval(machine, "load", start_unix_s, load_s)
+    record_job(machine, "load", start_unix_s, find_finish_times(machine, list(groups), tasks))
     result = {"passage_count": machine.count, "seconds": round(load_s, 1), "progress": progress}
     result |= summarize_tasks(machine, tasks, start_time)
     machine.write_result("load", result, is_printed=False)
     try:
         machine.wait_until_verified(machine.count)
         wait_for_layouts(machine, includes_words=True)
+        record_awaited_job(machine, "index", start_unix_s + load_s, machine.node_hosts)
         result["seconds_with_layouts"] = round(time.monotonic() - start_time, 1)
     except TimeoutError as error:
         result["failure"] = repr(error)  # Every passage is acknowledged, so the measurements can follow.

@@ -102,6 +102,7 @@ class Machine:
     rates: str
     target_rate: int
     fault_rate: int | None
+    fault_seconds: float | None
     write_burst_rate: int
     step_seconds: float
     storm_shards: int
@@ -113,6 +114,8 @@ class Machine:
     outages: Outages = field(default_factory=Outages)
     # On the control machine: the client hosts that get a share of the next run's searches.
     active_clients: list[str] = field(default_factory=list)
+    # On the control machine: the Unix time at which a wait last found each host's work unfinished.
+    unfinished_times: dict[str, float] = field(default_factory=dict)
 
     @property
     def result_directory(self) -> Path:
@@ -146,7 +149,17 @@ class Machine:
         state = fetch_json(self.cluster_url + "/v1/cluster")
         for node in state["nodes"]:
             self.outages.record_probe(node["name"], node["alive"])
+        replicas = [replica for shard in state["shards"] for replica in shard["replicas"]]
+        unverified_names = {replica["node"] for replica in replicas if replica["state"] != "verified"}
+        for host in self.node_hosts:
+            self.record_host_progress(host, self.get_node_name(host) not in unverified_names)
         return state
+
+    def record_host_progress(self, host: str, is_finished: bool) -> bool:
+        """Returns is_finished."""
+        if not is_finished:
+            self.unfinished_times[host] = time.time()
+        return is_finished
 
     def list_hosts(self) -> list[str]:
         return list(

@@ -8,7 +8,7 @@ from typing import Any
 
 from .deployment import start_servers
 from .machine import Machine, fetch_json
-from .phases import measure_storm
+from .phases import measure_storm, wait_for_restarted_node
 from .traffic import make_run_command, run_traffic, summarize_step
 
 
@@ -55,8 +55,7 @@ def restart_node(machine: Machine) -> None:
     start_time = time.time()
     machine.stop_process("node", signal.SIGTERM)
     start_servers(machine)
-    time.sleep(2)  # Exceeds the controller's failure timeout, so the state is not that of the old process.
-    machine.wait_until_verified()
+    wait_for_restarted_node(machine)
     machine.write_result(
         "restarted.signal", {"start_unix_s": start_time, "seconds": round(time.time() - start_time, 1)}
     )

@@ -18,6 +18,7 @@ from .traffic import (
     START_DELAY_S,
     make_run_command,
     publish_request,
+    record_awaited_job,
     run_traffic,
     serve_requests,
     summarize_step,
@@ -31,6 +32,10 @@ SATURATED_FULL_SHARE = 0.9
 BISECTION_COUNT = 2
 MIN_BISECTED_RATIO = 1.15
 MAX_HOLD_SECONDS = 1800
+
+
+def get_fault_step_count(machine: Machine) -> float:
+    return machine.fault_seconds / machine.step_seconds if machine.fault_seconds else FAULT_STEP_COUNT
 
 
 def measure_capacity(machine: Machine, phase: str, _rate: int) -> dict[str, Any]:
@@ -88,11 +93,12 @@ def measure_steady(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
 
 
 def measure_writes(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
+    step_count = get_fault_step_count(machine)
     burst = [
         f"--burst-rate={machine.write_burst_rate}",
-        f"--burst-duration={machine.step_seconds * FAULT_STEP_COUNT}",
+        f"--burst-duration={machine.step_seconds * step_count}",
     ]
-    return summarize_step(run_traffic(machine, phase, rate, FAULT_STEP_COUNT, None, *burst))
+    return summarize_step(run_traffic(machine, phase, rate, step_count, None, *burst))
 
 
 def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
@@ -139,6 +145,8 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
             send_faults(hold_repair_seconds=0)
         machine.wait_until_verified(timeout_s=get_timeout_s())
         unix_times["verified_s"] = time.time()
+        hosts = [host for host in machine.node_hosts if machine.get_node_name(host) in nodes]
+        record_awaited_job(machine, f"{phase}-repair", unix_times["injection_end_s"], hosts)
         time.sleep(machine.step_seconds / 4)  # Shows the return of the last replicas.
 
     def try_drifting_shards() -> None:
@@ -168,6 +176,11 @@ def measure_storm(machine: Machine, phase: str, rate: int) -> dict[str, Any]:
     )
 
 
+def wait_for_restarted_node(machine: Machine) -> None:
+    time.sleep(2)  # Exceeds the controller's failure timeout, so the state is not that of the old process.
+    machine.wait_until_verified()
+
+
 def run_with_fault(machine: Machine, phase: str, rate: float, gateway_hosts: list[str]) -> dict[str, Any]:
     """Signals when the fault is due, and fails unless its machine confirms it."""
     unix_times: dict[str, float] = {}
@@ -176,8 +189,13 @@ def run_with_fault(machine: Machine, phase: str, rate: float, gateway_hosts: lis
         machine.write_result(f"{phase}-start.signal", {"is_due": True}, is_printed=False)
         if phase in LOCAL_FAULTS:
             unix_times.update(machine.fetch_result(get_faulty_host(machine, phase), f"{phase}-fault.signal"))
+        if phase == "crash":
+            wait_for_restarted_node(machine)
+            unix_times["verified_s"] = time.time()
+            time.sleep(machine.step_seconds)  # Shows the node's first searches.
 
-    step = run_traffic(machine, phase, rate, FAULT_STEP_COUNT, start_fault, gateway_hosts=gateway_hosts)
+    step_count = get_fault_step_count(machine)
+    step = run_traffic(machine, phase, rate, step_count, start_fault, gateway_hosts=gateway_hosts)
     offsets = {name: round(unix_s - step["start_unix_s"], 1) for name, unix_s in unix_times.items()}
     return summarize_step(step) | offsets | {"start_unix_s": step["start_unix_s"]}
 
@@ -266,8 +284,9 @@ def wait_until_healthy(machine: Machine, timeout_s: float) -> None:
 
     def wait_for_sample(host: str) -> None:
         url = machine.get_url("gateway", host) + "/metrics"
+        pattern = r"\ndriftless_search_sample_loading [1-9]"
         machine.wait_until(
-            lambda: not re.search(r"\ndriftless_search_sample_loading [1-9]", fetch_text(url)),
+            lambda: machine.record_host_progress(host, not re.search(pattern, fetch_text(url))),
             f"{host} has loaded its sample",
             1,
             timeout_s,
@@ -279,6 +298,13 @@ def wait_until_healthy(machine: Machine, timeout_s: float) -> None:
     map_concurrently(wait_for_sample, machine.list_live_gateways())
 
 
+def record_start(machine: Machine) -> None:
+    """Records how long the servers, which this command has started on their data, took to become healthy."""
+    start_unix_s = time.time() - (time.monotonic() - machine.start_time)
+    record_awaited_job(machine, "start", start_unix_s, machine.node_hosts)
+    record_awaited_job(machine, "start-gateways", start_unix_s, machine.gateway_hosts)
+
+
 def send_phases(machine: Machine) -> None:
     """A phase that fails is reported, and does not cost the later ones their measurement."""
     rate = machine.fault_rate or machine.target_rate
@@ -286,10 +312,12 @@ def send_phases(machine: Machine) -> None:
     # The other machines may still be restarting their servers.
     ready_hosts = machine.fetch_available_results(machine.list_hosts(), "ready.signal")
     machine.active_clients[:] = [host for host in ready_hosts if host in machine.client_hosts]
-    for phase in machine.phases:
+    for index, phase in enumerate(machine.phases):
         result: dict[str, Any] = {}
         try:
             wait_until_healthy(machine, max(1, min(health_timeout_s, machine.get_remaining_seconds())))
+            if index == 0 and "start" in machine.steps and "load" not in machine.steps:
+                record_start(machine)
         except TimeoutError as error:
             result["unhealthy_at_start"] = repr(error)
             health_timeout_s = machine.step_seconds  # The cause probably persists.

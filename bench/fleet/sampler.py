@@ -16,41 +16,74 @@ from .machine import REQUEST_ERRORS, fetch_text, use_member_certificate
 
 SAMPLE_FILE_NAME = "usage-samples.jsonl"
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+SECTOR_BYTES = 512
 COUNTER_PATTERN = re.compile(r"^driftless_(\w+_(?:total|sum|count|bucket)(?:\{.*\})?) (\S+)$", re.MULTILINE)
 
 
-def read_machine_usage() -> dict[str, float]:
+def read_processor_usage() -> dict[str, float]:
     fields = map(int, Path("/proc/stat").read_text().split()[1:9])
-    user, nice, system, _, disk_wait, interrupt, soft_interrupt, steal = fields
-    interfaces = [
-        line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:] if "lo:" not in line
-    ]
+    user, nice, system, idle, disk_wait, interrupt, soft_interrupt, steal = fields
     return {
         "busy_cores": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_S,
         "disk_wait_cores": disk_wait / TICKS_PER_S,
         "stolen_cores": steal / TICKS_PER_S,
+        "idle_cores": idle / TICKS_PER_S,
+    }
+
+
+def read_network_usage() -> dict[str, float]:
+    """Takes the busiest interface, because a tunnel's traffic passes through two."""
+    interfaces = [
+        line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:] if "lo:" not in line
+    ]
+    return {
         "received_mb_per_s": max((int(interface[1]) for interface in interfaces), default=0) / 1e6,
         "sent_mb_per_s": max((int(interface[9]) for interface in interfaces), default=0) / 1e6,
     }
 
 
-def read_task_time(task_directory: Path) -> tuple[str, float]:
-    """Returns the name and the processor seconds of a process or thread."""
+def read_disk_usage() -> dict[str, float]:
+    """Covers the physical disks, and not the partitions and mappings on them."""
+    disks = [(path.parent / "stat").read_text().split() for path in Path("/sys/block").glob("*/device")]
+    return {
+        "disk_read_mb_per_s": sum(int(disk[2]) for disk in disks) * SECTOR_BYTES / 1e6,
+        "disk_written_mb_per_s": sum(int(disk[6]) for disk in disks) * SECTOR_BYTES / 1e6,
+        "busy_disks": sum(int(disk[9]) for disk in disks) / 1000,
+    }
+
+
+def time_speed_probe() -> float:
+    """Returns the processor milliseconds of a fixed computation, by which machines can be compared."""
+    start_s = time.thread_time()
+    sum(range(100_000))
+    return 1000 * (time.thread_time() - start_s)
+
+
+def read_task_times(task_directory: Path) -> tuple[str, list[float]]:
+    """Returns the name of a process or thread, and the user and system seconds of it and of its exited children."""
     head, _, tail = (task_directory / "stat").read_text().rpartition(")")
-    return head.partition("(")[2], sum(map(int, tail.split()[11:13])) / TICKS_PER_S
+    return head.partition("(")[2], [int(ticks) / TICKS_PER_S for ticks in tail.split()[11:15]]
 
 
-def read_process_times(data_directory: Path) -> dict[str, float]:
-    """Returns the seconds of each process, and of its threads as "process/thread name"."""
-    seconds: dict[str, float] = collections.defaultdict(float)
+def read_process_times(data_directory: Path) -> dict[str, dict[str, float]]:
+    """Returns groups of seconds, by process and by "process/thread name".
+
+    "processes" has the processor time, "kernel" its part in the kernel, and "run_queue" the wait for a core.
+    """
+    groups: dict[str, dict[str, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
     for path in data_directory.glob("*.pid"):
         with contextlib.suppress(OSError):
             process = Path("/proc", path.read_text())
-            seconds[path.stem] = read_task_time(process)[1]
+            _, seconds = read_task_times(process)
+            groups["processes"][path.stem] = sum(seconds)
+            groups["kernel"][path.stem] = seconds[1] + seconds[3]
             for thread in (process / "task").iterdir():
-                name, thread_s = read_task_time(thread)
-                seconds[f"{path.stem}/{name.rstrip('0123456789-')}"] += thread_s
-    return seconds
+                with contextlib.suppress(OSError):
+                    name, seconds = read_task_times(thread)
+                    name = f"{path.stem}/{name.rstrip('0123456789-')}"
+                    groups["processes"][name] += sum(seconds[:2])
+                    groups["run_queue"][name] += int((thread / "schedstat").read_text().split()[1]) / 1e9
+    return groups
 
 
 def main() -> None:
@@ -58,9 +91,12 @@ def main() -> None:
     if sys.argv[3]:
         use_member_certificate(Path(sys.argv[3]))
     os.nice(10)
+    probes = {"count": 0.0, "ms": 0.0}
     with open(data_directory / SAMPLE_FILE_NAME, "a") as output:
         while True:
-            groups = {"machine": read_machine_usage(), "processes": read_process_times(data_directory)}
+            probes = {"count": probes["count"] + 1, "ms": probes["ms"] + time_speed_probe()}
+            machine_usage = read_processor_usage() | read_network_usage() | read_disk_usage()
+            groups = {"machine": machine_usage, "speed_probe": probes, **read_process_times(data_directory)}
             unix_s = time.time()
             for role, _, url in (argument.partition("=") for argument in sys.argv[4:]):
                 with contextlib.suppress(*REQUEST_ERRORS):

@@ -31,13 +31,27 @@ def read_intervals(machine: Machine) -> dict[str, Any]:
     return {}
 
 
-def record_interval(machine: Machine, name: str, start_unix_s: float, duration_s: float) -> None:
-    interval = {
+def record_interval(
+    machine: Machine, name: str, start_unix_s: float, duration_s: float, **fields: object
+) -> None:
+    interval = fields | {
         "start_unix_s": start_unix_s,
         "duration_s": duration_s,
         "has_answers": (machine.result_directory / f"{name}-answers.json").exists(),
     }
     machine.write_result("intervals.signal", read_intervals(machine) | {name: interval}, is_printed=False)
+
+
+def record_job(machine: Machine, name: str, start_unix_s: float, finish_times: dict[str, float]) -> None:
+    """Records work that each host finishes at its own Unix time. The interval ends when 90% of the hosts have."""
+    seconds = {host: round(max(0, unix_s - start_unix_s), 1) for host, unix_s in finish_times.items()}
+    duration_s = sorted(seconds.values())[math.ceil(0.9 * len(seconds)) - 1]
+    record_interval(machine, name, start_unix_s, duration_s, finish_s_by_host=seconds)
+
+
+def record_awaited_job(machine: Machine, name: str, start_unix_s: float, hosts: list[str]) -> None:
+    """For work whose end the control machine has just waited for."""
+    record_job(machine, name, start_unix_s, {host: machine.unfinished_times.get(host, 0) for host in hosts})
 
 
 def summarize_step(step: dict[str, Any]) -> dict[str, Any]:

@@ -1,6 +1,7 @@
 """Turns the samples of every machine into the processor time and the stage times of each measured interval."""
 
 import collections
+import itertools
 import json
 import os
 import platform
@@ -21,6 +22,16 @@ def describe_machine() -> str:
     return f"{len(os.sched_getaffinity(0))} cores, {names[0] if names else platform.machine()}, Linux {platform.release()}"
 
 
+def compute_increases(samples: list[dict[str, Rates]]) -> dict[str, Rates]:
+    """Adds up the steps between consecutive samples, because the counters of a restarted process begin at 0."""
+    increases: dict[str, Rates] = collections.defaultdict(lambda: collections.defaultdict(float))
+    for before, after in itertools.pairwise(samples):
+        for group in before.keys() & after.keys():
+            for counter, value in after[group].items():
+                increases[group][counter] += max(0, value - before[group].get(counter, 0))
+    return increases
+
+
 def compute_rates(machine: Machine, intervals: dict[str, Any]) -> dict[str, dict[str, Rates]]:
     """Returns by how much each of this machine's counters rose per second, by interval and group."""
     lines = (machine.data_directory / SAMPLE_FILE_NAME).read_text().split("\n")[:-1]
@@ -33,14 +44,14 @@ def compute_rates(machine: Machine, intervals: dict[str, Any]) -> dict[str, dict
     for name, interval in intervals.items():
         start_s = find_nearest_time(interval["start_unix_s"])
         end_s = find_nearest_time(interval["start_unix_s"] + interval["duration_s"])
-        before, after = json.loads(samples[start_s]), json.loads(samples[end_s])
+        selected = [json.loads(groups) for unix_s, groups in samples.items() if start_s <= unix_s <= end_s]
         rates[name] = {
             group: {
                 counter: float(f"{increase / (end_s - start_s):.6g}")
-                for counter, value in after[group].items()
-                if (increase := value - before[group].get(counter, 0)) > 0
+                for counter, increase in increases.items()
+                if increase > 0
             }
-            for group in before.keys() & after.keys()
+            for group, increases in compute_increases(selected).items()
         }
     return rates
 
@@ -95,7 +106,7 @@ def summarize_interval(machine: Machine, rates_by_host: dict[str, dict[str, Rate
         "gateway_metrics": summarize_metrics(sum_rates(list_rates("gateway", machine.gateway_hosts))),
         "node_metrics": summarize_metrics(sum_rates(list_rates("node", machine.node_hosts))),
         "busy_and_stolen_cores_by_host": {
-            host: [round(rates["machine"].get(name, 0), 2) for name in ("busy_cores", "stolen_cores")]
+            host: [round(rates.get("machine", {}).get(name, 0), 2) for name in ("busy_cores", "stolen_cores")]
             for host, rates in rates_by_host.items()
         },
     }

@@ -1,6 +1,7 @@
 """bench/fleet runs unattended, with one loopback address for each machine."""
 
 import json
+import re
 import subprocess
 import sys
 
@@ -91,6 +92,25 @@ def test_measures_with_tls_and_api_keys(run_steps, read_result, tmp_path):
     assert read_result("usage")["intervals"]["steady-1"]["node_metrics"]
     audit_text = "".join(path.read_text() for path in (tmp_path / "127.0.0.1/data/gateway/audit").iterdir())
     assert '"fleet-' in audit_text and "/v1/search" in audit_text
+
+
+def test_tabulates_the_time_of_a_load_and_a_restart(run_steps, read_result, tmp_path):
+    assert run_steps("start", "load", "usage", "--run-name=first") == [0] * len(ROLES)
+    arguments = ["stop", "start", "measure", "usage", "--phases=storm", "--target-rate=100"]
+    assert run_steps(*arguments, "--run-name=second") == [0] * len(ROLES)
+    for run_name, job in [("first", "load"), ("second", "start"), ("second", "storm-repair")]:
+        interval = read_result(f"{run_name}/usage-by-host")["intervals"][job]
+        assert sorted(interval["finish_s_by_host"]) == NODE_HOSTS
+        assert 0 < interval["duration_s"] == max(interval["finish_s_by_host"].values())
+
+    directories = [tmp_path / "127.0.0.1/output" / run_name for run_name in ("first", "second")]
+    command = [sys.executable, "-m", "bench.fleet.time_table", *directories]
+    lines = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True, check=True).stdout
+    for interval_name in ("first/load", "second/start", "second/storm"):
+        rows = [line for line in lines.splitlines() if line.startswith(f"| {interval_name} |")]
+        shares = [[int(share) for share in re.findall(r"(\d+)%", row)] for row in rows]
+        # The nodes and the gateways each have a row of shares, and the finish times or the searches another.
+        assert sorted(map(sum, shares)) == pytest.approx([0, 100, 100], abs=3)
 
 
 def test_reports_failed_and_silent_clients(run_steps, read_result):
