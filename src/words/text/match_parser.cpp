@@ -1,13 +1,17 @@
 #include "words/text/match_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/spirit/home/x3.hpp>
 #include <charconv>
+#include <optional>
+#include <string>
 
 #include "common/text.h"
+#include "common/unicode.h"
 #include "words/text/phrase.h"
 #include "words/text/phrase_operators.h"
 
@@ -20,18 +24,11 @@ constexpr size_t kMaxQuotedBytes = 30;
 
 // Whether other research systems give the unquoted word a meaning that its reading as a term would ignore.
 bool has_foreign_syntax(std::string_view word) {
-  constexpr std::array<std::string_view, 7> kConnectors{"ADJ",   "ANDNOT", "BUT", "NEAR",
-                                                        "ONEAR", "WITHIN", "XOR"};
-  constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"-", "+", "!", "/", "w/", "W/", "<", ">", "[", "{",
-       // Dashes and minus signs, which word processors and input methods substitute for "-".
-       "\u2010", "\u2011", "\u2012", "\u2013", "\u2014", "\u2015", "\u2212", "\uFE63", "\uFF0D",
-       // Quotation marks that do not delimit a phrase.
-       "'", "\u00AB", "\u00BB", "\u2018", "\u2019", "\u201A", "\u201B", "\u201F", "\u2039", "\u203A",
-       "\u300C", "\u300E", "\uFF02", "\uFF07"});
-  if (word == "%" || word.find_first_of("|~^?") != std::string_view::npos ||
-      std::ranges::count(kConnectors, word.substr(0, word.find_last_not_of("0123456789") + 1)) != 0 ||
-      std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return word.starts_with(prefix); })) {
+  constexpr auto kConnectors =
+      std::to_array<std::string_view>({"ADJ", "AND/OR", "ANDNOT", "BUT", "NEAR", "ONEAR", "WITHIN", "XOR"});
+  if (word.find_first_of("|~^?") != std::string_view::npos || word.starts_with("w/") ||
+      word.starts_with("W/") ||
+      std::ranges::count(kConnectors, word.substr(0, word.find_last_not_of("0123456789") + 1)) != 0) {
     return true;
   }
   // A field name, as in client:acme, or a proximity connector without a space before it, as in rent/5.
@@ -47,6 +44,37 @@ bool has_foreign_syntax(std::string_view word) {
   return false;
 }
 
+// Returns a character that an unquoted word may not have, since it may be meant as a quotation mark, an
+// operator or a space. word has at least one character.
+std::optional<char32_t> find_unexpected_character(std::string_view word) {
+  std::u32string characters;
+  while (!word.empty()) {
+    const int32_t character = consume_code_point(word);
+    const utf8proc_category_t category = utf8proc_category(character);
+    if (character == U'\u200B' || (category >= UTF8PROC_CATEGORY_ZS && category <= UTF8PROC_CATEGORY_ZP)) {
+      return character;
+    }
+    characters += static_cast<char32_t>(character);
+  }
+  const auto is_word_or_currency = [](int32_t character) {
+    return is_word_character(character) || utf8proc_category(character) == UTF8PROC_CATEGORY_SC;
+  };
+  if (!is_word_or_currency(static_cast<int32_t>(characters.front())) &&
+      std::u32string_view(U"#§¶№").find(characters.front()) == std::u32string_view::npos) {
+    return characters.front();
+  }
+  const size_t last_index = characters.find_last_not_of(U"!*.,;'’");
+  const char32_t last = characters[last_index];
+  const bool is_unit = (last == U'%' || last == U'‰' || is_word_or_currency(static_cast<int32_t>(last))) &&
+                       last_index != 0 && characters[last_index - 1] >= U'0' &&
+                       characters[last_index - 1] <= U'9';
+  if (characters.find(U"..", last_index) != std::u32string::npos) {
+    return U'.';
+  }
+  return last_index == 0 || is_unit || is_word_character(static_cast<int32_t>(last)) ? std::nullopt
+                                                                                     : std::optional(last);
+}
+
 // Receives the parts of an expression in postfix order. Each part is a view of the text, and each method
 // returns false after an error.
 class ExpressionBuilder {
@@ -54,18 +82,25 @@ class ExpressionBuilder {
   explicit ExpressionBuilder(std::string_view text) : text_(text) {}
 
   bool add_word(std::string_view word) {
-    const std::string lowercase = absl::AsciiStrToLower(std::string(word));
-    if (lowercase == "and" || lowercase == "or" || lowercase == "not") {
-      return report_error(word.data(), "write a connector in capitals, or put the word in quotation marks");
+    const bool has_root_mark = find_truncation_mark(word) != std::string_view::npos;
+    const std::string letters = remove_punctuation(fold_text(word));
+    if ((letters == "and" || letters == "or" || letters == "not") && !has_root_mark) {
+      return report_error(word.data(),
+                          "write a connector in capitals between spaces, or put the word in quotation marks");
     }
     if (text_.substr(word.end() - text_.begin()).starts_with('(')) {
       return report_error(word.data(), "put a term that has parentheses in quotation marks");
     }
-    return add_phrase(word) &&
-           (!has_foreign_syntax(word) ||
-            report_error(
-                word.data(),
-                "write AND, OR or NOT, or /N between spaces, or put the term in double quotation marks"));
+    if (!add_phrase(word)) {
+      return false;
+    }
+    constexpr std::string_view kAdvice =
+        "write AND, OR or NOT, or /N between spaces, or put the term in double quotation marks";
+    if (const std::optional<char32_t> character = find_unexpected_character(word)) {
+      return report_error(word.data(),
+                          fmt::format("U+{:04X} is no operator: {}", uint32_t{*character}, kAdvice));
+    }
+    return !has_foreign_syntax(word) || report_error(word.data(), kAdvice);
   }
 
   bool add_phrase(std::string_view text) {

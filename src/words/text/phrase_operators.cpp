@@ -11,11 +11,6 @@
 namespace driftless {
 namespace {
 
-bool is_word_character(int32_t code_point) {
-  const utf8proc_category_t category = utf8proc_category(code_point);
-  return category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO;
-}
-
 bool has_lowercase_letter(std::string_view text) {
   while (!text.empty()) {
     if (utf8proc_category(consume_code_point(text)) == UTF8PROC_CATEGORY_LL) {
@@ -56,6 +51,11 @@ bool is_proximity_connector(std::string_view part) {
 }
 
 }  // namespace
+
+bool is_word_character(int32_t code_point) {
+  const utf8proc_category_t category = utf8proc_category(code_point);
+  return category >= UTF8PROC_CATEGORY_LU && category <= UTF8PROC_CATEGORY_NO;
+}
 
 std::optional<std::string_view> find_phrase_operator(std::string_view phrase) {
   const bool has_lowercase = has_lowercase_letter(phrase);

@@ -2,10 +2,14 @@
 // words.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
 namespace driftless {
+
+// True for a letter, a mark or a number.
+bool is_word_character(int32_t code_point);
 
 // Returns the first space-delimited part of phrase that has a wildcard ("root!", "root*", "wom?n"), or is a
 // proximity connector ("/5", "/s", "w/5", "+p", "word~2"). If phrase has a lowercase letter, "AND", "OR" and

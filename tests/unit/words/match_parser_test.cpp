@@ -97,6 +97,45 @@ TEST(MatchParserTest, refuses_the_syntax_of_other_systems_outside_quotation_mark
   EXPECT_TRUE(parse_match("but near NEARLY ADJUST and/or 24/7 95/46/EC A/S AT&T 10:30 buyer's §5 €5 5%"));
 }
 
+TEST(MatchParserTest, refuses_pasted_characters_that_resemble_its_syntax) {
+  for (const std::string_view term : {"``as",
+                                      "″as",
+                                      "〝as",
+                                      "❝as",
+                                      "´as",
+                                      "《as",
+                                      "【as",
+                                      "｢as",
+                                      "（fee",
+                                      "fee）",
+                                      "indemnif！",
+                                      "indemnif＊",
+                                      "indemnif…",
+                                      "indemnif...",
+                                      "indemnif$",
+                                      "∕5",
+                                      "／5",
+                                      "\\5",
+                                      "¬fee",
+                                      "⁃fee",
+                                      "➖fee",
+                                      "％",
+                                      "OR,",
+                                      "ＯＲ",
+                                      "AND/OR",
+                                      "\u200BOR",
+                                      "\uFEFFNOT",
+                                      "\u200ENOT",
+                                      "fee\u202FOR\u202Fcost",
+                                      "fee\u2009OR",
+                                      "fee\u200BOR"}) {
+    const Result<proto::TextExpression> expression = parse_match(fmt::format("rent {} tax", term));
+    EXPECT_THAT(expression ? "" : expression.error().message, HasSubstr("position 6,")) << term;
+  }
+  EXPECT_TRUE(
+      parse_match("Inc., buyers’ fee; indemnif!, not! 5€ 2.5‰ #4711 №7 $ 合同 co\u00ADoperate हिन्दी"));
+}
+
 TEST(MatchParserTest, refuses_an_expression_beyond_its_limits) {
   std::string match = "a";
   for (size_t count = 1; count < kMaxMatchTermCount; ++count) {
