@@ -47,3 +47,8 @@ The machine's load varied, so only the processor times compare. These are three 
 | Skip the round-trip check of short floats, for 1,000 hits | 3.3-4.8 ms | 3.4-4.3 ms, so it was dropped |
 
 A small TypeScript request costs three times the processor time of a Python one. None of that code is ours, and it was not profiled.
+
+## JSON Lines of which every line fails
+
+An array gets an error status then, and JSON Lines still get a 200. Release 0.2.0 documents that status, and `load` and the Python client read `errors` to name each
+line and to retry only those with a 429 or a 5xx. An error status would also depend on how a client divides its lines into requests. So only the manual changed.

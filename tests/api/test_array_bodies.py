@@ -52,6 +52,13 @@ def test_malformed_array_applies_nothing(client, path, id_suffix):
     assert client.get_passage("never" + id_suffix) is None
 
 
+def test_json_lines_list_their_errors_even_if_all_have_failed(client, path, id_suffix):
+    body = encode_json_lines([{"id": "never", "text": " "}, {"id": "b"}])
+    reply = client.send_request("POST", path, body).expect_json()
+    assert (reply["acknowledged"], [error["line"] for error in reply["errors"]]) == (0, [1, 2])
+    assert client.get_passage("never" + id_suffix) is None
+
+
 def test_request_without_an_acknowledged_write_fails(client, path, id_suffix):
     message = client.send_request("POST", path, [{"id": "never", "text": " "}, {"id": "b"}]).expect_error(400)
     assert "0 of 2 writes" in message and "write 1: text must not be blank" in message
