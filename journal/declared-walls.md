@@ -46,6 +46,29 @@ the gain from keeping a document on one shard, which was not measured by itself.
 fields took 4 ms. One that drops a wall field took 57 ms (one run), because it is tested against each condition on that field. An index over all
 conditions would have to be rebuilt or updated for each new key, and was not built.
 
-## What stays open
+## An edited file behind a later wall
 
-A renamed file under `--sync` is a new document with its declared metadata, so a wall that rests on a later update does not follow it.
+A directory has one `--metadata`, so every sync refused an edited file that an update had walled, and the only flag that ended the refusal lifted the wall.
+
+| Option | Outcome |
+|---|---|
+| Apply only the declared fields that have changed since the last load | Not built: after an update that opened a document, its next version would stay open although the source declares a wall. |
+| Keep the stored wall in every load | Not built: a value that someone types for one file would be ignored silently. |
+| Keep it for every line of a sync | Not built: a file that takes the name of a moved one would overwrite the only record of that move, and be hidden without a message. |
+| **Keep it in the sync's last pass, where the gateway would otherwise refuse** | Chosen. The moves are complete by then. The gateway tests the result against the stored and the declared metadata, so it is behind the walls of both. |
+
+A file that is renamed and edited while another takes its name still looks like an edit and a new file. The sync used to exit with 1 for the second, after it had loaded the first.
+
+## Attachments
+
+A wall on an e-mail's ID left its attachments visible. The manual advised a wall on `document_source` instead, which a rename lifted; that now counts as a wall on the ID.
+
+| Option | Outcome |
+|---|---|
+| Let `document=X` match the IDs that start with `X/` | Not built: `lease` and `lease/annex` may be unrelated, and released walls would change. |
+| Let every filter match the attachments | Not built: a count by document would disagree with its own filter, and a delete by ID would need all shards. |
+| Refuse or expand a new wall that names an e-mail | Not built: a wall may precede the load, as the remedy for a moved file requires. |
+| **An attachment declares its name, from which walls derive its e-mail's ID** | Chosen. It uses the attributes that only walls test, and changes no stored format. |
+
+A privileged cover letter may have open attachments, so an update or a delete of the e-mail alone stays possible, with a confirmation. One by a single ID reads its
+document first, and asks the other shards only if the digest counts several documents.

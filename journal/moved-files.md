@@ -56,7 +56,7 @@ A sync of 30,000 unchanged files in 400 shards, one with a later wall, took 6.6,
 The listing grows with the source, so a small load without `--sync` into a source of millions takes as long as a sync's listing. So does the check for a walled key, within one request.
 
 The whole load stops, and not only its new files, because a renamed file can also take the name of an open document. A file that is edited in place does not
-stop it: the gateway refuses that one amendment. A walled key cannot be told which hidden documents exist, so it is refused for the whole source.
+stop it, and [keeps its wall](declared-walls.md#an-edited-file-behind-a-later-wall). A walled key cannot be told which hidden documents exist, so it is refused for the whole source.
 
 Not covered, by design: a file outside the source, such as one that is itself an argument, and a file that is renamed and edited while a new file takes its
 name. Both look exactly like a copy. Checking the sources of all directories above an argument would list 30 million documents for each single file.
@@ -96,4 +96,9 @@ fields, so the wall no longer counted as a later one, although the document stay
 | Let the restore look for the backup's digests among the live documents | Not built: a query of all shards for each restored document. |
 | **The sync clears the old document's digest before it deletes it** | Chosen. The restore already withholds what was deleted with other metadata. It costs one update for 500 moved documents. |
 
-A file that is renamed and edited is a new document, so its earlier version still returns.
+That first covered only moves. A file that was renamed and edited still returned, and so did any old ID in a load of an export. Nothing links an edited file to its old
+document, so a sync now clears the digest of every document that it deletes, and the list of moved IDs is gone. The cost is that undoing a sync's deletes needs
+`--allow-wall-removal`, and that each deleted passage is rewritten once.
+
+For an export, the shard applies the restore's test to a put with `Wall-Removal: strict` that has `document_digest` and whose document is absent. Testing every put was rejected:
+a passage file that is corrected and loaded again after a delete would be refused. The first passage decides for all, since an amendment deletes the later ones with the older metadata.

@@ -20,15 +20,29 @@ std::string hash_name(std::string_view folded_name) {
   return fmt::format("{:04x}", hash_bytes(folded_name) & 0xffff);
 }
 
+std::string format_entry(std::string_view name, const boost::json::value& value) {
+  return fmt::format("{}{:08x}", hash_name(fold_field_name(name)),
+                     hash_bytes(format_json(value), hash_bytes(name)) & 0xffff'ffff);
+}
+
 std::set<std::string> list_entries(std::string_view metadata) {
   std::set<std::string> entries;
   for (const auto& [name, value] : parse_metadata(metadata)) {
     if (!value.is_null() && !is_load_field(name) && name != kDocumentField) {
-      entries.insert(fmt::format("{}{:08x}", hash_name(fold_field_name(name)),
-                                 hash_bytes(format_json(value), hash_bytes(name)) & 0xffff'ffff));
+      entries.insert(format_entry(name, value));
     }
   }
   return entries;
+}
+
+// Whether an entry of part, a result of find_declared_fields(), starts with prefix.
+bool has_entry(std::string_view part, std::string_view prefix) {
+  for (size_t offset = 1; offset < part.size(); offset += kEntryDigitCount) {
+    if (part.substr(offset).starts_with(prefix)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -61,6 +75,21 @@ bool has_changed_wall_field(std::string_view digest, std::string_view metadata,
       return entry.starts_with(hash_name(folded_name));
     });
   });
+}
+
+std::string remove_recorded_wall_fields(std::string_view digest, std::string_view metadata,
+                                        const WallFields& wall_fields) {
+  const std::string_view part = find_declared_fields(digest);
+  boost::json::object other_fields;
+  for (const auto& [name, value] : parse_metadata(metadata)) {
+    const std::string folded_name = fold_field_name(name);
+    const bool is_recorded = value.is_null() ? !has_entry(part, hash_name(folded_name))
+                                             : has_entry(part, format_entry(name, value));
+    if (part.empty() || !is_recorded || !wall_fields || !wall_fields->contains(folded_name)) {
+      other_fields[name] = value;
+    }
+  }
+  return format_json(other_fields);
 }
 
 }  // namespace driftless

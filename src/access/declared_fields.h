@@ -20,4 +20,9 @@ std::string_view find_declared_fields(std::string_view digest);
 bool has_changed_wall_field(std::string_view digest, std::string_view metadata,
                             const WallFields& wall_fields);
 
+// Returns metadata without the wall fields whose values digest records, so that an amendment keeps their
+// stored values. Null counts as recorded if digest has no value of that field.
+std::string remove_recorded_wall_fields(std::string_view digest, std::string_view metadata,
+                                        const WallFields& wall_fields);
+
 }  // namespace driftless

@@ -6,6 +6,7 @@
 #include "common/unicode.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
+#include "schema/schema.h"
 
 namespace driftless {
 namespace {
@@ -50,10 +51,23 @@ std::string describe_missing_fields(std::string_view reason, const std::set<std:
       reason, fmt::join(fields, ", "), *fields.begin());
 }
 
-Status check_required_fields(std::string_view line_metadata, std::span<const std::string> required_fields) {
+Status check_declared_fields(std::string_view line_metadata, const Schema& schema) {
+  if (schema.get_declarations().empty()) {
+    return {};
+  }
+  const std::vector<std::string> required_fields = schema.list_required_fields();
   std::set<std::string> missing_fields(required_fields.begin(), required_fields.end());
-  for (const auto& member : parse_metadata(required_fields.empty() ? "" : line_metadata)) {
+  const json::object metadata = parse_metadata(line_metadata);
+  for (const auto& member : metadata) {
     missing_fields.erase(normalize_text(member.key()));
+    if (const FieldDeclaration* similar = schema.find_other_spelling(member.key());
+        similar != nullptr && !metadata.contains(similar->field)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the field \"{}\" is another spelling of the declared field \"{}\", whose filters would "
+          "miss it: rename it, or declare it too",
+          abbreviate_text(member.key(), 80), similar->field);
+    }
   }
   return missing_fields.empty() ? Status()
                                 : make_error(ErrorCode::kInvalidArgument, "{}",

@@ -12,6 +12,8 @@
 
 namespace driftless {
 
+class Schema;
+
 // A stored document, or the lack of one. Metadata has the form of Passage::metadata.
 struct StoredDocument {
   std::string_view id;
@@ -28,10 +30,10 @@ size_t find_target_index(std::string_view line_metadata, std::span<const StoredD
 // Returns the refusal of a file that does not name fields. reason continues "each field that".
 std::string describe_missing_fields(std::string_view reason, const std::set<std::string>& fields);
 
-// Fails with kInvalidArgument unless a file's line names each of required_fields, which are in NFC. The value
-// that an amendment would keep does not count, because its path may now hold another contract.
-[[nodiscard]] Status check_required_fields(std::string_view line_metadata,
-                                           std::span<const std::string> required_fields);
+// Fails with kInvalidArgument unless a file's line names each required field. The value that an amendment
+// would keep does not count, because its path may now hold another contract. Also fails if the line names a
+// declared field in another spelling, which filters on that field would miss.
+[[nodiscard]] Status check_declared_fields(std::string_view line_metadata, const Schema& schema);
 
 // Whether the result of check_same_file depends on has_same_text.
 bool needs_text_comparison(const StoredDocument& target);

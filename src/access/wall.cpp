@@ -4,7 +4,9 @@
 
 #include "common/hash.h"
 #include "common/json.h"
+#include "common/passages/document_id.h"
 #include "common/unicode.h"
+#include "schema/document_source.h"
 #include "schema/passage.h"
 
 namespace driftless {
@@ -21,6 +23,9 @@ std::set<std::string> list_changed_names(const WallFieldChange& change) {
       if (const json::value* other_value = other->if_contains(name);
           other_value == nullptr || *other_value != value) {
         folded_names.insert(fold_field_name(name));
+        if (name == kAttachmentField) {
+          folded_names.emplace(kDocumentField);
+        }
       }
     }
   }

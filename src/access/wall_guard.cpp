@@ -5,6 +5,7 @@
 #include "access/wall_expansion.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "schema/document_source.h"
 #include "schema/passage.h"
 
 namespace driftless {
@@ -17,6 +18,9 @@ WallFields collect_wall_fields(const AllWalls& walls) {
   WallFields fields = walls.key_walls->get_folded_names();
   for (const auto& [field, count] : walls.named_walls->get_fields()) {
     fields->insert(fold_field_name(field.name));
+  }
+  if (fields->contains(std::string(kDocumentField))) {
+    fields->insert(fold_field_name(kAttachmentField));
   }
   return fields;
 }
@@ -109,6 +113,7 @@ Status WallGuard::check_file_fields(std::string_view line_metadata) const {
   }
   boost::json::object metadata = parse_metadata(line_metadata);
   metadata[kDocumentField] = nullptr;
+  metadata[kAttachmentField] = nullptr;
   std::set<std::string> missing_names;
   std::set<WallField> fields = walls_.key_walls->get_fields();
   for (const auto& [field, count] : walls_.named_walls->get_fields()) {
@@ -217,10 +222,11 @@ Status WallGuard::check_current_walls(const AllWalls& current, bool replaces_met
 Error make_wall_removal_error(std::string_view field) {
   return {
       ErrorCode::kConflict,
-      fmt::format("metadata omits or changes {} by which a wall may hide the stored passage: repeat the "
+      fmt::format("metadata omits or changes {} by which a wall may hide the stored {}passage: repeat the "
                   "stored value to keep it hidden, or lift the wall with --allow-wall-removal or the "
                   "header Wall-Removal: allow",
-                  field.empty() ? "a field" : fmt::format("the field \"{}\",", abbreviate_text(field, 80)))};
+                  field.empty() ? "a field" : fmt::format("the field \"{}\",", abbreviate_text(field, 80)),
+                  field.empty() ? "or deleted " : "")};
 }
 
 }  // namespace driftless

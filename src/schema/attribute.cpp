@@ -8,6 +8,8 @@
 #include "common/unicode.h"
 #include "schema/amount.h"
 #include "schema/attribute_layout.h"
+#include "schema/document_attributes.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {
@@ -55,6 +57,23 @@ void append_attributes(std::vector<std::string>& attributes, const json::value& 
   }
 }
 
+// See document_attributes.h.
+void append_email_attributes(std::vector<std::string>& attributes, const json::value& document,
+                             const json::object& metadata) {
+  const json::value* attachment = metadata.if_contains(kAttachmentField);
+  if (attachment == nullptr || !attachment->is_string() || !document.is_string()) {
+    return;
+  }
+  const std::string_view id = document.get_string();
+  const std::string suffix = '/' + std::string(attachment->get_string());
+  for (size_t end_offset = id.ends_with(suffix) ? id.size() - suffix.size() : std::string_view::npos;
+       end_offset != std::string_view::npos; end_offset = id.find('/', end_offset + 1)) {
+    const json::value email_id(id.substr(0, end_offset));
+    attributes.push_back(kStoredDocumentPrefix +
+                         make_spelling_attribute(Scalar(email_id, /*is_identifier=*/true), std::nullopt));
+  }
+}
+
 struct EncodedMember {
   std::string field;  // From encode_field().
   size_t index = 0;   // In the JSON object.
@@ -97,6 +116,9 @@ std::vector<FieldAttributes> extract_attributes(std::string_view metadata) {
     for (const json::value& element : view_elements(object->get_object().begin()[index].value())) {
       if (!element.is_null()) {
         append_attributes(fields.back().attributes, element, is_identifier_field(name));
+      }
+      if (is_identifier_field(name)) {
+        append_email_attributes(fields.back().attributes, element, object->get_object());
       }
     }
   }

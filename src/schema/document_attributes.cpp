@@ -38,12 +38,15 @@ std::vector<FieldAttributes> extract_passage_attributes(std::string_view passage
     stored = fields.insert(stored, FieldAttributes{from_id.field});
   }
   for (std::string& attribute : stored->attributes) {
-    attribute.insert(attribute.begin(), kStoredDocumentPrefix);
+    if (!attribute.starts_with(kStoredDocumentPrefix)) {
+      attribute.insert(attribute.begin(), kStoredDocumentPrefix);
+    }
   }
   for (const std::string& attribute : from_id.attributes) {
     stored->attributes.push_back(kDocumentIdPrefix + attribute);
   }
   std::ranges::sort(stored->attributes);
+  stored->attributes.erase(std::ranges::unique(stored->attributes).begin(), stored->attributes.end());
   return fields;
 }
 

@@ -2,6 +2,7 @@
 // has stored in that field. A wall tests the stored value, so that it hides what it was created to hide.
 //
 // Where the two values differ, the passage has the attributes of both, each behind a prefix for its origin.
+// An attachment also has the IDs of its e-mails behind kStoredDocumentPrefix, so that only walls test them.
 #pragma once
 
 #include "schema/attribute.h"

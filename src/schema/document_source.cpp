@@ -4,11 +4,22 @@
 #include "schema/passage.h"
 
 namespace driftless {
+namespace {
+
+std::string find_string(std::string_view metadata, std::string_view field) {
+  const boost::json::object fields = parse_metadata(metadata);
+  const boost::json::value* value = fields.if_contains(field);
+  return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
+}
+
+}  // namespace
 
 std::string find_document_source(std::string_view metadata) {
-  const boost::json::object fields = parse_metadata(metadata);
-  const boost::json::value* source = fields.if_contains(kSourceField);
-  return source != nullptr && source->is_string() ? std::string(source->get_string()) : "";
+  return find_string(metadata, kSourceField);
+}
+
+std::string find_document_digest(std::string_view metadata) {
+  return find_string(metadata, kDigestField);
 }
 
 }  // namespace driftless

@@ -12,15 +12,21 @@ inline constexpr std::string_view kSourceField = "document_source";
 inline constexpr std::string_view kLoadField = "document_load";
 // A digest of what that load gave the document.
 inline constexpr std::string_view kDigestField = "document_digest";
+// Only an attachment has it: what its ID has after that of the outermost e-mail and a "/".
+inline constexpr std::string_view kAttachmentField = "document_attachment";
 
 inline bool is_load_field(std::string_view field) {
-  return field == kSourceField || field == kLoadField || field == kDigestField;
+  return field == kSourceField || field == kLoadField || field == kDigestField || field == kAttachmentField;
 }
 
 // With the value "allow", a file may amend a document that has another source, or none.
 inline constexpr std::string_view kSourceChangeHeader = "Source-Change";
 
-// metadata has the form of Passage::metadata. Returns an empty string if it has no source.
+// With the value "keep", a file that would lift a later wall keeps the stored values of that wall's fields.
+inline constexpr std::string_view kLaterWallsHeader = "Later-Walls";
+
+// metadata has the form of Passage::metadata. Both return an empty string if it has no such string.
 std::string find_document_source(std::string_view metadata);
+std::string find_document_digest(std::string_view metadata);
 
 }  // namespace driftless

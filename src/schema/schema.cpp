@@ -76,6 +76,7 @@ json::object format_declaration(const FieldDeclaration& declaration) {
 Schema::Schema(uint64_t version, std::vector<FieldDeclaration> declarations) : version_(version) {
   for (FieldDeclaration& declaration : declarations) {
     std::string field = declaration.field;
+    fields_by_folded_name_.try_emplace(remove_punctuation(fold_text(field)), field);
     declarations_.insert_or_assign(std::move(field), std::move(declaration));
   }
 }
@@ -83,6 +84,13 @@ Schema::Schema(uint64_t version, std::vector<FieldDeclaration> declarations) : v
 const FieldDeclaration* Schema::find_declaration(std::string_view field) const {
   const auto found = declarations_.empty() ? declarations_.end() : declarations_.find(normalize_text(field));
   return found == declarations_.end() ? nullptr : &found->second;
+}
+
+const FieldDeclaration* Schema::find_other_spelling(std::string_view field) const {
+  const auto found = fields_by_folded_name_.find(remove_punctuation(fold_text(field)));
+  return found == fields_by_folded_name_.end() || find_declaration(field) != nullptr
+             ? nullptr
+             : &declarations_.at(found->second);
 }
 
 const FieldType& Schema::get_type(std::string_view field) const {

@@ -46,6 +46,9 @@ class Schema {
   // Both take a name in any Unicode form.
   const FieldDeclaration* find_declaration(std::string_view field) const;
   const FieldType& get_type(std::string_view field) const;
+  // Returns a declaration whose name differs from the undeclared field only in case, spaces or punctuation,
+  // or null.
+  const FieldDeclaration* find_other_spelling(std::string_view field) const;
   std::vector<std::string> list_required_fields() const;
 
   // Fails with kInvalidArgument if a value does not fit its field, or a required field is not named. Null
@@ -61,6 +64,7 @@ class Schema {
 
   uint64_t version_ = 0;
   std::map<std::string, FieldDeclaration, std::less<>> declarations_;
+  std::map<std::string, std::string> fields_by_folded_name_;
 };
 
 using SchemaPointer = std::shared_ptr<const Schema>;

@@ -79,12 +79,6 @@ def test_reload_lifts_a_later_wall_only_with_the_flag(workspace, walled_secret, 
     assert workspace.count_passages(walled_secret) == 6
 
 
-def test_sync_keeps_a_later_wall(workspace, walled_secret):
-    assert "1 documents unchanged" in workspace.load_files("room", "--sync", access="open").stdout
-    workspace.write_file("room/merger.txt", "Amended.")
-    assert "--allow-wall-removal" in workspace.expect_refusal("room", "--sync", access="open")
-
-
 def test_sync_by_a_walled_key_deletes_no_hidden_document(workspace, walled_secret):
     (workspace.directory / "room/merger.txt").unlink()
     workspace.write_file("room/notes.txt", "Notes.")
@@ -103,14 +97,16 @@ def test_json_lines_of_documents_lift_no_later_wall(workspace, walled_secret):
 
 @pytest.mark.parametrize("amended_text", [CONTRACT, "Shortened."], ids=["same", "shortened"])
 def test_files_of_a_backup_lift_a_later_wall_only_with_the_flag(workspace, amended_text):
+    # The cluster remembers the metadata with which other tests have deleted an ID.
+    lease_id = f"lease-{len(amended_text)}.txt"
     workspace.write_file("merger.txt", CONTRACT)
-    workspace.write_file("lease.txt", "Rent is due monthly.")
-    workspace.load_files("merger.txt", "lease.txt", matter="general")
+    workspace.write_file(lease_id, "Rent is due monthly.")
+    workspace.load_files("merger.txt", lease_id, matter="general")
     workspace.run_command("backup", "backup")
     workspace.write_file("merger.txt", amended_text)
     workspace.load_files("merger.txt", matter="restricted")
     secret = workspace.create_key("read", matter="restricted")
-    workspace.run_command("delete", "--filter", "document=lease.txt")
+    workspace.run_command("delete", "--filter", f"document={lease_id}")
     arguments = ["load", "--date-order", "keep", *workspace.directory.glob("backup/passages-*")]
     result = workspace.run_command(*arguments, check=False)
     assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
@@ -214,3 +210,27 @@ def test_wall_warns_if_its_filter_matches_nothing(workspace):
         )
         workspace.run_command("wall", "delete", "lease")
         assert ("matches no stored passage" in result.stderr) == has_warning
+
+
+@pytest.mark.parametrize("column", ["Signed", "SIGNED_"])
+def test_file_does_not_name_a_declared_field_in_another_spelling(workspace, request, column):
+    workspace.run_command("schema", "set", "signed", "--type=date")
+    request.addfinalizer(lambda: workspace.run_command("schema", "remove", "signed"))
+    workspace.write_file("lease.txt", "Rent is due monthly.")
+    workspace.write_file("list.csv", f"path,{column}\nlease.txt,2024-03-01\n")
+    message = workspace.expect_refusal("--manifest", "list.csv")
+    assert f'"{column}"' in message and '"signed"' in message
+    workspace.run_command("schema", "set", column, "--type=keyword")
+    request.addfinalizer(lambda: workspace.run_command("schema", "remove", column))
+    workspace.load_files("--manifest", "list.csv")
+
+
+def test_wall_warns_of_other_spellings_and_unknown_keys(workspace, request):
+    workspace.write_document("a", "The first lease.", client="Müller GmbH")
+    workspace.write_document("b", "The second lease.", client="Müller\u00a0GmbH")
+    request.addfinalizer(lambda: workspace.run_command("wall", "delete", "conflict"))
+    arguments = ("wall", "set", "conflict")
+    warnings = workspace.run_command(*arguments, "--filter=client=Müller GmbH", "--deny=key:Root").stderr
+    assert "1 passages" in warnings and "--any-spelling" in warnings and "key:Root" in warnings
+    result = workspace.run_command(*arguments, "--any-spelling=client=Müller GmbH", "--allow-only=key:root")
+    assert result.stderr == ""

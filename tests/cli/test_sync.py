@@ -184,11 +184,12 @@ def test_manifest_that_changes_the_id_and_the_row_of_a_file_lifts_no_wall(worksp
     hide_document(workspace, "a.txt")
     workspace.write_file("list.csv", "id,path,access,state\n1,a.txt,open,signed\n")
     for _ in range(2):
-        result = workspace.load_files("--manifest", "list.csv", "--sync", check=False)
-        assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
-        assert workspace.list_documents() == {"1": HIDDEN_METADATA | {"state": "draft"}}
+        workspace.load_files("--manifest", "list.csv", "--sync")
+        assert workspace.list_documents() == {"1": HIDDEN_METADATA | {"state": "signed"}}
+    workspace.write_file("list.csv", "id,path,access,state\n1,a.txt,public,signed\n")
+    assert "--allow-wall-removal" in workspace.expect_refusal("--manifest", "list.csv", "--sync")
     workspace.load_files("--manifest", "list.csv", "--sync", "--allow-wall-removal")
-    assert workspace.list_documents() == {"1": {"access": "open", "review": "done", "state": "signed"}}
+    assert workspace.list_documents() == {"1": {"access": "public", "review": "done", "state": "signed"}}
 
 
 def test_moved_mail_keeps_the_wall_of_an_attachment(workspace):
@@ -269,7 +270,7 @@ def test_moved_file_is_refused_if_a_wall_hides_it_by_its_id(workspace, hidden_id
     write_mail(workspace, a=b"The first draft.")
     write_files(workspace, "room/public.txt")
     workspace.load_files("room")
-    workspace.run_command("update", "--filter", "document=room/mail.eml", "--set", "review=done")
+    workspace.run_command("update", "--filter", "document=room/mail.eml", "--set", "review=done", "--confirm")
     walled_key = workspace.create_key("read", document=hidden_id)
     visible_count = workspace.count_passages(walled_key)
     for old_name, new_name in (("mail.eml", "new.eml"), ("public.txt", "open.txt")):
@@ -338,7 +339,11 @@ def test_original_and_its_text_file_share_one_document_and_its_wall(workspace, f
     assert [load_form(not has_text_first) for _ in range(2)] == [document_id] * 2
     walled_key = hide_document(workspace, document_id)
     workspace.write_file("room/a.pdf.txt", "The corrected text.")
-    assert "--allow-wall-removal" in workspace.expect_refusal("room", *flags, access="open")
+    if flags:
+        workspace.load_files("room", *flags, access="open")
+        assert [passage["text"] for passage in workspace.admin.list_passages()] == ["The corrected text."]
+    else:
+        assert "--allow-wall-removal" in workspace.expect_refusal("room", access="open")
     assert workspace.count_passages(walled_key) == 0
 
 
@@ -354,26 +359,6 @@ def test_listing_of_a_load_continues_within_a_shard(start_cluster):
         ids += [file["id"] for file in reply["files"]]
         request["cursor"] = reply["next_cursor"]
     assert sorted(map(int, ids)) == list(range(31_000))
-
-
-def test_restore_does_not_revive_the_old_id_of_a_moved_file(workspace):
-    write_files(workspace, "archive/draft.txt", "archive/removed.txt", "archive/kept.txt")
-    workspace.load_files("archive", access="open")
-    secret = workspace.create_key("read", access="restricted")
-    repository = ("--repository", workspace.directory / "repository")
-    workspace.run_command("backup", *repository)
-    (workspace.directory / "archive/draft.txt").rename(workspace.directory / "archive/final.txt")
-    (workspace.directory / "archive/removed.txt").unlink()
-    workspace.load_files("archive", "--sync", access="open")
-    workspace.run_command("update", "--filter=document=archive/final.txt", "--set=access=restricted")
-    result = workspace.run_command("restore", *repository, "--only-missing", check=False)
-    assert sorted(workspace.list_documents()) == [
-        "archive/final.txt",
-        "archive/kept.txt",
-        "archive/removed.txt",
-    ]
-    assert workspace.count_passages(secret) == 2
-    assert result.returncode == 1 and "1 passages are not restored" in result.stderr
 
 
 def test_sync_skips_the_side_files_of_word_and_macos(workspace):

@@ -1,10 +1,13 @@
 #include <CLI/CLI.hpp>
+#include <algorithm>
 
 #include "cli/admin/security_commands.h"
 #include "cli/client/client_options.h"
 #include "cli/client/filter_expression.h"
 #include "cli/standard_streams.h"
+#include "common/passages/document_id.h"
 #include "query/filter.h"
+#include "query/filter_binding.h"
 #include "schema/line_reader.h"
 
 namespace driftless {
@@ -21,13 +24,49 @@ struct WallOptions {
   std::filesystem::path path;
 };
 
+// A wall must not wait long for its warnings.
+constexpr std::chrono::seconds kWarningTimeout{2};
+
+Result<int64_t> count_matches(GatewayClient& client, const json::value& filter) {
+  return client
+      .request_json({"POST", "/v1/count", format_json(json::object{{"filter", filter}})}, kWarningTimeout)
+      .map([](const json::object& reply) { return reply.at("count").as_int64(); });
+}
+
 // Catches a misspelled value. It is no error, since a wall may precede the passages that it hides.
-void warn_of_unmatched_filter(GatewayClient& client, const json::value& filter) {
-  constexpr std::chrono::seconds kCountTimeout{2};
-  const Result<json::object> reply = client.request_json(
-      {"POST", "/v1/count", format_json(json::object{{"filter", filter}})}, kCountTimeout);
-  if (reply && reply->at("count") == 0) {
+void warn_of_unmatched_values(GatewayClient& client, const json::value& filter) {
+  const Result<int64_t> count = count_matches(client, filter);
+  if (count == 0) {
     print_diagnostic("warning: the wall's filter {} matches no stored passage\n", format_json(filter));
+  }
+  json::value folded_filter = filter;
+  visit_conditions(folded_filter, [](std::string_view field, json::value& operand) {
+    if (json::object& operators = expand_operators(operand);
+        field != kDocumentField && operators.contains("any_of")) {
+      json::value values = std::move(operators.at("any_of"));
+      operators.erase("any_of");
+      operators[kAnySpellingOperator] = std::move(values);
+    }
+  });
+  const int64_t other_count = count ? count_matches(client, folded_filter).value_or(0) - *count : 0;
+  if (other_count > 0) {
+    print_diagnostic(
+        "warning: the wall leaves out {} passages that spell its value differently: use --any-spelling\n",
+        other_count);
+  }
+}
+
+// That is no error either, since a wall may precede its keys.
+void warn_of_unknown_keys(GatewayClient& client, const json::array& principals) {
+  const Result<json::object> reply = client.request_json({.target = "/v1/keys"}, kWarningTimeout);
+  for (const json::value& principal : principals) {
+    const std::string_view name = principal.as_string();
+    if (reply && name.starts_with("key:") &&
+        std::ranges::none_of(reply->at("keys").as_array(), [&](const json::value& key) {
+          return key.at("name").as_string() == name.substr(name.find(':') + 1);
+        })) {
+      print_diagnostic("warning: the wall names {}, but no key has that name\n", make_printable(name));
+    }
   }
 }
 
@@ -55,7 +94,8 @@ Status set_wall(GatewayClient& client, const WallOptions& options) {
   if (!denied->empty()) {
     definition["deny"] = *denied;
   }
-  warn_of_unmatched_filter(client, definition.at("filter"));
+  warn_of_unmatched_values(client, definition.at("filter"));
+  warn_of_unknown_keys(client, allowed->empty() ? *denied : *allowed);
   return client.request_json({"PUT", "/v1/walls/" + encode_percent(options.name), format_json(definition)})
       .map(warn_of_unconfirmed_gateways);
 }

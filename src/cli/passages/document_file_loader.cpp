@@ -6,6 +6,7 @@
 #include "cli/passages/document_adoption.h"
 #include "cli/passages/document_ids.h"
 #include "cli/passages/file_digest.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kFilesPerGroup = 500;
 // Lets the other cores continue beside a slow file, and bounds the memory of converted files.
 constexpr size_t kPendingFilesPerCore = 16;
+constexpr std::string_view kPossibleMoveReason = "not loaded, because a file that may have moved was refused";
 
 std::vector<std::string> list_possible_ids(const InputFile& file) {
   return file.id.empty() ? list_path_spellings(file.path) : std::vector{file.id};
@@ -84,6 +86,9 @@ Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
     DRIFTLESS_RETURN_IF_ERROR(documents);
     for (const StoredFile& document : documents->later_wall_documents) {
       if (!may_remove_walls_) {
+        if (!document.has_wall_on_id) {
+          later_wall_ids_.insert(document.id);
+        }
         // Only a sync has to name all files of its source. A declared ID does not say where its file is.
         const bool has_declared_id = document.digest.find(kDeclaredIdMark) != std::string::npos;
         check.add_document(document,
@@ -114,7 +119,8 @@ Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
 }
 
 Status DocumentFileLoader::survey_files(std::span<const InputFile> files, LostFileCheck& check) {
-  return read_files(
+  std::vector<std::pair<const InputFile*, FileSurvey>> changes;
+  DRIFTLESS_RETURN_IF_ERROR(read_files(
       files,
       [&](FileTask& task) {
         task.is_survey = true;
@@ -126,9 +132,19 @@ Status DocumentFileLoader::survey_files(std::span<const InputFile> files, LostFi
           unmoved_ids_.push_back(std::move(result.unmoved_id));
           complete_file(file, std::move(result));
         } else if (changed_files_) {
-          changed_files_->push_back(file);
+          changes.emplace_back(&file, std::move(result.survey));
         }
-      });
+      }));
+  for (const auto& [file, survey] : changes) {
+    const bool keeps_wall = check.has_stayed(survey.id);
+    if (changed_files_) {
+      (keeps_wall ? walled_files_ : *changed_files_).push_back(*file);
+    }
+    if (keeps_wall && survey.has_stored_bytes) {
+      unmoved_ids_.push_back(survey.id);
+    }
+  }
+  return {};
 }
 
 void DocumentFileLoader::complete_file(const InputFile& file, FileLines result) {
@@ -157,6 +173,7 @@ Result<std::vector<FileTask>> DocumentFileLoader::plan_tasks(std::span<const Inp
         .file = &file,
         .source = compute_file_source(file.path),
         .loaded_documents = documents == documents_by_load_id_.end() ? nullptr : &documents->second,
+        .later_wall_ids = &later_wall_ids_,
         .date_order = date_order_};
     if (file.id.empty()) {
       queries[index] = {tasks[index].source, list_path_spellings(file.path)};
@@ -250,7 +267,7 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
     DRIFTLESS_RETURN_IF_ERROR(move_documents(replacing_files));
   } else {
     for (DeferredFile& deferred : replacing_files) {
-      refuse_file(deferred, "not loaded, because a file that may have moved was refused");
+      refuse_file(deferred, kPossibleMoveReason);
     }
   }
 
@@ -263,9 +280,21 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
       keep_documents(list_possible_ids(deferred.file),
                      /*keeps_descendants=*/true);
     } else {
-      moved_bytes_digests_.emplace(get_bytes_digest(deferred.content_digest));
       remaining_files.push_back(std::move(deferred.file));
     }
+  }
+  for (InputFile& file : std::exchange(walled_files_, {})) {
+    if (unidentified_path_.empty()) {
+      remaining_files.push_back(std::move(file));
+    } else {
+      keep_documents(list_possible_ids(file), /*keeps_descendants=*/true);
+      DeferredFile deferred{std::move(file)};
+      refuse_file(deferred, kPossibleMoveReason);
+    }
+  }
+  // Until now, a later wall had to protect its document from a file that has only taken its name.
+  if (!remaining_files.empty() && sender_.finish()) {
+    sender_.add_header(std::string(kLaterWallsHeader), "keep");
   }
   return read_files(
       remaining_files, [](FileTask&) {},
@@ -355,18 +384,6 @@ void DocumentFileLoader::keep_documents(const std::vector<std::string>& ids, boo
 
 std::vector<std::string> DocumentFileLoader::list_absent_ids() const {
   return {absent_ids_.begin(), absent_ids_.end()};
-}
-
-std::vector<std::string> DocumentFileLoader::list_moved_ids() const {
-  std::vector<std::string> ids;
-  for (const auto& [load_id, documents] : documents_by_load_id_) {
-    for (const auto& [id, digest] : documents) {
-      if (absent_ids_.contains(id) && moved_bytes_digests_.contains(get_bytes_digest(digest))) {
-        ids.push_back(id);
-      }
-    }
-  }
-  return ids;
 }
 
 }  // namespace driftless

@@ -25,15 +25,13 @@ class DocumentFileLoader {
   // Call it before load_files, and in a sync call that once. Fails if the load may not write anything.
   [[nodiscard]] Status begin_load(const InputFiles& inputs, bool is_sync);
 
-  // Sends the lines of files in their order, but in a sync those of moved files last. An error means that
-  // some of the files were not read.
+  // Sends the lines of files in their order, but in a sync those of moved and walled files last. An error
+  // means that some of the files were not read.
   [[nodiscard]] Status load_files(std::span<const InputFile> files);
 
   uint64_t get_unchanged_count() const { return unchanged_count_; }
   // Returns the documents of the sync's loads that belong to none of its files. All must have been loaded.
   std::vector<std::string> list_absent_ids() const;
-  // Returns those of them whose file has moved.
-  std::vector<std::string> list_moved_ids() const;
   // Returns the path of a new file whose bytes cannot be read, or an empty string. Any absent document may
   // have moved there.
   const std::string& get_unidentified_path() const { return unidentified_path_; }
@@ -51,7 +49,7 @@ class DocumentFileLoader {
   using ResultHandler = std::function<void(const InputFile&, FileLines)>;
 
   Status list_documents();
-  // Hashes each file, and completes those that a sync finds unchanged.
+  // Hashes each file, completes those that a sync finds unchanged, and divides the others.
   Status survey_files(std::span<const InputFile> files, LostFileCheck& check);
   Result<std::vector<FileTask>> plan_tasks(std::span<const InputFile> files) const;
   // Calls handle_result in the order of files.
@@ -72,11 +70,12 @@ class DocumentFileLoader {
   const bool may_remove_walls_;
   std::map<std::string, DocumentDigests> documents_by_load_id_;  // Empty without a sync.
   std::set<std::string> absent_ids_;
-  std::set<std::string, std::less<>> moved_bytes_digests_;
+  std::set<std::string> later_wall_ids_;  // Without those that a wall hides by their ID.
   std::string unidentified_path_;
   FileOrigins origins_;
   std::vector<std::string> unmoved_ids_;
   std::optional<std::vector<InputFile>> changed_files_;  // Set if a sync has surveyed its files.
+  std::vector<InputFile> walled_files_;  // The changed files that keep a later wall. Not in changed_files_.
   uint64_t unchanged_count_ = 0;
   std::deque<std::string> line_names_;  // The sender refers to them.
   ThreadPool readers_{"file-reader", get_core_count()};

@@ -123,6 +123,9 @@ void add_documents(const FileTask& task, const std::vector<std::string>& file_id
   }
   for (const FileDocument& document : contents.documents) {
     const std::string suffix = document.attachment_name.empty() ? "" : "/" + document.attachment_name;
+    if (!suffix.empty()) {
+      metadata[kAttachmentField] = document.attachment_name;
+    }
     std::vector<std::string> ids = file_ids;
     for (std::string& id : ids) {
       result.kept_ids.push_back(id += suffix);
@@ -137,6 +140,12 @@ void add_documents(const FileTask& task, const std::vector<std::string>& file_id
       result.errors.push_back(document.passages.error().message);
     } else if (!content_digest.empty() && find_stored_digest(task, suffix) == digest) {
       ++result.unchanged_count;
+    } else if (origin == nullptr && task.later_wall_ids->contains(file_ids.front()) &&
+               !task.later_wall_ids->contains(ids.front()) && find_stored_digest(task, suffix).empty()) {
+      result.errors.push_back(
+          fmt::format("{}{}: the attachment would be outside the wall that an update has set for its e-mail: "
+                      "declare that wall's value, or pass --allow-wall-removal",
+                      task.file->path, suffix));
     } else {
       std::string line =
           format_line(ids, *document.passages,

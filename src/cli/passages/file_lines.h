@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,7 @@ struct FileTask {
   std::optional<StoredFile> stored_file;
   // For a sync, the documents of the file's load. Null if every document is written.
   const DocumentDigests* loaded_documents = nullptr;
+  const std::set<std::string>* later_wall_ids = nullptr;  // The documents with a later wall on a field.
   std::string_view date_order;  // It changes the stored metadata, and so the digest.
   bool is_survey = false;       // The file is only hashed, and gets no lines.
   // If it has another document with the file's bytes, the file may have moved, and gets no lines yet.

@@ -134,15 +134,15 @@ class FileLoader {
   }
 
   // A restore of missing passages withholds those that were deleted with other metadata than its backup has.
-  // Otherwise it would revive the old ID of a moved file, beside the new one and outside its later walls.
-  Status mark_moved_documents() {
+  // Otherwise it would revive the old ID of a renamed file, beside the new one and outside its later walls.
+  Status clear_digests(std::span<const std::string> ids) {
     constexpr size_t kIdsPerUpdate = 500;
-    const std::vector<std::string> ids = document_files_.list_moved_ids();
     for (std::span remaining_ids = ids; !remaining_ids.empty();) {
       const std::span group = remaining_ids.first(std::min(remaining_ids.size(), kIdsPerUpdate));
       const boost::json::object update{
           {"filter", boost::json::object{{kDocumentField, boost::json::array(group.begin(), group.end())}}},
-          {"set", boost::json::object{{kDigestField, nullptr}}}};
+          {"set", boost::json::object{{kDigestField, nullptr}}},
+          {"confirm", true}};
       DRIFTLESS_RETURN_IF_ERROR(send_write(client_, {"POST", "/v1/update", format_json(update)}).body);
       remaining_ids = remaining_ids.subspan(group.size());
     }
@@ -157,9 +157,8 @@ class FileLoader {
                       "readable, or remove it from the source",
                       ids.size(), path));
       ids.clear();
-    } else {
-      DRIFTLESS_RETURN_IF_ERROR(mark_moved_documents());
     }
+    DRIFTLESS_RETURN_IF_ERROR(clear_digests(ids));
     BulkSender sender(client_, "/v1/documents", make_request_headers(options_), options_.concurrency,
                       std::bind_front(&LoadReport::report_rejection, &report_));
     for (const std::string& id : ids) {

@@ -48,6 +48,17 @@ void LostFileCheck::add_skipped_file(const std::string& id) {
   visit_documents(id, [](Document& document) { document.has_file = document.has_same_bytes = true; });
 }
 
+bool LostFileCheck::has_stayed(const std::string& id) {
+  bool has_document = false;
+  bool has_moved = false;
+  visit_documents(id, [&](const Document& document) {
+    has_document = true;
+    has_moved |= !document.has_same_bytes &&
+                 has_moved_by_digest_.find(get_bytes_digest(document.stored.digest))->second;
+  });
+  return has_document && !has_moved;
+}
+
 Status LostFileCheck::check_documents() const {
   constexpr size_t kMaxNamedIdCount = 10;
   std::vector<std::string> lost_ids;

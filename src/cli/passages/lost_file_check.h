@@ -30,6 +30,10 @@ class LostFileCheck {
   // For a file that exists and is not loaded, or such a directory.
   void add_skipped_file(const std::string& id);
 
+  // Whether the file with this ID has one of the documents, and none of those has moved to another file. All
+  // files must have been added.
+  bool has_stayed(const std::string& id);
+
   // Fails with kConflict, and names the documents, if one has lost its file.
   [[nodiscard]] Status check_documents() const;
 

@@ -138,9 +138,16 @@ SurveySummary summarize_surveys(const ChangeAttempt& attempt) {
 Task<Result<Refusal>> review_change(const GatewayContext& context, const ApiRequest& request,
                                     const Selection& selection, const ParsedChange& change,
                                     const ChangeCoordinator& coordinator) {
-  // An exact ID that has matches is no mistake, and these checks would need other shards.
+  // An exact ID that has matches is no mistake unless it has attachments, and the checks need other shards.
+  Result<bool> needs_checks = !coordinator.needs_one_shard() || !change.has_one_condition;
+  if (!*needs_checks && !selection.is_confirmed) {
+    needs_checks = co_await may_have_attachments(context, change.definition.document_id());
+  }
+  if (!needs_checks) {
+    co_return tl::unexpected(needs_checks.error());
+  }
   Result<Refusal> refusal;
-  if (!coordinator.needs_one_shard() || !change.has_one_condition) {
+  if (*needs_checks) {
     Status status;
     if (change.definition.has_update()) {
       status = co_await check_schema(context, change.definition.update());

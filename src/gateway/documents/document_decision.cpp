@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "access/declared_fields.h"
 #include "access/file_line.h"
 #include "access/wall_guard.h"
 #include "common/json.h"
@@ -63,11 +64,11 @@ Result<json::object> find_kept_fields(const json::object& named_metadata,
   return kept_fields;
 }
 
-Result<std::string> build_metadata(const DocumentLine& line, std::string_view id,
+Result<std::string> build_metadata(std::string_view line_metadata, std::string_view id,
                                    std::span<const std::string> stored) {
-  json::object metadata = parse_metadata(line.metadata);
+  json::object metadata = parse_metadata(line_metadata);
   if (const auto [member, is_added] = metadata.emplace(kDocumentField, id);
-      !is_added && !has_document_field(id, line.metadata)) {
+      !is_added && !has_document_field(id, line_metadata)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "metadata.document is {}, but that field holds the document's id: rename it",
                       abbreviate_json(member->value()));
@@ -199,14 +200,40 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
                       id_bytes, line.texts.size() - 1, kMaxIdBytes);
   }
   DRIFTLESS_RETURN_IF_ERROR(check_file(line, id));
-  Result<std::string> metadata = build_metadata(line, id, document.metadata);
-  DRIFTLESS_RETURN_IF_ERROR(metadata);
-  DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard != nullptr ? rules_.wall_guard->check_new_metadata(*metadata)
-                                                         : Status());
-  for (const std::string& stored :
-       rules_.wall_guard != nullptr ? document.metadata : std::span<const std::string>()) {
-    DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(stored, *metadata));
+  Result<std::string> metadata = build_metadata(line.metadata, id, document.metadata);
+  if (!metadata || rules_.wall_guard == nullptr) {
+    return metadata;
   }
+  DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(*metadata));
+  const Status status = check_replacement(id, *metadata);
+  if (!status && rules_.keeps_later_walls && is_file_line(line.has_id_list, line.metadata)) {
+    if (Result<std::string> kept_metadata = keep_later_walls(line, id, *metadata)) {
+      return kept_metadata;
+    }
+  }
+  DRIFTLESS_RETURN_IF_ERROR(status);
+  return metadata;
+}
+
+Status DocumentDecider::check_replacement(const std::string& id, std::string_view metadata) const {
+  for (const std::string& stored : documents_.at(id).metadata) {
+    DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(stored, metadata));
+  }
+  return {};
+}
+
+Result<std::string> DocumentDecider::keep_later_walls(const DocumentLine& line, const std::string& id,
+                                                      std::string_view declared_metadata) const {
+  WallGuard& guard = *rules_.wall_guard;
+  const std::vector<std::string>& stored = documents_.at(id).metadata;
+  Result<std::string> metadata =
+      build_metadata(remove_recorded_wall_fields(find_document_digest(stored.front()), line.metadata,
+                                                 guard.get_wall_fields()),
+                     id, stored);
+  DRIFTLESS_RETURN_IF_ERROR(metadata);
+  DRIFTLESS_RETURN_IF_ERROR(guard.check_new_metadata(*metadata));
+  DRIFTLESS_RETURN_IF_ERROR(guard.check_replacement(declared_metadata, *metadata));
+  DRIFTLESS_RETURN_IF_ERROR(check_replacement(id, *metadata));
   return metadata;
 }
 
@@ -231,7 +258,7 @@ Status DocumentDecider::check_file(const DocumentLine& line, const std::string& 
                                               describe_source(id, document.metadata, line.metadata),
                                               has_same_text));
   }
-  DRIFTLESS_RETURN_IF_ERROR(check_required_fields(line.metadata, rules_.required_fields));
+  DRIFTLESS_RETURN_IF_ERROR(rules_.schema ? check_declared_fields(line.metadata, *rules_.schema) : Status());
   return rules_.wall_guard != nullptr ? rules_.wall_guard->check_file_fields(line.metadata) : Status();
 }
 

@@ -6,6 +6,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,6 +17,7 @@
 
 namespace driftless {
 
+class Schema;
 class WallGuard;
 
 struct DocumentLine {
@@ -38,10 +40,11 @@ struct DocumentRules {
   DateOrderRules date_order;
   WallGuard* wall_guard = nullptr;    // Null without access control.
   bool allows_source_change = false;  // See kSourceChangeHeader.
+  bool keeps_later_walls = false;     // See kLaterWallsHeader.
   bool is_cancellation = false;
   bool records_refusals = false;  // For a retry, which only a request with an idempotency key can have.
   size_t remaining_excess_bytes = kMaxExcessBytes;
-  std::vector<std::string> required_fields;  // See check_required_fields().
+  std::shared_ptr<const Schema> schema;  // For the lines of files. May be null.
 
   bool is_caller_restricted() const;
 };
@@ -86,6 +89,11 @@ class DocumentDecider {
 
   // Returns the metadata of the new passages, or an empty string for a delete.
   [[nodiscard]] Result<std::string> validate_line(const DocumentLine& line, const std::string& id) const;
+  [[nodiscard]] Status check_replacement(const std::string& id, std::string_view metadata) const;
+  // Returns the line's metadata with the stored value of each wall field that it declares as the last load
+  // did. Fails if that leaves a wall which declared_metadata, the result without this, is behind.
+  [[nodiscard]] Result<std::string> keep_later_walls(const DocumentLine& line, const std::string& id,
+                                                     std::string_view declared_metadata) const;
   bool compares_text(const DocumentLine& line, const std::string& id) const;
   [[nodiscard]] Status check_file(const DocumentLine& line, const std::string& id) const;
   [[nodiscard]] Result<size_t> reserve_excess(const DocumentLine& line, size_t repeated_bytes,

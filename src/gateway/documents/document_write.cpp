@@ -177,6 +177,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
       .date_order = origin->date_order,
       .wall_guard = request.caller.wall_guard.get(),
       .allows_source_change = find_header(request.http.headers, kSourceChangeHeader) == "allow",
+      .keeps_later_walls = find_header(request.http.headers, kLaterWallsHeader) == "keep",
       .is_cancellation = origin->is_cancellation,
       .records_refusals = !origin->idempotency_key.empty()};
   const std::string& body = request.http.body;
@@ -191,7 +192,7 @@ Task<Result<std::string>> write_documents(const GatewayContext& context, const A
   if (body.find(kSourceField) != std::string::npos) {
     std::ignore = co_await refresh_schema(context);
   }
-  rules.required_fields = context.schema_cache.get_schema()->list_required_fields();
+  rules.schema = context.schema_cache.get_schema();
   DocumentWrite write(context, request, std::move(rules));
   co_return co_await write.write_groups(*groups);
 }

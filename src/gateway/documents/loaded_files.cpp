@@ -21,13 +21,16 @@ namespace {
 
 constexpr uint32_t kDocumentsPerPage = 10'000;
 
+// A renamed file gets another source too.
 bool has_wall_on_id(WallGuard& guard, std::string_view metadata) {
+  static const std::string source_name = fold_field_name(kSourceField);
   if (const WallFields& fields = guard.get_wall_fields();
-      fields && !fields->contains(std::string(kDocumentField))) {
+      fields && !fields->contains(std::string(kDocumentField)) && !fields->contains(source_name)) {
     return false;
   }
   boost::json::object other_fields = parse_metadata(metadata);
   other_fields.erase(kDocumentField);
+  other_fields.erase(kSourceField);
   return !guard.check_replacement(metadata, format_json(other_fields));
 }
 
@@ -42,8 +45,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
     file.has_wall_on_id |= caller.wall_guard && has_wall_on_id(*caller.wall_guard, metadata);
     if (file.source.empty()) {
       file.source = find_document_source(metadata);
-      const boost::json::value digest = parse_metadata(metadata)[kDigestField];
-      file.digest = digest.is_string() ? digest.get_string().subview() : "";
+      file.digest = find_document_digest(metadata);
     }
   }
   file.has_later_wall =

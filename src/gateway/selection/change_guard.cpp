@@ -8,9 +8,11 @@
 
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "gateway/documents/document_states.h"
 #include "gateway/selection/passage_listing.h"
 #include "query/filter_binding.h"
 #include "query/filter_cost.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {
@@ -42,6 +44,7 @@ struct FieldOperands {
 struct FilterOutline {
   std::map<std::string, FieldOperands> fields;
   std::string any_spelling_filter;  // The filter with any_of_folded for each any_of.
+  std::string attachment_filter;    // From select_omitted_attachments().
   bool has_requirement = false;
 };
 
@@ -51,6 +54,23 @@ json::object make_condition(std::string_view field, json::object options, std::s
   options[name] = operand;
   options[kSkipOperator] = true;
   return {{field, std::move(options)}};
+}
+
+// Returns the filter of the attachments that `text` leaves out only because it names their e-mail, or an
+// empty string if it names no document.
+std::string select_omitted_attachments(const std::string& text) {
+  json::value filter = parse_json(text).value();
+  json::value ids;
+  visit_conditions(filter, [&](std::string_view field, json::value& operand) {
+    if (field == kDocumentField && ids.is_null() && expand_operators(operand).contains("any_of")) {
+      ids = operand.at("any_of");
+      // The condition of a wall matches the attachments too.
+      operand = mark_wall_conditions(json::object{{field, operand}}).at(field);
+    }
+  });
+  const json::object others{{kDocumentField, json::object{{"none_of", ids}}},
+                            {kAttachmentField, json::object{{"exists", true}}}};
+  return ids.is_null() ? "" : combine_filters(format_json(filter), format_json(others));
 }
 
 FilterOutline outline_filter(const std::string& text) {
@@ -102,6 +122,7 @@ FilterOutline outline_filter(const std::string& text) {
     }
   }
   outline.any_spelling_filter = format_json(any_spelling_filter);
+  outline.attachment_filter = select_omitted_attachments(text);
   return outline;
 }
 
@@ -162,7 +183,34 @@ Task<Result<Mistake>> find_unknown_field(const GatewayContext& context, const st
   });
 }
 
+Task<Result<Mistake>> find_omitted_attachment(const GatewayContext& context, const std::string& filter) {
+  const std::string after_id;
+  MemoryReservation memory(std::make_shared<MemoryBudget>("sampled passages", kSampleMemoryBytes));
+  const auto page = co_await list_passages(context, filter, after_id, 1, memory);
+  co_return page.map([](const PassagePage& found) {
+    return found.passages.empty()
+               ? Mistake()
+               : fmt::format(
+                     "filter.document names an e-mail and leaves out its attachment \"{}\"; select the "
+                     "e-mail with all its attachments by {}={}",
+                     get_routing_key(found.passages.front().id()), kSourceField,
+                     find_document_source(found.passages.front().metadata()));
+  });
+}
+
 }  // namespace
+
+Task<Result<bool>> may_have_attachments(const GatewayContext& context, const std::string& document_id) {
+  const std::string no_request_id;
+  std::vector<std::string> ids(1, document_id);
+  const DocumentStates states = co_await read_document_states(context, std::move(ids), no_request_id);
+  co_return states.status.map([&] {
+    return std::ranges::any_of(states.documents.at(document_id).metadata(), [](const std::string& metadata) {
+      const std::string digest = find_document_digest(metadata);
+      return !digest.empty() && !digest.ends_with("/1");
+    });
+  });
+}
 
 Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const std::string& requested_filter,
                                           const std::string& mandatory_filter) {
@@ -182,6 +230,10 @@ Task<Result<Mistake>> find_likely_mistake(const GatewayContext& context, const s
     }
     checks.push_back(find_other_spellings(context, filter, field, operands.options, operands.excluded,
                                           "none_of", /*is_exclusion=*/true));
+  }
+  const std::string attachment_filter = combine_filters(outline.attachment_filter, mandatory_filter);
+  if (!outline.attachment_filter.empty()) {
+    checks.push_back(find_omitted_attachment(context, attachment_filter));
   }
   std::vector<std::string> mistakes;
   Result<Mistake> invalid_check;  // A check can reach a value that a range cannot compare.

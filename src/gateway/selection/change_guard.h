@@ -14,10 +14,14 @@ namespace driftless {
 //   - It names an undeclared field that no passage within the caller's wall has. Without a wall, that is an
 //     error of its own.
 //   - Another spelling of one of its values would escape a requirement or an exclusion.
+//   - It names an e-mail by its ID, and leaves out an attachment.
 // It reads only passages that match mandatory_filter, so the answer reveals nothing behind a wall. The
 // context must have a topology.
 Task<Result<std::optional<std::string>>> find_likely_mistake(const GatewayContext& context,
                                                              const std::string& requested_filter,
                                                              const std::string& mandatory_filter);
+
+// Whether the file of this document had several documents when it was loaded. Asks only the document's shard.
+Task<Result<bool>> may_have_attachments(const GatewayContext& context, const std::string& document_id);
 
 }  // namespace driftless

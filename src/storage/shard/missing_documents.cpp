@@ -2,6 +2,7 @@
 
 #include "common/passages/document_id.h"
 #include "replication/write_condition.h"
+#include "schema/document_source.h"
 #include "storage/shard/deleted_metadata.h"
 #include "storage/shard/document_rows.h"
 
@@ -46,6 +47,19 @@ Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId sh
     }
   }
   return skipped;
+}
+
+Result<bool> may_revive_outside_wall(const Tables& tables, ShardId shard, const proto::WriteBatch& write,
+                                     const proto::Mutation& put) {
+  if (!write.wall_protection().is_strict() || write.restore_attempt_id() != 0 ||
+      put.metadata().find(kDigestField) == std::string::npos) {
+    return false;
+  }
+  // An amendment may have deleted the later passages earlier, so the first one decides for all.
+  const std::optional<PassageLocation> location = parse_passage_id(put.id());
+  return location ? was_deleted_with_other_metadata(
+                        tables, shard, format_passage_id({location->document_id, 0}), put.metadata())
+                  : false;
 }
 
 }  // namespace driftless

@@ -1,4 +1,4 @@
-// Decides which documents a WriteBatch with a MissingRestore may complete. Private to this module.
+// Decides which documents a WriteBatch may bring back from a backup. Private to this module.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,5 +15,11 @@ using SkippedDocuments = absl::flat_hash_map<std::string, Version>;
 [[nodiscard]] Result<SkippedDocuments> find_skipped_documents(
     const Tables& tables, ShardId shard, const proto::WriteBatch& write,
     const absl::flat_hash_map<uint32_t, std::string>& refusals);
+
+// Whether put, whose document has no passage, may bring back a file's document outside a wall: the batch must
+// lift none, and the document was deleted with other metadata. A sync clears the digest before it deletes.
+[[nodiscard]] Result<bool> may_revive_outside_wall(const Tables& tables, ShardId shard,
+                                                   const proto::WriteBatch& write,
+                                                   const proto::Mutation& put);
 
 }  // namespace driftless

@@ -247,6 +247,12 @@ Result<Version> WriteApplier::apply_mutation(int index) {
   if (const std::optional<Version> skip_reason = find_skip_reason(mutation, *wall_outcome, current)) {
     return record_line(*skip_reason);
   }
+  const Result<bool> may_lift_wall =
+      document->empty() ? may_revive_outside_wall(tables_, shard_, write_, mutation) : false;
+  DRIFTLESS_RETURN_IF_ERROR(may_lift_wall);
+  if (*may_lift_wall) {
+    return record_line(kWallFieldOmittedVersion);
+  }
   if (mutation.is_delete() && !current) {
     return record_line(allocate_version());
   }
