@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(driftless VERSION 0.3.0 LANGUAGES C CXX)
 
 option(DRIFTLESS_BUILD_TESTS "Build the tests and the micro-benchmarks" OFF)
+option(CMAKE_UNITY_BUILD "Compile the sources of each directory as one translation unit" ON)
 set(DRIFTLESS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
 include(cmake/compiler.cmake)
@@ -53,3 +54,5 @@ if(DRIFTLESS_BUILD_TESTS)
   add_subdirectory(tests)
   add_subdirectory(bench)
 endif()
+
+include(cmake/unity_build.cmake)

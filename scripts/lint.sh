@@ -22,7 +22,8 @@ if grep -rnE '\b(if|switch) \(!?co_await' src tests; then
   echo "Assign the result of co_await to a variable first." && exit 1
 fi
 
-cmake -S . -B build-lint -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON
+# Separate translation units show that each file includes what it uses.
+cmake -S . -B build-lint -G Ninja --log-level=WARNING -DDRIFTLESS_BUILD_TESTS=ON -DCMAKE_UNITY_BUILD=OFF
 cmake --build build-lint --target driftless_proto
 # Version 22 skips the declarations in system headers, which took two thirds of the time of version 16.
 # The experiments are outside the build, so they have no compile commands.

@@ -12,7 +12,7 @@
 namespace driftless {
 namespace {
 
-constexpr uint64_t kChunkPassageCount = 4096;
+constexpr uint64_t kScanChunkPassageCount = 4096;
 constexpr size_t kMaxQuotedBytes = 200;
 
 // An answer is right if each hit is a possible state of its passage, and each other passage has a possible
@@ -49,7 +49,7 @@ class AnswerChecker {
     run_in_parallel(samples_.size(), 1, [&](size_t sample, size_t) { check_hits(sample); });
     const uint64_t begin = end_index_ * part.index / part.count;
     run_in_parallel(
-        end_index_ * (part.index + 1) / part.count - begin, kChunkPassageCount,
+        end_index_ * (part.index + 1) / part.count - begin, kScanChunkPassageCount,
         [&](size_t offset, size_t count) { check_omissions(begin + offset, begin + offset + count); });
     const MutexLock lock(mutex_);
     std::erase(errors_, "");

@@ -12,7 +12,7 @@ namespace driftless {
 namespace {
 
 // A table takes 3 MB then. Half as many symbols make contracts 7% larger. See journal/symbol-coding.md.
-constexpr size_t kMaxSymbolCount = 131'000;
+constexpr size_t kMaxTrainedSymbolCount = 131'000;
 constexpr size_t kMaxCandidateNodeCount = 400'000;
 // A word, or two successive symbols, become a candidate at this many sources. So an erasure rarely removes
 // the last occurrence of a symbol.
@@ -135,7 +135,7 @@ std::vector<std::string_view> select_symbols(SymbolCounts counts) {
   std::erase_if(counts.symbols, [](const auto& symbol) { return symbol.second < kMinWeight; });
   std::ranges::stable_sort(counts.symbols, std::greater(), [](const auto& symbol) { return symbol.second; });
   std::vector<std::string_view> symbols;
-  for (size_t index = 0; index < std::min(counts.symbols.size(), kMaxSymbolCount); ++index) {
+  for (size_t index = 0; index < std::min(counts.symbols.size(), kMaxTrainedSymbolCount); ++index) {
     symbols.push_back(counts.symbols[index].first);
   }
   return symbols;

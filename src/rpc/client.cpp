@@ -12,7 +12,7 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr size_t kMaxQueuedRequestBytes = size_t{64} << 20;
 
 using ReplyCallback = Callback<void(Result<std::string_view>)>;
 using PartCallback = Callback<void(std::string_view)>;
@@ -77,9 +77,9 @@ class RpcClient::Channels : public std::enable_shared_from_this<Channels> {
       return make_error(ErrorCode::kTooLarge, "RPC request has {} bytes, the limit is {}", payload_bytes,
                         kMaxFramePayloadBytes);
     }
-    if (channel.connection->get_queued_bytes() > kMaxQueuedBytes) {
+    if (channel.connection->get_queued_bytes() > kMaxQueuedRequestBytes) {
       return make_error(ErrorCode::kOverloaded, "the send queue to {} exceeds {} bytes", channel.address,
-                        kMaxQueuedBytes);
+                        kMaxQueuedRequestBytes);
     }
     return {};
   }

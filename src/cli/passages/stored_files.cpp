@@ -10,7 +10,7 @@ namespace {
 namespace json = boost::json;
 
 // Within the default body limit of common proxies.
-constexpr size_t kMaxBodyBytes = size_t{900} << 10;
+constexpr size_t kMaxFileRequestBytes = size_t{900} << 10;
 
 Result<json::object> post_query(GatewayClient& client, const char* target, const std::string& body) {
   return retry_transient_errors([&] { return client.request_json({"POST", target, body}); });
@@ -36,7 +36,7 @@ StoredFile parse_stored_file(const json::value& file) {
 Result<std::vector<std::optional<StoredFile>>> find_stored_files(GatewayClient& client,
                                                                  std::span<const FileQuery> queries) {
   std::vector<std::optional<StoredFile>> files;
-  for (size_t max_body_bytes = kMaxBodyBytes; files.size() < queries.size();) {
+  for (size_t max_body_bytes = kMaxFileRequestBytes; files.size() < queries.size();) {
     std::string body = R"({"files":[)";
     size_t end_index = files.size();
     for (; end_index < queries.size() && (end_index == files.size() || body.size() < max_body_bytes);

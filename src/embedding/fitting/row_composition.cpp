@@ -7,8 +7,8 @@ namespace {
 
 // journal/embedding-model.md compares other values of these constants.
 constexpr size_t kMinSingularBytes = 3;
-constexpr float kPairScale = 0.7F;
-constexpr float kStemScale = 0.8F;
+constexpr float kComposedPairScale = 0.7F;
+constexpr float kComposedStemScale = 0.8F;
 constexpr float kInflectionScale = 0.6F;
 constexpr float kPluralScale = 0.5F;
 constexpr float kCompoundScale = 0.6F;
@@ -43,7 +43,7 @@ RowComposition::RowComposition(const TokenizerSettings& settings, std::span<cons
     Stem& stem = stems[term.stem_key];
     lists[row] = {row};
     if (term.kind == TermKind::kWordPair) {
-      scales_[row] = kPairScale;
+      scales_[row] = kComposedPairScale;
     } else if (!term.parts.empty()) {
       scales_[row] = kCompoundScale;
     } else if (term.kind == TermKind::kToken && stem.word_count == 1) {
@@ -51,7 +51,7 @@ RowComposition::RowComposition(const TokenizerSettings& settings, std::span<cons
     } else if (term.kind == TermKind::kToken) {
       if (stem.component == 0) {
         stem.component = scales_.size();
-        scales_.push_back(kStemScale);
+        scales_.push_back(kComposedStemScale);
       }
       scales_[row] = kInflectionScale;
       lists[row].push_back(stem.component);

@@ -17,7 +17,7 @@ constexpr uint32_t kFittedWeightSum = 90;
 constexpr uint32_t kUnfittedWeightSum = kMaxTermWeightSum;
 // Of the passages. Words such as "not" and "may" are rarer, and so form pairs.
 constexpr double kMinSkippedWordShare = 0.45;
-constexpr uint32_t kMinPairPassageCount = 10;
+constexpr uint32_t kMinTermPairPassageCount = 10;
 // With this many, the pair dictionary has 65,536 slots.
 constexpr size_t kMaxFittedPairCount = 57344;
 // The weight of a term is its inverse document frequency times one of these.
@@ -54,7 +54,7 @@ std::vector<CountedPair> count_pairs(const TokenizerSettings& tokenizer, uint32_
   });
   std::vector<CountedPair> pairs;
   counter.visit_counts([&](uint64_t short_key, uint32_t count) {
-    if (count >= kMinPairPassageCount) {
+    if (count >= kMinTermPairPassageCount) {
       pairs.push_back({short_key << 32, count});
     }
   });

@@ -10,7 +10,7 @@ namespace driftless {
 namespace {
 
 constexpr Eigen::Index kOversamplingCount = 32;
-constexpr size_t kIterationCount = 5;
+constexpr size_t kPowerIterationCount = 5;
 constexpr size_t kRowsPerTask = 1024;
 // Eigenvalues of a Gram matrix below this share of the largest are float32 rounding error.
 constexpr double kMinRelativeEigenvalue = 1e-12;
@@ -79,7 +79,7 @@ TruncatedSvd compute_truncated_svd(const SparseRowMatrix& matrix, Eigen::Index v
   const SparseRowMatrix compact = matrix * selection.transpose();
   const SparseRowMatrix transposed = compact.transpose();
   basis = multiply_in_parallel(selection, basis);
-  for (size_t iteration = 0; iteration < kIterationCount; ++iteration) {
+  for (size_t iteration = 0; iteration < kPowerIterationCount; ++iteration) {
     basis = orthonormalize_columns(multiply_in_parallel(transposed, multiply_in_parallel(compact, basis)));
   }
   const TruncatedSvd svd = decompose_tall_matrix(multiply_in_parallel(compact, basis));

@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kConversionRetryInterval = 500ms;
 constexpr size_t kMaxConcurrentShardCount = 16;
 constexpr size_t kValuesPerCheck = 200'000;
 
@@ -105,7 +105,7 @@ Task<Status> convert_walls(const GatewayContext& context, KeyCache& cache, std::
 
 Task<> run_wall_conversions(const GatewayContext& context, KeyCache& keys) {
   for (std::string last_failure;;) {
-    co_await sleep_for(last_failure.empty() ? kPollInterval : kRetryInterval);
+    co_await sleep_for(last_failure.empty() ? kPollInterval : kConversionRetryInterval);
     Result<std::vector<proto::ApiKey>> legacy_keys = keys.read_table(list_convertible_keys);
     if (!legacy_keys || legacy_keys->empty() || !context.topology_source.get_topology()) {
       continue;

@@ -194,7 +194,7 @@ Task<Status> check_hidden_documents(const GatewayContext& context, const Caller&
   co_return Status();
 }
 
-Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiRequest& request) {
+Task<Result<std::string>> serve_file_list(const GatewayContext& context, const ApiRequest& request) {
   const Result<ListRequest> list =
       co_await run_work(&context.workers, [&] { return parse_list_request(request); });
   if (!list) {
@@ -245,7 +245,7 @@ Task<Result<std::string>> serve_list(const GatewayContext& context, const ApiReq
 
 void add_file_routes(Router& router, const GatewayContext& context) {
   add_json_route(router, context, {"POST", "/v1/files/find", Role::kWrite}, serve_find);
-  add_json_route(router, context, {"POST", "/v1/files/list", Role::kWrite}, serve_list);
+  add_json_route(router, context, {"POST", "/v1/files/list", Role::kWrite}, serve_file_list);
 }
 
 }  // namespace driftless

@@ -151,7 +151,7 @@ Task<HttpResponse> handle_delete(const GatewayContext& context, KeyCache& keys, 
   co_return co_await commit_walls(context, keys, request, std::move(walls), std::move(body));
 }
 
-Task<HttpResponse> handle_get(KeyCache& keys, ApiRequest request) {
+Task<HttpResponse> handle_wall_get(KeyCache& keys, ApiRequest request) {
   if (const Status status = keys.check_lease(); !status) {
     co_return make_error_response(status.error());
   }
@@ -166,7 +166,7 @@ Task<HttpResponse> handle_get(KeyCache& keys, ApiRequest request) {
   co_return make_json_response(format_json(format_wall(wall->get_record())));
 }
 
-Task<HttpResponse> handle_list(const GatewayContext& context, KeyCache& keys, ApiRequest /*request*/) {
+Task<HttpResponse> handle_wall_list(const GatewayContext& context, KeyCache& keys, ApiRequest /*request*/) {
   if (const Status status = keys.check_lease(); !status) {
     co_return make_error_response(status.error());
   }
@@ -186,15 +186,15 @@ void add_wall_routes(Router& router, const GatewayContext& context, KeyCache& ke
   const auto bind_handler = [&](auto handler) {
     return ApiCoroutine(std::bind_front(handler, std::cref(context), std::ref(keys)));
   };
-  router.add_route({"GET", "/v1/walls", Role::kAdmin, bind_handler(handle_list)});
+  router.add_route({"GET", "/v1/walls", Role::kAdmin, bind_handler(handle_wall_list)});
   router.add_route({.method = "POST",
                     .path = "/v1/walls",
                     .role = Role::kAdmin,
                     .handler = bind_handler(handle_store),
                     .max_body_bytes = kMaxRequestBodyBytes,
                     .accepts_json_array = true});
-  router.add_route(
-      {"GET", "/v1/walls/{name}", Role::kAdmin, ApiCoroutine(std::bind_front(handle_get, std::ref(keys)))});
+  router.add_route({"GET", "/v1/walls/{name}", Role::kAdmin,
+                    ApiCoroutine(std::bind_front(handle_wall_get, std::ref(keys)))});
   router.add_route({"PUT", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_store)});
   router.add_route({"DELETE", "/v1/walls/{name}", Role::kAdmin, bind_handler(handle_delete)});
 }

@@ -5,7 +5,7 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kMaxWaitingCount = 64;
+constexpr size_t kMaxWaitingFilterCount = 64;
 // All searches of a node may wait for one change of the walls.
 constexpr size_t kMaxWallWaitingCount = 4096;
 
@@ -60,7 +60,7 @@ void FilterParser::submit_query(IndexQuery query, TimePoint deadline,
                                 Callback<void(Result<IndexQuery>)> on_parsed) {
   const bool is_long = is_long_filter(*query.filter_text);
   ThreadPool& pool = is_long ? pool_ : wall_pool_;
-  if (const size_t max_count = is_long ? kMaxWaitingCount : kMaxWallWaitingCount;
+  if (const size_t max_count = is_long ? kMaxWaitingFilterCount : kMaxWallWaitingCount;
       pool.get_queue_length() >= max_count) {
     on_parsed(make_error(ErrorCode::kOverloaded, "{} filters are waiting to be parsed", max_count));
     return;

@@ -12,7 +12,7 @@ namespace driftless {
 namespace {
 
 // Fonts of one size differ in their height.
-constexpr float kHeightTolerance = 0.06F;
+constexpr float kFontHeightTolerance = 0.06F;
 
 struct Footnote {
   PdfLine* reference = nullptr;
@@ -77,7 +77,7 @@ class PageFootnoteFinder {
     const auto entry = references_.find(std::string(remove_brackets(start.substr(0, start.find(' ')))));
     if (entry == references_.end() || !is_below(line, *entry->second) ||
         (!has_raised_mark &&
-         line.box.get_height() > (1 - kHeightTolerance) * entry->second->box.get_height())) {
+         line.box.get_height() > (1 - kFontHeightTolerance) * entry->second->box.get_height())) {
       return nullptr;
     }
     return references_.extract(entry).mapped();
@@ -86,8 +86,8 @@ class PageFootnoteFinder {
   static bool continues_footnote(const Footnote& footnote, const PdfLine& line) {
     const PageBox& first = footnote.lines.front()->box;
     const PageBox& last = footnote.lines.back()->box;
-    const float max_height = std::max(first.get_height() * (1 + kHeightTolerance),
-                                      footnote.reference->box.get_height() * (1 - kHeightTolerance));
+    const float max_height = std::max(first.get_height() * (1 + kFontHeightTolerance),
+                                      footnote.reference->box.get_height() * (1 - kFontHeightTolerance));
     return line.box.get_height() < max_height && line.box.bottom > last.get_middle() &&
            line.box.top < last.bottom + 1.5F * last.get_height();
   }
@@ -97,7 +97,7 @@ class PageFootnoteFinder {
     const PdfLine& last = *footnote.lines.back();
     const float height = line.box.get_height();
     const auto is_larger = [&](const PdfLine& other) {
-      return height < (1 - kHeightTolerance) * other.box.get_height();
+      return height < (1 - kFontHeightTolerance) * other.box.get_height();
     };
     // Some files draw the footnotes of a page before its text.
     const bool is_below_text =
@@ -105,7 +105,7 @@ class PageFootnoteFinder {
             ? line.box.top > page_height_ / 3
             : is_larger(*(&line - 1)) && line.box.top - (&line - 1)->box.bottom > height / 2;
     return line.page <= last.page + 1 && is_unfinished(last) &&
-           std::abs(height / last.box.get_height() - 1) < kHeightTolerance / 2 &&
+           std::abs(height / last.box.get_height() - 1) < kFontHeightTolerance / 2 &&
            is_larger(*footnote.reference) && is_below_text;
   }
 
@@ -125,13 +125,13 @@ void extract_interrupting_note(PdfPage& page, const PdfLine& next_page_line) {
     const std::span note = std::span(lines).subspan(begin);
     const float height = body.box.get_height();
     const bool is_small = std::ranges::all_of(note, [&](const PdfLine& line) {
-      return line.box.get_height() < (1 - 2 * kHeightTolerance) * height;
+      return line.box.get_height() < (1 - 2 * kFontHeightTolerance) * height;
     });
     const bool is_apart = std::ranges::all_of(note, [&](const PdfLine& line) {
       return line.box.top > body.box.bottom + (is_small ? height / 2 : 2 * height);
     });
     const bool is_resumed = continues_sentence(next_page_line) && !continues_sentence(note.front());
-    const bool has_text_size = std::abs(next_page_line.box.get_height() / height - 1) < kHeightTolerance;
+    const bool has_text_size = std::abs(next_page_line.box.get_height() / height - 1) < kFontHeightTolerance;
     if (is_apart && has_text_size && is_unfinished(body) && body.text.size() >= kMinBodyLineBytes &&
         (is_small || (is_resumed && !is_unfinished(note.back())))) {
       std::vector<PdfLine*> note_lines;

@@ -9,8 +9,6 @@ using Lines = std::span<const PdfLine* const>;
 
 // In points. Fonts and rounding move an edge by this much.
 constexpr float kEdgeTolerance = 1.5F;
-// What a gap exceeds the line pitch by, as a fraction of the text's height, if it ends a paragraph.
-constexpr float kMinParagraphGap = 0.25F;
 constexpr size_t kMinWrappedWordCount = 4;
 constexpr size_t kMinInterleavedColumnLineCount = 20;
 constexpr size_t kMaxCellCount = 64;

@@ -9,6 +9,9 @@
 
 namespace driftless {
 
+// What a gap exceeds the line pitch by, as a fraction of the text's height, if it ends a paragraph.
+constexpr float kMinParagraphGap = 0.25F;
+
 // The words of one row within one column or cell.
 struct PdfLine {
   struct Superscript {

@@ -9,8 +9,6 @@
 namespace driftless {
 namespace {
 
-// What the distance between two paragraphs exceeds the line pitch by, as a fraction of the text's height.
-constexpr float kMinParagraphGap = 0.25F;
 constexpr float kMinHeadingHeightRatio = 1.25F;
 
 // Chinese and Japanese have wide characters, and no spaces. Korean has both.

@@ -10,7 +10,7 @@ namespace {
 using Request = proto::MigrationDeleteRequest;
 using Response = proto::MigrationDeleteResponse;
 
-constexpr std::chrono::seconds kWriteTimeout{10};
+constexpr std::chrono::seconds kProposalTimeout{10};
 
 Result<ReplicaDriver*> find_primary(const ReplicaHost& host, uint32_t shard) {
   ReplicaDriver* driver = host.find_replica(ShardId{shard});
@@ -81,7 +81,7 @@ void DamagedPassageService::register_methods(RpcServer& server) {
                 [&](const ShardStore& store) { return confirm_deletion(store, request.id()); }));
           });
         };
-        (*primary)->propose(std::move(*payload), Clock::now() + kWriteTimeout, std::move(on_applied));
+        (*primary)->propose(std::move(*payload), Clock::now() + kProposalTimeout, std::move(on_applied));
       });
     });
   });

@@ -38,7 +38,7 @@ AttributeInterval find_canonical_number(const Decimal& number) {
       make_number_prefix(number, is_canonical ? NumberSource::kJsonString : NumberSource::kCanonicalString)};
 }
 
-Intervals find_equal_numbers(const Scalar& operand, const Decimal& number, TextMatch match) {
+Intervals find_operand_numbers(const Scalar& operand, const Decimal& number, TextMatch match) {
   const auto find_string = [&](NumberSource source) {
     return make_text_interval(make_number_prefix(number, source), operand.folded, operand.text, match);
   };
@@ -58,7 +58,7 @@ Intervals find_equal_numbers(const Scalar& operand, const Decimal& number, TextM
 // Returns the equal values that are of the same kind as operand: numbers, times or text.
 Intervals find_equal_values_of_type(const Scalar& operand, TextMatch match) {
   if (operand.number) {
-    return find_equal_numbers(operand, *operand.number, match);
+    return find_operand_numbers(operand, *operand.number, match);
   }
   if (const std::optional<Timestamp>& time = operand.time) {
     if (!time->is_ambiguous) {

@@ -19,8 +19,8 @@ namespace {
 
 namespace chrono = std::chrono;
 
-constexpr std::array<std::string_view, 7> kWeekdayNames = {"monday", "tuesday",  "wednesday", "thursday",
-                                                           "friday", "saturday", "sunday"};
+constexpr std::array<std::string_view, 7> kEnglishWeekdayNames = {
+    "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"};
 constexpr size_t kMinWeekdayNameLength = 3;
 
 // A failed step clears is_valid_, and the later steps run on harmlessly.
@@ -56,8 +56,9 @@ class TimestampParser {
   // Returns the rest of the text.
   std::string_view skip_weekday() {
     const std::string_view word = peek_word();
-    for (unsigned index = 0; index < kWeekdayNames.size() && word.size() >= kMinWeekdayNameLength; ++index) {
-      if (kWeekdayNames[index][0] == word[0] && kWeekdayNames[index].starts_with(word)) {
+    for (unsigned index = 0; index < kEnglishWeekdayNames.size() && word.size() >= kMinWeekdayNameLength;
+         ++index) {
+      if (kEnglishWeekdayNames[index][0] == word[0] && kEnglishWeekdayNames[index].starts_with(word)) {
         weekday_ = chrono::Monday + chrono::days(index);
       }
     }

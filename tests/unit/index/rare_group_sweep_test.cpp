@@ -7,10 +7,10 @@
 namespace driftless {
 namespace {
 
-constexpr size_t kRowCount = 30000;
+constexpr size_t kSweptRowCount = 30000;
 
 // Two frequent groups. The others, and the rows without the field, are rare.
-std::string generate_metadata(std::mt19937_64& random) {
+std::string generate_rare_metadata(std::mt19937_64& random) {
   const std::array rare_values{"null", "[0,1]", R"("a")", R"("b")", R"(["a","b"])"};
   const std::string value =
       random() % 1000 == 0 ? rare_values[random() % rare_values.size()] : std::to_string(random() % 2);
@@ -38,9 +38,9 @@ size_t offer_near_rows(Search& search) {
 TEST(RareGroupSweepTest, bounds_a_search_with_few_groups_and_finds_the_rare_ones) {
   std::mt19937_64 random(1);
   MirroredIndex mirrored({.segment_capacity = 4096});
-  for (size_t count = 0; count < kRowCount; ++count) {
-    mirrored.put(std::to_string(random() % (4 * kRowCount)), generate_uniform_vector(random, 1),
-                 generate_metadata(random));
+  for (size_t count = 0; count < kSweptRowCount; ++count) {
+    mirrored.put(std::to_string(random() % (4 * kSweptRowCount)), generate_uniform_vector(random, 1),
+                 generate_rare_metadata(random));
   }
   mirrored.finish_maintenance();
   const IndexSnapshotPointer snapshot = mirrored.index.get_snapshot();
@@ -55,7 +55,7 @@ TEST(RareGroupSweepTest, bounds_a_search_with_few_groups_and_finds_the_rare_ones
       EXPECT_EQ(engine.search({snapshot}, {query}).value().front(), expected_hits);
       const SearchScope scope({snapshot});
       const std::unique_ptr<Search> search = Search::create(query, scope);
-      EXPECT_LT(offer_near_rows(*search), kRowCount / 4);
+      EXPECT_LT(offer_near_rows(*search), kSweptRowCount / 4);
       EXPECT_EQ(search->collector.make_hits().value(), expected_hits);
     }
   }
@@ -64,7 +64,7 @@ TEST(RareGroupSweepTest, bounds_a_search_with_few_groups_and_finds_the_rare_ones
 TEST(RareGroupSweepTest, needs_no_sweep_once_the_groups_are_known_and_finds_a_new_group) {
   std::mt19937_64 random(1);
   MirroredIndex mirrored({.segment_capacity = 4096});
-  for (size_t row = 0; row < kRowCount; ++row) {
+  for (size_t row = 0; row < kSweptRowCount; ++row) {
     mirrored.put(std::to_string(row), generate_uniform_vector(random, 5),
                  fmt::format(R"({{"group":{}}})", row % 3));
   }

@@ -10,7 +10,7 @@ namespace {
 
 using testing::IsEmpty;
 
-constexpr int kPassageCount = 17'000;  // Two packs, and some rows.
+constexpr int kStoredPassageCount = 17'000;  // Two packs, and some rows.
 
 // Random bytes, which compression stores unchanged where no dictionary has them.
 std::string make_secret(std::string_view field, int number) {
@@ -27,14 +27,14 @@ class ErasureTest : public testing::Test, protected TestStorage {
   void SetUp() override {
     commit(make_open_space(kFirstSpace));
     Edits edits;
-    for (int number = 1; number <= kPassageCount; ++number) {
+    for (int number = 1; number <= kStoredPassageCount; ++number) {
       edits.emplace_back(make_secret("id", number), make_secret("text", number));
     }
     for (const int number : kSharedWordNumbers) {
       edits[number - 1].second.append(".").append(kSharedWord).append(" ");
     }
     proto::LogRecord record = make_write("", edits);
-    for (int number = 1; number <= kPassageCount; ++number) {
+    for (int number = 1; number <= kStoredPassageCount; ++number) {
       record.mutable_write()->mutable_mutations(number - 1)->set_metadata(make_secret("metadata", number));
     }
     commit(record);
@@ -112,14 +112,14 @@ class ErasureTest : public testing::Test, protected TestStorage {
 TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
   // The manifest has the first and last key of each table.
   int first_key_number = 1;
-  for (int number = 2; number <= kPassageCount; ++number) {
+  for (int number = 2; number <= kStoredPassageCount; ++number) {
     first_key_number =
         make_secret("id", number) < make_secret("id", first_key_number) ? number : first_key_number;
   }
   EXPECT_THAT(find_files(first_key_number), testing::Contains(testing::StartsWith("MANIFEST")));
   EXPECT_THAT(find_files(16), testing::Contains("000000.pack"));
 
-  const std::vector numbers = {first_key_number, 16, 9001, kPassageCount};
+  const std::vector numbers = {first_key_number, 16, 9001, kStoredPassageCount};
   for (const int number : numbers) {
     commit(make_write("", {{make_secret("id", number), ""}}));
   }
@@ -127,7 +127,7 @@ TEST_F(ErasureTest, removes_deleted_passages_from_every_file) {
   for (const int number : numbers) {
     EXPECT_THAT(find_files(number), IsEmpty()) << number;
   }
-  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - numbers.size());
+  EXPECT_EQ(read_all_texts(*store).size(), kStoredPassageCount - numbers.size());
 }
 
 TEST_F(ErasureTest, removes_a_word_from_the_dictionary_with_its_last_passage) {
@@ -138,7 +138,7 @@ TEST_F(ErasureTest, removes_a_word_from_the_dictionary_with_its_last_passage) {
   erase_files();
   EXPECT_EQ(count_dictionaries_with_symbol(kSharedWord), 0);
   reopen();
-  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - kSharedWordNumbers.size());
+  EXPECT_EQ(read_all_texts(*store).size(), kStoredPassageCount - kSharedWordNumbers.size());
 }
 
 TEST_F(ErasureTest, keeps_the_text_of_a_record_that_a_read_misses) {
@@ -172,14 +172,14 @@ TEST_F(ErasureTest, survives_a_power_loss_after_each_stage) {
   ASSERT_TRUE(store->schedule_pack_erasure(position).value());
   write_packs();
   simulate_power_loss();
-  ASSERT_EQ(read_all_texts(*store).size(), kPassageCount - 1);
+  ASSERT_EQ(read_all_texts(*store).size(), kStoredPassageCount - 1);
 
-  commit(make_write("", {{make_secret("id", kPassageCount), ""}}));
+  commit(make_write("", {{make_secret("id", kStoredPassageCount), ""}}));
   erase_files();
   simulate_power_loss();
   EXPECT_THAT(find_files(9001), IsEmpty());
-  EXPECT_THAT(find_files(kPassageCount), IsEmpty());
-  EXPECT_EQ(read_all_texts(*store).size(), kPassageCount - 2);
+  EXPECT_THAT(find_files(kStoredPassageCount), IsEmpty());
+  EXPECT_EQ(read_all_texts(*store).size(), kStoredPassageCount - 2);
 }
 
 TEST_F(ErasureTest, finishes_after_a_restart_with_an_empty_write_ahead_log) {

@@ -9,7 +9,7 @@
 namespace driftless {
 namespace {
 
-constexpr int kPassageCount = 17'000;  // Two packs, and some rows.
+constexpr int kPackedPassageCount = 17'000;  // Two packs, and some rows.
 
 std::string make_text(int number) {
   return fmt::format(
@@ -23,7 +23,7 @@ class TextPackTest : public testing::Test, protected TestStorage {
   void SetUp() override {
     commit(make_open_space(kFirstSpace));
     Edits edits;
-    for (int number = 1; number <= kPassageCount; ++number) {
+    for (int number = 1; number <= kPackedPassageCount; ++number) {
       edits.emplace_back(std::to_string(number), make_text(number));
     }
     expected.insert(edits.begin(), edits.end());
@@ -61,7 +61,7 @@ TEST_F(TextPackTest, reads_the_same_texts_from_packs_with_gaps) {
   EXPECT_EQ(write_packs(), 2);
   for (int round = 0; round < 2; ++round) {
     EXPECT_EQ(read_all_texts(*store), expected);
-    for (int number = 0; number <= kPassageCount + 1; ++number) {
+    for (int number = 0; number <= kPackedPassageCount + 1; ++number) {
       const auto passage = store->fetch_passage(number).value();
       ASSERT_EQ(passage ? passage->text() : "",
                 expected.contains(std::to_string(number)) ? make_text(number) : "");
@@ -74,7 +74,8 @@ TEST_F(TextPackTest, reads_the_same_texts_from_packs_with_gaps) {
 TEST_F(TextPackTest, batch_read_skips_only_missing_and_damaged_rows) {
   const std::string long_text = make_text(0) + std::string(20'000, 'x');
   Edits edits{{"long", long_text}};
-  for (int number = kPassageCount + 2; number < 3 * static_cast<int>(kPackVersionCount) + 10; ++number) {
+  for (int number = kPackedPassageCount + 2; number < 3 * static_cast<int>(kPackVersionCount) + 10;
+       ++number) {
     edits.emplace_back(std::to_string(number), make_text(number));
   }
   commit(make_write("", edits));
@@ -83,13 +84,13 @@ TEST_F(TextPackTest, batch_read_skips_only_missing_and_damaged_rows) {
   // The first byte belongs to version 1.
   std::fstream(get_first_pack_path(), std::ios::in | std::ios::out | std::ios::binary).put('x');
 
-  const std::vector<Version> versions = {0,      1,     2, 3, 3, 6, 8, 8191, 8192, 8193, kPassageCount + 1,
-                                         24'580, 30'000};
+  const std::vector<Version> versions = {
+      0, 1, 2, 3, 3, 6, 8, 8191, 8192, 8193, kPackedPassageCount + 1, 24'580, 30'000};
   std::vector<Version> visited;
   store->visit_cached_passages(versions, [&](size_t index, std::string_view row) {
     proto::StoredPassage passage;
     ASSERT_TRUE(passage.ParseFromString(std::string(row)));
-    EXPECT_EQ(passage.text(), versions[index] == kPassageCount + 1
+    EXPECT_EQ(passage.text(), versions[index] == kPackedPassageCount + 1
                                   ? long_text
                                   : make_text(static_cast<int>(versions[index])));
     visited.push_back(versions[index]);
@@ -112,10 +113,10 @@ TEST_F(TextPackTest, tail_pack_serves_rows_until_an_erasure_closes_it) {
   delete_and_purge(16'500, 16'500, 1);
   ASSERT_TRUE(store->update_tail_pack());
   EXPECT_EQ(count_unnamed_files(), 1);
-  commit(make_write("", {{"new", make_text(kPassageCount + 2)}}));
+  commit(make_write("", {{"new", make_text(kPackedPassageCount + 2)}}));
 
-  const std::vector<Version> versions = {16'383, 16'384,        16'499,           16'500,
-                                         16'501, kPassageCount, kPassageCount + 2};
+  const std::vector<Version> versions = {
+      16'383, 16'384, 16'499, 16'500, 16'501, kPackedPassageCount, kPackedPassageCount + 2};
   std::vector<Version> visited;
   store->visit_cached_passages(versions, [&](size_t index, std::string_view row) {
     EXPECT_NE(row.find(make_text(static_cast<int>(versions[index]))), std::string_view::npos);
@@ -126,8 +127,8 @@ TEST_F(TextPackTest, tail_pack_serves_rows_until_an_erasure_closes_it) {
   if (visited.size() <= 1) {
     GTEST_SKIP() << "the file system does not support RWF_NOWAIT";
   }
-  EXPECT_EQ(visited,
-            (std::vector<Version>{16'383, 16'384, 16'499, 16'501, kPassageCount, kPassageCount + 2}));
+  EXPECT_EQ(visited, (std::vector<Version>{16'383, 16'384, 16'499, 16'501, kPackedPassageCount,
+                                           kPackedPassageCount + 2}));
 }
 
 TEST(BlockOffsetsTest, returns_the_sums_of_small_and_large_blocks) {
@@ -143,7 +144,7 @@ TEST(BlockOffsetsTest, returns_the_sums_of_small_and_large_blocks) {
 }
 
 TEST_F(TextPackTest, apply_limits_the_pack_backlog_without_a_background_writer) {
-  for (int number = kPassageCount + 1; store->get_state().last_version() < 5 * kPackVersionCount;) {
+  for (int number = kPackedPassageCount + 1; store->get_state().last_version() < 5 * kPackVersionCount;) {
     Edits edits;
     for (; edits.size() < 1000; ++number) {
       edits.emplace_back(std::to_string(number), make_text(number));
@@ -167,7 +168,7 @@ TEST_F(TextPackTest, rewrites_a_pack_without_its_purged_texts_while_a_view_keeps
   int text_count = 0;
   EXPECT_TRUE(view->visit_texts(
       {}, [&](PassageRecord&, std::string_view text) { return text == make_text(++text_count); }));
-  EXPECT_EQ(text_count, kPassageCount);
+  EXPECT_EQ(text_count, kPackedPassageCount);
 }
 
 TEST_F(TextPackTest, compresses_an_uncompressed_pack_and_keeps_its_damaged_text_for_the_repair) {
@@ -364,7 +365,7 @@ TEST_F(TextPackTest, copies_packs_and_rows_in_a_snapshot) {
   ASSERT_TRUE(store->write_next_pack());
   const auto reader = store->create_snapshot_reader();
   const auto expected_at_snapshot = expected;
-  delete_and_purge(1, kPassageCount, 2);
+  delete_and_purge(1, kPackedPassageCount, 2);
   write_packs();
   TestStorage target;
   ASSERT_TRUE(target.database->install_snapshot(kShard, [&] { return reader->read_chunk(50'000); }));
