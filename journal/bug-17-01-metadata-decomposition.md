@@ -14,4 +14,4 @@ A limit of 16,384 decomposed characters for each passage was rejected, because m
 **Cost.** Metadata with more than 17 times U+FDFA and no other non-ASCII text gets a 400, also when `load` reads an earlier export of it.
 
 **Tests.** `test_metadata_takes_bounded_node_memory`, `test_metadata_is_limited_by_its_decomposed_length` and
-`test_only_a_restore_accepts_metadata_beyond_the_decomposed_limit` in `test_outage_fix_gaps.py`.
+`test_only_a_restore_accepts_metadata_beyond_the_decomposed_limit` in `test_metadata_memory.py`.

@@ -12,4 +12,4 @@ metadata's size. The name's size is checked first.
 **Cost.** `remove` may have 2,097,152 decomposed characters.
 
 **Tests.** `test_removed_field_name_takes_bounded_gateway_memory` and `test_oversized_metadata_is_refused_before_it_is_decomposed` in
-`test_outage_fix_gaps.py`.
+`test_metadata_memory.py`.

@@ -9,4 +9,4 @@ retired model. An erasure waits for that deletion, as in bug 4.6.
 
 **Fix.** The controller refuses to start if the path exists and is not a regular file.
 
-**Test.** `test_accepted_model_copy_path_allows_deletion` in `test_outage_fix_gaps.py`.
+**Test.** `test_accepted_model_copy_path_allows_deletion` in `test_model_copy.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The message then gives a lower bound of the size.
 
-**Test.** `test_fields_beyond_the_metadata_limit_are_not_read` in `tests/drift/test_outage_fix_gaps.py`.
+**Test.** `test_fields_beyond_the_metadata_limit_are_not_read` in `tests/api/test_metadata_memory.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The target's directory has to be writable.
 
-**Test.** `test_model_copy_replaces_the_target_of_a_link` in `tests/drift/test_outage_fix_gaps.py`.
+**Test.** `test_model_copy_replaces_the_target_of_a_link` in `tests/drift/test_model_copy.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** None is known.
 
-**Test.** `test_controller_starts_after_the_target_of_the_model_copy_is_deleted` in `tests/drift/test_outage_fix_gaps.py`.
+**Test.** `test_controller_starts_after_the_target_of_the_model_copy_is_deleted` in `tests/drift/test_model_copy.py`.
 
 **Simulator.** It does not run the changed code, because its controllers have no models or files.
