@@ -28,7 +28,8 @@ passage for each page would crowd the hits.
 **An item has its clause's number.** A passage that starts at `(b)` often holds `(c)` too, so `8.1(b)` would be a wrong citation where `8.1` is right.
 
 **Word's pages are the recorded ones.** They count only if the total agrees with the file's stated page count, or exceeds it: of 29 files with recorded
-breaks, 12 stated too few pages. 37 of the 97 files that were timed have pages. Most others come from generators.
+breaks, 12 stated too few pages. 37 of the 97 files that were timed have pages. Most others come from generators. A file without any break now gets no page, because
+pandoc states one page for any length.
 
 ## What each change gained
 

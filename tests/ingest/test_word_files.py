@@ -182,6 +182,11 @@ def test_pages_are_those_that_word_recorded(load_body):
     )
 
 
+def test_page_count_of_a_template_gives_no_pages(load_body):
+    body = [make_paragraph(f"{number}. {CLAUSE}") for number in range(1, 100)]
+    assert set(load_body(*body, page_count=1).list_values("page")) == {None}
+
+
 def understate_size(content):
     offset = content.index(b"PK\x01\x02") + 24  # The size of the first part in the archive's directory.
     return content[:offset] + struct.pack("<I", 100) + content[offset + 4 :]

@@ -73,7 +73,8 @@ void WordPageCounter::end_row() {
 }
 
 bool WordPageCounter::is_reliable(uint32_t stated_page_count) const {
-  return page_ == stated_page_count || (has_recorded_break_ && page_ > stated_page_count);
+  // A generator keeps the count of its template, which is 1.
+  return page_ > 1 && (page_ == stated_page_count || (has_recorded_break_ && page_ > stated_page_count));
 }
 
 }  // namespace driftless
