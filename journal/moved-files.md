@@ -102,3 +102,6 @@ document, so a sync now clears the digest of every document that it deletes, and
 
 For an export, the shard applies the restore's test to a put with `Wall-Removal: strict` that has `document_digest` and whose document is absent. Testing every put was rejected:
 a passage file that is corrected and loaded again after a delete would be refused. The first passage decides for all, since an amendment deletes the later ones with the older metadata.
+
+A random sequence of edits, renames, walls, syncs and restores, compared with a model over 75 seeds, found one remaining exposure: an export overwrites an ID that another file has taken. To
+the shard that is the undoing of an amendment. Refusing every such put was rejected, because undoing an amendment would then need the flag that lifts all walls.

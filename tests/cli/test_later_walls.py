@@ -126,3 +126,29 @@ def test_export_does_not_revive_a_document_that_was_deleted_behind_a_wall(worksp
     workspace.run_command("delete", "--filter=document=deleted.txt")
     result = workspace.run_command("load", *workspace.directory.glob("backup/passages-*"), check=False)
     assert result.returncode == 1 and list(workspace.admin.list_passages()) == []
+
+
+def test_file_that_has_taken_the_name_of_a_walled_one_loads_after_a_delete(workspace, walled_secret):
+    (workspace.directory / SECRET_ID).rename(workspace.directory / "room/renamed.txt")
+    (workspace.directory / "room/public.txt").rename(workspace.directory / SECRET_ID)
+    assert workspace.load_files("room", "--sync", access="open", client="acme", check=False).returncode == 1
+    workspace.run_command("delete", f"--filter=document={SECRET_ID}")
+    workspace.load_files("room", "--sync", access="open", client="acme")
+    assert workspace.list_documents() == {
+        "room/renamed.txt": {"access": "restricted", "client": "acme"},
+        SECRET_ID: {"access": "open", "client": "acme"},
+    }
+
+
+@pytest.mark.xfail(strict=True, reason="the put resembles the undoing of an amendment", raises=AssertionError)
+def test_export_does_not_store_a_renumbered_file_under_its_old_id(workspace):
+    workspace.write_file("index/1.txt", "The terms of the merger.")
+    workspace.load_files("index", access="open")
+    secret = workspace.create_key("read", access="restricted")
+    workspace.run_command("backup", "backup")
+    (workspace.directory / "index/1.txt").rename(workspace.directory / "index/2.txt")
+    workspace.write_file("index/1.txt", "The opening hours.")
+    workspace.load_files("index", "--sync", access="open")
+    workspace.run_command("update", "--filter=document=index/2.txt", "--set=access=restricted")
+    workspace.run_command("load", *workspace.directory.glob("backup/passages-*"), check=False)
+    assert "merger" not in workspace.run_command("list", api_key=secret).stdout
