@@ -9,6 +9,7 @@
 #include <limits>
 
 #include "common/hash.h"
+#include "embedding/kernels/padded_loop.h"
 #include "embedding/kernels/prefetch.h"
 #include "embedding/kernels/row_arithmetic.h"
 #include "embedding/kernels/row_sum.h"
@@ -30,12 +31,12 @@ void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,
                    std::span<const Feature> features) {
   const AlignedRow<int8_t>* entries = table.rows.data();
   const uint16_t* weights = table.weights.data();
-#pragma GCC unroll 2
-  for (const Feature feature : features) {
-    prefetch_into_level_2(&entries[feature.row][0]);
-    prefetch_into_level_2(&entries[feature.row][kDimensionCount / 2]);
-    prefetch_cache_line(&weights[feature.row]);
-  }
+  visit_padded_indexes(features.size(), [=](size_t index) {
+    const size_t row = features.data()[index].row;
+    prefetch_into_level_2(&entries[row][0]);
+    prefetch_into_level_2(&entries[row][kDimensionCount / 2]);
+    prefetch_cache_line(&weights[row]);
+  });
   if (checksums != nullptr) {
     for (const Feature feature : features) {
       prefetch_into_level_2(&checksums->rows[feature.row]);
@@ -48,38 +49,37 @@ class WeightedRows {
  public:
   // Also prefetches the rows into the L1 cache.
   void assign(const ModelParameters& parameters, std::span<const Feature> features) {
-    uint32_t* rows = grow_buffer(rows_, features.size() + kRowGroupSize);
+    static_assert(kRowGroupSize == kLoopPaddingCount);
+    RowPointer* rows = grow_buffer(rows_, features.size() + kRowGroupSize);
     int16_t* coefficients = grow_buffer(coefficients_, features.size() + kRowGroupSize);
     const AlignedRow<int8_t>* entries = parameters.table->rows.data();
     const uint16_t* weights = parameters.table->weights.data();
-#pragma GCC unroll 4
-    for (size_t index = 0; index < features.size(); ++index) {
-      const auto [row, occurrence_count] = features[index];
+    const uint8_t* frequency_weights = parameters.frequency_weights.data();
+    visit_padded_indexes(features.size(), [=](size_t index) {
+      const Feature& feature = features.data()[index];
+      const size_t row = feature.row;
+      const uint32_t coefficient = weights[row] * frequency_weights[size_t{feature.occurrence_count} - 1];
       prefetch_cache_line(&entries[row][0]);
       prefetch_cache_line(&entries[row][kDimensionCount / 2]);
-      rows[index] = row;
-      coefficients[index] =
-          static_cast<int16_t>(weights[row] * parameters.frequency_weights[size_t{occurrence_count} - 1]);
-    }
-    std::fill_n(rows + features.size(), kRowGroupSize, 0);
+      rows[index] = &entries[row];
+      coefficients[index] = static_cast<int16_t>(coefficient);
+    });
     std::fill_n(coefficients + features.size(), kRowGroupSize, 0);
     row_count_ = (features.size() + kRowGroupSize - 1) / kRowGroupSize * kRowGroupSize;
   }
 
-  size_t get_row_count() const {
-    return row_count_;
-  }
+  size_t get_row_count() const { return row_count_; }
 
   // Sums at most kMaxSummedRowCount rows, from first_index on.
   template <size_t RegisterBytes>
-  void sum_rows(const WeightTable& table, size_t first_index, SplitSum& sum) const {
+  void sum_rows(size_t first_index, SplitSum& sum) const {
     sum_weighted_rows<RegisterBytes>(
-        table, {&rows_[first_index], std::min(kMaxSummedRowCount, row_count_ - first_index)},
+        {&rows_[first_index], std::min(kMaxSummedRowCount, row_count_ - first_index)},
         &coefficients_[first_index], sum);
   }
 
  private:
-  std::vector<uint32_t> rows_;
+  std::vector<RowPointer> rows_;
   std::vector<int16_t> coefficients_;
   size_t row_count_ = 0;
 };
@@ -120,12 +120,15 @@ bool round_vector(const AlignedRow<Real>& vector, double tolerance, Code& code) 
   constexpr Real kLimit = kMaxCodeComponent;
   const auto max_remainder = static_cast<Real>(0.5 - kLimit * tolerance);
   int32_t uncertain_count = 0;
+  // One loop would handle as many components at once as a register has bytes, and spill.
+  AlignedRow<int32_t> integers;
   for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
     const Real scaled = std::min(std::max(vector[dimension] * kLimit, -kLimit), kLimit);
     const Real rounded = (scaled + kRoundingConstant) - kRoundingConstant;
     uncertain_count += std::abs(scaled - rounded) >= max_remainder;
-    code[dimension] = static_cast<int8_t>(static_cast<int32_t>(rounded));
+    integers[dimension] = static_cast<int32_t>(rounded);
   }
+  std::ranges::transform(integers, code.begin(), [](int32_t value) { return static_cast<int8_t>(value); });
   return uncertain_count == 0;
 }
 
@@ -206,11 +209,13 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
     // processor would drop prefetches if they were all issued at once.
     texts = texts.subspan(1);
     if (!texts.empty()) {
-      size_t stage_index = 0;
+      const size_t stage_feature_count =
+          (features.size() / Tokenizer::kStageCount / kLoopPaddingCount + 1) * kLoopPaddingCount;
+      std::span<const Feature> remaining_features = features;
       extractor.look_up_tokens(parameters.tokenizer, texts[0], kernel, [&] {
-        const size_t begin = features.size() * stage_index / Tokenizer::kStageCount;
-        const size_t end = features.size() * ++stage_index / Tokenizer::kStageCount;
-        prefetch_rows(*parameters.table, checksums, features.subspan(begin, end - begin));
+        const size_t count = std::min(stage_feature_count, remaining_features.size());
+        prefetch_rows(*parameters.table, checksums, remaining_features.first(count));
+        remaining_features = remaining_features.subspan(count);
       });
     }
     weighted_rows.assign(parameters, features);
@@ -220,7 +225,7 @@ bool compute_vectors(const ModelParameters& parameters, EmbeddingKernel kernel,
     }
     for (size_t first = 0; first <= weighted_rows.get_row_count(); first += kMaxSummedRowCount) {
       auto& entry = tile.append_entry();
-      weighted_rows.sum_rows<RegisterBytes>(*parameters.table, first, entry.sum);
+      weighted_rows.sum_rows<RegisterBytes>(first, entry.sum);
       entry.is_last_of_text = first + kMaxSummedRowCount > weighted_rows.get_row_count();
       entry.expected_checksum = checksum;
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <cmath>
 #include <limits>
 
@@ -70,8 +71,8 @@ CellCoordinates normalize_coordinates(const std::array<int32_t, kMaxAxisCount>& 
 }
 
 // As project_query does.
-int32_t round_projection(int32_t product) {
-  return std::min(std::max((product + 64) >> 7, -127), 127);
+int16_t round_projection(int32_t product) {
+  return static_cast<int16_t>(std::min(std::max((product + 64) >> 7, -127), 127));
 }
 
 std::span<const Code> view_cell_axes(const CellAxes& axes, size_t cell) {
@@ -151,15 +152,19 @@ std::vector<int32_t> CellModel::score_codes(std::span<const Code> codes, const C
   locate_codes(codes, positions, kernel, scale);
   std::vector<int32_t> scores(codes.size());
   run_with_kernel(kernel, [&]<size_t Bytes>(RegisterSize<Bytes>) {
-    std::array<int32_t, kMaxAxisCount> products;
+    // The hits of a search lie in few cells.
+    std::array<std::array<int16_t, kMaxAxisCount>, kMaxCellCount> projections;
+    std::bitset<kMaxCellCount> is_projected;
     for (size_t index = 0; index < positions.size(); ++index) {
       const auto& [cell, coordinates] = positions[index];
-      if (index == 0 || cell != positions[index - 1].cell) {
-        products = multiply_axes<Bytes>(query, cell);
+      if (!is_projected[cell]) {
+        is_projected[cell] = true;
+        std::ranges::transform(multiply_axes<Bytes>(query, cell), projections[cell].begin(),
+                               [](int32_t product) { return round_projection(product); });
       }
       int32_t score = 0;
       for (size_t axis = 0; axis < kMaxAxisCount; ++axis) {
-        score += round_projection(products[axis]) * coordinates[axis];
+        score += projections[cell][axis] * coordinates[axis];
       }
       scores[index] = score;
     }

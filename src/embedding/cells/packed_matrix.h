@@ -29,10 +29,10 @@ class PackedMatrix {
         block.entries[dimension / kGroupSize][row % kBlockRowCount][dimension % kGroupSize] =
             rows[row][dimension];
         block.offsets[row % kBlockRowCount] -= 128 * rows[row][dimension];
-        may_saturate_ |=
+        block.may_saturate |=
             std::abs(rows[row][dimension]) + std::abs(rows[row][dimension ^ 1]) > INT16_MAX / 255;
       }
-      max_squared_norm_ = std::max<int64_t>(max_squared_norm_, compute_squared_norm(rows[row]));
+      block.max_squared_norm = std::max<int64_t>(block.max_squared_norm, compute_squared_norm(rows[row]));
     }
   }
 
@@ -45,16 +45,23 @@ class PackedMatrix {
   void multiply(const Code& code, size_t first_block, size_t block_count, int32_t* products) const {
     const std::span<const Block> blocks = std::span(blocks_).subspan(first_block, block_count);
     if constexpr (Bytes == 32) {
-      // By the Cauchy-Schwarz inequality. It holds for the unit vectors of a model.
-      if (!may_saturate_ && max_squared_norm_ * compute_squared_norm(code) <= INT16_MAX * INT16_MAX) {
-        multiply_in_16_bits<Bytes>(blocks, code, products);
-        return;
+      const Factors<64> byte_factors(code);
+      const int64_t squared_norm = compute_squared_norm(code);
+      for (const Block& block : blocks) {
+        // By the Cauchy-Schwarz inequality. It holds for the unit vectors of a model.
+        if (!block.may_saturate && block.max_squared_norm * squared_norm <= INT16_MAX * INT16_MAX) {
+          multiply_in_16_bits<Bytes>(block, byte_factors, products);
+        } else {
+          multiply_block<Bytes>(block, Factors<Bytes>(code), products);
+        }
+        products += kBlockRowCount;
       }
-    }
-    const Factors<Bytes> factors(code);
-    for (const Block& block : blocks) {
-      multiply_block<Bytes>(block, factors, products);
-      products += kBlockRowCount;
+    } else {
+      const Factors<Bytes> factors(code);
+      for (const Block& block : blocks) {
+        multiply_block<Bytes>(block, factors, products);
+        products += kBlockRowCount;
+      }
     }
   }
 
@@ -68,6 +75,8 @@ class PackedMatrix {
   struct alignas(64) Block {
     int8_t entries[kGroupCount][kBlockRowCount][kGroupSize];
     int32_t offsets[kBlockRowCount];  // Cancel the 128 that makes each factor unsigned.
+    int64_t max_squared_norm;         // Of any row.
+    bool may_saturate;                // Whether add_byte_pair_products can, with some factors.
   };
 
   // A code's components plus 128, by group.
@@ -125,27 +134,23 @@ class PackedMatrix {
 
   // Each dot product must fit in 16 bits. Partial sums may wrap around.
   template <size_t Bytes>
-  static void multiply_in_16_bits(std::span<const Block> blocks, const Code& code, int32_t* products) {
+  static void multiply_in_16_bits(const Block& block, const Factors<64>& factors, int32_t* products) {
     constexpr size_t kRegisterCount = kBlockRowCount * kGroupSize / Bytes;
-    const Factors<64> factors(code);  // Whole bytes.
-    for (const Block& block : blocks) {
-      Int16Register<Bytes> sums[kRegisterCount] = {};
-#pragma GCC unroll 4
-      for (size_t group = 0; group < kGroupCount; ++group) {
-        const auto* entries = reinterpret_cast<const Int32Register<Bytes>*>(block.entries[group]);
-#pragma GCC unroll 4
-        for (size_t index = 0; index < kRegisterCount; ++index) {
-          add_byte_pair_products(entries[index], factors.groups[group], sums[index]);
-        }
-      }
+    Int16Register<Bytes> sums[kRegisterCount] = {};
+#pragma GCC unroll 32
+    for (size_t group = 0; group < kGroupCount; ++group) {
+      const auto* entries = reinterpret_cast<const Int32Register<Bytes>*>(block.entries[group]);
 #pragma GCC unroll 4
       for (size_t index = 0; index < kRegisterCount; ++index) {
-        auto total = reinterpret_cast<const Int32Register<Bytes>*>(block.offsets)[index];
-        add_dot_products(sums[index], 0x00010001, total);
-        total = total << 16 >> 16;
-        std::memcpy(products + index * Bytes / kGroupSize, &total, Bytes);
+        add_byte_pair_products(entries[index], factors.groups[group], sums[index]);
       }
-      products += kBlockRowCount;
+    }
+#pragma GCC unroll 4
+    for (size_t index = 0; index < kRegisterCount; ++index) {
+      auto total = reinterpret_cast<const Int32Register<Bytes>*>(block.offsets)[index];
+      add_dot_products(sums[index], 0x00010001, total);
+      total = total << 16 >> 16;
+      std::memcpy(products + index * Bytes / kGroupSize, &total, Bytes);
     }
   }
 
@@ -158,8 +163,6 @@ class PackedMatrix {
   }
 
   std::vector<Block> blocks_;
-  int64_t max_squared_norm_ = 0;  // Of any row.
-  bool may_saturate_ = false;     // Whether add_byte_pair_products can, with some factors.
 };
 
 }  // namespace driftless

@@ -59,7 +59,7 @@ std::span<const uint64_t> select_heaviest_terms(std::span<uint64_t> priorities, 
 QueryTermSet::QueryTermSet(const TermModel& model, const CellQuery& query) : terms_(query.terms) {
   const std::vector<uint64_t>& pair_keys = model.get_tables().pairs->get_keys();
   for (const QueryTerm& term : query.terms) {
-    has_key_[term.key % kBucketCount] = true;
+    has_key_[term.key / 2 % kBucketCount] = true;
     if (const uint32_t index = term.key / 2 - 1;
         index < pair_keys.size() && get_pair_term_key(index) == term.key) {
       pair_keys_.push_back(pair_keys[index] >> 32);
@@ -156,7 +156,7 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
     const std::span<uint64_t> listed = list_ordered_pairs(analysis, settings.skipped_word_count, kernel);
     pairs = filter == nullptr ? listed : filter->select_pairs(listed, kernel);
   }
-  tables.pairs->prefetch_slots(pairs, grow_buffer(slot_indexes_, pairs.size()));
+  tables.pairs->prefetch_slots(pairs, grow_buffer(slot_indexes_, pairs.size() + kLoopPaddingCount));
 
   const uint32_t stop_word_count = vocabulary.get_stop_word_count();
   const uint32_t word_count = tables.word_weights.size() - stop_word_count;
@@ -169,9 +169,22 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
     visit_term(has_shared_stem(token, parameters.tokenizer.stem_length),
                compute_hashed_key(~token.stem_key, settings.hash_seed), &settings.unknown_stem_weight, 0);
   };
+  const std::span<const Feature> token_features = text.features.first(text.token_feature_count);
+  if (filter != nullptr) {
+    uint32_t* candidates = grow_buffer(candidate_rows_, token_features.size());
+    size_t candidate_count = 0;
 #pragma GCC unroll 4
-  for (const Feature& feature : text.features.first(text.token_feature_count)) {
-    visit_row(feature.row);
+    for (const Feature& feature : token_features) {
+      const uint32_t row = feature.row;
+      candidates[candidate_count] = row;
+      candidate_count += filter->may_contain_word(row);
+    }
+    std::for_each_n(candidates, candidate_count, visit_row);
+  } else {
+#pragma GCC unroll 4
+    for (const Feature& feature : token_features) {
+      visit_row(feature.row);
+    }
   }
   for (const size_t index : analysis.stemmed_tokens) {
     visit_unknown_token(analysis.tokens[index]);
@@ -183,7 +196,8 @@ void TermExtractor::visit_terms(const ModelParameters& parameters, const TextFea
     row == Vocabulary::kNoRow ? visit_unknown_token(token) : visit_row(row);
   }
 
-  tables.pairs->read_rows(pairs, slot_indexes_.data(), grow_buffer(pair_indexes_, pairs.size()));
+  tables.pairs->read_rows(pairs, slot_indexes_.data(),
+                          grow_buffer(pair_indexes_, pairs.size() + kLoopPaddingCount));
   for (const uint32_t index : std::span(pair_indexes_).first(pairs.size())) {
     visit_term(index != Vocabulary::kNoRow, get_pair_term_key(index), tables.pair_weights.data(), index);
   }

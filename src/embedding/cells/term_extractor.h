@@ -17,7 +17,9 @@ class QueryTermSet {
   QueryTermSet(const TermModel& model, const CellQuery& query);
 
   // True for the query's keys, and for about one in a hundred others.
-  bool may_contain(TermKey key) const { return has_key_[key % kBucketCount]; }
+  bool may_contain(TermKey key) const { return has_key_[key / 2 % kBucketCount]; }
+  // The same for get_word_term_key(row).
+  bool may_contain_word(uint32_t row) const { return has_key_[row % kBucketCount]; }
   // Sums the weights of the terms that keys has at least once.
   int32_t sum_weights(std::span<const TermKey> keys) const;
   // Moves the keys of the query's pairs to the front, and returns them. It applies before the lookup in the
@@ -63,6 +65,7 @@ class TermExtractor {
   std::vector<uint64_t> pair_keys_;
   std::vector<uint32_t> slot_indexes_;
   std::vector<uint32_t> pair_indexes_;
+  std::vector<uint32_t> candidate_rows_;
   std::vector<TermKey> keys_;
   std::vector<const TermWeight*> weight_pointers_;  // For each of a query's keys_.
   std::vector<uint64_t> term_priorities_;

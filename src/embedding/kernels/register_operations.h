@@ -16,6 +16,8 @@ using Int16Register = typename Register<int16_t, Bytes>::Type;
 template <size_t Bytes>
 using Int32Register = typename Register<int32_t, Bytes>::Type;
 template <size_t Bytes>
+using Uint32Register = typename Register<uint32_t, Bytes>::Type;
+template <size_t Bytes>
 using Uint8Register = typename Register<uint8_t, Bytes>::Type;
 
 inline int32_t load_factor_pair(const int16_t* factors) {
@@ -24,16 +26,22 @@ inline int32_t load_factor_pair(const int16_t* factors) {
   return pair;
 }
 
-// Each adds to every lane of sums the dot product of its two values with the two halves of factors.
+// Each adds to every lane of sums the dot product of its two values with the two halves of factors. The sums
+// wrap around.
 inline void add_dot_products(const Int16Register<16>& values, int32_t factors, Int32Register<16>& sums) {
-  sums += reinterpret_cast<Int32Register<16>>(
-      _mm_madd_epi16(reinterpret_cast<__m128i>(values), _mm_set1_epi32(factors)));
+  sums = reinterpret_cast<Int32Register<16>>(
+      _mm_add_epi32(reinterpret_cast<__m128i>(sums),
+                    _mm_madd_epi16(reinterpret_cast<__m128i>(values), _mm_set1_epi32(factors))));
 }
 
 [[gnu::target("avx2")]] inline void add_dot_products(const Int16Register<32>& values, int32_t factors,
                                                      Int32Register<32>& sums) {
-  sums += reinterpret_cast<Int32Register<32>>(
-      _mm256_madd_epi16(reinterpret_cast<__m256i>(values), _mm256_set1_epi32(factors)));
+  // With an intrinsic, GCC 12 reassociates the additions of an unrolled loop, and spills their operands.
+  Int32Register<32> result = sums;
+  asm("vpaddd %1, %0, %0"
+      : "+x"(result)
+      : "x"(_mm256_madd_epi16(reinterpret_cast<__m256i>(values), _mm256_set1_epi32(factors))));
+  sums = result;
 }
 
 // With the intrinsic, GCC 12 copies sums before and after each instruction.
@@ -58,9 +66,11 @@ inline void add_dot_products(const Int16Register<16>& values, int32_t factors, I
 // The same for each half of a lane. The sum of its two products saturates, and then sums wraps around.
 [[gnu::target("avx2")]] inline void add_byte_pair_products(const Int32Register<32>& values, int32_t factors,
                                                            Int16Register<32>& sums) {
-  sums = reinterpret_cast<Int16Register<32>>(
-      _mm256_add_epi16(reinterpret_cast<__m256i>(sums),
-                       _mm256_maddubs_epi16(_mm256_set1_epi32(factors), reinterpret_cast<__m256i>(values))));
+  Int16Register<32> result = sums;
+  asm("vpaddw %1, %0, %0"
+      : "+x"(result)
+      : "x"(_mm256_maddubs_epi16(_mm256_set1_epi32(factors), reinterpret_cast<__m256i>(values))));
+  sums = result;
 }
 
 // Transposes four registers of bytes. Each lane of the result has the byte at one offset of all four, and

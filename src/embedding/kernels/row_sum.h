@@ -42,44 +42,57 @@ void store_split_sums(const Int32Register<Bytes>& even_sums, const Int32Register
   }
 }
 
-// Sets sum to the sum of coefficients[i] * table.rows[rows[i]]. rows.size() must be at most
-// kMaxSummedRowCount. One multiplication covers a component of two rows.
+using RowPointer = const AlignedRow<int8_t>*;
+
+// Sets sum to the sum of coefficients[i] * *rows[i]. rows.size() must be at most kMaxSummedRowCount. One
+// multiplication covers a component of two rows.
 template <size_t Bytes>
-void sum_weighted_rows(const WeightTable& table, std::span<const uint32_t> rows, const int16_t* coefficients,
-                       SplitSum& sum) {
+void sum_weighted_rows(std::span<const RowPointer> rows, const int16_t* coefficients, SplitSum& sum) {
   using Entries = Int16Register<Bytes>;
   constexpr size_t kRegisterCount = 2;
   constexpr std::make_index_sequence<Bytes / 2> kIndexes;
+  // With its sign bit flipped, an even component and the next one read as 256 * odd + even + 128. Multiplying
+  // that spares two shifts, and the even sums follow from it modulo 2^32.
+  uint32_t offset_sum = 0;
+  for (size_t first = 0; first < rows.size(); first += kRowGroupSize) {
+    uint64_t group = 0;
+    std::memcpy(&group, coefficients + first, sizeof(group));
+    group = (group & 0x0000FFFF0000FFFF) + (group >> 16 & 0x0000FFFF0000FFFF);
+    offset_sum += 128 * static_cast<uint32_t>(group + (group >> 32));
+  }
+#pragma GCC unroll 4
   for (size_t column = 0; column < kDimensionCount; column += kRegisterCount * Bytes) {
-    Int32Register<Bytes> even_sums[2 * kRegisterCount] = {};
+    Int32Register<Bytes> pair_sums[2 * kRegisterCount] = {};
     Int32Register<Bytes> odd_sums[2 * kRegisterCount] = {};
     for (size_t row_index = 0; row_index < rows.size(); row_index += 2) {
-      const auto* first = reinterpret_cast<const Entries*>(&table.rows[rows[row_index]][column]);
-      const auto* second = reinterpret_cast<const Entries*>(&table.rows[rows[row_index + 1]][column]);
+      const auto* first = reinterpret_cast<const Entries*>(rows[row_index]->data() + column);
+      const auto* second = reinterpret_cast<const Entries*>(rows[row_index + 1]->data() + column);
       const int32_t factors = load_factor_pair(&coefficients[row_index]);
 #pragma GCC unroll 4
       for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
-        const Entries entries = index % 2 == 0
-                                    ? interleave_elements<0>(first[index / 2], second[index / 2], kIndexes)
-                                    : interleave_elements<4>(first[index / 2], second[index / 2], kIndexes);
-        add_dot_products(entries << 8 >> 8, factors, even_sums[index]);
+        const Entries left = first[index / 2] ^ 0x80;
+        const Entries right = second[index / 2] ^ 0x80;
+        const Entries entries = index % 2 == 0 ? interleave_elements<0>(left, right, kIndexes)
+                                               : interleave_elements<4>(left, right, kIndexes);
+        add_dot_products(entries, factors, pair_sums[index]);
         add_dot_products(entries >> 8, factors, odd_sums[index]);
       }
     }
 #pragma GCC unroll 4
     for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
-      store_split_sums<Bytes>(even_sums[index], odd_sums[index], column + index / 2 * Bytes + index % 2 * 8,
-                              sum);
+      using Sums = Uint32Register<Bytes>;
+      const Sums even_sums = reinterpret_cast<Sums>(pair_sums[index]) -
+                             (reinterpret_cast<Sums>(odd_sums[index]) << 8) - offset_sum;
+      store_split_sums<Bytes>(reinterpret_cast<Int32Register<Bytes>>(even_sums), odd_sums[index],
+                              column + index / 2 * Bytes + index % 2 * 8, sum);
     }
   }
 }
 
 // With byte products, one multiplication covers a component of four rows and a byte of their coefficients.
 template <>
-[[gnu::target("avx512bw,avx512vnni,bmi2")]] inline void sum_weighted_rows<64>(const WeightTable& table,
-                                                                              std::span<const uint32_t> rows,
-                                                                              const int16_t* coefficients,
-                                                                              SplitSum& sum) {
+[[gnu::target("avx512bw,avx512vnni,bmi2")]] inline void sum_weighted_rows<64>(
+    std::span<const RowPointer> rows, const int16_t* coefficients, SplitSum& sum) {
   using Entries = Int32Register<64>;
   constexpr size_t kRegisterCount = kDimensionCount / 64 * kRowGroupSize;
   Entries low_sums[kRegisterCount] = {};
@@ -94,7 +107,7 @@ template <>
       Entries entries[kRowGroupSize];
 #pragma GCC unroll 4
       for (size_t index = 0; index < kRowGroupSize; ++index) {
-        entries[index] = reinterpret_cast<const Entries*>(table.rows[rows[first + index]].data())[half];
+        entries[index] = reinterpret_cast<const Entries*>(rows[first + index]->data())[half];
       }
       interleave_rows(entries);
 #pragma GCC unroll 4
@@ -118,24 +131,30 @@ template <>
 // Adds the product of sum and the projection matrix to output.
 template <size_t Bytes>
 void add_projected_sum(const Projection& projection, const SplitSum& sum, AlignedRow<double>& output) {
-  constexpr size_t kRegisterCount = Bytes == 64 ? 8 : 4;
+  constexpr size_t kRegisterCount = 8;
   constexpr size_t kColumnCount = kRegisterCount * Bytes / sizeof(int32_t);
+  // Only AVX-512 has the registers for the sums of both halves.
+  constexpr size_t kHalfCount = Bytes == 64 ? 2 : 1;
   for (size_t column = 0; column < kDimensionCount; column += kColumnCount) {
-    Int32Register<Bytes> accumulators[2 * kRegisterCount] = {};
-    for (size_t input = 0; input < kDimensionCount; input += 2) {
-      const auto* entries =
-          reinterpret_cast<const Int16Register<Bytes>*>(&projection.get_input_pair(input / 2)[column]);
-      const int32_t factors[2] = {load_factor_pair(&sum.halves[0][input]),
-                                  load_factor_pair(&sum.halves[1][input])};
-#pragma GCC unroll 16
-      for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
-        add_dot_products(entries[index / 2], factors[index % 2], accumulators[index]);
-      }
-    }
     alignas(Bytes) int32_t halves[2][kColumnCount];
+    for (size_t first_half = 0; first_half < 2; first_half += kHalfCount) {
+      Int32Register<Bytes> accumulators[kHalfCount * kRegisterCount] = {};
+      const Projection::InputPair* input_pair = &projection.get_input_pair(0);
+#pragma GCC unroll 2
+      for (size_t input = 0; input < kDimensionCount; input += 2, ++input_pair) {
+        const auto* entries = reinterpret_cast<const Int16Register<Bytes>*>(input_pair->data() + column);
 #pragma GCC unroll 16
-    for (size_t index = 0; index < 2 * kRegisterCount; ++index) {
-      reinterpret_cast<Int32Register<Bytes>*>(halves[index % 2])[index / 2] = accumulators[index];
+        for (size_t index = 0; index < kHalfCount * kRegisterCount; ++index) {
+          add_dot_products(entries[index / kHalfCount],
+                           load_factor_pair(&sum.halves[first_half + index % kHalfCount][input]),
+                           accumulators[index]);
+        }
+      }
+#pragma GCC unroll 16
+      for (size_t index = 0; index < kHalfCount * kRegisterCount; ++index) {
+        reinterpret_cast<Int32Register<Bytes>*>(halves[first_half + index % kHalfCount])[index / kHalfCount] =
+            accumulators[index];
+      }
     }
     for (size_t index = 0; index < kColumnCount; ++index) {
       output[column + index] += 65536.0 * halves[1][index] + halves[0][index];

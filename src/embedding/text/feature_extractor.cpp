@@ -1,6 +1,6 @@
 #include "embedding/text/feature_extractor.h"
 
-#include <utility>
+#include <algorithm>
 
 #include "common/hash.h"
 #include "embedding/kernels/lanes.h"
@@ -33,7 +33,7 @@ void FeatureExtractor::look_up_tokens(const TokenizerSettings& settings, std::st
   text_ = text;
   kernel_ = kernel;
   tokens_ = tokenizer_.split_into_columns(settings, text, kernel, on_tokenizer_stage);
-  uint32_t* slot_indexes = grow_buffer(slot_indexes_, tokens_.size());
+  uint32_t* slot_indexes = grow_buffer(slot_indexes_, tokens_.size() + kLoopPaddingCount);
   run_with_kernel(kernel, [&](auto /*register_size*/) {
     settings.vocabulary->prefetch_slots({tokens_.keys, tokens_.size()}, slot_indexes);
   });
@@ -78,60 +78,59 @@ TextAnalysis FeatureExtractor::finish_analysis() {
   if (tokens.size() == 0) {
     *next_row++ = vocabulary.get_hashed_word_row(mix_bits(hash_bytes(text_)));
   }
-#pragma GCC unroll 4
-  for (const uint32_t row : std::span(rows, next_row)) {
-    prefetch_cache_line(&occurrence_counts_[row]);
-  }
+  std::fill_n(next_row, kMaxLaneCount, Vocabulary::kNoRow);
+  visit_padded_indexes(next_row - rows, [rows, counts = occurrence_counts_.data()](size_t index) {
+    prefetch_cache_line(&counts[rows[index]]);
+  });
   return {tokens, pairs, stemmed_tokens, {rows, next_row}, classifier_.get_parts_of_known_compounds()};
 }
 
 std::span<const Feature> FeatureExtractor::count_occurrences(std::span<const uint32_t> rows) {
   uint32_t* padded_rows = grow_buffer(padded_rows_, rows.size() + kMaxLaneCount);
-  std::ranges::copy(rows, padded_rows);
-  return take_features(add_occurrences({padded_rows, rows.size()}, 0));
+  std::fill_n(std::ranges::copy(rows, padded_rows).out, kMaxLaneCount, Vocabulary::kNoRow);
+  return count_occurrences(TextAnalysis{.rows = {padded_rows, rows.size()}}).features;
 }
 
+// If one loop took the counts and listed the features, the address of each store would depend on a count, and
+// the next count would wait for it.
 TextFeatures FeatureExtractor::count_occurrences(const TextAnalysis& analysis) {
-  const size_t token_feature_count = add_occurrences(analysis.rows.first(analysis.tokens.size()), 0);
-  return {analysis,
-          take_features(add_occurrences(analysis.rows.subspan(analysis.tokens.size()), token_feature_count)),
-          token_feature_count};
-}
-
-// In one loop, the address of each store would depend on a count, and the next count would wait for it.
-size_t FeatureExtractor::add_occurrences(std::span<const uint32_t> rows, size_t feature_count) {
-  Feature* features = grow_buffer(features_, feature_count + rows.size() + kMaxLaneCount);
-  uint32_t* earlier_counts = grow_buffer(earlier_counts_, rows.size() + kMaxLaneCount);
+  const uint32_t* rows = analysis.rows.data();
+  const size_t row_count = analysis.rows.size();
+  const size_t token_count = analysis.tokens.size();
+  Feature* features = grow_buffer(features_, row_count + kMaxLaneCount);
+  uint32_t* first_counts = grow_buffer(first_counts_, row_count + kMaxLaneCount);
   uint8_t* counts = occurrence_counts_.data();
-  counts[Vocabulary::kNoRow] = kMaxOccurrenceCount;
-#pragma GCC unroll 4
-  for (size_t index = 0; index < rows.size(); ++index) {
-    uint8_t& count = counts[rows[index]];
-    const size_t earlier_count = count;
-    count = kNextCounts[earlier_count];
-    earlier_counts[index] = earlier_count;
-  }
-  std::fill_n(earlier_counts + rows.size(), kMaxLaneCount, 1);
-  return run_with_kernel(kernel_, [=]<size_t Bytes>(RegisterSize<Bytes>) {
-    using Operations = LaneOperations<Bytes>;
-    size_t count = feature_count;
-    for (size_t first = 0; first < rows.size(); first += Operations::kLaneCount) {
-      const auto is_new = Operations::is_below(Operations::load_extended(earlier_counts + first), 1);
-      count += store_selected_lanes(Operations::load_extended(rows.data() + first),
-                                    extract_lane_signs(is_new), features + count);
-    }
-    return count;
+  visit_padded_indexes(row_count, [=](size_t index) {
+    const size_t row = rows[index];
+    counts[row] = kNextCounts[counts[row]];
   });
-}
-
-std::span<const Feature> FeatureExtractor::take_features(size_t feature_count) {
-  uint8_t* counts = occurrence_counts_.data();
-  const std::span<Feature> features(features_.data(), feature_count);
-#pragma GCC unroll 4
-  for (Feature& feature : features) {
-    feature.occurrence_count = std::exchange(counts[feature.row], 0);
-  }
-  return features;
+  counts[Vocabulary::kNoRow] = 0;
+  visit_padded_indexes(row_count, [=](size_t index) {
+    const size_t row = rows[index];
+    first_counts[index] = counts[row];
+    counts[row] = 0;
+  });
+  return run_with_kernel(kernel_, [=, &analysis]<size_t Bytes>(RegisterSize<Bytes>) {
+    using Operations = LaneOperations<Bytes>;
+    size_t feature_count = 0;
+    const auto add_features = [&](size_t first, uint32_t lane_mask) {
+      const auto lane_counts = Operations::load_extended(first_counts + first);
+      feature_count +=
+          store_selected_lanes(Operations::load_extended(rows + first) | lane_counts << 32,
+                               extract_lane_signs(-lane_counts) & lane_mask, features + feature_count);
+    };
+    const auto add_range = [&](size_t first, size_t end) {
+      for (; first + Operations::kLaneCount <= end; first += Operations::kLaneCount) {
+        add_features(first, UINT32_MAX);
+      }
+      add_features(first, (1U << (end - first)) - 1);
+    };
+    add_range(0, token_count);
+    const size_t token_feature_count = feature_count;
+    add_range(token_count, row_count);
+    std::fill_n(features + feature_count, kLoopPaddingCount, Feature{0, 1});
+    return TextFeatures{analysis, {features, feature_count}, token_feature_count};
+  });
 }
 
 FeatureExtractor& get_thread_feature_extractor() {
@@ -142,7 +141,7 @@ FeatureExtractor& get_thread_feature_extractor() {
 std::span<const Feature> extract_features(const TokenizerSettings& settings, std::string_view text,
                                           EmbeddingKernel kernel) {
   FeatureExtractor& extractor = get_thread_feature_extractor();
-  return extractor.count_occurrences(extractor.analyze_text(settings, text, kernel).rows);
+  return extractor.count_occurrences(extractor.analyze_text(settings, text, kernel)).features;
 }
 
 }  // namespace driftless

@@ -20,7 +20,7 @@ struct TextAnalysis {
   std::span<const uint64_t> stemmed_tokens;
   // Starts with one row for each element of the three above, in that order. Vocabulary::kNoRow stands for an
   // unknown pair or a part of a known compound. A text without tokens has the hashed row of its bytes.
-  // kMaxLaneCount readable elements follow.
+  // kMaxLaneCount elements of kNoRow follow.
   std::span<const uint32_t> rows;
   std::span<const uint32_t> known_compound_parts;  // Indexes into the tokens.
 
@@ -38,7 +38,7 @@ struct Feature {
 
 struct TextFeatures {
   TextAnalysis analysis;
-  std::span<const Feature> features;
+  std::span<const Feature> features;  // kLoopPaddingCount features of row 0 follow.
   // The first features are the tokens' own rows. The rest are read only by word pairs and stems.
   size_t token_feature_count = 0;
 };
@@ -64,11 +64,6 @@ class FeatureExtractor {
   std::string_view get_spelling(const Token& token) const { return tokenizer_.get_spelling(token); }
 
  private:
-  // Adds the rows to the first feature_count features, and returns their new number. kMaxLaneCount readable
-  // elements follow rows.
-  size_t add_occurrences(std::span<const uint32_t> rows, size_t feature_count);
-  std::span<const Feature> take_features(size_t feature_count);
-
   const TokenizerSettings* settings_ = nullptr;
   std::string_view text_;
   EmbeddingKernel kernel_ = get_fastest_embedding_kernel();
@@ -81,7 +76,7 @@ class FeatureExtractor {
   std::vector<uint8_t> occurrence_counts_ =
       std::vector<uint8_t>(kMaxRowCount + 1);  // By row. Zero between calls.
   std::vector<uint32_t> padded_rows_;
-  std::vector<uint32_t> earlier_counts_;  // For each row of add_occurrences.
+  std::vector<uint32_t> first_counts_;  // For each row of an analysis. Zero unless it is a first occurrence.
   std::vector<Feature> features_;
 };
 

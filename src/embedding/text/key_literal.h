@@ -10,6 +10,8 @@
 
 namespace driftless {
 
+inline constexpr size_t kKeyLiteralBytes = 11;
+
 inline constexpr uint32_t kKeyLiteralMarker = 0xFDD0;
 
 // Spells the upper 32 bits of key.

@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstring>
 
+#include "embedding/kernels/padded_loop.h"
 #include "embedding/kernels/register_operations.h"
 
 namespace driftless {
@@ -40,34 +41,35 @@ Block match_range(const Block& block, uint8_t first, uint8_t last) {
   return (static_cast<uint8_t>(first - 1) - block) & (block - static_cast<uint8_t>(last + 1));
 }
 
-// Both write first_offset plus the index of each set bit of edges, and up to 16 unspecified values after
-// them. They return the end of the offsets.
+// All lanes of offsets are equal. Both write that value plus the index of each set bit of edges, and up to 16
+// unspecified values after them. They advance offsets by Bytes, and return the end of the output.
 template <size_t Bytes>
-uint32_t* append_offsets(RegisterSize<Bytes> /*bit_count*/, uint64_t edges, uint32_t first_offset,
+uint32_t* append_offsets(RegisterSize<Bytes> /*bit_count*/, uint64_t edges, Uint32Register<Bytes>& offsets,
                          uint32_t* output) {
-  using Offsets = typename Register<uint32_t, Bytes>::Type;
 #pragma GCC unroll 4
   for (uint32_t shift = 0; shift < Bytes; shift += 8) {
-    const auto bits = static_cast<uint8_t>(edges >> shift);
+    const size_t bits = edges >> shift & UINT8_MAX;
     for (size_t index = 0; index < 8; index += Bytes / sizeof(uint32_t)) {
-      const Offsets offsets =
-          *reinterpret_cast<const Offsets*>(&kSetBits.indexes[bits][index]) + first_offset + shift;
-      std::memcpy(output + index, &offsets, Bytes);
+      const Uint32Register<Bytes> values =
+          *reinterpret_cast<const Uint32Register<Bytes>*>(&kSetBits.indexes[bits][index]) + offsets;
+      std::memcpy(output + index, &values, Bytes);
     }
     output += kSetBits.counts[bits];
+    offsets += 8;
   }
   return output;
 }
 
 [[gnu::target("avx512f")]] uint32_t* append_offsets(RegisterSize<64> /*bit_count*/, uint64_t edges,
-                                                    uint32_t first_offset, uint32_t* output) {
-  const Register<uint32_t, 64>::Type indexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+                                                    Uint32Register<64>& offsets, uint32_t* output) {
+  const Uint32Register<64> indexes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 #pragma GCC unroll 4
   for (uint32_t shift = 0; shift < 64; shift += 16) {
     const auto bits = static_cast<uint16_t>(edges >> shift);
-    const auto offsets = reinterpret_cast<__m512i>(indexes + shift + first_offset);
-    _mm512_storeu_si512(output, _mm512_mask_compress_epi32(offsets, bits, offsets));
+    const auto values = reinterpret_cast<__m512i>(indexes + offsets);
+    _mm512_storeu_si512(output, _mm512_mask_compress_epi32(values, bits, values));
     output += __builtin_popcount(bits);
+    offsets += 16;
   }
   return output;
 }
@@ -161,17 +163,19 @@ void NormalizedText::append_character(uint32_t code_point, CharacterClass charac
 template <size_t Bytes>
 void NormalizedText::find_run_boundaries() {
   const std::span<const char> bytes(bytes_.data(), byte_count_);
-  uint32_t* output = grow_buffer(boundaries_, bytes.size() + Bytes);
+  uint32_t* output = grow_buffer(boundaries_, bytes.size() + Bytes + 2 * kLoopPaddingCount);
   uint64_t carry = 0;
+  Uint32Register<Bytes> offsets = {};
   for (uint32_t offset = 0; offset <= bytes.size(); offset += Bytes) {
     Uint8Register<Bytes> block;
     std::memcpy(&block, bytes.data() + offset, Bytes);
     // Non-ASCII bytes belong to word characters.
     const uint64_t word_mask =
         extract_sign_bits(block | match_range(block | 0x20, 'a', 'z') | match_range(block, '0', '9'));
-    output = append_offsets(RegisterSize<Bytes>(), word_mask ^ (word_mask << 1 | carry), offset, output);
+    output = append_offsets(RegisterSize<Bytes>(), word_mask ^ (word_mask << 1 | carry), offsets, output);
     carry = word_mask >> (Bytes - 1);
   }
+  std::fill_n(output, 2 * kLoopPaddingCount, kPaddingBytes);
   boundary_count_ = output - boundaries_.data();
 }
 

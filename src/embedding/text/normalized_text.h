@@ -48,7 +48,7 @@ class NormalizedText {
 
   const char* get_bytes() const { return bytes_.data(); }
   size_t get_unpadded_size() const { return byte_count_ - kPaddingBytes; }
-  // The begin and end offsets of the runs in get_bytes(), alternating.
+  // The begin and end offsets of the runs in get_bytes(), alternating. kLoopPaddingCount empty runs follow.
   std::span<const uint32_t> get_run_boundaries() const { return {boundaries_.data(), boundary_count_}; }
 
  private:

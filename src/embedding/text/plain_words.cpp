@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "embedding/kernels/padded_loop.h"
 #include "embedding/split_mix.h"
 #include "embedding/text/word_rules.h"
 
@@ -112,14 +113,13 @@ void PlainWords::load_runs(const NormalizedText& text) {
   const char* bytes = text.get_bytes();
   uint64_t* prefixes = prefixes_.data();
   uint64_t* contexts = contexts_.data() + 1;  // The first stays zero, as the predecessor of run 0.
-#pragma GCC unroll 4
-  for (size_t run = 0; run < boundaries.size() / 2; ++run) {
-    const char* begin = bytes + boundaries[2 * run];
-    const char* end = bytes + boundaries[2 * run + 1];
-    prefixes[run] = load_uint64(begin);
-    contexts[run] = load_uint64(end - 1);
-    reinterpret_cast<char*>(&contexts[run])[7] = begin[-1];
-  }
+  visit_padded_indexes(boundaries.size() / 2, [=](size_t run) {
+    const size_t begin = boundaries.data()[2 * run];
+    const size_t end = boundaries.data()[2 * run + 1];
+    prefixes[run] = load_uint64(bytes + begin);
+    contexts[run] = load_uint64(bytes + end - 1);
+    reinterpret_cast<char*>(&contexts[run])[7] = bytes[begin - 1];
+  });
 }
 
 void PlainWords::hash_long_runs(const NormalizedText& text) {
@@ -127,8 +127,10 @@ void PlainWords::hash_long_runs(const NormalizedText& text) {
   const char* bytes = text.get_bytes();
   uint64_t* keys = keys_.data();
   for (const size_t run : std::span(long_runs_).first(long_run_count_)) {
-    const size_t size = std::clamp<size_t>(boundaries[2 * run + 1] - boundaries[2 * run], kMaxInlineBytes + 1,
-                                           kMaxPlainWordBytes);
+    const size_t size = boundaries[2 * run + 1] - boundaries[2 * run];
+    if (size <= kMaxInlineBytes || size > kMaxPlainWordBytes) [[unlikely]] {
+      continue;
+    }
     keys[run] = XXH3_64bits(bytes + boundaries[2 * run], size);
   }
 }

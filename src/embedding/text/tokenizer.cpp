@@ -186,7 +186,8 @@ Token Tokenizer::create_token(size_t offset, uint16_t flags) const {
       stem = truncate_word(remove_footnote_number(word), settings_->stem_length);
     }
   }
-  const std::optional<uint64_t> literal_key = parse_key_literal(word);
+  const std::optional<uint64_t> literal_key =
+      word.size() == kKeyLiteralBytes ? parse_key_literal(word) : std::nullopt;
   const uint64_t key = literal_key ? *literal_key : compute_token_key(word);
   return {.key = key,
           .stem_key = literal_key || stem.size() == word.size() ? key : compute_token_key(stem),

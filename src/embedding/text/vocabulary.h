@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "embedding/kernels/padded_loop.h"
 #include "embedding/kernels/prefetch.h"
 #include "embedding/model/huge_page_allocator.h"
 #include "embedding/split_mix.h"
@@ -41,50 +42,34 @@ class Vocabulary {
   // Returns kNoRow for a key outside the vocabulary.
   uint32_t find_row(uint64_t key) const { return match_slot(slots_[find_slot_index(key)], key); }
 
-  // The two halves of find_row for many keys. The first starts to fetch the slots from memory.
+  // The two halves of find_row for many keys. The first starts to fetch the slots from memory. All arrays
+  // have kLoopPaddingCount further elements.
   void prefetch_slots(std::span<const uint64_t> keys, uint32_t* __restrict slot_indexes) const {
-#pragma GCC unroll 4
-    for (size_t index = 0; index < keys.size(); ++index) {
-      slot_indexes[index] = find_slot_index(keys[index]);
-      prefetch_cache_line(&slots_[slot_indexes[index]]);
-    }
+    visit_padded_indexes(keys.size(), [&](size_t index) {
+      const size_t slot_index = find_slot_index(keys.data()[index]);
+      slot_indexes[index] = slot_index;
+      prefetch_cache_line(&slots_[slot_index]);
+    });
   }
   void read_rows(std::span<const uint64_t> keys, const uint32_t* slot_indexes,
                  uint32_t* __restrict rows) const {
-#pragma GCC unroll 4
-    for (size_t index = 0; index < keys.size(); ++index) {
-      rows[index] = match_slot(slots_[slot_indexes[index]], keys[index]);
-    }
+    visit_padded_indexes(keys.size(), [&](size_t index) {
+      rows[index] = match_slot(slots_[slot_indexes[index]], keys.data()[index]);
+    });
   }
 
   // The two differ also for equal keys, so that two words rarely share both of their hashed rows.
-  uint32_t get_hashed_word_row(uint64_t key) const {
-    return get_hashed_row(key >> 48);
-  }
-  uint32_t get_hashed_stem_row(uint64_t key) const {
-    return get_hashed_row(key >> 32);
-  }
+  uint32_t get_hashed_word_row(uint64_t key) const { return get_hashed_row(key >> 48); }
+  uint32_t get_hashed_stem_row(uint64_t key) const { return get_hashed_row(key >> 32); }
 
   // With kShortKeyMask, the other bits are zero.
-  const std::vector<uint64_t>& get_keys() const {
-    return keys_;
-  }
-  uint32_t get_stop_word_count() const {
-    return stop_word_count_;
-  }
-  uint32_t get_hashed_row_count() const {
-    return hashed_row_count_;
-  }
-  uint32_t get_row_count() const {
-    return keys_.size() + hashed_row_count_;
-  }
+  const std::vector<uint64_t>& get_keys() const { return keys_; }
+  uint32_t get_stop_word_count() const { return stop_word_count_; }
+  uint32_t get_hashed_row_count() const { return hashed_row_count_; }
+  uint32_t get_row_count() const { return keys_.size() + hashed_row_count_; }
   // False for format 1 and for an unfitted model.
-  bool has_content_terms() const {
-    return keys_.size() > stop_word_count_;
-  }
-  uint64_t get_checksum() const {
-    return checksum_;
-  }
+  bool has_content_terms() const { return keys_.size() > stop_word_count_; }
+  uint64_t get_checksum() const { return checksum_; }
   // Of everything that a lookup reads, as it is in memory.
   uint64_t compute_table_checksum(uint64_t seed) const;
 
@@ -100,9 +85,7 @@ class Vocabulary {
   Vocabulary(std::vector<uint64_t> keys, uint32_t stop_word_count, uint32_t hashed_row_count,
              uint64_t key_mask);
 
-  uint32_t get_hashed_row(uint16_t hash) const {
-    return keys_.size() + (hash * hashed_row_count_ >> 16);
-  }
+  uint32_t get_hashed_row(uint16_t hash) const { return keys_.size() + (hash * hashed_row_count_ >> 16); }
   size_t compute_slot_index(uint64_t key, uint8_t multiplier) const {
     return (key & key_mask_) * kMultipliers[multiplier] >> slot_shift_;
   }

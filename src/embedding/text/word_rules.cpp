@@ -1,6 +1,7 @@
 #include "embedding/text/word_rules.h"
 
 #include <algorithm>
+#include <array>
 
 #include "embedding/text/normalized_text.h"
 
@@ -12,16 +13,32 @@ constexpr size_t kGroupDigitCount = 3;
 constexpr size_t kMinAttachedWordBytes = 4;
 static_assert(kMaxLineBreakBytes < NormalizedText::kPaddingBytes);
 
+enum ByteClass : uint8_t { kAsciiLetter = 1, kNonAscii = 2, kDigit = 4 };
+
+// A lookup has no branch to mispredict where letters and digits alternate.
+constexpr auto kByteClasses = [] {
+  std::array<uint8_t, 256> classes{};
+  for (unsigned byte = 0; byte < classes.size(); ++byte) {
+    classes[byte] = ((byte | 0x20) - 'a' < 26 ? kAsciiLetter : 0) | (byte >= 0x80 ? kNonAscii : 0) |
+                    (byte - '0' < 10 ? kDigit : 0);
+  }
+  return classes;
+}();
+
+bool has_class(char byte, uint8_t classes) {
+  return (kByteClasses[static_cast<uint8_t>(byte)] & classes) != 0;
+}
+
 bool is_ascii_letter(char byte) {
-  return static_cast<unsigned char>((byte | 0x20) - 'a') < 26;
+  return has_class(byte, kAsciiLetter);
 }
 
 bool is_letter(char byte) {
-  return is_ascii_letter(byte) || static_cast<unsigned char>(byte) >= 0x80;
+  return has_class(byte, kAsciiLetter | kNonAscii);
 }
 
 bool is_word_byte(char byte) {
-  return is_letter(byte) || is_ascii_digit(byte);
+  return has_class(byte, kAsciiLetter | kNonAscii | kDigit);
 }
 
 size_t count_digits(const char* begin) {
@@ -171,8 +188,8 @@ std::string_view truncate_word(std::string_view word, size_t max_length) {
   }
   size_t code_point_count = 0;
   for (size_t offset = 0; offset < word.size(); ++offset) {
-    const bool is_continuation_byte = (word[offset] & 0xC0) == 0x80;
-    if (!is_continuation_byte && ++code_point_count > max_length) {
+    code_point_count += (word[offset] & 0xC0) != 0x80;  // Continuation bytes start none.
+    if (code_point_count > max_length) {
       return word.substr(0, offset);
     }
   }
