@@ -18,7 +18,8 @@ class WorkQueue;
 // Runs on the loop that owns the connection, and must not block.
 using HttpHandler = std::function<Task<HttpResponse>(HttpRequest)>;
 
-// Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal.
+// Runs like the handler, but before a body is read. Returns the body's limit in bytes, or the refusal. If a
+// small body has arrived with its head and needs no decoding, head has it, and the handler runs next.
 using HttpHeadCheck = std::function<tl::expected<size_t, HttpResponse>(const HttpRequest& head)>;
 
 // Runs instead of the handler for a request that the server or the head check has refused, and returns the

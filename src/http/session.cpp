@@ -19,6 +19,7 @@ constexpr std::chrono::seconds kReadTimeout{30};
 constexpr std::chrono::seconds kContendedTransferTimeout{2};
 // Reserved before a handler runs, so that no work starts while unread responses fill the budget.
 constexpr size_t kMinResponseBytes = 1024;
+constexpr size_t kMaxEarlyBodyBytes = size_t{64} << 10;
 constexpr size_t kBodyPartBytes = size_t{256} << 10;
 // Joining is quick, and does not wait behind decompression.
 constexpr FlowId kJoiningFlow{1};
@@ -139,6 +140,11 @@ std::optional<HttpResponse> HttpSession::accept_head(Parser& parser) {
   const auto service = service_.lock();
   if (!service || !service->check_head || parser.is_done()) {
     return std::nullopt;
+  }
+  if (const auto body_bytes = parser.content_length();
+      body_bytes && *body_bytes <= std::min(buffer_.get_data().size(), kMaxEarlyBodyBytes) &&
+      !is_encoded_body(request.headers, buffer_.get_data().substr(0, *body_bytes))) {
+    std::ignore = parser.consume(buffer_);  // Only a chunked body or one above its limit can fail.
   }
   tl::expected<size_t, HttpResponse> max_body_bytes = service->check_head(request);
   if (!max_body_bytes) {

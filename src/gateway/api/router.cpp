@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
@@ -22,6 +23,14 @@ constexpr size_t kMaxQuotedPathBytes = 200;
 constexpr size_t kMaxPublicBodyBytes = 0;
 // What a sender may upload while its credentials are being refreshed.
 constexpr size_t kMaxUnverifiedBodyBytes = size_t{64} << 10;
+
+size_t get_body_limit(const Route& route) {
+  return route.role == Role::kNone ? kMaxPublicBodyBytes : route.max_body_bytes;
+}
+
+std::string_view get_target_path(const HttpRequest& request) {
+  return std::string_view(request.target).substr(0, request.target.find('?'));
+}
 
 // Returns the still encoded parameter, which is empty for a literal pattern, or nothing without a match.
 std::optional<std::string_view> match_path(std::string_view pattern, std::string_view path) {
@@ -198,7 +207,7 @@ Task<HttpResponse> Router::audit_refusal(const HttpRequest& head, HttpResponse r
 }
 
 tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpRequest& request) const {
-  const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
+  const std::string_view path = get_target_path(request);
   std::set<std::string_view> allowed_methods;
   for (const Entry& entry : entries_) {
     const Route& route = entry.route;
@@ -231,10 +240,19 @@ std::optional<Task<>> Router::refresh_credentials(const HttpRequest& request,
 }
 
 tl::expected<size_t, HttpResponse> Router::check_head(const HttpRequest& head) const {
+  // With the whole body, no upload is left to prevent, and dispatch_request authorizes the request next.
+  if (!head.body.empty()) {
+    const std::string_view path = get_target_path(head);
+    const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
+      return candidate.route.method == head.method && match_path(candidate.route.path, path);
+    });
+    if (entry != entries_.end() && head.body.size() <= get_body_limit(entry->route)) {
+      return head.body.size();
+    }
+  }
   const tl::expected<Match, HttpResponse> match = match_request(head);
   if (match) {
-    const Route& route = match->entry->route;
-    return route.role == Role::kNone ? kMaxPublicBodyBytes : route.max_body_bytes;
+    return get_body_limit(match->entry->route);
   }
   std::optional<Task<>> refresh = refresh_credentials(head, match.error());
   if (!refresh) {

@@ -69,6 +69,27 @@ TEST_F(HttpTest, times_out_when_the_server_stalls) {
   EXPECT_EQ(client_->send_blocking({.target = "/a"}, 20ms).error().code, ErrorCode::kTimeout);
 }
 
+TEST_F(HttpTest, shows_the_head_check_only_a_small_complete_and_plain_body) {
+  EventLoop loop("checked-server");
+  HttpServer server({&loop}, echo_request, nullptr, [](const HttpRequest& head) {
+    return head.target == "/limit" ? tl::expected<size_t, HttpResponse>(1)
+                                   : tl::unexpected(HttpResponse{.status = 403, .body = head.body});
+  });
+  const auto client =
+      HttpClient::create(client_loop_, "http://" + server.listen("127.0.0.1:0").value()).value();
+  const auto send_request = [&](const HttpRequest& request) {
+    return client->send_blocking(request, 60s).value();
+  };
+  EXPECT_EQ(send_request({"PUT", "/a", "ab"}).body, "ab");
+  EXPECT_EQ(send_request({"PUT", "/a", "ab", {{"Content-Encoding", "gzip"}}}).body, "");
+  EXPECT_EQ(send_request({"PUT", "/a", "\x1F\x8B\x08"}).body, "");
+  EXPECT_EQ(send_request({"PUT", "/a", std::string(size_t{65} << 10, 'x')}).body, "");
+  EXPECT_EQ(send_request({"PUT", "/limit", "ab"}).status, 413);
+  EXPECT_EQ(send_request({"PUT", "/limit", "a"}).body, "PUT/limita");
+  client_loop_.stop();
+  loop.stop();
+}
+
 TEST(HttpParserTest, discards_trailers) {
   const std::string_view input =
       "PUT /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n"
