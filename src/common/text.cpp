@@ -95,6 +95,12 @@ std::string abbreviate_text(std::string_view text, size_t max_bytes) {
 std::string make_printable(std::string_view text) {
   std::string printable;
   while (!text.empty()) {
+    const auto* ascii_end = std::ranges::find_if(text, [](char byte) { return byte < ' ' || byte > '~'; });
+    printable.append(text.begin(), ascii_end);
+    text.remove_prefix(ascii_end - text.begin());
+    if (text.empty()) {
+      break;
+    }
     const char* begin = text.data();
     const int32_t code_point = consume_code_point(text);
     if (code_point == kInvalidCodePoint) {

@@ -7,6 +7,8 @@ namespace {
 
 // Of the limit. The other searches keep the nodes busy meanwhile.
 constexpr double kBurstShare = 1.0 / 3;
+// Reading the cancellation of each of thousands of waiters misses the cache.
+constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -26,15 +28,27 @@ void BatchAdmission::admit_waiters(size_t gateway_count, std::vector<Decision>& 
 }
 
 void BatchAdmission::expire_waiters(TimePoint now, std::vector<Decision>& decisions) {
+  const bool checks_cancellations = now >= next_cancellation_check_time_;
+  if (checks_cancellations) {
+    next_cancellation_check_time_ = now + kCancellationCheckInterval;
+  }
+  size_t expired_count = 0;
   for (WaitingSearch& search : waiting_) {
-    if (now >= search.deadline || search.cancellation.stop_requested()) {
+    if (now >= search.deadline || (checks_cancellations && search.cancellation.stop_requested())) {
+      ++expired_count;
       decisions.push_back(
           {std::exchange(search.waiter, nullptr),
            make_error(ErrorCode::kOverloaded,
                       "a search with priority batch could not start within half of timeout_ms")});
     }
   }
-  std::erase_if(waiting_, [](const WaitingSearch& search) { return !search.waiter; });
+  // Usually the oldest have expired, and the others need not move.
+  for (; expired_count != 0 && !waiting_.front().waiter; --expired_count) {
+    waiting_.pop_front();
+  }
+  if (expired_count != 0) {
+    std::erase_if(waiting_, [](const WaitingSearch& search) { return !search.waiter; });
+  }
 }
 
 }  // namespace driftless

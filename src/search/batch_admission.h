@@ -42,6 +42,7 @@ class BatchAdmission {
 
   AdmissionControl control_;
   std::deque<WaitingSearch> waiting_;
+  TimePoint next_cancellation_check_time_;
 };
 
 }  // namespace driftless

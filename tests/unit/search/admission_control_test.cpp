@@ -205,6 +205,32 @@ TEST(BatchAdmission, keeps_a_server_busy_with_a_short_queue_and_refuses_only_at_
   EXPECT_LE(max_latency, milliseconds(40));
 }
 
+TEST(BatchAdmission, refuses_expired_and_cancelled_waiters_anywhere_in_the_queue) {
+  BatchAdmission admission({});
+  const TimePoint start_time = Clock::now();
+  std::stop_source cancellation;
+  std::vector<int> refused_indexes;
+  for (int index = 0; const int timeout_ms : {10, 1000, 10, 1000, 1000}) {
+    admission.add_waiter(start_time + milliseconds(timeout_ms),
+                         index == 3 ? cancellation.get_token() : std::stop_token(),
+                         [&, index](const Status&) { refused_indexes.push_back(index); });
+    ++index;
+  }
+  const auto expire_waiters = [&](int elapsed_ms) {
+    std::vector<BatchAdmission::Decision> decisions;
+    admission.expire_waiters(start_time + milliseconds(elapsed_ms), decisions);
+    for (BatchAdmission::Decision& decision : decisions) {
+      decision.waiter(decision.status);
+    }
+    return std::exchange(refused_indexes, {});
+  };
+  EXPECT_EQ(expire_waiters(10), (std::vector{0, 2}));
+  cancellation.request_stop();
+  EXPECT_EQ(expire_waiters(110), std::vector{3});
+  EXPECT_EQ(expire_waiters(1000), (std::vector{1, 4}));
+  EXPECT_FALSE(admission.has_waiters());
+}
+
 TEST(BatchAdmission, starts_waiting_searches_together) {
   BatchAdmission admission({});
   const auto add_and_admit = [&](size_t count) {
