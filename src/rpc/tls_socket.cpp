@@ -18,6 +18,13 @@ constexpr size_t kMaxWriteBytes = size_t{256} << 10;
 // Enough for the headers and tags of that many bytes.
 constexpr size_t kWriteOverheadBytes = 1024;
 
+// SSL_get_error needs an empty queue. Clearing one that is empty still frees each of its 16 slots.
+void clear_error_queue() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
 }  // namespace
 
 // The encrypted bytes, and the BIO through which OpenSSL reaches them.
@@ -108,7 +115,7 @@ void TlsSocket::send_records(Handler on_sent) {
 }
 
 void TlsSocket::run_handshake(Callback<void(SystemError)> on_finished) {
-  ERR_clear_error();
+  clear_error_queue();
   const int result = SSL_do_handshake(connection_.get());
   const SystemError error = result == 1 ? SystemError() : convert_error(result);
   // After a failure, the output is the alert that tells the peer why.
@@ -130,7 +137,7 @@ size_t TlsSocket::decrypt_input(std::span<char> buffer, SystemError& error) {
   while (byte_count < buffer.size() && !read_error_ &&
          (!records_->input.get_data().empty() || SSL_pending(connection_.get()) != 0)) {
     size_t record_bytes = 0;
-    ERR_clear_error();
+    clear_error_queue();
     const int result =
         SSL_read_ex(connection_.get(), buffer.data() + byte_count, buffer.size() - byte_count, &record_bytes);
     read_error_ = result == 1 ? SystemError() : convert_error(result);
@@ -167,7 +174,7 @@ void TlsSocket::receive_and_decrypt(std::span<char> buffer, Callback<void(System
 void TlsSocket::write(std::string_view head, std::string_view body, Callback<void(SystemError)> on_written) {
   size_t free_bytes = std::min(head.size() + body.size(), kMaxWriteBytes);
   records_->output.reserve(free_bytes + kWriteOverheadBytes);
-  ERR_clear_error();
+  clear_error_queue();
   for (std::string_view* part : {&head, &body}) {
     const size_t byte_count = std::min(part->size(), free_bytes);
     if (byte_count == 0) {

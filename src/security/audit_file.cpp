@@ -51,11 +51,15 @@ Result<std::shared_ptr<AuditFile>> AuditFile::open(const fs::path& path) {
   return file;
 }
 
+AuditFile::AuditFile(fs::path path, FILE* file) : path_(std::move(path)), file_(file, std::fclose) {
+  if (struct stat opened{}; fstat(fileno(file), &opened) == 0) {
+    identity_ = {opened.st_dev, opened.st_ino};
+  }
+}
+
 bool AuditFile::has_path(const fs::path& path) const {
-  struct stat opened {};
   struct stat named {};
-  return fstat(fileno(file_.get()), &opened) == 0 && stat(path.c_str(), &named) == 0 &&
-         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+  return stat(path.c_str(), &named) == 0 && identity_ == std::pair(named.st_dev, named.st_ino);
 }
 
 Status AuditFile::append_lines(std::string_view lines) {

@@ -1,8 +1,10 @@
 #include "security/audit_record.h"
 
+#include <utility>
+
 #include "access/viewer.h"
+#include "common/hash.h"
 #include "common/json.h"
-#include "common/random_id.h"
 #include "security/audit_log.h"
 
 namespace driftless {
@@ -19,25 +21,39 @@ bool is_status_read(const HttpRequest& request) {
          (path == "/v1/cluster" || path == "/v1/incidents" || path == "/metrics");
 }
 
-std::string format_json_field(std::string_view name, std::string_view json) {
-  return fmt::format(",\"{}\":{}", name, json);
+void append_json_field(std::string& fields, std::string_view name, std::string_view json) {
+  fields.append(",\"").append(name).append("\":").append(json);
 }
 
-std::string format_string_field(std::string_view name, std::string_view value) {
-  std::string field = format_json_field(name, "");
-  append_json_string(field, value);
-  return field;
+void append_string_field(std::string& fields, std::string_view name, std::string_view value) {
+  append_json_field(fields, name, "");
+  append_json_string(fields, value);
+}
+
+// Returns 16 random hexadecimal digits. Most of the generator's time is for the call, not for its bytes.
+std::string_view generate_request_id() {
+  constexpr size_t kDigitCount = 16;
+  constexpr size_t kBlockBytes = 512;
+  thread_local std::string digits;
+  thread_local size_t offset = 0;
+  if (offset == digits.size()) {
+    digits = encode_hex(generate_random_bytes(kBlockBytes));
+    offset = 0;
+  }
+  return std::string_view(digits).substr(std::exchange(offset, offset + kDigitCount), kDigitCount);
 }
 
 std::string format_request_fields(std::string_view key_name, const HttpRequest& request) {
-  std::string fields = format_string_field("key", key_name) + format_string_field("method", request.method) +
-                       format_string_field("path", make_printable(request.target));
+  std::string fields;
+  append_string_field(fields, "key", key_name);
+  append_string_field(fields, "method", request.method);
+  append_string_field(fields, "path", make_printable(request.target));
   if (key_name.starts_with(kUserPrincipal)) {
-    fields += format_string_field("user", key_name.substr(kUserPrincipal.size()));
+    append_string_field(fields, "user", key_name.substr(kUserPrincipal.size()));
   }
   // Repeated status reads must have equal fields.
   if (!is_status_read(request)) {
-    fields += format_string_field("request", fmt::format("{:016x}", generate_random_id()));
+    append_string_field(fields, "request", generate_request_id());
   }
   return fields;
 }
@@ -53,11 +69,11 @@ AuditRecord::AuditRecord(AuditLog& log, std::string_view key_name, const HttpReq
       fields_(request_fields_) {}
 
 void AuditRecord::add_string(std::string_view name, std::string_view value) {
-  fields_ += format_string_field(name, value);
+  append_string_field(fields_, name, value);
 }
 
 void AuditRecord::add_json(std::string_view name, std::string_view json) {
-  fields_ += format_json_field(name, json);
+  append_json_field(fields_, name, json);
 }
 
 void AuditRecord::record_intent(std::string_view fields, Callback<void(Status)> on_done) const {
@@ -66,8 +82,9 @@ void AuditRecord::record_intent(std::string_view fields, Callback<void(Status)> 
 }
 
 Status AuditRecord::record_partial_list(std::string_view name, std::string_view json) const {
-  return log_.append_line_in_background(
-      fmt::format("{}{}{}", fields_, format_json_field(name, json), kPartialListStatusField));
+  std::string fields = fields_;
+  append_json_field(fields, name, json);
+  return log_.append_line_in_background(fields.append(kPartialListStatusField));
 }
 
 void AuditRecord::finish(int http_status, AuditDurability durability, Callback<void(Status)> on_done) {

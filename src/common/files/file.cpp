@@ -34,6 +34,9 @@ Result<std::string> read_file(const std::filesystem::path& path) {
     return make_file_error("open", path);
   }
   std::string content;
+  if (struct stat status{}; fstat(fileno(file.get()), &status) == 0 && S_ISREG(status.st_mode)) {
+    content.reserve(status.st_size);
+  }
   std::array<char, 1 << 16> block;
   while (const size_t read_bytes = std::fread(block.data(), 1, block.size(), file.get())) {
     content.append(block.data(), read_bytes);
