@@ -302,7 +302,8 @@ def record_start(machine: Machine) -> None:
     """Records how long the servers, which this command has started on their data, took to become healthy."""
     start_unix_s = time.time() - (time.monotonic() - machine.start_time)
     record_awaited_job(machine, "start", start_unix_s, machine.node_hosts)
-    record_awaited_job(machine, "start-gateways", start_unix_s, machine.gateway_hosts)
+    nodes_end_unix_s = max(machine.unfinished_times.get(host, start_unix_s) for host in machine.node_hosts)
+    record_awaited_job(machine, "sample", nodes_end_unix_s, machine.gateway_hosts)
 
 
 def send_phases(machine: Machine) -> None:
