@@ -113,14 +113,18 @@ void ScanReplyStream::send_replies(std::vector<QueryReply> replies) {
   static prometheus::Counter& message_counter =
       get_counter("node_scan_replies_total", "Messages that answer scan requests");
   static prometheus::Counter& exclusion_counter =
-      get_counter("node_excluded_shards_total", "Shards that this node left out of the reply to a query");
+      get_counter("node_excluded_shards_total",
+                  "Shards that this node left out of the reply to a query that was not cancelled");
   const ScanReplies message{std::move(replies), Clock::now() - start_time_};
   std::string payload = encode_scan_response(space_, message);
   message_counter.Increment();
   for (const QueryReply& reply : message.replies) {
     latency.Observe(std::chrono::duration<double>(message.elapsed).count());
     query_counter.Increment();
-    exclusion_counter.Increment(static_cast<double>(reply.excluded.size()));
+    // The reply to a cancelled query excludes every shard, and nobody reads it.
+    if (!cancellations_[reply.query_index]) {
+      exclusion_counter.Increment(static_cast<double>(reply.excluded.size()));
+    }
   }
   const MutexLock lock(mutex_);
   sent_count_ += message.replies.size();
