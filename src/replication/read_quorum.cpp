@@ -40,6 +40,11 @@ void ReadQuorum::set_activated_epoch(const proto::ActivatedEpoch& activated, con
   is_retransmission_due_ = true;
 }
 
+void ReadQuorum::demote_evicted_peers(const MemberList& members) {
+  std::ranges::stable_partition(
+      peers_, [&](const Peer& peer) { return is_in_sync(members, peer.node, peer.incarnation); });
+}
+
 template <typename Value>
 Value ReadQuorum::compute_majority_value(Value Peer::*field, Value own_value) const {
   Value best_value = missing_weight_ == 0 ? own_value : Value{};

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/configuration.h"
 #include "replication/pause_monitor.h"
 #include "replication/replica_actions.h"
 #include "replication/replica_options.h"
@@ -25,6 +26,8 @@ class ReadQuorum {
   // Call it for each newly known activation. node and incarnation identify this replica.
   void set_activated_epoch(const proto::ActivatedEpoch& activated, const std::string& node,
                            Incarnation incarnation);
+  // Fences ask the peers last that a later epoch, with these members, is about to evict.
+  void demote_evicted_peers(const MemberList& members);
   // Whether this replica is an in-sync member of the activated epoch.
   bool is_member() const { return is_member_; }
   size_t get_majority() const { return majority_; }

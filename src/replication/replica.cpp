@@ -58,6 +58,7 @@ class Replica::State {
     if (is_new_activation) {
       quorum_.set_activated_epoch(configuration_.activated(), node_, incarnation_);
     }
+    quorum_.demote_evicted_peers(configuration_.members());
     if (is_new_epoch) {
       assign_role();
     }
