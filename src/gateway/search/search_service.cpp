@@ -84,6 +84,15 @@ bool may_be_split(const SearchAnswer& answer, const Topology& topology, bool may
   });
 }
 
+// Until the routes tell of a drift, each search asks the shard's replicas, and waits for their refusals.
+bool has_unreported_drift(const SearchAnswer& answer, const Topology& topology) {
+  return std::ranges::any_of(answer.excluded, [&](const ShardExclusion& exclusion) {
+    const ShardRoute& route = topology.get_route(exclusion.shard);
+    return (exclusion.reason == proto::EXCLUSION_DRIFTED || exclusion.reason == proto::EXCLUSION_REPAIRING) &&
+           !route.expected_exclusion && !route.is_returning;
+  });
+}
+
 // An overloaded node is as silent as a failed one, and confirms no fence of its peers. Its report may be
 // newer than the search, so topology is the current one.
 Status check_unreachable_shards(const SearchAnswer& answer, const Topology& topology) {
@@ -251,6 +260,9 @@ Task<Result<SearchAnswer>> SearchService::attempt_search(SearchJob& job) {
     // After an upgrade, shards retire the space that this attempt ran in.
     if (topology->search_space != job.space) {
       co_return make_error(ErrorCode::kSpaceMismatch, "the active space changed during the search");
+    }
+    if (topology->is_controller_connected && has_unreported_drift(answer, *topology)) {
+      context_.topology_source.request_refresh();
     }
     status = check_unreachable_shards(answer, *topology);
   }
