@@ -1,6 +1,7 @@
 #include "search/call_table.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 #include "search/scan_plan.h"
@@ -85,14 +86,36 @@ void CallTable::cancel_round(SearchId search) {
   }
 }
 
+Round* CallTable::find_round(SearchId search) {
+  const auto entry = rounds_.find(search);
+  return entry == rounds_.end() ? nullptr : &entry->second;
+}
+
+void CallTable::release_round(TimePoint now, Round& round, std::span<const ShardId> raised_shards) {
+  round.awaits_floors = false;
+  if (!raised_shards.empty()) {
+    visit_open_queries(round, [&](CallId call_id, Call& call, uint32_t query_index) {
+      if (round.get_routes().has_any_shard(call.sets, raised_shards)) {
+        cancel_query(call_id, call, query_index);
+        round.coverage.record_cancellation(call.node, call.sets);
+      }
+    });
+    // A threshold that came from such a list stays in Round::threshold, so the merge checks it like a guess.
+    round.coverage.discard_lists(raised_shards);
+  }
+  advance_round(now, round);
+}
+
+void CallTable::cancel_query(CallId call_id, Call& call, uint32_t query_index) {
+  close_query(call, call.queries[query_index]);
+  if (call.is_scan) {
+    find_or_add_update(call_id, call).cancelled_indexes.push_back(query_index);
+  }
+}
+
 void CallTable::cancel_queries(const Round& round) {
   changed_rounds_[to_underlying(round.kind)].erase(round.search);
-  visit_open_queries(round, [this](CallId call_id, Call& call, uint32_t query_index) {
-    close_query(call, call.queries[query_index]);
-    if (call.is_scan) {
-      find_or_add_update(call_id, call).cancelled_indexes.push_back(query_index);
-    }
-  });
+  visit_open_queries(round, std::bind_front(&CallTable::cancel_query, this));
 }
 
 UpdateScan& CallTable::find_or_add_update(CallId call_id, const Call& call) {
@@ -253,7 +276,7 @@ void CallTable::end_call(TimePoint now, CallId call_id, const Status& status) {
 
 void CallTable::advance_round(TimePoint now, Round& round) {
   const double open_share = round.compute_work_share(round.coverage.get_open_count());
-  if (!round.status || open_share == 0) {
+  if (round.is_finished()) {
     finish_round(now, round);
     return;
   }
@@ -383,7 +406,7 @@ std::vector<CallTable::LateCall> CallTable::collect_late_calls(TimePoint now, Ro
   for (const SearchId search : std::exchange(changed_rounds_[to_underlying(kind)], {})) {
     Round& round = rounds_.at(search);
     const std::vector<ShardCandidates> requests = policy_.select_requests(now, round);
-    if (!round.status || round.coverage.get_open_count() == 0) {
+    if (round.is_finished()) {
       finish_round(now, round);
       continue;
     }

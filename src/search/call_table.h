@@ -29,6 +29,10 @@ class CallTable {
   Round& add_round(Round round);
   // Forgets the search's round, if it has one, and cancels its queries.
   void cancel_round(SearchId search);
+  // Returns null if the search has none.
+  Round* find_round(SearchId search);
+  // Ends Round::awaits_floors. The ascending raised_shards are scanned again, with the round's present job.
+  void release_round(TimePoint now, Round& round, std::span<const ShardId> raised_shards);
   bool is_idle() const { return rounds_.empty(); }
   bool has_finished_rounds() const { return !finished_rounds_.empty(); }
   std::vector<Round> take_finished_rounds() { return std::exchange(finished_rounds_, {}); }
@@ -107,6 +111,7 @@ class CallTable {
   void add_late_threshold(TimePoint now, CallId call_id, const Call& call, Query& query);
   UpdateScan& find_or_add_update(CallId call_id, const Call& call);
   void hedge_query(TimePoint now, const Call& call, Query& query);
+  void cancel_query(CallId call_id, Call& call, uint32_t query_index);
   void cancel_queries(const Round& round);
   void visit_open_queries(const Round& round,
                           absl::FunctionRef<void(CallId, Call&, uint32_t query_index)> visit);

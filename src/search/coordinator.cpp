@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "search/floor_check.h"
 #include "search/scan_plan.h"
 
 namespace driftless {
@@ -21,14 +22,40 @@ Duration end_stage(TimePoint now, TimePoint& stage_start_time) {
 SearchCoordinator::SearchCoordinator(const SearchOptions& options)
     : options_(options), chooser_(options.objective), calls_(options, chooser_, actions_), queue_(options) {}
 
-SearchId SearchCoordinator::submit(TimePoint now, SearchJob job) {
+SearchId SearchCoordinator::submit(TimePoint now, SearchJob job, FloorState floor_state) {
   const SearchId id{++submitted_count_};
   next_check_time_ =
       std::min({next_check_time_, job.deadline, now + options_.objective.get_check_interval()});
   ScanLimits limits = plan_scan(job);
-  searches_.emplace(id, Search{std::make_shared<const SearchJob>(std::move(job)), std::move(limits), now});
+  searches_.emplace(id, Search{std::make_shared<const SearchJob>(std::move(job)),
+                               std::move(limits),
+                               now,
+                               {},
+                               floor_state == FloorState::kUnconfirmed});
   queue_.add_search(now, id, searches_.at(id).job);
   return id;
+}
+
+bool SearchCoordinator::confirm_floors(TimePoint now, SearchId id, EpochFloorsPointer floors) {
+  finish_rounds(now);
+  const auto entry = searches_.find(id);
+  Round* round = calls_.find_round(id);
+  if (entry == searches_.end() || (round != nullptr && round->kind != RoundKind::kScan)) {
+    return false;
+  }
+  Search& search = entry->second;
+  search.awaits_floors = false;
+  const std::vector<ShardId> raised_shards = list_raised_shards(*search.job->epoch_floors, floors.get());
+  if (!raised_shards.empty()) {
+    auto job = std::make_shared<SearchJob>(*search.job);
+    job->epoch_floors = std::move(floors);
+    search.job = std::move(job);
+  }
+  if (round != nullptr) {
+    round->plan.job = search.job;
+    calls_.release_round(now, *round, raised_shards);
+  }
+  return true;
 }
 
 std::vector<SearchAction> SearchCoordinator::poll(TimePoint now) {
@@ -93,7 +120,8 @@ void SearchCoordinator::start_scans(TimePoint now, const Batch& batch, const Bat
                                         .plan = {search.job, search.limits, deadline},
                                         .coverage = ShardCoverage(batch.job->routes, targets.all_sets),
                                         .start_time = now,
-                                        .is_confirmed = search.result.is_confirmed}));
+                                        .is_confirmed = search.result.is_confirmed,
+                                        .awaits_floors = search.awaits_floors}));
   }
   send_first_requests(now, calls_, targets, rounds);
 }

@@ -12,19 +12,28 @@
 
 namespace driftless {
 
+enum class FloorState : uint8_t {
+  kFinal,        // The job has no floors, or confirmed ones.
+  kUnconfirmed,  // The scan stays open until confirm_floors.
+};
+
 // Deterministic. Call poll after any number of the other calls, and at get_wakeup_time().
 class SearchCoordinator {
  public:
   explicit SearchCoordinator(const SearchOptions& options);
 
   // Leads to one FinishSearch, by the job's deadline or soon after its request's cancellation.
-  SearchId submit(TimePoint now, SearchJob job);
+  SearchId submit(TimePoint now, SearchJob job, FloorState floor_state = FloorState::kFinal);
   // Makes the next poll finish the search with kTimeout, unless it has finished.
   void cancel(SearchId id) {
     if (searches_.contains(id)) {
       finish_search(id, make_error(ErrorCode::kTimeout, "the search was cancelled"));
     }
   }
+
+  // Ends FloorState::kUnconfirmed. The search repeats its scans of list_raised_shards() with `floors`.
+  // Returns false if the scan has ended nonetheless, as at its deadline.
+  [[nodiscard]] bool confirm_floors(TimePoint now, SearchId id, EpochFloorsPointer floors);
 
   void receive_scan_replies(TimePoint now, CallId call, ScanReplies replies) {
     calls_.receive_replies(now, call, std::move(replies));
@@ -45,6 +54,7 @@ class SearchCoordinator {
     ScanLimits limits;
     TimePoint stage_start_time;
     UnverifiedAnswer result;
+    bool awaits_floors = false;
   };
 
   void check_timers(TimePoint now);

@@ -18,6 +18,19 @@ bool is_superseded(const proto::EpochFloorVersion& known, const proto::EpochFloo
 
 }  // namespace
 
+std::vector<ShardId> list_raised_shards(const proto::ReadFloorsResponse& used,
+                                        const proto::ReadFloorsResponse* confirmed) {
+  std::vector<ShardId> shards;
+  for (int index = 0; &used != confirmed && index < used.epochs_size(); ++index) {
+    const uint64_t floor =
+        confirmed != nullptr && index < confirmed->epochs_size() ? confirmed->epochs(index) : 0;
+    if (used.epochs(index) != 0 && (floor == 0 || floor > used.epochs(index))) {
+      shards.push_back(ShardId{static_cast<uint32_t>(index)});
+    }
+  }
+  return shards;
+}
+
 Duration FloorCheck::get_timeout(TimePoint now, const SearchJob& job) const {
   return std::min(2 * objective_.get_stall_timeout(), (job.deadline - now) / kDeadlineDivisor);
 }
@@ -74,8 +87,13 @@ void FloorCheck::finish_read(TimePoint now, FloorReadId read_id, const Read& rea
     retry_time_ = expiry_time_ = TimePoint::max();
   }
   read_latency_ = now - read.send_time;
-  if (!response.epochs().empty() && (!floors_ || is_superseded(floors_->version(), version))) {
-    floors_ = std::make_shared<const proto::ReadFloorsResponse>(std::move(response));
+  if (response.epochs().empty()) {
+    confirmed_floors_ = read.known_floors;
+    return;
+  }
+  confirmed_floors_ = std::make_shared<const proto::ReadFloorsResponse>(std::move(response));
+  if (!floors_ || is_superseded(floors_->version(), confirmed_floors_->version())) {
+    floors_ = confirmed_floors_;
   }
 }
 
@@ -91,6 +109,7 @@ FloorActions FloorCheck::poll(TimePoint now, bool has_sent_scans) {
     send_read(now, actions);
   }
   actions.verdicts = std::exchange(verdicts_, {});
+  actions.confirmed_floors = confirmed_floors_;
   return actions;
 }
 
@@ -113,7 +132,9 @@ void FloorCheck::send_read(TimePoint now, FloorActions& actions) {
     *actions.read->request.mutable_known_version() = floors_->version();
   }
   if (!actions.read->addresses.empty()) {
-    reads_.emplace(actions.read->read, Read{.send_time = now, .open_count = actions.read->addresses.size()});
+    reads_.emplace(
+        actions.read->read,
+        Read{.send_time = now, .open_count = actions.read->addresses.size(), .known_floors = floors_});
   }
 }
 

@@ -23,13 +23,20 @@ struct SendFloorRead {
   Duration timeout{};
 };
 
-// Unless it is kValid, discard the search's answer, and submit its job again without floors.
+// Unless it is kValid, discard the search's replies for list_raised_shards(), and scan those shards again
+// with FloorActions::confirmed_floors, or after kUnconfirmed without floors. That needs no further verdict.
 enum class FloorVerdict : uint8_t { kValid, kChanged, kUnconfirmed };
 
 struct FloorActions {
   std::optional<SendFloorRead> read;
   std::vector<std::pair<SearchId, FloorVerdict>> verdicts;
+  EpochFloorsPointer confirmed_floors;  // From a read that was sent after each kChanged search had arrived.
 };
+
+// Returns the shards, ascending, that `used` lets a replica scan without a fence in an epoch in which
+// `confirmed` does not. If confirmed is null, no floor is known.
+std::vector<ShardId> list_raised_shards(const proto::ReadFloorsResponse& used,
+                                        const proto::ReadFloorsResponse* confirmed);
 
 // Has no I/O or clock. Call poll after any number of the other calls, and at get_wakeup_time().
 class FloorCheck {
@@ -57,6 +64,7 @@ class FloorCheck {
     TimePoint send_time;
     std::set<std::pair<uint64_t, uint64_t>> responders;  // Their activated epochs and incarnations.
     size_t open_count = 0;
+    EpochFloorsPointer known_floors;  // Those of the request's known_version.
   };
 
   Duration get_timeout(TimePoint now, const SearchJob& job) const;
@@ -67,6 +75,7 @@ class FloorCheck {
   const LatencyObjective objective_;
   RouteTablePointer routes_;  // Of the last job.
   EpochFloorsPointer floors_;
+  EpochFloorsPointer confirmed_floors_;  // Of the last read, which may have returned an earlier version.
   // Of the last read. Unset after a failure to confirm the floors.
   std::optional<Duration> read_latency_;
   std::map<SearchId, Search> searches_;  // By ascending first_read too.

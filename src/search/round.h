@@ -28,6 +28,8 @@ struct Round {
   std::vector<ShardExclusion> exclusions;  // Set at the end.
   std::optional<HitPosition> threshold;    // The hit lists may lack hits after it.
   bool is_confirmed = false;
+  // The round stays open after its last reply, because a raised floor would need some shards again.
+  bool awaits_floors = false;
 
   Duration max_node_time{};                   // The longest ScanReplies::elapsed.
   std::optional<Duration> median_latency;     // Until half of the shards had answered.
@@ -36,6 +38,7 @@ struct Round {
   std::vector<std::pair<CallId, uint32_t>> query_locations;  // A call, and the index of a query in it.
   size_t open_query_count = 0;
 
+  bool is_finished() const { return !status || (coverage.get_open_count() == 0 && !awaits_floors); }
   const RouteTable& get_routes() const { return *coverage.get_routes(); }
   // Returns the fraction of the round's work that shard_count shards are.
   double compute_work_share(size_t shard_count) const {

@@ -62,6 +62,14 @@ size_t RouteTable::count_shards(std::span<const ShardSetId> sets) const {
   return shard_count;
 }
 
+bool RouteTable::has_any_shard(std::span<const ShardSetId> sets,
+                               std::span<const ShardId> selected_shards) const {
+  return std::ranges::any_of(sets, [&](ShardSetId set) {
+    return std::ranges::any_of(
+        get_shards(set), [&](ShardId shard) { return std::ranges::binary_search(selected_shards, shard); });
+  });
+}
+
 ShardList RouteTable::list_shards(std::span<const ShardSetId> sets) const {
   if (sets.size() == 1 && is_group(sets.front())) {
     return groups[to_underlying(sets.front())].shards;

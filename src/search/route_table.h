@@ -97,6 +97,8 @@ struct RouteTable {
                          : std::span(&shard_groups[to_underlying(set) - groups.size()].first, 1);
   }
   size_t count_shards(std::span<const ShardSetId> sets) const;
+  // selected_shards must be ascending.
+  bool has_any_shard(std::span<const ShardSetId> sets, std::span<const ShardId> selected_shards) const;
   ShardList list_shards(std::span<const ShardSetId> sets) const;
   // Returns the fewest sets that hold exactly these distinct shards.
   ShardSetList find_sets(std::span<const ShardId> selected_shards) const;

@@ -1,6 +1,7 @@
 #include "search/scan_codec.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -69,17 +70,24 @@ std::optional<HitPosition> decode_threshold(const Message& message) {
              : std::nullopt;
 }
 
-// Each search confirms only its own floors, so a call has none unless its searches agree.
+// Each search confirms only its own floors, so a call has the highest of its searches', or none if one is
+// unknown.
 void encode_floors(const SendScan& call, proto::ScanRequest& message) {
-  const auto get_floors = [](const ScanPlan& plan) { return plan.job->epoch_floors.get(); };
-  const proto::ReadFloorsResponse* floors = call.plans->empty() ? nullptr : get_floors(call.plans->front());
-  if (floors == nullptr ||
-      std::cmp_not_equal(std::ranges::count(*call.plans, floors, get_floors), call.plans->size())) {
-    return;
+  absl::InlinedVector<const proto::ReadFloorsResponse*, 2> versions;
+  for (const ScanPlan& plan : *call.plans) {
+    if (!plan.job->epoch_floors) {
+      return;
+    }
+    if (std::ranges::count(versions, plan.job->epoch_floors.get()) == 0) {
+      versions.push_back(plan.job->epoch_floors.get());
+    }
   }
-  for (const ShardId shard : *call.shards) {
-    const auto index = static_cast<int>(to_underlying(shard));
-    message.add_epoch_floors(index < floors->epochs_size() ? floors->epochs(index) : 0);
+  for (const ShardId shard : versions.empty() ? std::span<const ShardId>() : *call.shards) {
+    const auto get_floor = [index = static_cast<int>(to_underlying(shard))](const auto* floors) -> uint64_t {
+      return index < floors->epochs_size() ? floors->epochs(index) : 0;
+    };
+    const auto [lowest, highest] = std::ranges::minmax(versions, {}, get_floor);
+    message.add_epoch_floors(get_floor(lowest) == 0 ? 0 : get_floor(highest));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace driftless {
 
@@ -112,6 +113,40 @@ void ShardCoverage::record_failure(uint32_t node, std::span<const ShardSetId> se
     }
   }
   end_request(sets);
+}
+
+void ShardCoverage::record_cancellation(uint32_t node, std::span<const ShardSetId> sets) {
+  for (const ShardSetId set : resolve_sets(sets)) {
+    get_state(set).tried_replicas &= ~get_replica_bit(node, set);
+  }
+  end_request(sets);
+}
+
+void ShardCoverage::discard_lists(std::span<const ShardId> shards) {
+  const ShardSetList sets = resolve_sets(*sets_);
+  std::set<uint32_t> list_indexes;
+  for (const ShardSetId set : sets) {
+    if (const std::optional<uint32_t> list_index = get_state(set).list_index;
+        list_index && routes_->has_any_shard({&set, 1}, shards)) {
+      list_indexes.insert(*list_index);
+    }
+  }
+  for (const uint32_t list_index : list_indexes) {
+    hit_lists_[list_index] = {};
+    served_count_ -= served_counts_[list_index];
+  }
+  for (const ShardSetId set : sets) {
+    if (ShardSearchState& state = get_state(set);
+        state.list_index && list_indexes.contains(*state.list_index)) {
+      state.list_index.reset();
+      state.tried_replicas = state.final_refusals | state.transient_refusals;
+      state.is_open = true;
+      state.is_watched = state.needs_budget = false;
+      open_count_ += routes_->get_shards(set).size();
+      std::erase(watched_sets_, set);
+      watch_set(set);
+    }
+  }
 }
 
 void ShardCoverage::record_refusal(uint32_t node, ShardSetId set, proto::ExclusionReason reason) {

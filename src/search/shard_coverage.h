@@ -53,6 +53,10 @@ class ShardCoverage {
   void record_reply(uint32_t node, std::span<const ShardSetId> sets, HitList hits,
                     std::span<const ShardExclusion> refusals);
   void record_failure(uint32_t node, std::span<const ShardSetId> sets, ErrorCode code);
+  // Likewise. The node may be asked again.
+  void record_cancellation(uint32_t node, std::span<const ShardSetId> sets);
+  // Drops each hit list that serves one of the ascending shards, and watches all of its sets.
+  void discard_lists(std::span<const ShardId> shards);
 
   // Marks an open set as needing a further request. This and the following methods take resolved sets.
   void watch_set(ShardSetId set);

@@ -282,6 +282,30 @@ check_removal "repeating a search whose floors have risen" --unfenced-scans
 replace_text search/floor_check.cpp 'known.activated_epoch() != current.activated_epoch() || ' ''
 check_removal "repeating a search whose floors are of another epoch of the floor shard" --unfenced-scans
 
+replace_text search/floor_check.cpp ' || floor > used.epochs(index)' ''
+check_removal "repeating the scan of a shard whose floor has risen" --unfenced-scans
+
+replace_text search/floor_check.cpp 'floor == 0 || ' ''
+check_removal "repeating the scan of a shard whose floor has become unknown" --unfenced-scans
+
+replace_text search/floor_check.cpp 'confirmed_floors_ = read.known_floors;' 'confirmed_floors_ = floors_;'
+check_unit_removal "floors of the confirming read for the repeated scan" search 'FloorCheck*'
+
+replace_text search/call_table.cpp 'has_any_shard(call.sets, raised_shards)' 'has_any_shard(call.sets, {})'
+check_unit_removal "cancelling the open scans of a raised shard" search '*floor*'
+
+replace_text search/call_table.cpp 'round.coverage.discard_lists(raised_shards);' ''
+check_unit_removal "discarding the hits of a raised shard" search '*floor*'
+
+replace_text search/coordinator.cpp 'round->plan.job = search.job;' ''
+check_unit_removal "raised floors in the repeated scan" search '*floor*'
+
+replace_text search/scan_codec.cpp '? 0 : get_floor(highest)' '? 0 : get_floor(lowest)'
+check_unit_removal "highest floor of a call's searches" search '*floor*'
+
+replace_text search/scan_codec.cpp 'get_floor(lowest) == 0 ? 0 : ' ''
+check_unit_removal "fence for a floor that one search of a call lacks" search '*floor*'
+
 replace_text search/floor_check.cpp 'response->required_count())' '1)'
 check_removal "majority for a read of the floors" --unfenced-scans
 

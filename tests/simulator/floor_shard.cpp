@@ -1,5 +1,7 @@
 #include "simulator/floor_shard.h"
 
+#include <algorithm>
+
 #include "simulator/cluster.h"
 
 namespace driftless::simulator {
@@ -56,17 +58,47 @@ void SearchGateway::submit_search(const std::string& node, size_t key,
     return;
   }
   const SearchId id{++search_count_};
-  searches_[id] = {node, key, cluster_.get_checker().get_revealed_position(), std::move(on_finished)};
+  searches_[id] = {node, key, cluster_.get_checker().get_revealed_position(), job.epoch_floors,
+                   std::move(on_finished)};
   floor_check_.add_search(get_time_point(), id, job);
+  send_scan(id);
+  poll_floor_check(true);
+}
+
+void SearchGateway::send_scan(SearchId id) {
+  const Search& search = searches_.at(id);
   cluster_.get_network().send_packet(
-      kSearchGatewayName, node, [=, this, floor = Epoch{job.epoch_floors->epochs(0)}] {
+      kSearchGatewayName, search.node,
+      [this, id, node = search.node, key = search.key, floor = Epoch{search.floors->epochs(0)}] {
         cluster_.get_node(node).submit_unfenced_scan(
             floor, key, [=, this](const std::optional<UnfencedReply>& reply) {
               cluster_.get_network().send_packet(node, kSearchGatewayName,
                                                  [=, this] { receive_reply(id, reply); });
             });
       });
-  poll_floor_check(true);
+}
+
+void SearchGateway::apply_verdict(SearchId id, FloorVerdict verdict,
+                                  const EpochFloorsPointer& confirmed_floors) {
+  const auto entry = searches_.find(id);
+  if (entry == searches_.end()) {
+    return;
+  }
+  const EpochFloorsPointer floors = verdict == FloorVerdict::kChanged ? confirmed_floors : nullptr;
+  if (verdict == FloorVerdict::kValid ||
+      std::ranges::count(list_raised_shards(*entry->second.floors, floors.get()), ShardId{0}) == 0) {
+    entry->second.is_confirmed = true;
+    finish_if_ready(id);
+    return;
+  }
+  const Search search = std::move(searches_.extract(entry).mapped());
+  if (floors && floors->epochs(0) != 0) {
+    const SearchId next_id{++search_count_};
+    searches_[next_id] = {search.node, search.key, search.required_position, floors, [](SearchOutcome) {},
+                          {},          true};
+    send_scan(next_id);
+  }
+  search.on_finished(SearchOutcome::kDiscarded);
 }
 
 void SearchGateway::poll_floor_check(bool has_sent_scans) {
@@ -75,13 +107,7 @@ void SearchGateway::poll_floor_check(bool has_sent_scans) {
     send_read(*actions.read, address);
   }
   for (const auto& [id, verdict] : actions.verdicts) {
-    if (const auto search = searches_.find(id);
-        search != searches_.end() && verdict == FloorVerdict::kValid) {
-      search->second.is_confirmed = true;
-      finish_if_ready(id);
-    } else if (search != searches_.end()) {
-      searches_.extract(search).mapped().on_finished(SearchOutcome::kDiscarded);
-    }
+    apply_verdict(id, verdict, actions.confirmed_floors);
   }
   if (const TimePoint time = floor_check_.get_wakeup_time(); time < timer_time_) {
     timer_time_ = time;

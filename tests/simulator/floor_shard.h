@@ -44,7 +44,7 @@ enum class SearchOutcome : uint8_t {
   kUnfenced,  // The checker has seen the answer.
   kFencedByGateway,
   kFencedByReplica,
-  kDiscarded,  // After a verdict other than kValid.
+  kDiscarded,  // The shard's floor has risen, or was not confirmed. The checker sees the repeated scan too.
 };
 
 enum class FloorSource : uint8_t { kFloorShard, kSimulatedShard };
@@ -62,11 +62,14 @@ class SearchGateway {
     std::string node;
     size_t key = 0;
     LogPosition required_position{};
+    EpochFloorsPointer floors;
     std::function<void(SearchOutcome)> on_finished;
     std::optional<UnfencedReply> reply;
     bool is_confirmed = false;
   };
 
+  void send_scan(SearchId id);
+  void apply_verdict(SearchId id, FloorVerdict verdict, const EpochFloorsPointer& confirmed_floors);
   void poll_floor_check(bool has_sent_scans);
   RouteTablePointer create_routes() const;
   void send_read(const SendFloorRead& read, const std::string& address);

@@ -64,7 +64,8 @@ void SearchDriver::submit(SearchJob job, SearchCallback on_finished) {
   const TimePoint now = Clock::now();
   job.epoch_floors = floor_check_.select_floors(now, job);
   Search search{std::move(on_finished), job.epoch_floors ? std::optional(job) : std::nullopt};
-  const SearchId id = coordinator_.submit(now, std::move(job));
+  const SearchId id =
+      coordinator_.submit(now, std::move(job), search.job ? FloorState::kUnconfirmed : FloorState::kFinal);
   if (search.job) {
     floor_check_.add_search(now, id, *search.job);
   } else {
@@ -94,7 +95,7 @@ void SearchDriver::poll_coordinator() {
     std::visit([this](auto& alternative) { execute_action(std::move(alternative)); }, action);
   }
   for (const auto& [id, verdict] : floor_actions.verdicts) {
-    apply_verdict(id, verdict);
+    apply_verdict(id, verdict, floor_actions.confirmed_floors);
   }
   if (const TimePoint time = std::min(coordinator_.get_wakeup_time(), floor_check_.get_wakeup_time());
       time < timer_time_) {
@@ -217,13 +218,21 @@ void SearchDriver::execute_action(const SendFloorRead& action) {
   }
 }
 
-void SearchDriver::apply_verdict(SearchId id, FloorVerdict verdict) {
+void SearchDriver::apply_verdict(SearchId id, FloorVerdict verdict,
+                                 const EpochFloorsPointer& confirmed_floors) {
   count_floor_check(verdict);
   const auto entry = searches_.find(id);
   if (entry == searches_.end()) {
     return;
   }
-  if (verdict == FloorVerdict::kValid && !entry->second.result) {
+  schedule_poll();
+  const TimePoint now = Clock::now();
+  EpochFloorsPointer& floors = entry->second.job->epoch_floors;
+  if (verdict != FloorVerdict::kValid) {
+    floors = verdict == FloorVerdict::kChanged ? confirmed_floors : nullptr;
+  }
+  if (coordinator_.confirm_floors(now, id, floors) ||
+      (verdict == FloorVerdict::kValid && !entry->second.result)) {
     entry->second.job.reset();
     return;
   }
@@ -233,10 +242,7 @@ void SearchDriver::apply_verdict(SearchId id, FloorVerdict verdict) {
     return;
   }
   coordinator_.cancel(id);
-  search.job->epoch_floors.reset();
-  searches_.emplace(coordinator_.submit(Clock::now(), std::move(*search.job)),
-                    Search{std::move(search.on_finished)});
-  schedule_poll();
+  searches_.emplace(coordinator_.submit(now, std::move(*search.job)), Search{std::move(search.on_finished)});
 }
 
 }  // namespace driftless

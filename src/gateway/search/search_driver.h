@@ -37,7 +37,7 @@ class SearchDriver {
   void execute_action(SendFetch action);
   void execute_action(FinishSearch action);
   void execute_action(const SendFloorRead& action);
-  void apply_verdict(SearchId id, FloorVerdict verdict);
+  void apply_verdict(SearchId id, FloorVerdict verdict, const EpochFloorsPointer& confirmed_floors);
 
   EventLoop& loop_;
   NodeConnections connections_;

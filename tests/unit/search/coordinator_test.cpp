@@ -7,6 +7,7 @@
 #include <random>
 
 #include "common/hash.h"
+#include "proto/epoch_floor.pb.h"
 #include "search/scan_plan.h"
 #include "unit/search/grouped_routes.h"
 
@@ -22,6 +23,8 @@ struct QueryBehavior {
   Duration latency = 10ms;
   std::vector<ShardExclusion> refusals;
   Duration network_delay{};  // Part of the latency.
+  // The node is outdated. It returns a deleted passage of this shard as its first hit.
+  std::optional<ShardId> stale_shard;
 };
 
 // A coordinator in front of scripted nodes, on a simulated clock. The query's text seeds the distances.
@@ -40,6 +43,26 @@ class CoordinatorTest : public testing::Test {
                                   .deadline = deadline,
                                   .routes = routes,
                                   .guessed_max_distance = guessed_max_distance});
+    submission_times[id] = now;
+    return id;
+  }
+
+  // The floor of raised_shard is 2, and the others are 1.
+  EpochFloorsPointer make_floors(std::optional<ShardId> raised_shard = {}) const {
+    auto floors = std::make_shared<proto::ReadFloorsResponse>();
+    for (const ShardId shard : *routes->all_shards) {
+      floors->add_epochs(shard == raised_shard ? 2 : 1);
+    }
+    return floors;
+  }
+
+  SearchId submit_with_floors(const SearchRequest& request) {
+    const SearchId id = coordinator->submit(now,
+                                            {.request = std::make_shared<SearchRequest>(request),
+                                             .deadline = now + request.timeout,
+                                             .routes = routes,
+                                             .epoch_floors = make_floors()},
+                                            FloorState::kUnconfirmed);
     submission_times[id] = now;
     return id;
   }
@@ -124,6 +147,9 @@ class CoordinatorTest : public testing::Test {
                        .hits = scan_passages(plan.job->request->query, plan.limits.k, accepts_hit),
                        .excluded = behavior.refusals,
                        .is_confirmed = std::ranges::count(scan.witnessed_indexes, index) != 0};
+      if (behavior.stale_shard && std::ranges::count(*scan.shards, *behavior.stale_shard) != 0) {
+        reply.hits.insert(reply.hits.begin(), SearchHit{"deleted", 0, kPassageCount + 1});
+      }
       limit_reply_documents(reply, plan.limits.max_document_count);
       ++index;
       for (uint32_t rank = 0; SearchHit & hit : reply.hits) {
@@ -271,6 +297,77 @@ TEST_P(RandomFaultTest, any_guessed_distance_gives_an_exact_answer_under_delays_
     repeated_count += outcomes.at(id).has_repeated_scan ? 1 : 0;
   }
   EXPECT_THAT(repeated_count, testing::AllOf(testing::Gt(100), testing::Lt(400)));
+}
+
+TEST_P(RandomFaultTest, no_reply_below_a_raised_floor_reaches_the_answer) {
+  if (GetParam() != ClusterKind::kNarrow) {
+    widen_cluster();
+  }
+  if (GetParam() == ClusterKind::kWideWithFetches) {
+    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 0});
+  }
+  std::mt19937 generator(1);
+  const auto get_raised_shard = [&](const std::string& query) {
+    return ShardId{static_cast<uint32_t>(std::stoul(query) % routes->shards.size())};
+  };
+  get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
+    QueryBehavior behavior{1ms * (1 + generator() % (generator() % 10 == 0 ? 60 : 10))};
+    for (const ShardId shard : *scan.shards) {
+      if (generator() % 16 == 0) {
+        behavior.refusals.push_back({shard, proto::EXCLUSION_DRIFTED});
+      }
+    }
+    const ShardId shard = get_raised_shard(plan.job->request->query);
+    if (plan.job->epoch_floors->epochs(static_cast<int>(to_underlying(shard))) == 1 &&
+        std::ranges::count(behavior.refusals, shard, &ShardExclusion::shard) == 0) {
+      behavior.stale_shard = shard;
+    }
+    return behavior;
+  };
+  std::map<SearchId, SearchRequest> requests;
+  for (uint32_t index = 0; index < 400; ++index) {
+    const SearchRequest request{.query = std::to_string(index), .k = 1 + index % 30, .timeout = 1s};
+    const SearchId id = submit_with_floors(request);
+    requests[id] = request;
+    events.emplace(now + 1ms * (generator() % 80), [this, id, shard = get_raised_shard(request.query)] {
+      EXPECT_TRUE(coordinator->confirm_floors(now, id, make_floors(shard)));
+    });
+    run_for(1ms);
+  }
+  run_for(2s);
+  for (const auto& [id, request] : requests) {
+    expect_exact_answer(id, request);
+  }
+  EXPECT_GT(count_full_answers(), 360);
+}
+
+TEST_F(CoordinatorTest, a_raised_floor_repeats_only_the_request_of_its_group) {
+  for (const Duration verdict_delay : {4ms, 15ms}) {
+    retried_query_count = 0;
+    const SearchRequest request{.query = "notice"};
+    const SearchId id = submit_with_floors(request);
+    run_for(verdict_delay);
+    EXPECT_FALSE(outcomes.contains(id));
+    ASSERT_TRUE(coordinator->confirm_floors(now, id, make_floors(ShardId{4})));
+    run_for(1s);
+    expect_exact_answer(id, request);
+    EXPECT_EQ(outcomes.at(id).latency, verdict_delay + 10ms);
+    EXPECT_EQ(retried_query_count, 1);
+  }
+}
+
+TEST_F(CoordinatorTest, unchanged_floors_end_a_scan_at_once_and_unknown_ones_repeat_all_of_it) {
+  const SearchId id = submit_with_floors({.query = "notice"});
+  const SearchId repeated_id = submit_with_floors({.query = "notice"});
+  const SearchId late_id = submit_with_floors({.query = "notice", .timeout = 12ms});
+  run_for(15ms);
+  EXPECT_TRUE(coordinator->confirm_floors(now, id, make_floors()));
+  EXPECT_TRUE(coordinator->confirm_floors(now, repeated_id, nullptr));
+  EXPECT_FALSE(coordinator->confirm_floors(now, late_id, nullptr));
+  run_for(1s);
+  EXPECT_EQ(outcomes.at(id).latency, 15ms);
+  EXPECT_EQ(outcomes.at(repeated_id).latency, 25ms);
+  EXPECT_EQ(retried_query_count, routes->groups.size());
 }
 
 TEST_F(CoordinatorTest, a_guess_needs_a_second_scan_only_if_it_is_below_the_kth_distance) {

@@ -104,6 +104,29 @@ TEST_F(FloorCheckTest, only_a_later_position_or_another_epoch_invalidates_a_sear
   EXPECT_EQ(check_.select_floors(now_, make_job())->epochs(1), 3);
 }
 
+TEST_F(FloorCheckTest, changed_search_gets_the_floors_of_the_read_that_was_sent_after_it) {
+  const SendFloorRead earlier_read = start_search(1);
+  const SendFloorRead read = start_search(2);
+  check_.receive_floors(now_, earlier_read.read, make_floors(2, 3));
+  EXPECT_EQ(check_.poll(now_, false).confirmed_floors->epochs(1), 3);
+  proto::ReadFloorsResponse known_floors = make_floors(1, 5);
+  known_floors.clear_epochs();
+  check_.receive_floors(now_, read.read, known_floors);
+  EXPECT_EQ(check_.poll(now_, false).confirmed_floors->epochs(1), 5);
+}
+
+TEST(FloorCheck, a_shard_is_raised_if_it_had_a_floor_that_is_now_higher_or_unknown) {
+  proto::ReadFloorsResponse used;
+  proto::ReadFloorsResponse confirmed;
+  for (const auto& [used_floor, floor] : {std::pair(2, 2), {2, 3}, {2, 1}, {2, 0}, {0, 3}}) {
+    used.add_epochs(used_floor);
+    confirmed.add_epochs(floor);
+  }
+  used.add_epochs(2);
+  EXPECT_THAT(list_raised_shards(used, &confirmed), ElementsAre(ShardId{1}, ShardId{3}, ShardId{5}));
+  EXPECT_EQ(list_raised_shards(used, nullptr).size(), 5);
+}
+
 TEST_F(FloorCheckTest, search_whose_deadline_is_near_has_fences_from_the_start) {
   const SendFloorRead read = start_search(1);
   now_ += 10ms;

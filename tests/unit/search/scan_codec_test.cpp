@@ -1,6 +1,9 @@
 #include "search/scan_codec.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include "proto/epoch_floor.pb.h"
 
 namespace driftless {
 namespace {
@@ -23,6 +26,25 @@ TEST(ScanCodecTest, assigns_each_hit_its_own_text_and_metadata) {
   EXPECT_TRUE(hits[1].text.empty());
   EXPECT_EQ(hits[2].text.view(), "third");
   EXPECT_TRUE(hits[2].metadata.empty());
+}
+
+TEST(ScanCodecTest, a_call_has_the_highest_floor_of_its_searches_unless_one_lacks_it) {
+  const auto make_plan = [](const std::vector<uint64_t>& epochs) {
+    auto floors = std::make_shared<proto::ReadFloorsResponse>();
+    floors->mutable_epochs()->Assign(epochs.begin(), epochs.end());
+    return ScanPlan{std::make_shared<SearchJob>(SearchJob{.epoch_floors = floors})};
+  };
+  const auto encode_floors = [](const std::vector<ScanPlan>& plans) {
+    const SendScan call{.shards = std::make_shared<std::vector<ShardId>>(
+                            std::vector{ShardId{0}, ShardId{1}, ShardId{2}, ShardId{3}}),
+                        .plans = std::make_shared<std::vector<ScanPlan>>(plans)};
+    proto::ScanRequest message;
+    EXPECT_TRUE(message.ParseFromString(encode_scan_call(call, 1, {})));
+    return std::vector(message.epoch_floors().begin(), message.epoch_floors().end());
+  };
+  EXPECT_THAT(encode_floors({make_plan({2, 5, 0, 7}), make_plan({3, 4, 6})}),
+              testing::ElementsAre(3, 5, 0, 0));
+  EXPECT_THAT(encode_floors({make_plan({2, 5, 6, 7}), kPlans.front()}), testing::IsEmpty());
 }
 
 TEST(ScanCodecTest, a_receiver_gets_every_limit_and_only_the_witnessed_texts) {
