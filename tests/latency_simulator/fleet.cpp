@@ -55,7 +55,19 @@ void Fleet::publish_routes() {
   }
 }
 
+void Fleet::record_write(ShardId shard) {
+  if (const auto eviction = pending_evictions_.extract(shard); eviction && scenario_.has_floors) {
+    simulation_.schedule_at(std::max(eviction.mapped(), simulation_.get_time()) + kHeartbeatDelay,
+                            [this, shard] { floors_.request_floor(shard); });
+  }
+}
+
 void Fleet::evict_after_timeout(uint32_t node) {
+  for (const ShardId shard : *routes_.all_shards) {
+    if (std::ranges::count(routes_.get_route(shard).replica_nodes, node) != 0) {
+      pending_evictions_.emplace(shard, simulation_.get_time() + kFailureTimeout);
+    }
+  }
   simulation_.schedule_after(kFailureTimeout, [this, node] {
     for (ShardRoute& route : routes_.shards) {
       route.verified_replicas &= ~route.get_replica_bit(node);
@@ -102,6 +114,13 @@ void Fleet::inject_fault(Fault fault) {
     case Fault::kLostNode:
       nodes_[kFaultyIndex].get_machine().cut_power();
       evict_after_timeout(kFaultyIndex);
+      break;
+    case Fault::kLostZone:
+      for (const RouteGroup& group : routes_.groups) {
+        const uint32_t node = group.route.replica_nodes[kFaultyIndex];
+        nodes_[node].get_machine().cut_power();
+        evict_after_timeout(node);
+      }
       break;
     case Fault::kCutOffNode:
       nodes_[kFaultyIndex].cut_peer_links();

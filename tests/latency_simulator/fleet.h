@@ -2,9 +2,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "latency_simulator/scenario.h"
+#include "latency_simulator/servers/floor_model.h"
 #include "latency_simulator/servers/gateway_model.h"
 #include "latency_simulator/servers/node_model.h"
 
@@ -28,6 +30,9 @@ class Fleet {
   }
 
   void inject_fault(Fault fault);
+  // The first write after a node's loss activates the shard's eviction.
+  void record_write(ShardId shard);
+  FloorModel& get_floors() { return floors_; }
   bool is_repairing(ShardId shard) const { return repairing_shards_.contains(shard); }
   bool has_drifted(ShardId shard) const { return drifted_shards_.contains(shard); }
 
@@ -43,6 +48,8 @@ class Fleet {
   Corpus corpus_;
   Recorder recorder_;
   RouteTable routes_;
+  FloorModel floors_{simulation_, scenario_.shard_count};
+  std::map<ShardId, Seconds> pending_evictions_;  // With the time at which the controller issues each.
   bool is_publication_scheduled_ = false;
   std::deque<NodeModel> nodes_;
   std::vector<std::unique_ptr<GatewayModel>> gateways_;

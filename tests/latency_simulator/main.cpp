@@ -38,13 +38,11 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   CLI::App& command = *app.add_subcommand(
       name, fmt::format("Simulate {} shards on {} nodes", defaults.shard_count, defaults.node_count));
   const auto scenario = std::make_shared<Scenario>(defaults);
-  const std::map<std::string, Fault> faults{{"write-burst", Fault::kWriteBurst},
-                                            {"lost-node", Fault::kLostNode},
-                                            {"cut-off-node", Fault::kCutOffNode},
-                                            {"slow-node", Fault::kSlowNode},
-                                            {"lost-gateway", Fault::kLostGateway},
-                                            {"slow-gateway", Fault::kSlowGateway},
-                                            {"storm", Fault::kStorm}};
+  const std::map<std::string, Fault> faults{
+      {"write-burst", Fault::kWriteBurst},   {"lost-node", Fault::kLostNode},
+      {"lost-zone", Fault::kLostZone},       {"cut-off-node", Fault::kCutOffNode},
+      {"slow-node", Fault::kSlowNode},       {"lost-gateway", Fault::kLostGateway},
+      {"slow-gateway", Fault::kSlowGateway}, {"storm", Fault::kStorm}};
   command.add_option("--fault", scenario->faults, "Begins after a tenth of the duration")
       ->transform(CLI::CheckedTransformer(faults));
   command.add_option("--rate", scenario->traffic.searches_per_s, "Searches per second")
@@ -69,6 +67,7 @@ void add_scenario_command(CLI::App& app, const std::string& name, const Scenario
   command.add_flag_callback(
       "--no-fence", [scenario] { scenario->has_fence = false; },
       "Nodes answer without a peer's confirmation");
+  command.add_flag("--floors", scenario->has_floors, "Scans fence only below the epoch floors");
   command.add_option("--node-cores", scenario->node_core_count, "Cores of each node")
       ->check(CLI::PositiveNumber);
   command

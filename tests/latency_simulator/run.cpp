@@ -103,6 +103,7 @@ class Run {
     simulation_.schedule_after(
         Seconds(draw_exponential(random) / scenario_.traffic.writes_per_s), [this, &random] {
           const auto shard = static_cast<ShardId>(random.draw_below(scenario_.shard_count));
+          fleet_.record_write(shard);
           fleet_.get_node(fleet_.get_routes().get_route(shard).primary_node.value())
               .send_write(fleet_.get_gateway(select_gateway(random)).get_machine(), shard);
           if (simulation_.get_time() < end_time_) {

@@ -12,6 +12,7 @@ namespace driftless::latency {
 enum class Fault : uint8_t {
   kWriteBurst,
   kLostNode,
+  kLostZone,    // One node of each group.
   kCutOffNode,  // From its peers, but not from the gateways.
   kSlowNode,    // Half speed.
   kLostGateway,
@@ -35,6 +36,7 @@ struct Scenario {
   size_t node_core_count = 6;
   ScanCosts scan_costs;
   bool has_fence = true;
+  bool has_floors = false;  // Gateways read the floors, and scans fence only below them.
 
   size_t gateway_count = 2;
   size_t gateway_core_count = 8;

@@ -13,11 +13,18 @@ CoordinatorDriver::CoordinatorDriver(Fleet& fleet, Machine& machine)
     : fleet_(fleet),
       machine_(machine),
       simulation_(fleet.get_simulation()),
-      coordinator_(fleet.get_scenario().search) {}
+      coordinator_(fleet.get_scenario().search),
+      floor_check_(fleet.get_scenario().search.objective) {}
 
 void CoordinatorDriver::submit(SearchJob job, SearchCallback on_finished) {
-  callbacks_.emplace(coordinator_.submit(simulation_.get_time_point(), std::move(job)),
-                     std::move(on_finished));
+  const TimePoint now = simulation_.get_time_point();
+  job.epoch_floors = fleet_.get_scenario().has_floors ? floor_check_.select_floors(now, job) : nullptr;
+  const SearchId id =
+      coordinator_.submit(now, job, job.epoch_floors ? FloorState::kUnconfirmed : FloorState::kFinal);
+  if (job.epoch_floors) {
+    floor_check_.add_search(now, id, job);
+  }
+  callbacks_.emplace(id, std::move(on_finished));
   schedule_poll();
 }
 
@@ -29,10 +36,14 @@ void CoordinatorDriver::schedule_poll() {
 
 void CoordinatorDriver::poll_coordinator() {
   is_poll_scheduled_ = false;
-  for (SearchAction& action : coordinator_.poll(simulation_.get_time_point())) {
+  std::vector<SearchAction> actions = coordinator_.poll(simulation_.get_time_point());
+  poll_floor_check(std::ranges::any_of(
+      actions, [](const auto& action) { return std::holds_alternative<SendScan>(action); }));
+  for (SearchAction& action : actions) {
     std::visit([this](auto& alternative) { execute_action(std::move(alternative)); }, action);
   }
-  if (const TimePoint time = coordinator_.get_wakeup_time(); time < timer_time_) {
+  if (const TimePoint time = std::min(coordinator_.get_wakeup_time(), floor_check_.get_wakeup_time());
+      time < timer_time_) {
     timer_time_ = time;
     machine_.run_after(time - simulation_.get_time_point(), [this, time] {
       if (timer_time_ == time) {
@@ -40,6 +51,24 @@ void CoordinatorDriver::poll_coordinator() {
         schedule_poll();
       }
     });
+  }
+}
+
+void CoordinatorDriver::poll_floor_check(bool has_sent_scans) {
+  const TimePoint now = simulation_.get_time_point();
+  const FloorActions actions = floor_check_.poll(now, has_sent_scans);
+  for (const std::string& address : actions.read ? actions.read->addresses : std::vector<std::string>()) {
+    fleet_.get_server(address).send_floor_read(
+        machine_, [this, read = actions.read->read](proto::ReadFloorsResponse response) {
+          floor_check_.receive_floors(simulation_.get_time_point(), read, std::move(response));
+          schedule_poll();
+        });
+  }
+  for (const auto& [id, verdict] : actions.verdicts) {
+    // It fails only for a search that has reached its deadline.
+    std::ignore = coordinator_.confirm_floors(
+        now, id, verdict == FloorVerdict::kUnconfirmed ? nullptr : actions.confirmed_floors);
+    schedule_poll();
   }
 }
 

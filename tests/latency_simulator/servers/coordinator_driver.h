@@ -3,6 +3,7 @@
 
 #include "latency_simulator/servers/scan_call.h"
 #include "search/coordinator.h"
+#include "search/floor_check.h"
 
 namespace driftless::latency {
 
@@ -20,6 +21,7 @@ class CoordinatorDriver {
  private:
   void schedule_poll();
   void poll_coordinator();
+  void poll_floor_check(bool has_sent_scans);
   void end_scan(CallId call, const Status& status);
   void execute_action(SendScan action);
   void execute_action(const UpdateScan& action);
@@ -30,6 +32,7 @@ class CoordinatorDriver {
   Machine& machine_;
   Simulation& simulation_;
   SearchCoordinator coordinator_;
+  FloorCheck floor_check_;
   absl::flat_hash_map<SearchId, SearchCallback> callbacks_;
   absl::flat_hash_map<CallId, ScanCallPointer> open_calls_;  // Null for a fetch.
   bool is_poll_scheduled_ = false;

@@ -1,6 +1,7 @@
 #include "latency_simulator/servers/node_model.h"
 
 #include "latency_simulator/fleet.h"
+#include "placement/floor_shard.h"
 #include "search/scan_plan.h"
 
 namespace driftless::latency {
@@ -43,7 +44,10 @@ void NodeModel::receive_scan(const ScanCallPointer& call) {
     }
   }
   scan->is_scanned = scan->shards.empty();
-  scan->is_confirmed = scan->shards.empty() || !fleet_.get_scenario().has_fence;
+  const Scenario& scenario = fleet_.get_scenario();
+  scan->is_confirmed =
+      scan->shards.empty() ||
+      !(scenario.has_floors ? fleet_.get_floors().needs_fence(call->request) : scenario.has_fence);
   flush_replies(scan);
   if (!scan->is_scanned) {
     engine_.submit(call, scan->shards, [this, scan] {
@@ -62,6 +66,15 @@ std::vector<NodeModel*> NodeModel::list_peers(ShardId shard) {
     if (NodeModel* peer = &fleet_.get_node(node); peer != this) {
       peers.insert(peer == fastest_peer_ ? peers.begin() : peers.end(), peer);
     }
+  }
+  // A replica knows of a pending eviction.
+  const ShardRoute& route = fleet_.get_routes().get_route(shard);
+  if (fleet_.get_scenario().has_floors) {
+    std::ranges::stable_partition(peers, [&](const NodeModel* peer) {
+      return std::ranges::any_of(route.replica_nodes, [&](uint32_t node) {
+        return &fleet_.get_node(node) == peer && (route.verified_replicas & route.get_replica_bit(node)) != 0;
+      });
+    });
   }
   return peers;
 }
@@ -150,6 +163,26 @@ void NodeModel::send_fetch(Machine& caller, size_t text_count, Callback<void()> 
                                                                 std::move(on_fetched));
                                    });
                       });
+}
+
+void NodeModel::send_floor_read(Machine& caller, std::function<void(proto::ReadFloorsResponse)> on_response) {
+  const auto respond = [this, &caller, on_response = std::move(on_response)](uint32_t required_count) {
+    proto::ReadFloorsResponse response = fleet_.get_floors().get_floors();
+    response.set_incarnation(reinterpret_cast<uintptr_t>(this));
+    response.set_required_count(required_count);
+    get_machine().send_message(caller, kSmallMessageBytes, {},
+                               std::bind_front(on_response, std::move(response)));
+  };
+  caller.send_message(get_machine(), kSmallMessageBytes, {}, [this, respond] {
+    if (!fleet_.get_floors().has_unstable_update()) {
+      respond(2);
+      return;
+    }
+    NodeModel* peer = list_peers(kFloorShard).front();
+    send_to_peer(*peer, kShardFenceBytes, kShardFenceCost, [this, peer, respond] {
+      peer->send_to_peer(*this, kShardFenceBytes, kShardFenceCost, std::bind_front(respond, 1));
+    });
+  });
 }
 
 void NodeModel::replicate_stage(ShardId shard, size_t size_bytes, Seconds duration,

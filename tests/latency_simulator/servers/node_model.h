@@ -2,6 +2,7 @@
 #pragma once
 
 #include "latency_simulator/servers/scan_model.h"
+#include "proto/epoch_floor.pb.h"
 
 namespace driftless::latency {
 
@@ -11,7 +12,8 @@ class NodeModel : public ScanServer {
  public:
   explicit NodeModel(Fleet& fleet);
 
-  // Both are called on the caller. on_fetched runs there too.
+  // These are called on the caller. Their callbacks run there too.
+  void send_floor_read(Machine& caller, std::function<void(proto::ReadFloorsResponse)> on_response);
   void send_fetch(Machine& caller, size_t text_count, Callback<void()> on_fetched);
   void send_write(Machine& caller, ShardId shard);
 

@@ -1,0 +1,55 @@
+#include "latency_simulator/servers/floor_model.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace driftless::latency {
+namespace {
+
+// Estimates: half of a write from its log entry to its apply, and half until it is stable.
+constexpr Seconds kWriteStageDuration = 12ms;
+// A heartbeat, a transaction of etcd, and a heartbeat.
+constexpr Seconds kActivationDelay = 30ms;
+
+}  // namespace
+
+FloorModel::FloorModel(Simulation& simulation, uint32_t shard_count)
+    : simulation_(simulation), activated_epochs_(shard_count, 1) {
+  floors_.mutable_version()->set_activated_epoch(1);
+  floors_.mutable_epochs()->Assign(activated_epochs_.begin(), activated_epochs_.end());
+}
+
+void FloorModel::request_floor(ShardId shard) {
+  requested_shards_.push_back(shard);
+  store_floors();
+}
+
+// The floor shard has one update in progress at a time.
+void FloorModel::store_floors() {
+  if (requested_shards_.empty() || std::exchange(has_unstable_update_, true)) {
+    return;
+  }
+  simulation_.schedule_after(kWriteStageDuration, [this, shards = std::exchange(requested_shards_, {})] {
+    floors_.mutable_version()->set_position(floors_.version().position() + 1);
+    for (const ShardId shard : shards) {
+      ++*floors_.mutable_epochs()->Mutable(static_cast<int>(to_underlying(shard)));
+      simulation_.schedule_after(kWriteStageDuration + kActivationDelay,
+                                 [this, shard] { ++activated_epochs_[to_underlying(shard)]; });
+    }
+    simulation_.schedule_after(kWriteStageDuration, [this] {
+      has_unstable_update_ = false;
+      store_floors();
+    });
+  });
+}
+
+bool FloorModel::needs_fence(const SendScan& call) const {
+  return std::ranges::any_of(*call.plans, [&](const ScanPlan& plan) {
+    const EpochFloorsPointer& floors = plan.job->epoch_floors;
+    return !floors || std::ranges::any_of(*call.shards, [&](ShardId shard) {
+      return floors->epochs(static_cast<int>(to_underlying(shard))) > activated_epochs_[to_underlying(shard)];
+    });
+  });
+}
+
+}  // namespace driftless::latency
