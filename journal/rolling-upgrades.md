@@ -68,3 +68,21 @@ The test's load is passages, gets and searches. The other features have no gated
 | The gate in the second build | The roll under load. The 0.3.0 nodes refused the entry, named field 1000, and left service. |
 | The raise by requests and replies | A node without a controller never stored version 2. |
 | The recovery from heartbeats | The cluster reported version 1 after a restore of etcd. |
+
+## An independent test
+
+A tester who wrote none of this (a model) read the protocol, and arranged these schedules. The histories under load passed the fault tests' checker.
+
+| Schedule | Result |
+|---|---|
+| A member is rolled back while no controller runs, and the command reaches the next controller before that member's heartbeat | **Bug.** The finalization used the record in etcd, and excluded a running process. A new controller now waits for each member's report, or for the failure timeout. |
+| A node, a gateway or a controller is rolled back after its last heartbeat, and is paused during the finalization | It stores nothing of version 2 and logs its refusal. That gateway answers 503, and the others give full answers. |
+| etcd is restored to before the finalization, and a controller of the old release with an empty directory wins the election | The other controller takes over, and recovers version 2. |
+| Upgrade, rollback, upgrade and finalization with kills: six seeds, and two more between a GCC and a Clang build | No violation, and no partial answer |
+
+The author's run had five 503s that were not traced. Five seeds with every response logged also had five. Each came from a gateway within 0.5 s of its start, before it had its
+[key lease](key-lease.md). In eight further starts, `/readyz` never succeeded before a search did, so a load balancer sends no request in that time.
+
+`tests/simulator/release_upgrade_test.cpp` runs 600 seeds. It drives the coordinator, the finalization and `ClusterVersionState`. The RPC layer, the election and the files are models,
+so the places where those call `raise_cluster_version` are covered only by the cluster tests. Each of six removals fails it. The removal of the new wait
+passed until the simulation rolled a member back during an election. It then failed first at seed 310.

@@ -2,22 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
-
-#include "common/concurrency/mutex.h"
 #include "common/types.h"
 
 namespace driftless {
 namespace {
 
-struct VersionState {
-  Mutex mutex;
-  std::atomic<ClusterVersion> version = ClusterVersion::kInitial;  // Written under mutex.
-  std::function<Status(ClusterVersion)> store_version GUARDED_BY(mutex);
-};
-
-VersionState& get_state() {
-  static auto* const state = new VersionState();  // Never destroyed, because threads outlive main().
+ClusterVersionState& get_state() {
+  // Never destroyed, because threads outlive main().
+  static auto* const state = new ClusterVersionState(get_release());
   return *state;
 }
 
@@ -35,36 +27,43 @@ Status check_cluster_version(ClusterVersion version, std::string_view owner, con
                         : "run an earlier release, and then `driftless cluster finalize-upgrade`");
 }
 
-ClusterVersion get_cluster_version() {
-  return get_state().version;
-}
-
-Status raise_cluster_version(ClusterVersion version) {
-  VersionState& state = get_state();
-  if (version <= state.version.load()) {
+Status ClusterVersionState::raise_version(ClusterVersion version) {
+  if (version <= version_.load()) {
     return {};
   }
-  DRIFTLESS_RETURN_IF_ERROR(check_cluster_version(version, "the cluster"));
-  const MutexLock lock(state.mutex);
-  if (version > state.version.load()) {
-    DRIFTLESS_RETURN_IF_ERROR(state.store_version ? state.store_version(version) : Status());
-    state.version = version;
+  DRIFTLESS_RETURN_IF_ERROR(check_cluster_version(version, "the cluster", release_));
+  const MutexLock lock(mutex_);
+  if (version > version_.load()) {
+    DRIFTLESS_RETURN_IF_ERROR(store_version_ ? store_version_(version) : Status());
+    version_ = version;
     spdlog::info("the cluster version is now {}", to_underlying(version));
   }
   return {};
 }
 
+Status ClusterVersionState::set_store(ClusterVersion stored_version,
+                                      std::function<Status(ClusterVersion)> store_version) {
+  const MutexLock lock(mutex_);
+  if (stored_version < version_.load()) {
+    DRIFTLESS_RETURN_IF_ERROR(store_version(version_));
+  } else {
+    version_ = stored_version;
+  }
+  store_version_ = std::move(store_version);
+  return {};
+}
+
+ClusterVersion get_cluster_version() {
+  return get_state().get_version();
+}
+
+Status raise_cluster_version(ClusterVersion version) {
+  return get_state().raise_version(version);
+}
+
 Status set_cluster_version_store(ClusterVersion stored_version,
                                  std::function<Status(ClusterVersion)> store_version) {
-  VersionState& state = get_state();
-  const MutexLock lock(state.mutex);
-  if (stored_version < state.version.load()) {
-    DRIFTLESS_RETURN_IF_ERROR(store_version(state.version));
-  } else {
-    state.version = stored_version;
-  }
-  state.store_version = std::move(store_version);
-  return {};
+  return get_state().set_store(stored_version, std::move(store_version));
 }
 
 }  // namespace driftless

@@ -8,10 +8,12 @@
 // docs/internals/cluster-version.md has the protocol.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <string_view>
 
+#include "common/concurrency/mutex.h"
 #include "common/result.h"
 
 namespace driftless {
@@ -34,16 +36,32 @@ ReleaseInfo get_release();
 [[nodiscard]] Status check_cluster_version(ClusterVersion version, std::string_view owner,
                                            const ReleaseInfo& release = get_release());
 
-// Returns the highest cluster version that this process knows to be finalized. It never decreases.
-// This and the following functions are thread-safe.
+// The highest cluster version that one process knows to be finalized. It never decreases. Thread-safe.
+class ClusterVersionState {
+ public:
+  explicit ClusterVersionState(const ReleaseInfo& release) : release_(release) {}
+
+  ClusterVersion get_version() const { return version_; }
+
+  // Call it before using data of that version, which must be a finalized one of the process's cluster. If it
+  // is higher than get_version(), the call blocks until it is durable.
+  [[nodiscard]] Status raise_version(ClusterVersion version);
+
+  // Call it once the process has joined a cluster. Its data directory has stored_version, and store_version
+  // replaces that durably.
+  [[nodiscard]] Status set_store(ClusterVersion stored_version,
+                                 std::function<Status(ClusterVersion)> store_version);
+
+ private:
+  const ReleaseInfo release_;
+  Mutex mutex_;
+  std::atomic<ClusterVersion> version_ = ClusterVersion::kInitial;  // Written under mutex_.
+  std::function<Status(ClusterVersion)> store_version_ GUARDED_BY(mutex_);
+};
+
+// These use the ClusterVersionState of this process.
 ClusterVersion get_cluster_version();
-
-// Call it before using data of that version, which must be a finalized one of this process's cluster. If it
-// is higher than get_cluster_version(), the call blocks until it is durable.
 [[nodiscard]] Status raise_cluster_version(ClusterVersion version);
-
-// Call it once the process has joined a cluster. Its data directory has stored_version, and store_version
-// replaces that durably.
 [[nodiscard]] Status set_cluster_version_store(ClusterVersion stored_version,
                                                std::function<Status(ClusterVersion)> store_version);
 

@@ -1,5 +1,6 @@
 """Clusters that run this build beside that of next_release.cpp, which supports cluster versions 1 and 2."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -9,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.binary import BINARY, run_driftless
-from support.recovery import erase_disks, kill_all_processes, restore_etcd_snapshot
+from support.client import CONNECTION_ERRORS
+from support.recovery import erase_disks, kill_all_processes, restore_etcd_snapshot, save_etcd_snapshot
 from support.waiting import wait_until
 from support.workload import Workload
 
@@ -221,3 +223,81 @@ def test_finalized_version_refuses_rollback_and_survives_restore_of_etcd(start_c
         "controller-0 refuses the cluster",
     )
     assert "active for cluster" not in cluster.read_current_log("controller-0")
+
+
+def send_finalization_until_answered(cluster):
+    """Return the first response that is not a 503."""
+
+    def send_finalization():
+        with contextlib.suppress(*CONNECTION_ERRORS):
+            response = cluster.client.send_request("POST", "/v1/cluster/finalize-upgrade")
+            return response.status != 503 and response
+
+    return wait_until(send_finalization, "a controller answers the finalization", interval_s=0)
+
+
+def test_rollback_while_no_controller_runs_prevents_finalization(start_cluster):
+    """The new controller has only the records in etcd, which still name the newer release."""
+    cluster = start_cluster(shards=1, controllers=1, controller_argument="--failure-timeout-ms=30000")
+    restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
+    cluster.wait_until_verified()
+    cluster.kill_processes("controller-0", "gateway-1")
+    set_binary(cluster, "gateway-1", BINARY)
+    cluster.start_processes("gateway-1")
+    cluster.pause_processes("gateway-1")  # Its heartbeat arrives after those of the nodes.
+    cluster.start_processes("controller-0")
+    cluster.wait_for_state(lambda _state: True, "controller-0 is active")
+    response = cluster.client.send_request("POST", "/v1/cluster/finalize-upgrade")
+    cluster.resume_processes("gateway-1")
+    assert response.status == 503, response
+    assert "(gateway-1)" in send_finalization_until_answered(cluster).expect_error(409)
+
+
+@pytest.mark.parametrize("name", ["node-2", "gateway-1", "controller-1"])
+def test_promises_hold_beside_a_process_that_a_finalization_has_excluded(
+    start_cluster, sample_passages, embedders_by_space, name
+):
+    """It is rolled back after its last heartbeat, and is paused until the finalization has ended."""
+    cluster = start_cluster(controllers=2)
+    cluster.client.load_passages(sample_passages)
+    restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
+    cluster.wait_until_verified()
+    with Workload(cluster.urls, sample_passages, search_rate=40) as workload:
+        cluster.kill_processes(name, "controller-0")
+        set_binary(cluster, name, BINARY)
+        cluster.start_processes(name)
+        cluster.pause_processes(name)
+        cluster.start_processes("controller-0")
+        assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 2}
+        cluster.resume_processes(name)
+        wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
+        workload.wait_for_progress()
+        assert read_stored_version(cluster, name) == 1
+        restart_with_binary(cluster, [name], NEXT_BINARY)
+        cluster.wait_until_verified()
+        workload.wait_for_progress()
+    workload.check_promises(embedders_by_space, 4)
+    assert [search for search in workload.history.searches if search.partial] == []
+
+
+def test_outdated_controller_does_not_keep_a_restored_etcd(start_cluster, tmp_path):
+    """Neither its directory nor etcd has the finalized version, so it wins the election."""
+    cluster = start_cluster(shards=1, gateways=1, controllers=2)
+    save_etcd_snapshot(cluster, tmp_path / "snapshot")
+    names = cluster.list_names(*ROLES)
+    restart_with_binary(cluster, names, NEXT_BINARY)
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
+    wait_until(cluster.can_write_all_shards, "the cluster accepts writes")
+    wait_until(lambda: {read_stored_version(cluster, name) for name in names} == {2}, "all store version 2")
+    cluster.kill_processes("etcd-0", "controller-0", "controller-1")
+    restore_etcd_snapshot(cluster, tmp_path / "snapshot")
+    erase_disks(cluster, ["controller-0"])
+    set_binary(cluster, "controller-0", BINARY)
+    cluster.start_processes("etcd-0", "controller-0")
+    wait_until(
+        lambda: "active for cluster" in cluster.read_current_log("controller-0"), "controller-0 is active"
+    )
+    cluster.start_processes("controller-1")
+    state = cluster.wait_until_verified()
+    assert (state["active_controller"], state["cluster_version"]) == ("controller-1", 2)
+    assert cluster.client.count_passages() == 30

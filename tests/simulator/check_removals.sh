@@ -35,11 +35,11 @@ check_removal() {
   restore_sources
 }
 
-# The same for the tests of module $2 that match $3.
+# The same for the tests of module $2 that match $3. Their program is in the directory $4 below build/tests.
 check_unit_removal() {
   cmake --build build --target "$2_test" >build.log || { cat build.log >&2; exit 2; }
   local status=0
-  "build/tests/$2_test" --gtest_filter="$3" >tests.log 2>&1 || status=1
+  "build/tests/${4:-.}/$2_test" --gtest_filter="$3" >tests.log 2>&1 || status=1
   echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
   missed_count=$((missed_count + 1 - status))
   restore_sources
@@ -47,10 +47,11 @@ check_unit_removal() {
 
 check_document_removal() { check_unit_removal "$1" gateway 'DocumentSimulation*:FilterChangeSimulation*'; }
 check_split_removal() { check_unit_removal "$1" gateway 'SplitSimulation*'; }
+check_upgrade_removal() { check_unit_removal "$1" simulator 'ReleaseUpgradeSimulation*' simulator; }
 check_conflict_removal() { check_unit_removal "$1" repair 'WriteConflicts*:EntryFootprint*'; }
 
 restore_sources() {
-  for file in src/{placement,schema,replication,search,replica/{scan,vectors},controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes,write}}/*.cpp; do
+  for file in src/{common,placement,schema,replication,search,replica/{scan,vectors},controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes,write}}/*.cpp; do
     cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
   done
 }
@@ -428,5 +429,25 @@ check_removal "weights of a fence's responses"
 
 replace_text replication/planner.cpp 'is_quorum(nodes, voters) && ' 'nodes.size() >= (voters.size() + 1) / 2 && '
 check_removal "weight of the in-sync set"
+
+# Rolling upgrades.
+replace_text common/cluster_version.cpp 'store_version_ ? store_version_(version) : Status()' 'Status()'
+check_upgrade_removal "storing a cluster version before using it"
+
+replace_text common/cluster_version.cpp 'check_cluster_version(version, "the cluster", release_)' 'Status()'
+check_upgrade_removal "refusal of a cluster version that the release lacks"
+
+replace_text controller/planning/release_upgrade.cpp 'std::min(upgrade.common_version, max_version)' 'upgrade.common_version'
+replace_text controller/planning/release_upgrade.cpp 'max_version == version' 'false'
+check_upgrade_removal "support of every member before a finalization"
+
+replace_text controller/planning/release_upgrade.cpp 'state.sequence == 0 &&' 'false &&'
+check_upgrade_removal "reports to a new controller before a finalization"
+
+replace_text controller/coordinator/coordinator_heartbeats.cpp 'check_member_release(model_, request)' 'Status()'
+check_upgrade_removal "refusal of a member whose release lacks the cluster version"
+
+replace_text controller/planning/restore_recovery.cpp 'cluster_version_ = request.known_cluster_version();' ''
+check_upgrade_removal "recovery of the cluster version after a restore of etcd"
 
 exit $((missed_count > 0))

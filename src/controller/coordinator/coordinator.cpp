@@ -31,6 +31,7 @@ Coordinator::Coordinator(CoordinatorOptions options, uint64_t tenure,
     : options_(std::move(options)), round_(tenure) {
   model_.tenure = tenure;
   model_.floor_shard = options_.floor_shard;
+  model_.first_report_deadline = kTakeoverGracePeriod + options_.failure_timeout;
   DRIFTLESS_CHECK(!records.empty() && records.front().has_cluster());
   for (const proto::StoredRecord& record : records) {
     apply_record(record, true);
@@ -47,8 +48,7 @@ Coordinator::Coordinator(CoordinatorOptions options, uint64_t tenure,
 bool Coordinator::is_accepting_commands() const {
   // A node may be declared lost only after a whole failure timeout, by which it can tell that it was paused.
   return !is_warming_up_ && !recovery_.has_lost_decisions() &&
-         (options_.failed_zone.empty() ||
-          model_.observed_time > kTakeoverGracePeriod + options_.failure_timeout);
+         (options_.failed_zone.empty() || model_.observed_time > model_.first_report_deadline);
 }
 
 proto::ClusterSettings Coordinator::get_settings(proto::MemberRole role) const {

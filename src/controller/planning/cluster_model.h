@@ -142,6 +142,8 @@ struct ClusterModel {
   // The time for which this tenure has been able to receive heartbeats. It stands still while the controller
   // is paused or starved, so that such a controller declares no member dead.
   Duration observed_time{};
+  // The observed_time by which each running member has sent its first heartbeat of this tenure.
+  Duration first_report_deadline{};
   uint64_t unix_time_ms = 0;
   // Random, unique and nonzero.
   uint64_t tenure = 0;

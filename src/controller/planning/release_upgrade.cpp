@@ -56,6 +56,13 @@ Result<Decision> plan_upgrade_finalization(const ClusterModel& model) {
                       fmt::join(upgrade.outdated_members, ", "),
                       member_count > kMaxListedMemberCount ? ", ..." : "");
   }
+  // The record of a member, or of this controller itself, may be older than its rollback.
+  for (const auto& [name, state] : model.members) {
+    if (state.sequence == 0 && model.observed_time < model.first_report_deadline) {
+      return make_error(ErrorCode::kUnavailable, "{} has not reported its release to the new controller yet",
+                        name);
+    }
+  }
   Decision decision{
       .log_lines = {fmt::format("the upgrade to cluster version {} is finalized", upgrade.common_version)}};
   proto::ClusterRecord& cluster = *decision.written.emplace_back().mutable_cluster() = model.cluster;
