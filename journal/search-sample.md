@@ -70,6 +70,28 @@ With three texts from each node, fetches and second scans together were 0.4% to 
 the sample's best documents, and sends a text if at most four documents, its own and the sample's together, rank up to it. The chance that a hit wins depends only on that pooled rank, so no
 other rule on these counts has fewer fetches for as many texts. Offline, fetches fell from 0.51% to 0.16%, and documents with texts from 96 to 92. The cluster figures above predate it.
 
+## An independent test of the loader
+
+A tester who wrote none of it (a model) found two bugs. Each has a test in `tests/search/test_search_sample.py` that failed before its fix.
+
+**A gateway could miss an erasure.** It was paused during the erasure, and the nodes restarted before it resumed. A node keeps its erased positions in memory, so each poll then succeeded
+without reporting one, and the erased IDs, metadata and vectors stayed in the sample. A poll now counts only if the replica has been open since the previous one. Storing the positions would have
+changed a format, and would not cover a replica that has moved. Deleting a part after any restart would read the samples again for each node of a rolling upgrade.
+
+**The default ignored other processes,** which got [seven nodes killed](full-size-on-96-nodes.md).
+
+| Default | Verdict |
+|---|---|
+| A quarter of the memory that is available at the start | Those nodes were still growing. |
+| Only while half of the machine is free | A small sample would be refused on a large, shared machine. |
+| **A third of what the others leave, measured with each poll, and parts are deleted above a half** | Chosen. A load peaks at 5/9 of that memory, so it never deletes its own parts. |
+
+With a faked `/proc/meminfo`, a gateway's anonymous memory was 49 MiB, 112 MiB with a sample of 400,000 passages, and 47 MiB 3 s after the available memory fell to zero. The sample's own estimate was
+32 MiB. A sample of 6 GiB was not loaded again: a unit test has that limit. A node's mapped files count as available, so a sample can still displace them from the page cache.
+
+A load with kills and four splits passed the checker with thresholds in use. Reading found no way for a guess to change an answer. A part keeps a document's earlier metadata, so a document that has since
+moved behind a wall can cost a walled caller a second scan, as a deleted one can.
+
 ## Next steps
 
 - The pooled rank could end a node's scan too, for an estimated 3%.

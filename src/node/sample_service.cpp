@@ -70,6 +70,7 @@ void SampleService::register_methods(RpcServer& server) {
           response.set_last_version(state->last_version());
           response.set_passage_count(state->passage_count());
           response.set_erased_position(to_underlying(erasure_.get_erased_position(ShardId{request.shard()})));
+          response.set_open_duration_ms((Clock::now() - data->open_time) / std::chrono::milliseconds(1));
           return response;
         }));
       });

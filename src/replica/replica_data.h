@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/concurrency/mutex.h"
+#include "common/types.h"
 #include "replica/vectors/vector_replica.h"
 #include "replication/restore_state.h"
 #include "storage/shard_store.h"
@@ -40,6 +41,7 @@ class ReplicaData {
 
   std::shared_ptr<ShardStore> store;
   std::shared_ptr<VectorReplica> vectors;
+  TimePoint open_time = Clock::now();
   // A read outside access_store that ends with this set may have missed rows.
   std::atomic<bool> is_discarded = false;
 

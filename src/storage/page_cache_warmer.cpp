@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <fstream>
 #include <vector>
 
 #include "common/concurrency/core_quota.h"
@@ -93,21 +92,12 @@ size_t subtract_saturating(size_t left, size_t right) {
 }  // namespace
 
 MemoryState read_memory_state() {
-  const auto read_field_bytes = [](const char* path, std::string_view name) -> size_t {
-    std::ifstream file(path);
-    for (std::string line; std::getline(file, line);) {
-      if (line.starts_with(name)) {
-        return std::strtoull(&line[name.size()], nullptr, 10) << 10;
-      }
-    }
-    return 0;
-  };
   static const size_t limit_bytes = get_memory_limit_bytes();
-  const size_t process_bytes = read_field_bytes("/proc/self/status", "RssAnon:");
+  const size_t process_bytes = read_kernel_counter("/proc/self/status", "RssAnon:") << 10;
   const auto get_usable_bytes = [&](std::string_view name) {
-    return subtract_saturating(
-        std::min(read_field_bytes("/proc/meminfo", name), subtract_saturating(limit_bytes, process_bytes)),
-        limit_bytes / kReserveDivisor);
+    return subtract_saturating(std::min(read_kernel_counter("/proc/meminfo", name) << 10,
+                                        subtract_saturating(limit_bytes, process_bytes)),
+                               limit_bytes / kReserveDivisor);
   };
   return {process_bytes, get_usable_bytes("MemAvailable:"), get_usable_bytes("MemFree:")};
 }

@@ -1,6 +1,8 @@
 """A gateway guesses thresholds from its sample of the passages, and answers stay exact when it is wrong."""
 
 import re
+import time
+from pathlib import Path
 
 import pytest
 from support.corpus import make_queries
@@ -8,8 +10,11 @@ from support.drift import DRIFTS, wait_for_repair
 from support.embedder import Embedder
 from support.keys import connect, create_admin_key
 from support.oracle import Oracle, list_hits
+from support.preload import preload_library
+from support.splits import split_shards
 from support.waiting import wait_until
 from support.walls import create_key, put_wall
+from support.workload import Workload
 
 RARE_TEXT = "The zeppelin hangar is leased to the aeronaut."
 RARE_PASSAGES = [
@@ -43,6 +48,23 @@ def wait_for_sample(client, min_passage_count=1):
 
 def delete_passages(client, passages):
     client.load_passages([{"id": passage["id"], "delete": True} for passage in passages])
+
+
+def wait_until_rare_passages_leave_sample(client, oracle):
+    def is_guess_right():
+        counts = count_guesses(client), count_repeated_scans(client)
+        oracle.check_search(client, RARE_TEXT, 1)
+        return (count_guesses(client), count_repeated_scans(client)) == (counts[0] + 1, counts[1])
+
+    wait_until(is_guess_right, "the sample has no deleted passage")
+
+
+def copy_passages(passages, copy_count):
+    return [
+        passage | {"id": f"copy-{number}-{passage['id']}"}
+        for number in range(copy_count)
+        for passage in passages
+    ]
 
 
 @pytest.fixture(scope="module")
@@ -123,13 +145,35 @@ def test_scheduled_erasure_reaches_the_sample(start_sampled_cluster, passages, o
     cluster = start_sampled_cluster(passages + RARE_PASSAGES, node_argument=["--erasure-interval-seconds=3"])
     client = cluster.client
     delete_passages(client, RARE_PASSAGES)
+    wait_until_rare_passages_leave_sample(client, oracle)
 
-    def is_guess_right():
-        counts = count_guesses(client), count_repeated_scans(client)
-        oracle.check_search(client, RARE_TEXT, 1)
-        return (count_guesses(client), count_repeated_scans(client)) == (counts[0] + 1, counts[1])
 
-    wait_until(is_guess_right, "the sample has no deleted passage")
+def test_gateway_that_misses_an_erasure_deletes_its_sample_although_the_nodes_have_restarted(
+    start_sampled_cluster, passages, oracle
+):
+    cluster = start_sampled_cluster(passages + RARE_PASSAGES)
+    client, nodes = cluster.get_client(1), cluster.list_names("node")
+    wait_for_sample(client, 0.35 * len(passages))
+    cluster.pause_processes("gateway-1")
+    cluster.wait_for_state(lambda state: not state["gateways"][1]["alive"], "gateway-1 is dead")
+    delete_passages(cluster.client, RARE_PASSAGES)
+    cluster.run_command("erase", "--wait")
+    cluster.kill_processes(*nodes)
+    cluster.start_processes(*nodes)
+    cluster.resume_processes("gateway-1")
+    cluster.wait_until_verified()
+    wait_until_rare_passages_leave_sample(client, oracle)
+
+
+def test_sample_is_kept_while_one_node_restarts(start_sampled_cluster, passages):
+    cluster = start_sampled_cluster(passages, gateways=1)
+    cluster.kill_processes("node-0")
+    load_count = cluster.read_log("gateway-0").count("the search sample has")
+    cluster.start_processes("node-0")
+    cluster.wait_until_verified()
+    time.sleep(8)  # Four polls.
+    assert cluster.read_log("gateway-0").count("the search sample has") == load_count
+    assert read_metric(cluster.client, "sample_loading") == 0
 
 
 def test_sample_follows_a_large_delete_and_a_load(start_sampled_cluster, passages):
@@ -189,13 +233,49 @@ def test_sample_serves_after_a_repair_and_an_upgrade(
 
 
 def test_sample_stays_within_its_memory(start_cluster, passages):
-    copies = [
-        passage | {"id": f"copy-{number}-{passage['id']}"} for number in range(8) for passage in passages
-    ]
     client = start_cluster(shards=10, gateway_argument=["--sample-share=0.5", "--sample-memory-mib=1"]).client
-    client.load_passages(copies)
+    client.load_passages(copy_passages(passages, 8))
     wait_for_sample(client)
     assert 2**19 < read_metric(client, "sample_bytes") < 1.1 * 2**20
+
+
+def test_sample_yields_memory_to_other_processes_by_default(start_cluster, passages, monkeypatch, tmp_path):
+    def set_available_memory(size_kib):
+        (tmp_path / "next").write_text(f"MemFree: 0 kB\nMemAvailable: {size_kib} kB\n")
+        (tmp_path / "next").rename(tmp_path / "meminfo")
+
+    preload_library(monkeypatch, Path(__file__).with_name("fake_meminfo.c"), tmp_path)
+    monkeypatch.setenv("FAKE_MEMINFO_PATH", str(tmp_path / "meminfo"))
+    set_available_memory(2048)
+    client = start_cluster(shards=10, gateways=1, gateway_argument=["--sample-share=0.5"]).client
+    client.load_passages(copy_passages(passages, 8))
+    wait_for_sample(client)
+    # The fake does not subtract the sample, so a third of the sum is half of the available memory.
+    assert 2**19 < read_metric(client, "sample_bytes") < 1.1 * 2**20
+
+    set_available_memory(0)
+    wait_until(lambda: read_metric(client, "sample_bytes") == 0, "the sample is deleted")
+    set_available_memory(2**20)
+    wait_for_sample(client, 3.5 * len(passages))
+
+
+def test_promises_hold_with_a_sample_through_splits_and_kills(
+    start_sampled_cluster, sample_passages, embedders_by_space
+):
+    cluster = start_sampled_cluster(sample_passages)
+    client = cluster.client
+    with Workload(cluster.urls, sample_passages, search_rate=40, write_rate=4) as workload:
+        for node, shard_count in zip(cluster.list_names("node"), (5, 6, 8), strict=True):
+            cluster.kill_processes(node)
+            workload.wait_for_progress(write_count=3)
+            cluster.start_processes(node)
+            split_shards(cluster, shard_count)
+            cluster.wait_until_verified()
+            guess_count = count_guesses(client)
+            wait_until(
+                lambda count=guess_count: count_guesses(client) > count + 20, "searches get thresholds"
+            )
+    workload.check_promises(embedders_by_space, 4, max_split_count=4)
 
 
 def test_narrow_cluster_has_no_sample_by_default(loaded_cluster):

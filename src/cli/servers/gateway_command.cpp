@@ -3,7 +3,6 @@
 
 #include "cli/commands.h"
 #include "cli/servers/server_options.h"
-#include "common/concurrency/core_quota.h"
 #include "gateway/gateway.h"
 
 namespace driftless {
@@ -17,7 +16,7 @@ struct GatewayArguments {
   size_t loop_count = std::min<size_t>(get_core_count(), 4);
   size_t worker_count = std::min<size_t>(get_core_count(), 8);
   SearchOptions search;
-  SampleOptions sample{.max_size_bytes = get_memory_limit_bytes() / 4};
+  SampleOptions sample;
   OidcOptions oidc;
 };
 
@@ -85,7 +84,8 @@ void add_sample_options(CLI::App& command, SampleOptions& options) {
   command
       .add_option_function<size_t>(
           "--sample-memory-mib", [&options](size_t count) { options.max_size_bytes = count << 20; },
-          "The most memory for that sample (default: a quarter of the machine's or container's)")
+          "The most memory for that sample (default: a quarter of the machine's or container's, or a "
+          "third of what other processes leave if that is less)")
       ->check(CLI::Range(0, 1 << 24));
 }
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <fstream>
 #include <limits>
 #include <string>
@@ -60,6 +61,34 @@ size_t read_memory_quota(const std::filesystem::path& membership_path,
 size_t get_memory_limit_bytes() {
   return std::min<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
                           read_memory_quota("/proc/self/cgroup", "/sys/fs/cgroup"));
+}
+
+size_t read_unused_memory_quota(const std::filesystem::path& membership_path,
+                                const std::filesystem::path& mount_directory) {
+  size_t size_bytes = std::numeric_limits<size_t>::max();
+  for (const std::filesystem::path& directory : list_group_directories(membership_path, mount_directory)) {
+    if (size_t quota_bytes = 0; std::ifstream(directory / "memory.max") >> quota_bytes) {
+      const size_t used_bytes = read_kernel_counter(directory / "memory.stat", "anon ") +
+                                read_kernel_counter(directory / "memory.stat", "shmem ");
+      size_bytes = std::min(size_bytes, quota_bytes - std::min(quota_bytes, used_bytes));
+    }
+  }
+  return size_bytes;
+}
+
+size_t read_available_memory_bytes() {
+  return std::min(read_kernel_counter("/proc/meminfo", "MemAvailable:") << 10,
+                  read_unused_memory_quota("/proc/self/cgroup", "/sys/fs/cgroup"));
+}
+
+size_t read_kernel_counter(const std::filesystem::path& path, std::string_view line_prefix) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(line_prefix)) {
+      return std::strtoull(&line[line_prefix.size()], nullptr, 10);
+    }
+  }
+  return 0;
 }
 
 }  // namespace driftless

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <string_view>
 
 namespace driftless {
 
@@ -17,5 +18,15 @@ size_t read_memory_quota(const std::filesystem::path& membership_path,
 
 // Returns the machine's memory, or this process's quota if that is lower.
 size_t get_memory_limit_bytes();
+
+// Returns the least that those groups have left of their memory.max. The page cache counts as unused.
+size_t read_unused_memory_quota(const std::filesystem::path& membership_path,
+                                const std::filesystem::path& mount_directory);
+
+// Returns the memory that this process can still allocate, given what all processes use now.
+size_t read_available_memory_bytes();
+
+// Returns the number after line_prefix in a file such as /proc/meminfo, or zero if no line has that prefix.
+size_t read_kernel_counter(const std::filesystem::path& path, std::string_view line_prefix);
 
 }  // namespace driftless

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
+#include <ranges>
 
+#include "common/concurrency/core_quota.h"
 #include "common/metrics.h"
 #include "gateway/gateway_context.h"
 #include "gateway/sample/sample_part.h"
@@ -149,23 +151,56 @@ void SampleLoader::update_plan() {
   }
   plan_ = std::move(plan);
   poll_time_ = Clock::now();
+  release_scarce_memory();
   publish_parts();
+}
+
+void SampleLoader::release_scarce_memory() {
+  if (plan_.empty()) {
+    return;
+  }
+  MemoryUsage memory{get_memory_limit_bytes(), read_available_memory_bytes(), loading_bytes_};
+  for (const PlannedShard& planned : plan_) {
+    memory.sample_bytes += planned.part ? planned.part->size_bytes : 0;
+  }
+  limit_bytes_ = compute_sample_limit(options_, memory);
+  for (PlannedShard& planned : plan_ | std::views::reverse) {
+    const size_t size_bytes = planned.part                             ? planned.part->size_bytes
+                              : planned.source.shard == loading_shard_ ? loading_bytes_
+                                                                       : 0;
+    if (size_bytes != 0 && is_memory_scarce(options_, memory)) {
+      spdlog::warn("the search sample deletes its part of shard {}: sample_bytes={}, available_bytes={}",
+                   to_underlying(planned.source.shard), memory.sample_bytes, memory.available_bytes);
+      planned = {.source = planned.source};
+      memory.sample_bytes -= size_bytes;
+      memory.available_bytes += size_bytes;
+    }
+  }
 }
 
 void SampleLoader::poll_shard(const Topology& topology, PlannedShard& planned) {
   const ShardId shard = planned.source.shard;
   const std::vector<std::string> addresses = list_verified_addresses(topology, shard);
-  if (addresses.empty()) {
-    return;
-  }
   proto::SampleStateRequest request;
   request.set_shard(to_underlying(shard));
-  if (const auto state =
-          client_.call_blocking<proto::SampleStateResponse>(addresses.front(), request, kPollTimeout)) {
-    planned.counts = {state->last_version(), state->passage_count(), Clock::now()};
-    planned.writes.record_counts(*planned.counts);
-    const MutexLock lock(mutex_);
-    erased_positions_[shard] = std::max(erased_positions_[shard], LogPosition{state->erased_position()});
+  for (const std::string& address : addresses) {
+    const TimePoint request_time = Clock::now();
+    const auto state = client_.call_blocking<proto::SampleStateResponse>(address, request, kPollTimeout);
+    if (!state) {
+      return;
+    }
+    // A replica does not know the erasures from before it was opened.
+    const TimePoint open_time = Clock::now() - std::chrono::milliseconds(state->open_duration_ms());
+    if (!planned.counts || open_time <= planned.counts->time) {
+      planned.counts = {state->last_version(), state->passage_count(), request_time};
+      planned.writes.record_counts(*planned.counts);
+      const MutexLock lock(mutex_);
+      erased_positions_[shard] = std::max(erased_positions_[shard], LogPosition{state->erased_position()});
+      return;
+    }
+  }
+  if (!addresses.empty()) {
+    planned = {.source = planned.source};
   }
 }
 
@@ -185,8 +220,7 @@ size_t SampleLoader::get_available_bytes(ShardId replaced_shard) const {
   for (const PlannedShard& planned : plan_) {
     used_bytes += planned.part && planned.source.shard != replaced_shard ? planned.part->size_bytes : 0;
   }
-  return std::min(options_.max_size_bytes / kLoadPeakFactor,
-                  options_.max_size_bytes - std::min(options_.max_size_bytes, used_bytes));
+  return std::min(limit_bytes_ / kLoadPeakFactor, limit_bytes_ - std::min(limit_bytes_, used_bytes));
 }
 
 std::optional<SampleSource> SampleLoader::plan_load(const PlannedShard& planned) const {
@@ -207,6 +241,7 @@ void SampleLoader::load_shard(const SampleSource& source, const std::stop_token&
   loading_shard_ = source.shard;
   Result<Part> part = read_part(source, stop);
   loading_shard_.reset();
+  loading_bytes_ = 0;
   PlannedShard* const planned = find_planned_shard(source.shard);
   if (part) {
     spdlog::info("the search sample has {} passages of shard {}", part->snapshot->get_row_count(),
@@ -227,15 +262,17 @@ bool SampleLoader::may_continue_load(ShardId shard, SpaceId space, const std::st
   if (is_poll_due) {
     update_plan();
   }
+  const PlannedShard* const planned = find_planned_shard(shard);
   lock.lock();
-  return !stop.stop_requested() && space == space_ && find_planned_shard(shard) != nullptr &&
+  return !stop.stop_requested() && space == space_ && planned != nullptr && planned->counts &&
          !has_erased_rows(shard);
 }
 
 Result<SampleLoader::Part> SampleLoader::read_part(const SampleSource& source, const std::stop_token& stop) {
   const SpaceId space = space_;
   const auto may_continue = [&] { return may_continue_load(source.shard, space, stop); };
-  const Error outdated_error{ErrorCode::kUnavailable, "an erasure, a split or an upgrade has ended its load"};
+  const Error outdated_error{ErrorCode::kUnavailable,
+                             "an erasure, a split, an upgrade or scarce memory has ended its load"};
   SpaceScorerPointer scorer = find_pruning_scorer(context_.drift, space);
   if (!scorer) {
     return tl::unexpected(outdated_error);
@@ -263,6 +300,7 @@ Result<SampleLoader::Part> SampleLoader::read_part(const SampleSource& source, c
       return tl::unexpected(outdated_error);
     }
     DRIFTLESS_RETURN_IF_ERROR(builder.add_page(*page));
+    loading_bytes_ = builder.get_size_bytes();
     request.set_start_version(page->next_version());
   }
   IndexSnapshotPointer snapshot = builder.build_snapshot(may_continue);

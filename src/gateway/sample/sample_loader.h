@@ -48,7 +48,10 @@ class SampleLoader {
   void run_loads(const std::stop_token& stop);
   // Also polls the planned shards, and deletes the parts that must no longer be used.
   void update_plan();
+  // Resets planned if an erasure since its last poll could have gone unnoticed.
   void poll_shard(const Topology& topology, PlannedShard& planned);
+  // Measures the memory. While it is scarce, it deletes parts, including the one being loaded.
+  void release_scarce_memory();
   bool is_part_usable(const PlannedShard& planned);
   // Returns the source to read now, if the shard needs a load and the memory allows one.
   std::optional<SampleSource> plan_load(const PlannedShard& planned) const;
@@ -71,7 +74,9 @@ class SampleLoader {
   SpaceId space_{};
   std::vector<PlannedShard> plan_;
   std::optional<ShardId> loading_shard_;
+  size_t loading_bytes_ = 0;  // Of the rows that the running load has read.
   TimePoint poll_time_;
+  size_t limit_bytes_ = 0;  // compute_sample_limit at the last poll.
 
   Mutex mutex_;
   std::condition_variable_any wake_condition_;

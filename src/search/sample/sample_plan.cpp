@@ -51,6 +51,15 @@ double choose_sample_share(const SampleOptions& options, size_t group_count) {
   return options.share.value_or(group_count >= kMinGroupCount ? kDefaultShare : 0);
 }
 
+size_t compute_sample_limit(const SampleOptions& options, const MemoryUsage& memory) {
+  return options.max_size_bytes.value_or(
+      std::min(memory.total_bytes / 4, (memory.sample_bytes + memory.available_bytes) / 3));
+}
+
+bool is_memory_scarce(const SampleOptions& options, const MemoryUsage& memory) {
+  return !options.max_size_bytes && memory.available_bytes < memory.sample_bytes;
+}
+
 bool is_sample_profitable(const SampleOptions& options, double passage_count) {
   return options.share || passage_count >= kMinPassageCount;
 }

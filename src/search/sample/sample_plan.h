@@ -17,8 +17,23 @@ namespace driftless {
 struct SampleOptions {
   // Of all documents. If it is unset, only a wide and large cluster has a sample.
   std::optional<double> share;
-  size_t max_size_bytes = 0;
+  // If it is unset, the limit follows the memory that other processes leave.
+  std::optional<size_t> max_size_bytes;
 };
+
+// Of the machine, or of the container.
+struct MemoryUsage {
+  size_t total_bytes = 0;
+  size_t available_bytes = 0;
+  size_t sample_bytes = 0;
+};
+
+// Returns the size up to which the sample may grow.
+size_t compute_sample_limit(const SampleOptions& options, const MemoryUsage& memory);
+
+// Whether the sample has to shrink, because other processes have grown. A load within the limit never
+// causes that, even at its peak.
+bool is_memory_scarce(const SampleOptions& options, const MemoryUsage& memory);
 
 // Returns the share that the sample should have in a cluster of group_count groups of nodes.
 double choose_sample_share(const SampleOptions& options, size_t group_count);

@@ -33,6 +33,9 @@ TEST(CoreQuotaTest, takes_the_lowest_memory_quota) {
   EXPECT_EQ(read_memory_quota(root / "membership", root), std::numeric_limits<size_t>::max());
   std::ofstream(root / "slice/memory.max") << "8589934592\n";
   EXPECT_EQ(read_memory_quota(root / "membership", root), size_t{8} << 30);
+  std::ofstream(root / "slice/memory.stat")
+      << "anon_thp 7\nanon 4294967296\nfile 3221225472\nshmem 1073741824\n";
+  EXPECT_EQ(read_unused_memory_quota(root / "membership", root), size_t{3} << 30);
 }
 
 }  // namespace

@@ -92,5 +92,21 @@ TEST(BulkWriteDetector, is_quiet_under_ordinary_writes_but_not_during_a_load_or_
   EXPECT_FALSE(is_quiet_after(0, -8000));
 }
 
+TEST(SamplePlanTest, default_limit_follows_the_memory_that_other_processes_leave) {
+  constexpr size_t kGib = size_t{1} << 30;
+  const SampleOptions defaults;
+  // A dedicated machine, before the load and at the peak of the last part.
+  EXPECT_EQ(compute_sample_limit(defaults, {24 * kGib, 22 * kGib, 0}), 6 * kGib);
+  EXPECT_EQ(compute_sample_limit(defaults, {24 * kGib, 18 * kGib, 4 * kGib}), 6 * kGib);
+  EXPECT_FALSE(is_memory_scarce(defaults, {24 * kGib, 12 * kGib, 6 * kGib}));
+  // Beside a node of 21 GiB, and after that has grown.
+  EXPECT_EQ(compute_sample_limit(defaults, {24 * kGib, 3 * kGib, 0}), kGib);
+  EXPECT_TRUE(is_memory_scarce(defaults, {24 * kGib, kGib / 2, kGib}));
+
+  const SampleOptions fixed{.max_size_bytes = 16 * kGib};
+  EXPECT_EQ(compute_sample_limit(fixed, {24 * kGib, 22 * kGib, 0}), 16 * kGib);
+  EXPECT_FALSE(is_memory_scarce(fixed, {24 * kGib, 6 * kGib, 16 * kGib}));
+}
+
 }  // namespace
 }  // namespace driftless
