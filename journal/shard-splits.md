@@ -63,5 +63,5 @@ the queue never drained. A longer timeout for the complete heartbeats alone fini
 - Cutovers are serial, and reach 4 to 9 a second on 1,000 nodes. An earlier run from 2,000 to 4,000 shards reached 2.3, and was stopped after about 500 splits.
 - A retry could omit the decisions that this tenure has acknowledged. That would make a new controller's first seconds cheaper, and allow a shorter timeout.
 - `track_stalled_replicas` visits every replica in each tick, which is most of the decision thread's time.
-- Continuous changes by filter, or a load that is faster than the copy, postpone a seal. Nothing throttles them.
+- A load that is faster than the copy postpones a seal. Nothing throttles it.
 - A child that a controller inherits before its activation waits for all its nodes.

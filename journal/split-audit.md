@@ -52,7 +52,7 @@ The machine's load average was 100 to 155 on 32 cores, and two audits shared fou
 
 The runs of `splits` with seed 1 had no SIGTERM, suspensions or search sample. No run had over 700,000 passages, so the largest merges of layouts remain unchecked under faults.
 
-## Open: a full queue of changes by filter
+## A full queue of changes by filter
 
 In the first run that failed, the load average was about 150, and clients gave up most puts. The audit's clients give up a delete by filter within 4 s, and
 send it again without an idempotency key, so each attempt starts another change. A shard takes one log round trip for each. With a change always running, the seal never got its turn, and the split finished
@@ -64,4 +64,32 @@ changes. All eight succeeded 0.4 s after the load stopped. That the first run ha
 The run on `0f780f21` failed in the same way at a lower load, and its audit logs show that limit too. No delete by filter succeeded for about 90 s, and half of the puts were given up. In both failed runs
 a split waited meanwhile. Whether its copy adds to the congestion was not measured.
 
-Two changes would help. One step could finish all running changes that have no match left, and a shard that waits for its seal could refuse new starts as a sealed one does.
+Both effects were then reproduced in `tests/api/test_slow_commits.py`, where each sync takes 200 ms, and fixed.
+
+| Change | Test | Before | After |
+|---|---|---|---|
+| The primary proposes the steps of all running changes without waiting for each commit | 32 concurrent updates, with a timeout of 16 commits | Timeouts | All succeed |
+| A shard whose seal is requested refuses new starts | A split beside 12 clients that repeat updates | No seal in 60 s, also with the first change alone | It finishes, and no update fails |
+
+One step that finishes several changes was the other candidate. It needs a new kind of log entry, and helps only changes without matches. The pipeline changes no format, because the applier
+already checks each step. The audit's saturated runs were not repeated.
+
+## 400 to 800 shards under kills
+
+`test_400_shards_split_while_processes_are_killed` ran once, before those two changes, on three cores that it shared with other tests at a load average of 135. The splits took 773 s, during which
+59 nodes, 22 gateways and 17 active controllers were killed. The checker found no violation in 27,578 full answers, 16,940 gets and 11,858 acknowledged writes. No answer was partial.
+550 searches failed, whose statuses were not recorded, and 12 writes had an unknown outcome. The slowest write took 8.6 s.
+
+## What a kill adds to a write
+
+The slowest write of a continuous writer, in six attempts each, on a shard of 100 passages. The kill followed the first status that showed the seal or a later stage.
+
+| Event | Seconds |
+|---|---|
+| A split | 0.07 to 0.13 |
+| The primary is killed, without a split | 1.53 to 1.61 |
+| The primary is killed in a split | 1.60 to 1.69 |
+| The active controller is killed in a split | 2.05 once. In five attempts the children opened first. |
+
+So a split adds about 0.1 s to a failover. The target of 1 s is missed by the failure timeout of 1.5 s, and by the controller's lease of 2 s. Meeting it needs faster failure detection for every write,
+or a cutover that needs no controller. The earlier 3.7 s was not reproduced.

@@ -11,15 +11,6 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
-proto::SplitStage find_requested_stage(const ClusterView& view, ShardId shard) {
-  if (shard == kFloorShard && view.shard_map.get_split_counts().finished != 0) {
-    return proto::SPLIT_RETIRED;
-  }
-  const auto assignment = view.assignments.find(shard);
-  return assignment == view.assignments.end() ? proto::SPLIT_NONE
-                                              : assignment->second.requested_split_stage();
-}
-
 }  // namespace
 
 SplitService::SplitService(ReplicaHost& host, EventLoop& loop, Callback<void()> request_heartbeat)
@@ -210,6 +201,15 @@ void SplitService::add_to_report(proto::MemberReport& report) const {
       status.mutable_split()->ParseFromString(found->second);
     }
   }
+}
+
+proto::SplitStage find_requested_stage(const ClusterView& view, ShardId shard) {
+  if (shard == kFloorShard && view.shard_map.get_split_counts().finished != 0) {
+    return proto::SPLIT_RETIRED;
+  }
+  const auto assignment = view.assignments.find(shard);
+  return assignment == view.assignments.end() ? proto::SPLIT_NONE
+                                              : assignment->second.requested_split_stage();
 }
 
 bool delays_erasure(const ReplicaDriver& driver, const ShardMap& map) {

@@ -59,6 +59,9 @@ class SplitService {
   ThreadPool workers_{"split", 2, set_write_priority};
 };
 
+// Returns the stage that the controller has requested for the shard.
+proto::SplitStage find_requested_stage(const ClusterView& view, ShardId shard);
+
 // Whether the replica holds passages that a delete does not reach at once. driver must have data.
 bool delays_erasure(const ReplicaDriver& driver, const ShardMap& map);
 

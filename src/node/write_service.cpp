@@ -3,6 +3,7 @@
 #include "common/elapsed_time.h"
 #include "common/metrics.h"
 #include "common/passages/document_id.h"
+#include "node/split_service.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
@@ -127,6 +128,8 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   for (const proto::DocumentMutation& document : request.batch().documents()) {
     DRIFTLESS_RETURN_IF_ERROR(host_.check_shard_of_id(format_passage_id({document.id()}), shard));
   }
+  DRIFTLESS_RETURN_IF_ERROR(check_split_permits_change(request.batch().filter_change(),
+                                                       find_requested_stage(host_.get_view(), shard)));
   const size_t shard_bytes = shards_.at(shard).pending_bytes;
   if (shard_bytes >= kMaxShardPendingBytes || (shard_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
     return make_error(ErrorCode::kOverloaded,

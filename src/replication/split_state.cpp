@@ -54,6 +54,16 @@ bool should_log_split_stage(const proto::ShardState& state, proto::SplitStage re
   return stage < requested_stage && (requested_stage != proto::SPLIT_OPEN || !is_incomplete);
 }
 
+Status check_split_permits_change(const proto::FilterChangeRecord& record,
+                                  proto::SplitStage requested_stage) {
+  if (requested_stage == proto::SPLIT_SEALED && record.has_start() &&
+      record.start().definition().document_id().empty()) {
+    return make_error(ErrorCode::kNotPrimary,
+                      "the shard starts no update or delete by filter until its split has ended");
+  }
+  return {};
+}
+
 Status apply_split_stage(proto::SplitStage stage, LogPoint point, proto::ShardState& state) {
   if (stage <= state.split().stage()) {
     return {};

@@ -26,6 +26,11 @@ inline LogPosition get_request_position(const proto::ShardState& state, LogPosit
 // Whether the primary should log the stage that the controller has requested.
 bool should_log_split_stage(const proto::ShardState& state, proto::SplitStage requested_stage);
 
+// Fails with kNotPrimary if the primary should not log the record, because it would postpone the seal that
+// the controller has requested. A change that names its document ends with its first step.
+[[nodiscard]] Status check_split_permits_change(const proto::FilterChangeRecord& record,
+                                                proto::SplitStage requested_stage);
+
 // Applies the entry at point, which has no effect unless it raises the stage. A failure is a rejection.
 [[nodiscard]] Status apply_split_stage(proto::SplitStage stage, LogPoint point, proto::ShardState& state);
 

@@ -63,6 +63,25 @@ def test_400_shards_split_without_a_failed_operation(start_cluster, embedders_by
 
 
 @pytest.mark.long
+def test_400_shards_split_while_processes_are_killed(start_cluster, embedders_by_space):
+    passages = generate_passages(40000, seed=3)
+    cluster = start_cluster(shards=400, nodes=6)
+    cluster.client.load_passages(passages)
+    with Workload(cluster.urls, passages, search_rate=20, write_rate=20) as workload:
+        workload.wait_for_progress()
+        start_time = time.monotonic()
+        killed_names = kill_until_split(cluster, random.Random(1), 800)
+        duration_s = time.monotonic() - start_time
+        workload.wait_for_progress()
+    print_operations(workload.history, duration_s)
+    print(f"killed: {killed_names}")
+    final_passages = workload.check_promises(embedders_by_space, 400, max_split_count=400)
+    assert killed_names and len(cluster.client.get_cluster_state()["shards"]) == 800
+    assert cluster.client.count_passages() == len(final_passages)
+    assert [search for search in workload.history.searches if search.partial] == []
+
+
+@pytest.mark.long
 def test_writes_resume_without_a_primary_that_dies_at_any_stage(start_cluster):
     cluster = start_cluster(shards=1, gateways=1)
     for attempt in range(24):

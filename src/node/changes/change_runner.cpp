@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "node/changes/indexed_matches.h"
 
 namespace driftless {
@@ -15,7 +17,10 @@ constexpr milliseconds kIndexWaitInterval{1};
 // The shard's later writes wait while its first step is planned.
 constexpr milliseconds kFirstListingTimeout{50};
 // One step is replicated and stored while the previous one is indexed.
-constexpr size_t kMaxPendingStepCount = 3;
+constexpr size_t kMaxPendingLargeStepCount = 3;
+// A smaller step that ends its change does not count. Those of a full queue equal one large step.
+constexpr size_t kMaxSmallStepPassageCount = 128;
+constexpr size_t kMaxSmallStepBytes = size_t{16} << 10;
 constexpr size_t kScannedVersionCount = 65536;
 
 std::string encode_record(proto::FilterChangeRecord record) {
@@ -76,7 +81,8 @@ void ChangeRunner::continue_changes(ShardId shard) {
   if (const auto found = runs_.find(shard); found != runs_.end()) {
     const ShardRun& run = found->second;
     const bool is_over = run.has_failed || run.plan.is_exhausted;
-    if (run.is_planning || run.pending_step_count >= (is_over ? 1 : kMaxPendingStepCount)) {
+    if (run.is_planning ||
+        (is_over ? run.pending_step_count > 0 : run.pending_large_step_count >= kMaxPendingLargeStepCount)) {
       return;
     }
     if (is_over) {
@@ -94,33 +100,42 @@ void ChangeRunner::continue_changes(ShardId shard) {
   run.is_planning = true;
   planners_.submit(
       [this, shard, data = driver->get_data(), plan = std::move(run.plan)]() mutable {
-        Result<std::optional<std::string>> payload = plan_next_step(*data, plan);
-        loop_.post([this, shard, plan = std::move(plan), payload = std::move(payload)]() mutable {
-          propose_step(shard, std::move(plan), std::move(payload));
+        Result<std::optional<PlannedStep>> result = plan_next_step(*data, plan);
+        loop_.post([this, shard, plan = std::move(plan), result = std::move(result)]() mutable {
+          propose_step(shard, std::move(plan), std::move(result));
         });
       },
       FlowId{to_underlying(shard)});
 }
 
-Result<std::optional<std::string>> ChangeRunner::plan_next_step(const ReplicaData& data, Plan& plan) {
+Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(const ReplicaData& data,
+                                                                              Plan& plan) {
   const auto view = create_shard_view(data);
   DRIFTLESS_RETURN_IF_ERROR(view);
   const proto::ShardState& state = (*view)->get_state();
   ChangeCache& cache = data.store->get_change_cache();
   Result<ChangeQueue> queue = ChangeQueue::load(**view, cache, state);
   DRIFTLESS_RETURN_IF_ERROR(queue);
-  const size_t change_index = queue->choose_next_change();
-  if (state.filter_changes().empty() ||
-      (!plan.change_id.empty() &&
-       plan.change_id != queue->get_changes()[change_index].progress.change_id())) {
+  if (plan.change_ids.empty()) {
+    for (const proto::FilterChangeProgress& progress : state.filter_changes()) {
+      plan.change_ids.push_back(progress.change_id());
+    }
+    plan.listing_position = LogPosition{state.applied_position()};
+  }
+  const std::optional<size_t> change_index = queue->choose_next_change(plan.planned_ids);
+  const auto is_next_in_plan = [&](const std::string& change_id) {
+    return plan.change_id.empty() ? std::ranges::count(plan.change_ids, change_id) != 0
+                                  : plan.change_id == change_id;
+  };
+  if (!change_index || !is_next_in_plan(queue->get_changes()[*change_index].progress.change_id())) {
     plan.is_exhausted = true;
     return std::nullopt;
   }
-  RunningChange& change = queue->get_changes()[change_index];
+  RunningChange& change = queue->get_changes()[*change_index];
   if (plan.change_id.empty()) {
-    plan = {.change_id = change.progress.change_id(),
-            .cursor = change.progress.cursor(),
-            .listing_position = LogPosition{state.applied_position()}};
+    plan.change_id = change.progress.change_id();
+    plan.cursor = change.progress.cursor();
+    plan.candidates = {};
   }
   change.progress.set_cursor(plan.cursor);
   if (change.rule->get_document_id().empty() && plan.candidates.end_version <= plan.cursor) {
@@ -136,45 +151,56 @@ Result<std::optional<std::string>> ChangeRunner::plan_next_step(const ReplicaDat
     }
   }
   Result<proto::FilterChangeStep> step =
-      plan_step(**view, *queue, change_index, plan.candidates, cache.take_blocked_ids());
+      plan_step(**view, *queue, *change_index, plan.candidates, cache.take_blocked_ids());
   DRIFTLESS_RETURN_IF_ERROR(step);
   plan.cursor = step->end_cursor();
-  plan.is_exhausted = plan.cursor >= change.progress.start_version();
+  const bool is_last = plan.cursor >= change.progress.start_version();
   proto::FilterChangeRecord record;
   record.set_change_id(plan.change_id);
   *record.mutable_step() = std::move(*step);
-  return encode_record(std::move(record));
+  if (is_last) {
+    plan.planned_ids.push_back(std::exchange(plan.change_id, {}));
+  }
+  std::string payload = encode_record(std::move(record));
+  // The size of a named document is unknown.
+  const bool is_large = !is_last || !change.rule->get_document_id().empty() ||
+                        plan.candidates.versions.size() > kMaxSmallStepPassageCount ||
+                        payload.size() > kMaxSmallStepBytes;
+  return PlannedStep{std::move(payload), is_large};
 }
 
-void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<std::string>> payload) {
+void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<PlannedStep>> result) {
   ShardRun& run = runs_.at(shard);
   run.plan = std::move(plan);
   run.is_planning = false;
   ReplicaDriver* driver = host_.find_replica(shard);
-  if (!payload || driver == nullptr) {
-    if (!payload) {
-      spdlog::warn("shard {}: a change by filter waits: {}", to_underlying(shard), payload.error().message);
+  if (!result || driver == nullptr) {
+    if (!result) {
+      spdlog::warn("shard {}: a change by filter waits: {}", to_underlying(shard), result.error().message);
     }
     run.has_failed = true;
     return;
   }
-  std::optional<std::string>& step = *payload;
+  std::optional<PlannedStep>& step = *result;
   if (!step) {
     loop_.post_after(kIndexWaitInterval, [this, shard] { continue_changes(shard); });
     return;
   }
   ++run.pending_step_count;
-  driver->propose(std::move(*step), TimePoint::max(), [this, shard](const WriteOutcome& outcome) {
-    // The driver may be iterating over its writes.
-    loop_.post(
-        [this, shard, status = outcome.map([](const auto& /*versions*/) {})] { finish_step(shard, status); });
-  });
+  run.pending_large_step_count += step->is_large ? 1 : 0;
+  driver->propose(std::move(step->payload), TimePoint::max(),
+                  [this, shard, is_large = step->is_large](const WriteOutcome& outcome) {
+                    // The driver may be iterating over its writes.
+                    loop_.post([this, shard, is_large, status = outcome.map([](const auto& /*versions*/) {
+                    })] { finish_step(shard, is_large, status); });
+                  });
   continue_changes(shard);
 }
 
-void ChangeRunner::finish_step(ShardId shard, const Status& status) {
+void ChangeRunner::finish_step(ShardId shard, bool is_large, const Status& status) {
   ShardRun& run = runs_.at(shard);
   --run.pending_step_count;
+  run.pending_large_step_count -= is_large ? 1 : 0;
   run.has_failed |= !status;
   // A step that was out of date is planned again at once. Any other failure waits for the timer.
   if (status || status.error().code == ErrorCode::kConflict) {

@@ -24,27 +24,37 @@ class ChangeRunner {
   void stop() { planners_.stop(); }
 
  private:
-  // Where the next step of one change begins, if the proposed steps are applied.
+  // Where the next step begins, if the proposed steps are applied. It covers the changes that were running
+  // at its first step, one after another, so that small ones share a round trip of the log.
   struct Plan {
-    std::string change_id;  // Empty before the first step.
-    Version cursor = 0;
-    // A state after the change's start, which the index must have reached to list its candidates.
+    // The IDs of those changes, and of the ones whose last step has been planned.
+    std::vector<std::string> change_ids;
+    std::vector<std::string> planned_ids;
+    // A state after their starts, which the index must have reached to list their candidates.
     LogPosition listing_position{};
+    // Of the change that is partly planned. Its ID is empty if there is none.
+    std::string change_id;
+    Version cursor = 0;
     ChangeCandidates candidates;
     // No further step may be proposed until the pending ones have ended.
     bool is_exhausted = false;
+  };
+  struct PlannedStep {
+    std::string payload;
+    bool is_large = false;
   };
   struct ShardRun {
     Plan plan;  // Moved to the planning thread while is_planning.
     bool is_planning = false;
     bool has_failed = false;
     size_t pending_step_count = 0;
+    size_t pending_large_step_count = 0;
   };
 
-  // Returns no payload if the call has to be repeated.
-  static Result<std::optional<std::string>> plan_next_step(const ReplicaData& data, Plan& plan);
-  void propose_step(ShardId shard, Plan plan, Result<std::optional<std::string>> payload);
-  void finish_step(ShardId shard, const Status& status);
+  // Returns no step if the call has to be repeated.
+  static Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan);
+  void propose_step(ShardId shard, Plan plan, Result<std::optional<PlannedStep>> result);
+  void finish_step(ShardId shard, bool is_large, const Status& status);
   void poll_shards();
 
   ReplicaHost& host_;

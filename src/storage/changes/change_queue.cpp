@@ -149,9 +149,18 @@ std::optional<size_t> ChangeQueue::find_ready_change(std::string_view change_id)
   return std::nullopt;
 }
 
-size_t ChangeQueue::choose_next_change() const {
-  const auto named = std::ranges::find_if(changes_, names_document);
-  return named == changes_.end() ? 0 : named - changes_.begin();
+std::optional<size_t> ChangeQueue::choose_next_change(std::span<const std::string> planned_ids) const {
+  std::optional<size_t> oldest_index;
+  for (size_t index = 0; index < changes_.size(); ++index) {
+    if (std::ranges::count(planned_ids, changes_[index].progress.change_id()) != 0) {
+      continue;
+    }
+    if (names_document(changes_[index])) {
+      return index;
+    }
+    oldest_index = oldest_index.value_or(index);
+  }
+  return oldest_index;
 }
 
 Result<proto::FilterChangeOutcome> find_change(const ChangeSource& source, const proto::ShardState& state,

@@ -68,8 +68,9 @@ class ChangeQueue {
   // Returns the change's index if it may take a step: it is the oldest, or it names its document. The matches
   // of any other change depend on the updates before it.
   std::optional<size_t> find_ready_change(std::string_view change_id) const;
-  // Returns the index of the change that should take the next step. The queue must not be empty.
-  size_t choose_next_change() const;
+  // Returns the index of the change that should take the next step, once those in planned_ids have taken
+  // their last. Returns nothing if no other change is running.
+  std::optional<size_t> choose_next_change(std::span<const std::string> planned_ids) const;
 
  private:
   ChangeQueue(const proto::ShardState& state, MetadataCheck check)

@@ -113,6 +113,7 @@ struct ChangedShard {
   std::vector<MetadataById> committed_states{1};  // By log position.
   ChangeReplica primary;
   // The primary's plan, as in ChangeRunner.
+  std::vector<std::string> planned_ids;  // Of the changes whose last step has been proposed.
   std::string planned_change_id;
   Version planned_cursor = 0;
   ChangeCandidates candidates;
@@ -126,6 +127,7 @@ struct ChangedShard {
 struct ChangeCoverage {
   size_t blocked_write_count = 0;
   size_t stale_step_count = 0;
+  size_t early_step_count = 0;  // Planned while an earlier change was running.
   size_t queued_start_count = 0;
   size_t late_start_count = 0;
   size_t conflict_count = 0;
@@ -171,6 +173,7 @@ class FilterChangeSimulation {
     } else if (choice < 99) {
       shard.primary.synced_store = shard.primary.store;
       shard.planned_change_id.clear();
+      shard.planned_ids.clear();
     } else if (!clients_.empty()) {  // The client times out, or its gateway crashes.
       clients_.pop_front();
     }
@@ -327,10 +330,13 @@ class FilterChangeSimulation {
       return;
     }
     ChangeQueue queue = ChangeQueue::load(view, *shard.primary.cache, view.get_state()).value();
-    const size_t index = queue.choose_next_change();
-    RunningChange& change = queue.get_changes()[index];
-    if (shard.planned_change_id != change.progress.change_id() ||
-        shard.planned_cursor >= change.progress.start_version()) {
+    const std::optional<size_t> index = queue.choose_next_change(shard.planned_ids);
+    if (!index) {
+      return;
+    }
+    RunningChange& change = queue.get_changes()[*index];
+    coverage_.early_step_count += queue.find_ready_change(change.progress.change_id()) ? 0 : 1;
+    if (shard.planned_change_id != change.progress.change_id()) {
       shard.planned_change_id = change.progress.change_id();
       shard.planned_cursor = change.progress.cursor();
       shard.candidates = {};
@@ -342,9 +348,12 @@ class FilterChangeSimulation {
     proto::FilterChangeRecord& record = *shard.proposals.emplace_back().record.mutable_filter_change();
     record.set_change_id(shard.planned_change_id);
     *record.mutable_step() =
-        plan_step(view, queue, index, shard.candidates, shard.primary.cache->take_blocked_ids(), kSmallSteps)
+        plan_step(view, queue, *index, shard.candidates, shard.primary.cache->take_blocked_ids(), kSmallSteps)
             .value();
     shard.planned_cursor = record.step().end_cursor();
+    if (shard.planned_cursor >= change.progress.start_version()) {
+      shard.planned_ids.push_back(std::exchange(shard.planned_change_id, {}));
+    }
   }
 
   // The successor has lost its memory and its unsynced state, and keeps any prefix of the uncommitted
@@ -354,6 +363,7 @@ class FilterChangeSimulation {
     shard.primary.store = shard.primary.synced_store;
     shard.primary.cache = std::make_unique<ChangeCache>();
     shard.planned_change_id.clear();
+    shard.planned_ids.clear();
     catch_up(shard, draw(2) == 0 ? SIZE_MAX : draw(50));
   }
 
@@ -385,6 +395,7 @@ class FilterChangeSimulation {
     } else if (record.filter_change().has_step() && is_rejected) {
       ++coverage_.stale_step_count;
       shard.planned_change_id.clear();
+      shard.planned_ids.clear();
     }
     check_whole_documents(shard, shard.committed_states.emplace_back(list_metadata(shard.committed)));
   }
@@ -516,9 +527,9 @@ TEST(FilterChangeSimulationTest, each_change_takes_effect_at_its_start_and_on_wh
     SCOPED_TRACE(fmt::format("seed={}", seed));
     FilterChangeSimulation(seed, coverage).run();
   }
-  for (const size_t count :
-       {coverage.blocked_write_count, coverage.stale_step_count, coverage.queued_start_count,
-        coverage.late_start_count, coverage.conflict_count, coverage.success_count}) {
+  for (const size_t count : {coverage.blocked_write_count, coverage.stale_step_count,
+                             coverage.early_step_count, coverage.queued_start_count,
+                             coverage.late_start_count, coverage.conflict_count, coverage.success_count}) {
     EXPECT_GT(count, 0U);
   }
 }
