@@ -36,29 +36,70 @@ Status check_segment(const Filter& filter, const Condition& condition, const Seg
   return status;
 }
 
+// Tells from a summary whether rows may have a value that a condition cannot decide.
+class UndecidedTypes {
+ public:
+  explicit UndecidedTypes(const Condition& condition)
+      : has_one_field_(condition.fields.end == condition.fields.begin + '\0'),
+        field_hash_(hash_bytes(condition.fields.begin)) {
+    for (const AttributeInterval& interval : condition.undecided_intervals) {
+      for (char type = interval.begin.front(); type <= interval.end.front(); ++type) {
+        types_ |= AttributeTypeSummary::get_type_bit(type);
+      }
+    }
+  }
+
+  // The summary knows a field by its exact name, and a folded operator covers several.
+  bool may_occur_in(const AttributeTypeSummary& summary) const {
+    return !has_one_field_ || (summary.get_types(field_hash_) & types_) != 0;
+  }
+  bool may_occur_in(const SegmentView& view) const {
+    return may_occur_in(view.attributes->get_type_summary()) ||
+           view.attributes->get_first_buffered_row() < view.row_count;
+  }
+
+ private:
+  bool has_one_field_;
+  uint64_t field_hash_;
+  AttributeTypeSummary::TypeMask types_ = 0;
+};
+
+Status check_snapshot(const Filter& filter, const Condition& condition, const UndecidedTypes& types,
+                      const IndexSnapshot& snapshot, WorkCost& cost) {
+  if (const auto& [table_types, buffered_segments] = snapshot.get_attribute_types();
+      !types.may_occur_in(table_types)) {
+    for (const uint32_t index : buffered_segments) {
+      DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, condition, snapshot.get_segments()[index], cost));
+    }
+    return {};
+  }
+  for (const SegmentView& view : snapshot.get_segments()) {
+    DRIFTLESS_RETURN_IF_ERROR(types.may_occur_in(view) ? check_segment(filter, condition, view, cost)
+                                                       : Status());
+  }
+  return {};
+}
+
 }  // namespace
 
-Status check_ranges_are_decided(const Filter& filter, std::span<const SegmentView* const> segments,
+Status check_ranges_are_decided(const Filter& filter, const SegmentView& view, WorkCost& cost) {
+  for (const Condition& condition : filter.conditions) {
+    if (!condition.undecided_intervals.empty() && UndecidedTypes(condition).may_occur_in(view)) {
+      DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, condition, view, cost));
+    }
+  }
+  return {};
+}
+
+Status check_ranges_are_decided(const Filter& filter, std::span<const IndexSnapshotPointer> snapshots,
                                 WorkCost& cost) {
   for (const Condition& condition : filter.conditions) {
     if (condition.undecided_intervals.empty()) {
       continue;
     }
-    // The summary knows a field by its exact name, and a folded operator covers several.
-    const bool has_one_field = condition.fields.end == condition.fields.begin + '\0';
-    const uint64_t field_hash = hash_bytes(condition.fields.begin);
-    AttributeTypeSummary::TypeMask undecided_types = 0;
-    for (const AttributeInterval& interval : condition.undecided_intervals) {
-      for (char type = interval.begin.front(); type <= interval.end.front(); ++type) {
-        undecided_types |= AttributeTypeSummary::get_type_bit(type);
-      }
-    }
-    for (const SegmentView* view : segments) {
-      if (!has_one_field ||
-          (view->attributes->get_type_summary().get_types(field_hash) & undecided_types) != 0 ||
-          view->attributes->get_first_buffered_row() < view->row_count) {
-        DRIFTLESS_RETURN_IF_ERROR(check_segment(filter, condition, *view, cost));
-      }
+    const UndecidedTypes types(condition);
+    for (const IndexSnapshotPointer& snapshot : snapshots) {
+      DRIFTLESS_RETURN_IF_ERROR(check_snapshot(filter, condition, types, *snapshot, cost));
     }
   }
   return {};

@@ -17,7 +17,7 @@ constexpr size_t kMinOrderedRowCount = 256;
 // The result includes deleted rows.
 Result<RowBitmap> evaluate_filter(const SegmentView& view, const Filter& filter, TimePoint deadline) {
   WorkCost cost{};
-  DRIFTLESS_RETURN_IF_ERROR(check_ranges_are_decided(filter, std::array{&view}, cost));
+  DRIFTLESS_RETURN_IF_ERROR(check_ranges_are_decided(filter, view, cost));
   FilterEvaluation evaluation(filter, *view.attributes, view.row_count);
   while (!evaluation.is_finished()) {
     if (Clock::now() > deadline) {

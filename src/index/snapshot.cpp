@@ -18,13 +18,27 @@ std::vector<LayoutView> IndexSnapshot::get_layouts() const {
   return layouts_->get_layout_set()->layouts;
 }
 
+const IndexSnapshot::AttributeTypes& IndexSnapshot::get_attribute_types() const {
+  std::call_once(attribute_types_flag_, [this] {
+    for (uint32_t index = 0; index < segments_.size(); ++index) {
+      const AttributeIndex& attributes = *segments_[index].attributes;
+      attribute_types_.table_types.add_summary(attributes.get_type_summary());
+      if (attributes.get_first_buffered_row() < segments_[index].row_count) {
+        attribute_types_.buffered_segments.push_back(index);
+      }
+    }
+  });
+  return attribute_types_;
+}
+
 bool is_row_hidden(const SegmentView& view, uint32_t row) {
   return (*view.is_hidden)(view.segment->get_id(row).format(), view.segment->get_version(row));
 }
 
 IndexSnapshotPointer IndexSnapshot::hide_rows(RowPredicate is_hidden) const {
   const auto predicate = std::make_shared<const RowPredicate>(std::move(is_hidden));
-  const std::shared_ptr<IndexSnapshot> copy(new IndexSnapshot(*this));
+  const auto copy =
+      std::make_shared<IndexSnapshot>(space_, scorer_, segments_, end_position_, layouts_, member_id_);
   copy->original_ = shared_from_this();
   for (SegmentView& view : copy->segments_) {
     view.is_hidden = predicate;

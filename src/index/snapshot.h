@@ -4,9 +4,11 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <mutex>
 #include <string_view>
 #include <vector>
 
+#include "index/attributes/attribute_type_summary.h"
 #include "index/row.h"
 #include "index/store/segment_view.h"
 #include "scoring/space_scorer.h"
@@ -39,6 +41,13 @@ class IndexSnapshot : public std::enable_shared_from_this<IndexSnapshot> {
   // Returns a copy in which these rows count as deleted, except to get_row_count().
   std::shared_ptr<const IndexSnapshot> hide_rows(RowPredicate is_hidden) const;
 
+  // The union of its segments' AttributeIndex::get_type_summary(). The first call computes it.
+  struct AttributeTypes {
+    AttributeTypeSummary table_types;
+    std::vector<uint32_t> buffered_segments;  // The indexes of those with rows that no table has.
+  };
+  const AttributeTypes& get_attribute_types() const;
+
   const std::vector<SegmentView>& get_segments() const { return segments_; }
   uint64_t get_end_position() const { return end_position_; }
   const SharedLayouts& get_shared_layouts() const { return *layouts_; }
@@ -47,8 +56,6 @@ class IndexSnapshot : public std::enable_shared_from_this<IndexSnapshot> {
   std::vector<LayoutView> get_layouts() const;
 
  private:
-  IndexSnapshot(const IndexSnapshot&) = default;
-
   SpaceId space_;
   SpaceScorerPointer scorer_;
   std::vector<SegmentView> segments_;
@@ -57,6 +64,8 @@ class IndexSnapshot : public std::enable_shared_from_this<IndexSnapshot> {
   uint64_t member_id_;
   // Of a copy. The layouts keep the rows only of snapshots that the index has published.
   std::shared_ptr<const IndexSnapshot> original_;
+  mutable std::once_flag attribute_types_flag_;
+  mutable AttributeTypes attribute_types_;
 };
 
 using IndexSnapshotPointer = std::shared_ptr<const IndexSnapshot>;

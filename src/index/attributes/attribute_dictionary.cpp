@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "index/attributes/packed_array.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 namespace {
@@ -334,7 +335,7 @@ struct AttributeDictionary::BlockSearch {
     const uint32_t half = block_count / 2;
     block += half & -static_cast<uint32_t>(block[half].sort_key < sort_key);
     block_count -= half;
-    __builtin_prefetch(&block[block_count / 2]);
+    prefetch_address(&block[block_count / 2]);
     return block_count > 1;
   }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "index/attributes/chunk_checksums.h"
+#include "index/prefetch.h"
 #include "query/filter.h"
 
 namespace driftless {
@@ -91,8 +92,8 @@ class AttributeDictionary {
   void prefetch_fields() const;
   void prefetch_block(uint32_t field, uint32_t ordinal) const {
     const Block* block = &blocks_[find_block(field, ordinal)];
-    __builtin_prefetch(block);
-    __builtin_prefetch(block + 1);
+    prefetch_address(block);
+    prefetch_address(block + 1);
   }
   // Reads what prefetch_block() loads.
   void prefetch_entry(uint32_t field, uint32_t ordinal) const;

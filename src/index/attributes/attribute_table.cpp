@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "index/attributes/restricted_runs.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 namespace {
@@ -126,10 +127,10 @@ void AttributeTable::prefetch_lookups(std::span<const AttributeTable* const> tab
   std::ranges::transform(tables, dictionaries.begin(), [](const AttributeTable* table) {
     return table->is_damaged() ? nullptr : &table->dictionary_;
   });
-  AttributeDictionary::prefetch_lookups(
-      dictionaries, filter.conditions, [&](size_t index, uint32_t posting_offset) {
-        __builtin_prefetch(tables[index]->postings_.data() + posting_offset);
-      });
+  AttributeDictionary::prefetch_lookups(dictionaries, filter.conditions,
+                                        [&](size_t index, uint32_t posting_offset) {
+                                          prefetch_address(tables[index]->postings_.data() + posting_offset);
+                                        });
 }
 
 void AttributeTable::prefetch_tests(std::span<const TableRow> rows, const Filter& filter) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/hash.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 
@@ -35,7 +36,7 @@ class PackedArray {
     return word >> (bit % 8) & ((uint64_t{1} << bit_count_) - 1);
   }
 
-  void prefetch_element(size_t index) const { __builtin_prefetch(&bytes_[index * bit_count_ / 8]); }
+  void prefetch_element(size_t index) const { prefetch_address(&bytes_[index * bit_count_ / 8]); }
 
   size_t get_size_bytes() const { return bytes_.size(); }
   uint64_t compute_checksum(uint64_t seed) const { return hash_bytes(bytes_, seed + bit_count_); }
@@ -54,15 +55,6 @@ std::string_view view_element_bytes(const Array& elements) {
 template <typename Array>
 uint64_t hash_elements(const Array& elements, uint64_t seed) {
   return hash_bytes(view_element_bytes(elements), seed);
-}
-
-// The range may exceed its array.
-inline void prefetch_bytes(const void* address, size_t size_bytes) {
-  constexpr size_t kCacheLineBytes = 64;
-  const size_t misalignment = reinterpret_cast<uintptr_t>(address) % kCacheLineBytes;
-  for (size_t offset = 0; offset < misalignment + size_bytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-  }
 }
 
 }  // namespace driftless

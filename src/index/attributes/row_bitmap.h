@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "index/prefetch.h"
+
 namespace driftless {
 
 class RowBitmap {
@@ -18,7 +20,7 @@ class RowBitmap {
   bool contains(size_t row) const { return (words_[row / kWordBits] >> (row % kWordBits) & 1) != 0; }
   void insert(size_t row) { words_[row / kWordBits] |= uint64_t{1} << (row % kWordBits); }
   void erase(size_t row) { words_[row / kWordBits] &= ~(uint64_t{1} << (row % kWordBits)); }
-  void prefetch_row(size_t row) const { __builtin_prefetch(&words_[row / kWordBits]); }
+  void prefetch_row(size_t row) const { prefetch_address(&words_[row / kWordBits]); }
 
   // Inserts the rows [begin, end), of which there must be one at least.
   void insert_range(size_t begin, size_t end);

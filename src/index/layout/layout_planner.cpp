@@ -274,7 +274,7 @@ void LayoutPlanner::start_flush(LayoutJob::Kind kind, std::span<Member* const> m
 
 bool LayoutPlanner::has_unrepaired_damage(const Layout& layout) const {
   const auto& cell_layout = static_cast<const CellLayout&>(layout);
-  if (std::ranges::none_of(cell_layout.partitions, &Partition::is_damaged)) {
+  if (!cell_layout.has_damaged_partition) {
     return false;
   }
   std::vector<const SegmentView*> views(layout.ranges.size());

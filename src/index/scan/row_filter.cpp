@@ -3,6 +3,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "index/prefetch.h"
+
 namespace driftless {
 namespace {
 
@@ -16,9 +18,6 @@ const Filter kNoFilter;
 
 RowFilter::RowFilter(const Filter& filter, std::span<const SegmentView* const> segments)
     : filter_(filter), segments_(segments) {
-  for (const SegmentView* view : segments) {
-    row_count_ += view->row_count;
-  }
   for (const Condition& condition : filter.conditions) {
     lookup_cost_ += estimate_lookup_cost(condition) * std::ssize(segments);
   }
@@ -37,14 +36,14 @@ RowFilter::RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentVi
   bitmap_count_ = segments.size();
 }
 
-WorkCost RowFilter::estimate_bitmap_cost() const {
-  return lookup_cost_ + WorkCost(std::llround(kBitmapRowNs * static_cast<double>(row_count_)));
+WorkCost RowFilter::estimate_bitmap_cost(size_t row_count) const {
+  return lookup_cost_ + WorkCost(std::llround(kBitmapRowNs * static_cast<double>(row_count)));
 }
 
 void RowFilter::prefetch_segments(size_t first_segment) const {
   const auto views = segments_.subspan(first_segment) | std::views::take(kPrefetchedSegmentCount);
   for (const SegmentView* view : views) {
-    __builtin_prefetch(view->attributes->get_parts().data());
+    prefetch_address(view->attributes->get_parts().data());
   }
   absl::InlinedVector<const AttributeTable*, 2 * kPrefetchedSegmentCount> tables;
   for (const SegmentView* view : views) {
@@ -87,10 +86,10 @@ void RowFilter::prefetch_rows(std::span<const SearchRow> rows) const {
   }
   rows = rows.first(std::min(rows.size(), kMaxPrefetchedRowCount));
   for (const SearchRow row : rows) {
-    __builtin_prefetch(segments_[row.segment]->attributes.get());
+    prefetch_address(segments_[row.segment]->attributes.get());
   }
   for (const SearchRow row : rows) {
-    __builtin_prefetch(segments_[row.segment]->attributes->get_parts().data());
+    prefetch_address(segments_[row.segment]->attributes->get_parts().data());
   }
   absl::InlinedVector<AttributeTable::TableRow, kMaxPrefetchedRowCount> table_rows;
   for (const SearchRow row : rows) {

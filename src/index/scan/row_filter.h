@@ -25,8 +25,8 @@ class RowFilter {
   // Starts with all its bitmaps.
   RowFilter(const SegmentRows& accepted_rows, std::span<const SegmentView* const> segments);
 
-  // Returns the cost of build_bitmaps() if the filter accepts few rows.
-  WorkCost estimate_bitmap_cost() const;
+  // Returns the cost of build_bitmaps() if the filter accepts few of the segments' row_count rows.
+  WorkCost estimate_bitmap_cost(size_t row_count) const;
 
   // Continues to build the bitmaps until cost reaches max_cost.
   void build_bitmaps(WorkCost& cost, WorkCost max_cost);
@@ -58,7 +58,6 @@ class RowFilter {
 
   const Filter& filter_;
   const std::span<const SegmentView* const> segments_;
-  size_t row_count_ = 0;
   WorkCost lookup_cost_{};
   std::vector<std::optional<RowBitmap>> bitmaps_;  // By segment. The first bitmap_count_ are immutable.
   std::atomic<size_t> bitmap_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include "index/cells/scan/cell_search.h"
 #include "index/exhaustive/exhaustive_search.h"
+#include "index/prefetch.h"
 #include "index/range_check.h"
 #include "index/scan/filter_parser.h"
 
@@ -41,6 +42,7 @@ std::unique_ptr<Search> Search::create(IndexQuery query, const SearchScope& scop
 
 Search::Search(IndexQuery index_query, const SearchScope& scope)
     : query(std::move(index_query)),
+      snapshots(scope.snapshots),
       segments(scope.segments),
       layouts(scope.layouts),
       first_uncovered_rows(scope.first_uncovered_rows),
@@ -52,7 +54,7 @@ Search::Search(IndexQuery index_query, const SearchScope& scope)
 void Search::prefetch_ids(std::span<const SearchRow> rows) const {
   rows = rows.first(std::min<size_t>(rows.size(), query.max_document_count));
   for (const SearchRow row : rows) {
-    __builtin_prefetch(&segments[row.segment]->segment->get_ids());
+    prefetch_address(&segments[row.segment]->segment->get_ids());
   }
   for (const SearchRow row : rows) {
     segments[row.segment]->segment->get_ids().prefetch_block(row.row);
@@ -78,7 +80,7 @@ void Search::prepare_filter(WorkCost& cost) {
   if (!query.filter || (query.filter->conditions.empty() && !selects_own_rows)) {
     return;
   }
-  if (const Status status = check_ranges_are_decided(*query.filter, segments, cost); !status) {
+  if (const Status status = check_ranges_are_decided(*query.filter, snapshots, cost); !status) {
     error = status.error();
     return;
   }

@@ -37,6 +37,7 @@ struct Search : RowScorer {
 
   IndexQuery query;
   // See SearchScope.
+  const std::vector<IndexSnapshotPointer>& snapshots;
   const std::vector<const SegmentView*>& segments;
   const std::vector<SearchLayout>& layouts;
   std::vector<SearchRow> first_uncovered_rows;

@@ -1,6 +1,7 @@
 #include "index/scan/search_scope.h"
 
 #include "index/layout/shared_layouts.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 
@@ -9,7 +10,7 @@ SearchScope::SearchScope(std::vector<IndexSnapshotPointer> searched_snapshots)
   size_t segment_count = 0;
   for (const IndexSnapshotPointer& snapshot : snapshots) {
     segment_count += snapshot->get_segments().size();
-    __builtin_prefetch(snapshot->get_segments().data());
+    prefetch_address(snapshot->get_segments().data());
   }
   segments.reserve(segment_count);
   for (const IndexSnapshotPointer& snapshot : snapshots) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/types.h"
+#include "index/prefetch.h"
 #include "index/store/mapped_array.h"
 #include "index/store/row_id.h"
 
@@ -42,10 +43,10 @@ class IdColumn {
   bool starts_run(uint32_t row) const { return has_bit(get_block(row).starts_run, row); }
 
   // Each starts to load a part of what get_id() reads. The second reads the first one's part.
-  void prefetch_block(uint32_t row) const { __builtin_prefetch(&get_block(row)); }
+  void prefetch_block(uint32_t row) const { prefetch_address(&get_block(row)); }
   void prefetch_run(uint32_t row) const {
-    __builtin_prefetch(&runs_[locate_row(row).run]);
-    __builtin_prefetch(&bytes_[get_block(row).byte_offset]);
+    prefetch_address(&runs_[locate_row(row).run]);
+    prefetch_address(&bytes_[get_block(row).byte_offset]);
   }
 
   // False if damage would make the getters read outside the arrays.

@@ -150,6 +150,18 @@ TEST_P(CellPruningTest, keeps_a_row_of_a_full_word_at_exactly_the_maximum_distan
   }
 }
 
+TEST_P(CellPruningTest, keeps_a_row_that_lacks_terms_of_the_maximum_weight) {
+  CellIndex cells(get_distribution(), get_axis_count(), {.defers_layouts_during_load = false}, 2);
+  cells.load_rows(500);
+  for (const CellQuery& vector : {CellQuery{.terms = {{0, kMaxTermWeightSum}}},
+                                  CellQuery{.terms = {{0, kMaxTermWeightSum - 1}, {1, 1}}}}) {
+    const IndexQuery query{encode_cell_query(vector), 500};
+    const IndexHits hits = engine_.search({cells.index.get_snapshot()}, {query}).value()[0];
+    EXPECT_EQ(hits.size(), 500);
+    EXPECT_EQ(hits, cells.search_expected(query));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AllDistributions, CellPruningTest,
                          testing::Combine(testing::ValuesIn(get_supported_instruction_sets()),
                                           testing::Range(0, to_underlying(CellDistribution::kCount))));
@@ -320,6 +332,53 @@ TEST(CellIndexTest, notices_a_lost_posting_and_is_exact_after_its_repair) {
   EXPECT_EQ(cells.count_intact_rows(), cells.reference.size());
   EXPECT_TRUE(std::ranges::none_of(cells.get_first_layout().partitions,
                                    [](const Partition& other) { return other.is_damaged.load(); }));
+}
+
+TEST(CellIndexTest, notices_a_damaged_range_summary_and_is_exact_after_its_repair) {
+  using Damage = void (*)(CellLayout & layout);
+  for (const Damage damage : std::initializer_list<Damage>{
+           [](CellLayout& layout) { layout.range_summaries.at(layout.first_summaries[1]).words = 0; },
+           [](CellLayout& layout) { layout.range_summaries.back().partition = nullptr; },
+           [](CellLayout& layout) { layout.first_summaries[1] ^= 1U << 20; },
+           [](CellLayout& layout) { layout.max_norm /= 2; }}) {
+    CellIndex cells;
+    cells.load_rows(4000);
+    const CellLayout& layout = cells.get_first_layout();
+    damage(const_cast<CellLayout&>(layout));
+    for (size_t check_number = 0; check_number < layout.partitions.size(); ++check_number) {
+      layout.verify_part(check_number);
+    }
+    ScanEngine engine({});
+    EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {{}}).error().code, ErrorCode::kUnavailable);
+    for (auto rows = cells.index.find_damaged_rows(); !rows.empty(); rows = cells.index.find_damaged_rows()) {
+      for (const auto& [id, version] : rows) {
+        const ReferenceRow& row = cells.reference.at(id);
+        cells.index.put({id, row.values, row.vector, row.metadata});
+      }
+      cells.index.publish();
+    }
+    cells.check_queries(engine, 10);
+    cells.finish_maintenance();
+    EXPECT_FALSE(cells.get_first_layout().is_damaged());
+    cells.check_queries(engine, 10);
+  }
+}
+
+TEST(CellIndexTest, refuses_a_range_that_cannot_decide_a_buffered_or_tabled_value) {
+  CellIndex cells;
+  cells.load_rows(2000);
+  ScanEngine engine({});
+  const IndexQuery query{cells.corpus.generate_query(), 5, make_filter(R"({"rare":{"gte":5}})")};
+  EXPECT_TRUE(engine.search({cells.index.get_snapshot()}, {query}));
+  cells.put("undecided", cells.corpus.generate_passage(), R"({"rare":"about 5 dollars"})");
+  cells.index.publish();
+  EXPECT_FALSE(cells.index.get_snapshot()->get_attribute_types().buffered_segments.empty());
+  EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {query}).error().code, ErrorCode::kInvalidArgument);
+  cells.load_rows(2000);
+  EXPECT_EQ(engine.search({cells.index.get_snapshot()}, {query}).error().code, ErrorCode::kInvalidArgument);
+  cells.erase("undecided");
+  cells.index.publish();
+  EXPECT_TRUE(engine.search({cells.index.get_snapshot()}, {query}));
 }
 
 TEST(CellIndexTest, the_term_directory_has_exactly_the_words_of_each_term) {

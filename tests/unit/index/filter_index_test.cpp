@@ -262,7 +262,7 @@ TEST(FilterIndexTest, a_direct_scan_of_many_layouts_is_exact_and_skips_rows) {
 TEST(FilterIndexTest, a_direct_scan_fails_on_a_damaged_partition_until_its_repair) {
   FilteredIndex rows(CellDistribution::kClustered);
   put_documents(rows, 1000);
-  rows.get_first_layout().partitions.at(1).is_damaged = true;
+  rows.get_first_layout().partitions.at(1).mark_damaged();
   const std::string filter = R"({"a":{"lt":4}})";
   ScanEngine engine({});
   const IndexQuery query{.vector = rows.corpus.generate_query(), .filter = make_filter(filter)};

@@ -381,7 +381,7 @@ TEST(SharedLayoutsTest, an_old_snapshot_keeps_its_rows_but_no_old_layout) {
 TEST(SharedLayoutsTest, a_damaged_partition_fails_only_the_shards_that_have_not_repaired_it) {
   TestNode node(3);
   node.load_rows(1000);
-  get_cell_layout(node.get_layouts().at(0).layout).partitions.at(1).is_damaged = true;
+  get_cell_layout(node.get_layouts().at(0).layout).partitions.at(1).mark_damaged();
   for (size_t shard = 0; shard < node.shards.size(); ++shard) {
     MirroredIndex& rows = *node.shards[shard];
     EXPECT_EQ(node.engine.search({rows.index.get_snapshot()}, {{}}).error().code, ErrorCode::kUnavailable);

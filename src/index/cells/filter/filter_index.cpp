@@ -4,6 +4,7 @@
 
 #include "index/attributes/packed_array.h"
 #include "index/multiversioned.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 namespace {
@@ -40,19 +41,51 @@ using TileSet = std::array<uint64_t, kMaxPartitionWordCount>;
   }
 }
 
-// Reads only the cache lines of the bitmap that have one of the tiles.
-[[DRIFTLESS_MULTIVERSIONED]] void insert_bitmap(const TileSet& tiles, const LaneMask* __restrict bitmap,
-                                                LaneMask* __restrict lanes) {
-  std::array<uint8_t, kMaxPartitionTileCount / kLineTileCount + 1> lines;
-  size_t line_count = 0;
-  const auto line_tiles = std::bit_cast<std::array<uint8_t, sizeof(TileSet)>>(tiles);
-  for (size_t line = 0; line < line_tiles.size(); ++line) {
-    lines[line_count] = line;
-    line_count += line_tiles[line] != 0 ? 1 : 0;
+// The cache lines of a bitmap that have one of some tiles.
+class TileLines {
+ public:
+  explicit TileLines(const TileSet& tiles) {
+    size_t count = 0;
+    for (size_t word = 0; word < tiles.size(); ++word) {
+      if (tiles[word] == 0) {
+        continue;
+      }
+      for (size_t line = 0; line < kWordTileCount / kLineTileCount; ++line) {
+        first_tiles_[count] = word * kWordTileCount + line * kLineTileCount;
+        count += static_cast<uint8_t>(tiles[word] >> line * kLineTileCount) != 0 ? 1 : 0;
+      }
+    }
+    count_ = count;
   }
-  for (const size_t line : std::span(lines).first(line_count)) {
+
+  std::span<const uint16_t> get_first_tiles() const { return {first_tiles_.data(), count_}; }
+
+ private:
+  std::array<uint16_t, kMaxPartitionTileCount / kLineTileCount + 1> first_tiles_;
+  size_t count_;
+};
+
+void prefetch_bitmap(const TileLines& lines, const LaneMask* bitmap) {
+  for (const size_t first_tile : lines.get_first_tiles()) {
+    prefetch_line(&bitmap[first_tile]);
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void insert_bitmap(const TileLines& lines, const LaneMask* __restrict bitmap,
+                                                LaneMask* __restrict lanes) {
+  for (const size_t first_tile : lines.get_first_tiles()) {
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
     for (size_t offset = 0; offset < kLineTileCount; ++offset) {
-      lanes[line * kLineTileCount + offset] |= bitmap[line * kLineTileCount + offset];
+      lanes[first_tile + offset] |= bitmap[first_tile + offset];
+    }
+  }
+}
+
+[[DRIFTLESS_MULTIVERSIONED]] void invert_lines(const TileLines& lines, LaneMask* lanes) {
+  for (const size_t first_tile : lines.get_first_tiles()) {
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+    for (size_t offset = 0; offset < kLineTileCount; ++offset) {
+      lanes[first_tile + offset] = ~lanes[first_tile + offset];
     }
   }
 }
@@ -112,6 +145,15 @@ size_t BlockMask::count_tiles() const {
   return count_set_tiles(tiles);
 }
 
+[[DRIFTLESS_MULTIVERSIONED]] uint32_t BlockMask::get_words() const {
+  uint64_t words = 0;
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+  for (size_t word = 0; word < tiles.size(); ++word) {
+    words |= kSingleBits[word] & -uint64_t{tiles[word] != 0};
+  }
+  return words;
+}
+
 void BlockMask::retain_positions(std::span<const std::span<const Slot>> lists) {
   // Up to here, visiting the positions twice is faster than visiting all tiles.
   constexpr size_t kMaxSparsePositionCount = 200;
@@ -148,8 +190,8 @@ void FilterIndex::prefetch_lookups(std::span<const FilterIndex* const> indexes, 
   }
   std::vector<const AttributeDictionary*> dictionaries(indexes.size());
   std::ranges::transform(indexes, dictionaries.begin(), [](const FilterIndex* index) {
-    __builtin_prefetch(index->bitmap_bins_.data());
-    __builtin_prefetch(index->blocks_.data());
+    prefetch_address(index->bitmap_bins_.data());
+    prefetch_address(index->blocks_.data());
     return index->is_damaged() ? nullptr : &index->bins_.get_bounds();
   });
   AttributeDictionary::prefetch_lookups(dictionaries, {&condition, 1},
@@ -202,8 +244,8 @@ void FilterIndex::prefetch_condition(const IndexedCondition& condition, size_t b
     const uint32_t last_group = range.end / kGroupBinCount;
     const uint32_t begin = group_offsets_[get_group_index(first_group, block)];
     const uint32_t end = group_offsets_[get_group_index(last_group + 1, block)];
-    __builtin_prefetch(&arrays.list_lengths[(begin + first_group * kGroupBinCount) / 64]);
-    __builtin_prefetch(&arrays.list_lengths[(end + range.end) / 64]);
+    prefetch_address(&arrays.list_lengths[(begin + first_group * kGroupBinCount) / 64]);
+    prefetch_address(&arrays.list_lengths[(end + range.end) / 64]);
     prefetch_bytes(arrays.positions + begin,
                    sizeof(Slot) * std::min<size_t>(kMaxPrefetchedPositionCount, end - begin));
   }
@@ -220,20 +262,27 @@ void FilterIndex::apply_condition(const IndexedCondition& condition, size_t bloc
     mask.retain_positions(lists);
     return;
   }
+  const bool reads_bitmaps = !condition.bitmaps.empty() || condition.bins.is_negated;
+  const TileLines lines(reads_bitmaps ? mask.tiles : TileSet());
+  const LaneMask* const duplicate_bitmap = arrays.get_bitmap(bitmap_bins_.size());
+  for (const uint32_t bitmap : condition.bitmaps) {
+    prefetch_bitmap(lines, arrays.get_bitmap(bitmap));
+  }
+  if (condition.bins.is_negated) {
+    prefetch_bitmap(lines, duplicate_bitmap);
+  }
   alignas(64) std::array<LaneMask, kMaxPartitionTileCount> lanes;
-  const std::span used_lanes(lanes.data(),
-                             (arrays.tile_count + kWordTileCount - 1) / kWordTileCount * kWordTileCount);
-  std::ranges::fill(used_lanes, 0);
+  std::fill_n(lanes.data(), (arrays.tile_count + kWordTileCount - 1) / kWordTileCount * kWordTileCount, 0);
   for (const std::span<const Slot> positions : lists) {
     insert_positions(positions, lanes.data());
   }
   for (const uint32_t bitmap : condition.bitmaps) {
-    insert_bitmap(mask.tiles, arrays.get_bitmap(bitmap), lanes.data());
+    insert_bitmap(lines, arrays.get_bitmap(bitmap), lanes.data());
   }
   if (condition.bins.is_negated) {
-    std::ranges::transform(used_lanes, lanes.begin(), std::bit_not());
+    invert_lines(lines, lanes.data());
     // A duplicate list may have other rows.
-    insert_bitmap(mask.tiles, arrays.get_bitmap(bitmap_bins_.size()), lanes.data());
+    insert_bitmap(lines, duplicate_bitmap, lanes.data());
   }
   intersect_mask(lanes.data(), mask);
 }
@@ -260,7 +309,7 @@ std::optional<std::vector<RowRun>> FilterIndex::select_runs(
           if (const size_t run =
                   (block - first_run_block_) * kBlockPositionCount + tile * kTileRowCount + lane;
               run < runs_.size()) {
-            __builtin_prefetch(&runs_[run]);
+            prefetch_address(&runs_[run]);
             run_indexes.push_back(run);
           }
         });

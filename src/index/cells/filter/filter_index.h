@@ -48,6 +48,8 @@ struct BlockMask {
     }
   }
   size_t count_tiles() const;
+  // Returns a bit for each word with a tile.
+  uint32_t get_words() const;
   bool has_tile(size_t tile) const {
     return (tiles[tile / kWordTileCount] >> tile % kWordTileCount & 1) != 0;
   }

@@ -5,10 +5,9 @@
 #include <numeric>
 
 #include "index/cells/kernels/cell_kernels.h"
-#include "index/cells/scan/ranked_index.h"
 #include "index/intrinsics.h"
 
-#define DRIFTLESS_KERNEL gnu::target("avx2,bmi,bmi2,popcnt")
+#define DRIFTLESS_KERNEL gnu::target("avx2,fma,bmi,bmi2,lzcnt,popcnt")
 
 namespace driftless {
 namespace {
@@ -43,19 +42,38 @@ constexpr size_t kWidth = 8;
          Ints(_mm256_madd_epi16(_mm256_maddubs_epi16(__m256i(query), __m256i(stored)), _mm256_set1_epi16(1)));
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes add_where(Bytes bytes, uint64_t mask, size_t part,
-                                                                Bytes addends) {
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes select_where(uint64_t mask, size_t part, Bytes values) {
   constexpr int64_t kEachByte = 0x0101010101010101;
   const auto bits = Bytes(_mm256_set1_epi64x(static_cast<int64_t>(0x8040201008040201)));
   const auto indexes =
       Bytes(_mm256_setr_epi64x(0, kEachByte, 2 * kEachByte, 3 * kEachByte)) + static_cast<uint8_t>(4 * part);
   const auto mask_bytes =
       Bytes(_mm256_shuffle_epi8(_mm256_set1_epi64x(static_cast<int64_t>(mask)), __m256i(indexes)));
-  return bytes + (Bytes((mask_bytes & bits) == bits) & addends);
+  // The highest bit negates its byte, so that is negated twice.
+  return Bytes(
+      _mm256_sign_epi8(_mm256_sign_epi8(__m256i(values), __m256i(bits)), __m256i(mask_bytes & bits)));
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t select_nonnegative_bytes(Ints values) {
-  return static_cast<uint32_t>(_mm256_movemask_epi8(__m256i(values > -1)));
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes subtract_saturating(Bytes left, Bytes right) {
+  return Bytes(_mm256_subs_epu8(__m256i(left), __m256i(right)));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline bool is_zero(Bytes bytes) {
+  return _mm256_testz_si256(__m256i(bytes), __m256i(bytes)) != 0;
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats multiply_add(Floats left, Floats right,
+                                                                    Floats addends) {
+  return _mm256_fmadd_ps(left, right, addends);
+}
+
+// GCC would compile the templates to two instructions each.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats select_maximum(Floats left, Floats right) {
+  return _mm256_max_ps(left, right);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats select_minimum(Floats left, Floats right) {
+  return _mm256_min_ps(left, right);
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes spread_low_bytes(Ints values) {

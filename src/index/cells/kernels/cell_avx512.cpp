@@ -5,10 +5,9 @@
 #include <numeric>
 
 #include "index/cells/kernels/cell_kernels.h"
-#include "index/cells/scan/ranked_index.h"
 #include "index/intrinsics.h"
 
-#define DRIFTLESS_KERNEL gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,bmi2,popcnt")
+#define DRIFTLESS_KERNEL gnu::target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,bmi2,lzcnt,popcnt")
 
 namespace driftless {
 namespace {
@@ -46,13 +45,31 @@ constexpr int32_t kProductBias = 128;
   return Ints(_mm512_dpbusd_epi32(__m512i(sums), __m512i(query), __m512i(stored)));
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes add_where(Bytes bytes, uint64_t mask, size_t /*part*/,
-                                                                Bytes addends) {
-  return Bytes(_mm512_mask_add_epi8(__m512i(bytes), mask, __m512i(bytes), __m512i(addends)));
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes select_where(uint64_t mask, size_t /*part*/,
+                                                                   Bytes values) {
+  return Bytes(_mm512_maskz_mov_epi8(mask, __m512i(values)));
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t select_nonnegative_bytes(Ints values) {
-  return ~_mm512_movepi8_mask(__m512i(values >> 31));
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes subtract_saturating(Bytes left, Bytes right) {
+  return Bytes(_mm512_subs_epu8(__m512i(left), __m512i(right)));
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline bool is_zero(Bytes bytes) {
+  return _mm512_test_epi32_mask(__m512i(bytes), __m512i(bytes)) == 0;
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats multiply_add(Floats left, Floats right,
+                                                                    Floats addends) {
+  return _mm512_fmadd_ps(left, right, addends);
+}
+
+// GCC would compile the templates to two instructions each.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats select_maximum(Floats left, Floats right) {
+  return _mm512_max_ps(left, right);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats select_minimum(Floats left, Floats right) {
+  return _mm512_min_ps(left, right);
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes spread_low_bytes(Ints values) {

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "index/cells/kernels/cell_kernels.h"
-#include "index/cells/scan/ranked_index.h"
 
 #define DRIFTLESS_KERNEL maybe_unused
 
@@ -56,16 +55,24 @@ QuadInts multiply_quad(const int8_t* stored, const CellCoordinates& query, size_
   return add_products(sums, stored, query);
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes add_where(Bytes bytes, uint64_t mask, size_t part,
-                                                                Bytes addends) {
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes select_where(uint64_t mask, size_t part, Bytes values) {
   for (size_t index = 0; index < sizeof(Bytes); ++index) {
-    bytes[index] += addends[index] * (mask >> (part * sizeof(Bytes) + index) & 1);
+    values[index] *= mask >> (part * sizeof(Bytes) + index) & 1;
   }
-  return bytes;
+  return values;
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t select_nonnegative_bytes(Ints values) {
-  return compare_at_least(Bytes(values >= 0), Bytes{} + 1);
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes subtract_saturating(Bytes left, Bytes right) {
+  return left - select_minimum(left, right);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline bool is_zero(Bytes bytes) {
+  return find_maximum<uint8_t>(bytes) == 0;
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats multiply_add(Floats left, Floats right,
+                                                                    Floats addends) {
+  return left * right + addends;
 }
 
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Bytes spread_low_bytes(Ints values) {

@@ -78,14 +78,9 @@
   Bytes maxima{};
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
-    maxima = select_maximum(maxima, add_where(Bytes{}, tile.lanes, part, load<Bytes>(&tile.weights, part)));
+    maxima = select_maximum(maxima, select_where(tile.lanes, part, load<Bytes>(&tile.weights, part)));
   }
-  uint8_t max_weight = 0;
-#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
-  for (const uint8_t weight : std::bit_cast<std::array<uint8_t, sizeof(Bytes)>>(maxima)) {
-    max_weight = std::max(max_weight, weight);
-  }
-  return max_weight;
+  return find_maximum<uint8_t>(maxima);
 }
 
 [[DRIFTLESS_KERNEL]] void retain_best_rows(size_t tile_count, std::vector<RowCandidates>& rows) {

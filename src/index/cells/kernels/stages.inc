@@ -2,18 +2,12 @@
 // The larger steps are not inlined, so that a profile tells them apart.
 // Lists grow without branches: an element is always written, and the count decides whether it is kept.
 
-using ConeScores = CellWorkspace::ConeScores;
 using GroupCandidate = CellWorkspace::GroupCandidate;
 using WordState = CellWorkspace::WordState;
 
 // Returns the bits from begin up to end, where begin is below 64 and end is positive.
 constexpr uint64_t make_bit_range(size_t begin, size_t end) {
   return ~uint64_t{0} << begin & ~uint64_t{0} >> (64 - std::min<size_t>(end, 64));
-}
-
-// A load into the second-level cache, of which more can be outstanding than of those into the first.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address, 0, 2);
 }
 
 // Returns all ones in those lanes of a part of 16 lanes whose bit is set.
@@ -47,8 +41,7 @@ constexpr uint64_t make_bit_range(size_t begin, size_t end) {
 #pragma GCC unroll 4
     for (size_t part = 0; part < kPartCount; ++part) {
       const size_t index = line * kPartCount + part;
-      store(add_where(load<Bytes>(weights.data(), index), load_unaligned<uint64_t>(bits, line), part,
-                      Bytes{} + weight),
+      store(load<Bytes>(weights.data(), index) + select_where(load_unaligned<uint64_t>(bits, line), part, Bytes{} + weight),
             weights.data(), index);
     }
   }
@@ -82,7 +75,7 @@ constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
 // cos(max(0, b - a)) times the product of the norms. The bound grows with the query's cosine, so kCosineSlack
 // covers the rounding of the center's norm and of the arithmetic.
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t bound_cones(const CacheLine* cones, const uint8_t* weights,
-    const Partition& partition, const ProjectedQuery& query, size_t cell, int32_t min_score, ConeScores& scores) {
+    float max_norm, const ProjectedQuery& query, size_t cell, int32_t min_score, ConeScores& scores) {
   constexpr float kCosineSlack = 1e-4F;
   std::array<Ints, kPartCount> products;
   products.fill(Ints{} - query.product_offsets[cell]);
@@ -93,20 +86,21 @@ constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
   for (size_t line = kShortLineCount; line < query.line_counts[cell]; ++line) {
     add_center_products(cones, query.coordinates[cell], line, products);
   }
-  const auto max_score = static_cast<float>(bound_cell_score(query, partition, cell));
+  const auto max_score = static_cast<float>(bound_cell_score(query, max_norm, cell));
+  const float inverse_query_norm = query.inverse_norms[cell];
   uint32_t lanes = 0;
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
     const Ints fields = load<Ints>(cones, part);
     const Floats row_cosines = __builtin_convertvector(fields >> 16, Floats) * (1 / TileCone::kCosineScale);
     // At the cone's surface, the bound has its maximum.
+    const Floats inverse_norms = __builtin_convertvector(fields & 0xFFFF, Floats) * inverse_query_norm;
     const Floats query_cosines = select_minimum(
-        row_cosines, __builtin_convertvector(products[part], Floats) *
-                             (__builtin_convertvector(fields & 0xFFFF, Floats) * query.inverse_norms[cell]) +
-                         kCosineSlack);
+        row_cosines, multiply_add(__builtin_convertvector(products[part], Floats), inverse_norms, Floats{} + kCosineSlack));
     const Floats sine_products = compute_square_roots(
-        select_maximum(Floats{}, (1 - query_cosines * query_cosines) * (1 - row_cosines * row_cosines)));
-    const Floats cosines = select_maximum(Floats{}, query_cosines * row_cosines + sine_products);
+        select_maximum(Floats{}, multiply_add(-query_cosines, query_cosines, Floats{} + 1) *
+                                     multiply_add(-row_cosines, row_cosines, Floats{} + 1)));
+    const Floats cosines = select_maximum(Floats{}, multiply_add(query_cosines, row_cosines, sine_products));
     const Ints max_scores = __builtin_convertvector(cosines * max_score, Ints) + 2;
     lanes |= compare_at_least(max_scores + load_widened(weights + part * kWidth) * kTermWeightUnit,
                               Ints{} + min_score)
@@ -123,6 +117,7 @@ constexpr size_t kShortLineCount = kShortAxisCount / kLineAxisCount;
 #include "index/cells/kernels/tile_stages.inc"
 #include "index/cells/kernels/word_selection.inc"
 
-constexpr CellKernels kKernels = {project_code,  add_term_weight, select_words,      compute_word_levels,
-                                  select_levels, select_tiles,    retain_best_tiles, select_rows,
+constexpr CellKernels kKernels = {project_code,  add_term_weight, compute_cell_weights, select_ranges,
+                                  estimate_ranges, select_words, retain_words, compute_word_levels,
+                                  select_levels, select_tiles, retain_best_tiles, prepare_rows, select_rows,
                                   retain_best_rows, score_rows};

@@ -1,40 +1,71 @@
 // Stages 1 and 2, which select tiles. stages.inc includes it.
 
-// The tiles that have a term, in the words of one partition.
-struct TermTiles {
-  const uint8_t* tiles;  // A u64 for each of the words.
-  uint32_t words;
-  uint8_t weight;
-};
+// The queries of a fitted model have at most this many terms, except in scripts without spaces.
+constexpr size_t kUnrolledTermCount = 5;
 
-// Gives a slot list the same form as a tile map, in listed_tiles.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline TermTiles read_term_tiles(
-    PostingList list, uint8_t weight, std::array<uint64_t, kMaxPartitionWordCount>& listed_tiles) {
-  if (list.is_tile_map()) {
-    return {list.get_tile_words(), list.get_words(), weight};
+using PartitionTiles = std::array<uint64_t, kMaxPartitionWordCount>;
+constexpr PartitionTiles kNoTiles{};
+
+// Returns the tiles of a list, as an unaligned u64 for each word of the partition. Only those of word_mask may
+// be read. The result may lie in buffer.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline const uint8_t* read_term_tiles(PostingList list, uint32_t word_mask,
+                                                                               PartitionTiles& buffer) {
+  if (list.bytes == nullptr) {
+    return reinterpret_cast<const uint8_t*>(&kNoTiles);
+  }
+  if (list.is_tile_map() && word_mask >> std::countr_one(uint32_t{list.get_words()}) == 0) {
+    return list.get_tile_words();
   }
 #pragma GCC unroll 8
-  for (size_t index = 0; index < sizeof(listed_tiles) / sizeof(Ints); ++index) {
-    store(Ints{}, &listed_tiles, index);
+  for (size_t index = 0; index < sizeof(buffer) / sizeof(Ints); ++index) {
+    store(Ints{}, &buffer, index);
   }
-  for (size_t index = 0, count = list.get_slot_count(); index < count; ++index) {
-    const size_t tile = list.get_slot(index) / kTileRowCount;
-    listed_tiles[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
+  if (list.is_tile_map()) {
+    const uint32_t list_words = list.get_words();
+    for (uint32_t words = list_words & word_mask; words != 0; words &= words - 1) {
+      buffer[std::countr_zero(words)] = list.get_tiles(std::popcount(list_words & (words - 1) & ~words));
+    }
+  } else {
+    // Consecutive slots mostly lie in one word, so the two halves alternate.
+    const auto add_slot = [&](size_t index) {
+      const size_t tile = list.get_slot(index) / kTileRowCount;
+      buffer[tile / kWordTileCount] |= uint64_t{1} << tile % kWordTileCount;
+    };
+    const size_t offset = list.get_slot_count() / 2;
+    for (size_t index = 0, count = list.get_slot_count() - offset; index < count; ++index) {
+      add_slot(index);
+      add_slot(index + offset);
+    }
   }
-  return {reinterpret_cast<const uint8_t*>(listed_tiles.data()), UINT16_MAX, weight};
+  return reinterpret_cast<const uint8_t*>(&buffer);
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void sum_tile_weights(std::span<const TermTiles> terms, size_t word,
+// The terms of a query in one partition. Those up to kUnrolledTermCount that it lacks have no tiles.
+struct PartitionTerms {
+  std::array<const uint8_t*, kMaxQueryTermCount> tiles;
+  std::array<Bytes, kMaxQueryTermCount> weights;
+  size_t count;
+};
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void add_tile_weights(const PartitionTerms& terms, size_t term,
+    size_t word, WordState& state, std::array<Bytes, kPartCount>& sums) {
+  const uint64_t tiles = state.term_tiles[term] = load_unaligned<uint64_t>(terms.tiles[term], word);
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    sums[part] += select_where(tiles, part, terms.weights[term]);
+  }
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void sum_tile_weights(const PartitionTerms& terms, size_t word,
                                                                       WordState& state) {
   std::array<Bytes, kPartCount> sums{};
-  for (size_t term = 0; term < terms.size(); ++term) {
-    const uint64_t tiles = state.term_tiles[term] =
-        load_unaligned<uint64_t>(terms[term].tiles, count_bits_below(terms[term].words, word)) &
-        -uint64_t{terms[term].words >> word & 1};
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kPartCount; ++part) {
-      sums[part] = add_where(sums[part], tiles, part, Bytes{} + terms[term].weight);
-    }
+#pragma GCC unroll 8
+  for (size_t term = 0; term < kUnrolledTermCount; ++term) {
+    add_tile_weights(terms, term, word, state, sums);
+  }
+#pragma GCC unroll 1
+  for (size_t term = kUnrolledTermCount; term < terms.count; ++term) {
+    add_tile_weights(terms, term, word, state, sums);
   }
 #pragma GCC unroll 4
   for (size_t part = 0; part < kPartCount; ++part) {
@@ -42,17 +73,10 @@ struct TermTiles {
   }
 }
 
-using CellWeights = std::array<uint8_t, kMaxCellCount>;
-
-// Returns the weight that a row of a mixed partition among scans needs from its terms, in each cell. Limiting
-// that to a byte may keep a tile too many.
-[[DRIFTLESS_KERNEL, DRIFTLESS_NOINLINE]] CellWeights compute_cell_weights(std::span<const PartitionScan> scans,
-                                                      const ProjectedQuery& query, int32_t min_score) {
-  const Partition& partition =
-      *std::ranges::max_element(scans, {}, [](const PartitionScan& scan) { return scan.partition->max_norm; })->partition;
+[[DRIFTLESS_KERNEL]] CellWeights compute_cell_weights(const ProjectedQuery& query, float max_norm, int32_t min_score) {
   CellWeights weights;
   for (size_t cell = 0; cell < kMaxCellCount; ++cell) {
-    const int32_t shortfall = std::max(0, min_score - bound_cell_score(query, partition, cell));
+    const int32_t shortfall = std::max(0, min_score - bound_cell_score(query, max_norm, cell));
     weights[cell] = std::min(UINT8_MAX, (shortfall + kTermWeightUnit - 1) / kTermWeightUnit);
   }
   return weights;
@@ -88,73 +112,80 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
     const bool is_shared = key == std::exchange(previous_key, key);
     lanes = (is_shared ? lanes : 0) | 1U << tile % kGroupTileCount;
     count -= is_shared ? 1 : 0;
-    workspace.groups[count++] = {partition.get_group(word_tile / kGroupTileCount + group), &partition.ranges[range_index],
-                                 static_cast<uint16_t>(word_index), static_cast<uint16_t>(group * kGroupTileCount), lanes};
+    workspace.groups[count++] = {partition.get_group(word_tile / kGroupTileCount + group), lanes,
+                                 static_cast<uint16_t>(word_index), static_cast<uint8_t>(group * kGroupTileCount),
+                                 cells[tile].cell, cells[tile].range_index};
   }
   return count;
 }
 
-// The same for a word of a cell range.
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline size_t list_groups(size_t word_index, uint64_t tiles,
-    const WordBound& bound, int32_t min_score, size_t count, CellWorkspace& workspace) {
-  const Partition& partition = *bound.range->partition;
-  const CellRange& range = partition.ranges[bound.range->range_index];
-  const size_t word_tile = bound.word * kWordTileCount;
-  tiles &= select_weights(workspace.words[word_index].tile_weights.data(), min_score - bound.max_dense_score);
-  const CacheLine* cones = partition.get_group(word_tile / kGroupTileCount);
-  const size_t line_count = partition.get_block_line_count();
+// The same for tiles of a cell range that have passed stage 1. candidate is that of the word's first group,
+// without lanes.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline size_t list_groups(uint64_t tiles, GroupCandidate candidate,
+    size_t line_count, size_t count, CellWorkspace& workspace) {
+  // Written as two numbers, a candidate takes half as many instructions.
+  static_assert(std::endian::native == std::endian::little && offsetof(GroupCandidate, range_index) == 14);
+  const uint64_t fields =
+      uint64_t{candidate.word_index} << 16 | uint64_t{candidate.cell} << 40 | uint64_t{candidate.range_index} << 48;
 #pragma GCC unroll 4
   for (size_t tile = 0; tile < kWordTileCount; tile += kGroupTileCount) {
     const auto lanes = static_cast<uint16_t>(tiles >> tile);
-    workspace.groups[count] = {cones + tile / kGroupTileCount * line_count, &range, static_cast<uint16_t>(word_index),
-                               static_cast<uint16_t>(tile), lanes};
+    workspace.groups[count].cones = candidate.cones + tile / kGroupTileCount * line_count;
+    store(fields | tile << 32 | lanes, &workspace.groups[count], 1);
     count += lanes != 0 ? 1 : 0;
   }
   return count;
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t get_word_tiles(const WordBound& bound, bool is_mixed) {
-  const Partition& partition = *bound.range->partition;
-  const CellRange& range = partition.ranges[bound.range->range_index];
-  const size_t word_tile = bound.word * kWordTileCount;
-  return make_bit_range(std::max<size_t>(range.first_tile, word_tile) - word_tile,
-                        (is_mixed ? partition.tile_count : range.get_end_tile()) - word_tile);
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint64_t get_word_tiles(const RangeSummary& summary, size_t word) {
+  const size_t word_tile = word * kWordTileCount;
+  return make_bit_range(std::max<size_t>(summary.first_tile, word_tile) - word_tile, summary.end_tile - word_tile);
 }
 
 // Stage 1, in one partition. cell_weights is set if that is mixed.
 [[DRIFTLESS_KERNEL, DRIFTLESS_NOINLINE]] void select_groups(const PartitionScan& scan, uint16_t batch_index,
     const ProjectedQuery& query, int32_t min_score, const std::optional<CellWeights>& cell_weights,
-    CellWorkspace& workspace) {
-  std::array<std::array<uint64_t, kMaxPartitionWordCount>, kMaxQueryTermCount> listed_tiles;
-  std::array<TermTiles, kMaxQueryTermCount> terms;
-  const std::span<const QueryTerm> query_terms = query.query.terms;
-  for (size_t term = 0; term < query_terms.size(); ++term) {
-    terms[term] = read_term_tiles(scan.lists[term], query_terms[term].weight, listed_tiles[term]);
+    PartitionTerms& terms, CellWorkspace& workspace) {
+  std::array<PartitionTiles, kMaxQueryTermCount> buffers;
+  for (size_t term = 0; term < terms.count; ++term) {
+    terms.tiles[term] = read_term_tiles(scan.lists[term], scan.word_mask, buffers[term]);
   }
-  const bool is_mixed = scan.partition->is_mixed();
+  const Partition& partition = *scan.partition;
+  const size_t line_count = partition.get_block_line_count();
+  const uint64_t* const masked_tiles = scan.is_masked ? workspace.masks[batch_index].tiles.data() : kFullTiles.data();
   size_t word_count = workspace.word_count;
   size_t group_count = workspace.group_count;
-  for (const WordBound& bound : scan.words) {
-    const uint64_t tiles = (scan.is_masked ? workspace.masks[batch_index].tiles[bound.word] : ~uint64_t{0}) &
-                           get_word_tiles(bound, is_mixed);
-    if (bound.max_score < min_score || tiles == 0) {
-      continue;
+  size_t tile_count = 0;
+  for (const RangeWords& bound : scan.ranges) {
+    const RangeSummary& summary = *bound.range.summary;
+    const size_t first_group = group_count;
+    for (uint32_t words = bound.words & scan.word_mask; words != 0; words &= words - 1) {
+      const size_t word = std::countr_zero(words);
+      const uint64_t tiles = masked_tiles[word] & get_word_tiles(summary, word);
+      tile_count += std::popcount(tiles);
+      WordState& state = workspace.words[word_count];
+      state.scan = &scan;
+      state.max_norm = summary.max_norm;
+      state.word = word;
+      state.batch_index = batch_index;
+      sum_tile_weights(terms, word, state);
+      const size_t old_count = group_count;
+      if (summary.is_mixed()) {
+        group_count = list_mixed_groups(word_count, tiles, *cell_weights, group_count, workspace);
+      } else {
+        group_count = list_groups(
+            tiles & select_weights(state.tile_weights.data(), min_score - bound.dense_scores.max_scores[word]),
+            {.cones = partition.groups + word * (kWordTileCount / kGroupTileCount) * line_count,
+             .word_index = static_cast<uint16_t>(word_count), .cell = summary.cell, .range_index = summary.range_index},
+            line_count, group_count, workspace);
+      }
+      word_count += group_count > old_count ? 1 : 0;
     }
-    workspace.weighed_tile_count += std::popcount(tiles);
-    WordState& state = workspace.words[word_count];
-    state.scan = &scan;
-    state.live_tiles = 0;
-    state.word = bound.word;
-    state.batch_index = batch_index;
-    sum_tile_weights(std::span(terms).first(query_terms.size()), bound.word, state);
-    const size_t old_count = group_count;
-    group_count = is_mixed ? list_mixed_groups(word_count, tiles, *cell_weights, group_count, workspace)
-                           : list_groups(word_count, tiles, bound, min_score, group_count, workspace);
-    word_count += group_count > old_count ? 1 : 0;
+    for (const GroupCandidate& group : std::span(&workspace.groups[first_group], group_count - first_group)) {
+      prefetch_cones(group.cones, query.line_counts[group.cell]);
+    }
   }
-  for (size_t index = workspace.group_count; index < group_count; ++index) {
-    prefetch_cones(workspace.groups[index].cones, query.line_counts[workspace.groups[index].range->cell]);
-  }
+  workspace.weighed_tile_count += tile_count;
   workspace.word_count = word_count;
   workspace.group_count = group_count;
 }
@@ -166,8 +197,8 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
   workspace.bounded_group_count = workspace.group_count;
   for (GroupCandidate group : std::span(workspace.groups.data(), workspace.group_count)) {
     const WordState& word = workspace.words[group.word_index];
-    group.lanes &= bound_cones(group.cones, &word.tile_weights[group.first_tile], *word.scan->partition, query,
-                               group.range->cell, min_score, workspace.group_scores[count]);
+    group.lanes &= bound_cones(group.cones, &word.tile_weights[group.first_tile], word.max_norm, query,
+                               group.cell, min_score, workspace.group_scores[count]);
     workspace.groups[count] = group;
     count += group.lanes != 0 ? 1 : 0;
   }
@@ -177,12 +208,19 @@ using CellWeights = std::array<uint8_t, kMaxCellCount>;
 [[DRIFTLESS_KERNEL]] void select_tiles(std::span<const PartitionScan> scans, const ProjectedQuery& query,
                                        int32_t min_score, CellWorkspace& workspace) {
   workspace.word_count = workspace.group_count = workspace.weighed_tile_count = 0;
+  PartitionTerms terms;
+  terms.count = query.query.terms.size();
+  for (size_t term = 0; term < std::max(terms.count, kUnrolledTermCount); ++term) {
+    terms.tiles[term] = reinterpret_cast<const uint8_t*>(&kNoTiles);
+    terms.weights[term] = term < terms.count ? Bytes{} + query.query.terms[term].weight : Bytes{};
+  }
   std::optional<CellWeights> cell_weights;
   for (uint16_t index = 0; const PartitionScan& scan : scans) {
     if (scan.partition->is_mixed() && !cell_weights) {
-      cell_weights = compute_cell_weights(scans, query, min_score);
+      const auto get_norm = [](const PartitionScan& other) { return other.partition->max_norm; };
+      cell_weights = compute_cell_weights(query, get_norm(*std::ranges::max_element(scans, {}, get_norm)), min_score);
     }
-    select_groups(scan, index++, query, min_score, cell_weights, workspace);
+    select_groups(scan, index++, query, min_score, cell_weights, terms, workspace);
   }
   bound_groups(query, min_score, workspace);
 }

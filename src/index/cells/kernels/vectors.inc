@@ -5,12 +5,12 @@
 //                                            a constant added to the stored ones; no query byte is -128
 //   add_unsigned_products(sums, stored, query) the same without a constant, for query bytes from 0 to 127
 //   multiply_quad(stored, query, axis_count) returns the dot products of four rows, and may read 8 bytes more
-//   add_where(bytes, mask, part, addends)    adds to the bytes whose bit is set, in that part of 64 bytes
+//   select_where(mask, part, values)         clears the bytes whose bit is not set, in that part of 64 bytes
 //   compare_at_least(left, right)            returns one bit per lane, or per byte
-//   select_nonnegative_bytes(values)         returns one bit for each byte of the lanes that are not negative
+//   multiply_add(left, right, addends)       may round once or twice
 //   spread_low_bytes(values)                 copies the lowest byte of each lane to its other three
 //   load_widened(bytes)                      loads one unsigned byte per lane; load_widened_quad() loads four
-//   compute_square_roots(values)
+//   compute_square_roots(values), subtract_saturating(left, right), is_zero(bytes)
 
 // GCC 12 can take a loop's stores for accesses through a null pointer, conclude that the function has no
 // effect, and delete its calls.
@@ -49,4 +49,21 @@ template <typename Vector>
 template <typename Vector>
 [[DRIFTLESS_KERNEL, gnu::always_inline]] inline Vector select_minimum(Vector left, Vector right) {
   return left < right ? left : right;
+}
+
+template <typename Element, typename Vector>
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Element find_maximum(Vector values) {
+  std::array<Element, sizeof(Vector) / sizeof(Element)> elements;
+  store(values, &elements);
+  Element maximum = std::numeric_limits<Element>::min();
+#pragma GCC unroll 1  // Unrolled, it would not be vectorized.
+  for (const Element element : elements) {
+    maximum = std::max(maximum, element);
+  }
+  return maximum;
+}
+
+// Unlike an addition to zeros, it needs no arithmetic.
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Floats broadcast(float value) {
+  return value - Floats{};
 }

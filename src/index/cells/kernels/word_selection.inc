@@ -1,87 +1,147 @@
 // Selects the words that enter stage 1. stages.inc includes it.
 
-// Like bound_cones(), for a partition without cones of words.
-[[DRIFTLESS_KERNEL]] uint32_t bound_mixed_words(const RangeBound& range, const ProjectedQuery& query, int32_t min_score,
-                                                ConeScores& scores) {
-  const int32_t dense_score = bound_cell_score(query, *range.partition, query.best_cell);
-  scores.max_scores.fill(dense_score);
-  scores.center_scores.fill(dense_score - 2 * (range.max_score - range.estimate));
-  return select_weights(range.word_weights, min_score - dense_score) & make_bit_range(0, range.partition->count_words());
+using WordBytes [[gnu::vector_size(kMaxPartitionWordCount)]] = uint8_t;
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline size_t get_bounding_cell(const RangeSummary& summary,
+                                                                         const ProjectedQuery& query) {
+  return summary.is_mixed() ? query.best_cell : summary.cell;
 }
 
-[[DRIFTLESS_KERNEL, gnu::always_inline]] inline void prefetch_word_cones(std::span<const RangeBound> ranges, size_t index) {
-  if (index < ranges.size() && !ranges[index].partition->is_mixed()) {
-    prefetch_cones(ranges[index].partition->get_word_cones(ranges[index].range_index), kShortLineCount);
+[[DRIFTLESS_KERNEL]] void select_ranges(const RangeSource& source, const ProjectedQuery& query,
+                                        const CellWeights& cell_weights, std::vector<SearchRange>& ranges) {
+  const size_t old_count = ranges.size();
+  ranges.resize(old_count + source.summaries.size());
+  SearchRange* next = &ranges[old_count];
+  const uint8_t* const weights = source.word_weights;
+  for (const RangeSummary& summary : source.summaries) {
+    const Bytes min_weights = Bytes{} + cell_weights[get_bounding_cell(summary, query)];
+    const uint64_t words =
+        summary.words &
+        compare_at_least(load<Bytes>(weights + summary.partition_index * kMaxPartitionWordCount), min_weights);
+    *next = {source, summary};
+    next += words != 0 ? 1 : 0;
+  }
+  ranges.resize(next - ranges.data());
+}
+
+[[DRIFTLESS_KERNEL]] void estimate_ranges(std::span<const SearchRange> ranges, const ProjectedQuery& query,
+                                          RankedIndex* ranking) {
+  constexpr WordBytes kWords = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  for (uint32_t index = 0; index < ranges.size(); ++index) {
+    const RangeSummary& summary = *ranges[index].summary;
+    const auto first_word = static_cast<uint8_t>(std::countr_zero(uint32_t{summary.words}));
+    const auto last_offset = static_cast<uint8_t>(std::popcount(summary.words) - 1);
+    const WordBytes weights =
+        load<WordBytes>(ranges[index].get_word_weights()) & WordBytes(kWords - first_word <= last_offset);
+    ranking[index] = {bound_cell_score(query, summary.max_norm, get_bounding_cell(summary, query)) +
+                          kTermWeightUnit * find_maximum<uint8_t>(weights) - get_size_penalty(summary),
+                      index};
   }
 }
 
-// It bounds several ranges before it lists their words, so that no branch waits for a bound.
-[[DRIFTLESS_KERNEL]] void select_words(std::span<const RangeBound> ranges, const ProjectedQuery& query,
-                                       int32_t min_score, std::vector<WordBound>& words) {
-  constexpr size_t kChunkRangeCount = 16;
-  for (size_t index = 0; index < kChunkRangeCount; ++index) {
-    prefetch_word_cones(ranges, index);
-  }
-  for (size_t first_index = 0; first_index < ranges.size(); first_index += kChunkRangeCount) {
-    std::array<ConeScores, kChunkRangeCount> scores;
-    std::array<uint32_t, kChunkRangeCount> selected_words;
-    uint32_t selected_ranges = 0;
-    for (size_t index = 0; index < std::min(kChunkRangeCount, ranges.size() - first_index); ++index) {
-      prefetch_word_cones(ranges, first_index + kChunkRangeCount + index);
-      const RangeBound& bound = ranges[first_index + index];
-      const Partition& partition = *bound.partition;
-      const CellRange& range = partition.ranges[bound.range_index];
-      selected_words[index] =
-          partition.is_mixed()
-              ? bound_mixed_words(bound, query, min_score, scores[index])
-              : range.get_words() & bound_cones(partition.get_word_cones(bound.range_index), bound.word_weights,
-                                                partition, query, range.cell, min_score, scores[index]);
-      selected_ranges |= uint32_t{selected_words[index] != 0} << index;
-    }
-    for (; selected_ranges != 0; selected_ranges &= selected_ranges - 1) {
-      const size_t index = std::countr_zero(selected_ranges);
-      const RangeBound& bound = ranges[first_index + index];
-      for (uint32_t lanes = selected_words[index]; lanes != 0; lanes &= lanes - 1) {
-        const uint32_t word = std::countr_zero(lanes);
-        const int32_t dense_score = scores[index].max_scores[word];
-        const int32_t term_score = kTermWeightUnit * bound.word_weights[word];
-        words.emplace_back(&bound, word, dense_score, dense_score + term_score,
-                           (dense_score + scores[index].center_scores[word]) / 2 + term_score);
-      }
-    }
-  }
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline Ints load_term_scores(const uint8_t* weights, size_t part) {
+  return load_widened(weights + part * kWidth) * kTermWeightUnit;
 }
 
-[[DRIFTLESS_KERNEL]] void compute_word_levels(std::span<const Partition* const> partitions, const uint8_t* weights,
-                                              const ProjectedQuery& query, uint8_t* levels) {
-  constexpr size_t kPrefetchDistance = 8;
-  for (size_t index = 0; index < partitions.size(); ++index, weights += kMaxPartitionWordCount) {
-    if (const Partition* later = partitions[std::min(index + kPrefetchDistance, partitions.size() - 1)]) {
-      prefetch_cones(later->word_cones, kShortLineCount);
-    }
-    if (partitions[index] == nullptr) {
-      continue;
-    }
-    const Partition& partition = *partitions[index];
-    std::array<Ints, kPartCount> dense_scores;
-    dense_scores.fill(Ints{} + (partition.is_mixed() ? bound_cell_score(query, partition, query.best_cell) : 0));
-    for (size_t range_index = 0; !partition.is_mixed() && range_index < partition.ranges.size(); ++range_index) {
-      const CellRange& range = partition.ranges[range_index];
-      ConeScores scores;
-      bound_cones(partition.get_word_cones(range_index), weights, partition, query, range.cell, 0, scores);
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline uint32_t compare_words(const RangeWords& words, int32_t min_score) {
+  uint32_t lanes = 0;
 #pragma GCC unroll 4
-      for (size_t part = 0; part < kPartCount; ++part) {
-        dense_scores[part] = select_maximum(
-            dense_scores[part], load<Ints>(&scores.max_scores, part) & expand_lanes(range.get_words(), part));
+  for (size_t part = 0; part < kPartCount; ++part) {
+    lanes |= compare_at_least(load<Ints>(&words.dense_scores.max_scores, part) +
+                                  load_term_scores(words.range.get_word_weights(), part),
+                              Ints{} + min_score)
+             << part * kWidth;
+  }
+  return lanes;
+}
+
+[[DRIFTLESS_KERNEL]] void retain_words(std::span<RangeWords> ranges, int32_t min_score) {
+  for (RangeWords& words : ranges) {
+    words.words &= compare_words(words, min_score);
+  }
+}
+
+// Like bound_cones(), for a partition without cones of words.
+[[DRIFTLESS_KERNEL]] uint32_t bound_mixed_words(RangeWords& words, const ProjectedQuery& query, int32_t min_score) {
+  const int32_t dense_score = bound_cell_score(query, words.range.summary->max_norm, query.best_cell);
+  words.dense_scores.max_scores.fill(dense_score);
+  words.dense_scores.center_scores.fill(dense_score - 2 * get_size_penalty(*words.range.summary));
+  return compare_words(words, min_score);
+}
+
+[[DRIFTLESS_KERNEL, gnu::always_inline]] inline int32_t estimate_words(const RangeWords& words) {
+  Ints maxima = Ints{} + INT32_MIN;
+#pragma GCC unroll 4
+  for (size_t part = 0; part < kPartCount; ++part) {
+    const Ints estimates =
+        ((load<Ints>(&words.dense_scores.max_scores, part) + load<Ints>(&words.dense_scores.center_scores, part)) >> 1) +
+        load_term_scores(words.range.get_word_weights(), part);
+    maxima = expand_lanes(words.words, part) != 0 ? select_maximum(maxima, estimates) : maxima;
+  }
+  return find_maximum<int32_t>(maxima);
+}
+
+[[DRIFTLESS_KERNEL]] void select_words(std::span<const SearchRange> ranges, const ProjectedQuery& query,
+                                       int32_t min_score, std::vector<RangeWords>& words) {
+  // It bounds the ranges of one chunk while it loads the cones of the next.
+  constexpr size_t kChunkRangeCount = 16;
+  const auto get_chunk = [&](size_t index) {
+    index = std::min(index, ranges.size());
+    return ranges.subspan(index, std::min(kChunkRangeCount, ranges.size() - index));
+  };
+  size_t count = 0;
+  for (size_t index = 0; index < ranges.size() + kChunkRangeCount; index += kChunkRangeCount) {
+    for (const SearchRange range : get_chunk(index)) {
+      if (!range.summary->is_mixed()) {
+        prefetch_cones(range.summary->word_cones, kShortLineCount);
       }
     }
-    std::array<int32_t, kMaxPartitionWordCount> word_levels;
+    words.resize(count + kChunkRangeCount);
+    RangeWords* next = &words[count];
+    for (const SearchRange range : get_chunk(index == 0 ? SIZE_MAX : index - kChunkRangeCount)) {
+      const RangeSummary& summary = *range.summary;
+      next->range = range;
+      const uint32_t lanes =
+          summary.words & (summary.is_mixed() ? bound_mixed_words(*next, query, min_score)
+                                              : bound_cones(summary.word_cones, range.get_word_weights(), summary.max_norm,
+                                                            query, summary.cell, min_score, next->dense_scores));
+      next->words = lanes;
+      next += lanes != 0 ? 1 : 0;
+    }
+    count = next - words.data();
+  }
+  words.resize(count);
+  for (RangeWords& range : words) {
+    range.estimate = estimate_words(range);
+  }
+}
+
+[[DRIFTLESS_KERNEL]] void compute_word_levels(std::span<const SearchRange> ranges, const uint32_t* first_tiles,
+                                              const ProjectedQuery& query, uint8_t* levels) {
+  constexpr size_t kPrefetchDistance = 16;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    const RangeSummary& summary = *ranges[index].summary;
+    const uint8_t* const weights = ranges[index].get_word_weights();
+    ConeScores scores;
+    if (!summary.is_mixed()) {
+      if (const CacheLine* cones = ranges[std::min(index + kPrefetchDistance, ranges.size() - 1)].summary->word_cones) {
+        prefetch_cones(cones, kShortLineCount);
+      }
+      bound_cones(summary.word_cones, weights, summary.max_norm, query, summary.cell, 0, scores);
+    } else {
+      scores.max_scores.fill(bound_cell_score(query, summary.max_norm, get_bounding_cell(summary, query)));
+    }
+    std::array<int32_t, kMaxPartitionWordCount> range_levels;
 #pragma GCC unroll 4
     for (size_t part = 0; part < kPartCount; ++part) {
-      const Ints scores = dense_scores[part] + load_widened(weights + part * kWidth) * kTermWeightUnit;
-      store(select_minimum(scores >> kScoreLevelShift, Ints{} + kMaxScoreLevel), &word_levels, part);
+      const Ints max_scores = load<Ints>(&scores.max_scores, part) + load_term_scores(weights, part);
+      store(select_minimum(max_scores >> kScoreLevelShift, Ints{} + kMaxScoreLevel) & expand_lanes(summary.words, part),
+            &range_levels, part);
     }
-    std::ranges::copy(word_levels, levels + partition.first_tile / kWordTileCount);
+    std::array<uint8_t, kMaxPartitionWordCount> bytes;
+    std::ranges::copy(range_levels, bytes.begin());
+    uint8_t* const partition_levels = levels + first_tiles[summary.partition_index] / kWordTileCount;
+    store(select_maximum(load<WordBytes>(partition_levels), load<WordBytes>(&bytes)), partition_levels);
   }
 }
 

@@ -60,6 +60,7 @@ size_t CellBuilder::start_next_phase() {
     if (!is_last_batch()) {
       return start_next_batch();
     }
+    layout_->summarize_partitions();
     phase_ = Phase::kIndexTerms;
     if (const size_t step_count = term_directory_builder_.emplace(*layout_).get_step_count();
         step_count > 0) {
@@ -161,6 +162,7 @@ size_t CellBuilder::plan_partitions() {
 void CellBuilder::add_partition(std::span<const CellPiece> pieces) {
   Partition& partition = layout_->partitions.emplace_back();
   partition.axis_count = axes_.axis_count;
+  partition.is_layout_damaged = &layout_->has_damaged_partition;
   partition.first_tile = layout_->first_tiles.emplace_back(layout_->word_partitions.size() * kWordTileCount);
   for (const CellPiece& piece : pieces) {
     partition.tile_count += count_tiles(piece.slots.size());

@@ -36,6 +36,15 @@ CellLayout::Location CellLayout::locate_row(LayoutEntry row) const {
   return {&partition, static_cast<Slot>(slot - partition.first_tile * kTileRowCount)};
 }
 
+void CellLayout::summarize_partitions() {
+  first_summaries = {0};
+  for (size_t index = 0; const Partition& partition : partitions) {
+    std::ranges::copy(summarize_ranges(partition, index++), std::back_inserter(range_summaries));
+    first_summaries.push_back(range_summaries.size());
+    max_norm = std::max(max_norm, partition.max_norm);
+  }
+}
+
 bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage, VectorFingerprint fingerprint,
                                size_t check_number) const {
   // Checksums cover all postings against damage. This sample also covers their construction, at 0.3 us a
@@ -60,7 +69,7 @@ bool CellLayout::holds_passage(LayoutEntry row, const CellPassage& passage, Vect
     has_postings &= partition.postings.find_list(key).contains(location.slot);
   }
   if (!has_postings) {
-    partition.is_damaged = true;
+    partition.mark_damaged();
   }
   return has_postings;
 }
@@ -83,9 +92,15 @@ bool CellLayout::visit_rows(const Partition& partition, RangeViews views,
 }
 
 void CellLayout::verify_part(size_t check_number) const {
-  partitions[check_number % partitions.size()].verify_checksum();
+  const size_t index = check_number % partitions.size();
+  if (const Partition& partition = partitions[index];
+      partition.verify_checksum() &&
+      !(partition.max_norm <= max_norm &&
+        std::ranges::equal(get_range_summaries(index), summarize_ranges(partition, index)))) {
+    partition.mark_damaged();
+  }
   filter_index.verify_part(check_number);
-  if (check_number % partitions.size() == 0) {
+  if (index == 0) {
     term_directory.verify_checksum();
   }
 }
@@ -99,8 +114,7 @@ void CellLayout::visit_damaged_rows(RangeViews views, absl::FunctionRef<bool(Lay
 }
 
 bool CellLayout::is_damaged() const {
-  return filter_index.is_damaged() || term_directory.is_damaged() ||
-         std::ranges::any_of(partitions, &Partition::is_damaged);
+  return filter_index.is_damaged() || term_directory.is_damaged() || has_damaged_partition;
 }
 
 size_t CellLayout::get_size_bytes() const {

@@ -6,7 +6,7 @@
 
 #include "common/concurrency/mutex.h"
 #include "index/cells/filter/filter_index.h"
-#include "index/cells/layout/partition.h"
+#include "index/cells/layout/range_summary.h"
 #include "index/cells/layout/term_directory.h"
 
 namespace driftless {
@@ -74,6 +74,14 @@ struct CellLayout : Layout {
     }
   }
   Location locate_row(LayoutEntry row) const;
+  // Sets range_summaries and the related members, once all partitions have been built.
+  void summarize_partitions();
+  std::span<const RangeSummary> get_range_summaries(size_t partition_index) const {
+    const size_t end = std::min<size_t>(first_summaries[partition_index + 1], range_summaries.size());
+    return std::span(range_summaries)
+        .first(end)
+        .subspan(std::min<size_t>(first_summaries[partition_index], end));
+  }
   // True if the row's slot has its entry, and exactly the passage's fingerprint, cell and coordinates. It
   // also looks up the postings of a few terms, which check_number selects. A missing one marks the partition
   // as damaged.
@@ -101,6 +109,11 @@ struct CellLayout : Layout {
   TermDirectory term_directory;
   FilterIndex filter_index;
   PartitionStorage storage;
+  // verify_part() compares these three with the partitions.
+  std::vector<RangeSummary> range_summaries;
+  std::vector<uint32_t> first_summaries;  // Of each partition, and one more.
+  float max_norm = 0;
+  mutable std::atomic<bool> has_damaged_partition = false;
 };
 
 inline const CellLayout& get_cell_layout(const LayoutPointer& layout) {

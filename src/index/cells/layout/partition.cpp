@@ -11,9 +11,15 @@ uint64_t Partition::compute_checksum() const {
 
 bool Partition::verify_checksum() const {
   if (!is_damaged && compute_checksum() != checksum) {
-    is_damaged = true;
+    mark_damaged();
   }
   return !is_damaged;
+}
+
+// In this order, whoever sees is_damaged also finds it through the layout.
+void Partition::mark_damaged() const {
+  *is_layout_damaged = true;
+  is_damaged = true;
 }
 
 }  // namespace driftless

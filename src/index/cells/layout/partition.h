@@ -78,7 +78,9 @@ struct Partition {
     // Unlike tile_cells, word_ranges stays in the cache.
     const CellRange* range = &ranges[is_mixed() ? tile_cells[slot / kTileRowCount].range_index
                                                 : word_ranges[slot / kWordSlotCount]];
-    while (range != &ranges.back() && range[1].get_first_slot() <= slot) {
+    // One condition is more predictable than two.
+    for (const CellRange* const last = &ranges.back();
+         (range != last) & (range[range != last ? 1 : 0].get_first_slot() <= slot);) {
       ++range;
     }
     return slot - range->get_first_slot() < range->slot_count ? range : nullptr;
@@ -117,15 +119,16 @@ struct Partition {
   uint64_t compute_checksum() const;
   // After a mismatch, is_damaged is true, and the arrays must not be read.
   bool verify_checksum() const;
+  void mark_damaged() const;
 
-  // Every search reads the first cache line of every partition, and the heap keeps all their ranges close.
+  // A scan reads the first two cache lines.
   alignas(64) std::vector<CellRange> ranges;
   const CacheLine* word_cones = nullptr;
   PostingTable postings;
   uint32_t axis_count = 0;
   uint32_t tile_count = 0;
-  float max_norm = 0;  // Of any row's coordinates.
-  mutable std::atomic<bool> is_damaged = false;
+  float max_norm = 0;                            // Of any row's coordinates.
+  mutable std::atomic<bool> is_damaged = false;  // Only mark_damaged() sets it.
   mutable std::atomic<bool> is_vacated = false;  // It is damaged, and no snapshot sees any of its rows.
 
   std::array<uint8_t, kMaxPartitionWordCount> word_ranges{};  // The index of each word's first range.
@@ -141,6 +144,7 @@ struct Partition {
   size_t duplicate_count = 0;
   std::span<const std::byte> bytes;
   uint64_t checksum = 0;
+  std::atomic<bool>* is_layout_damaged = nullptr;  // See CellLayout::has_damaged_partition.
 };
 
 }  // namespace driftless

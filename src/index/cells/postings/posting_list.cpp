@@ -9,11 +9,7 @@ namespace driftless {
     return false;
   }
   if (!is_tile_map()) {
-    uint16_t match_count = 0;
-    for (size_t index = 0, count = get_slot_count(); index < count; ++index) {
-      match_count += get_slot(index) == slot ? 1 : 0;
-    }
-    return match_count > 0;
+    return get_slot(find_slot_index(slot)) == slot;
   }
   return has_tile(slot / kTileRowCount) && (get_lanes(slot / kTileRowCount) >> slot % kTileRowCount & 1) != 0;
 }

@@ -22,6 +22,8 @@
 #include <cstring>
 #include <span>
 
+#include "index/prefetch.h"
+
 namespace driftless {
 
 inline constexpr size_t kTileRowCount = 64;
@@ -95,12 +97,14 @@ class PostingWord {
   // The word must have the tile. It has no branch, since the forms are unpredictable.
   [[gnu::always_inline]] LaneMask get_lanes(size_t tile) const {
     const size_t rank = count_bits_below(tiles_, tile);
+    const uint64_t earlier_multiple = multiple_ & ((uint64_t{1} << rank) - 1);
     const uint64_t bits =
-        load_bits(body_, 2 * tile_count_ + count_lane_bits(rank, count_bits_below(multiple_, rank),
+        load_bits(body_, 2 * tile_count_ + count_lane_bits(rank, std::popcount(earlier_multiple),
                                                            count_bits_below(wide_, rank),
-                                                           count_bits_below(multiple_ & wide_, rank)));
-    const auto move_to_lane = [bits](uint64_t bit, size_t index) {
-      return bit << (bits >> kLaneBits * index) % kTileRowCount;
+                                                           std::popcount(earlier_multiple & wide_)));
+    // Unlike a shift, a rotation needs no copy of its operand.
+    const auto move_to_lane = [bits](uint64_t bit, int index) {
+      return bit << std::rotr(bits, static_cast<int>(kLaneBits) * index) % kTileRowCount;
     };
     const uint64_t is_multiple = multiple_ >> rank & 1;
     const uint64_t is_wide = wide_ >> rank & 1;
@@ -122,6 +126,14 @@ struct PostingList {
   bool is_tile_map() const { return form % 2 != 0; }
   size_t get_slot_count() const { return form / 2 / sizeof(Slot); }
   Slot get_slot(size_t index) const { return load_unaligned<Slot>(bytes, index); }
+  // Returns the index of the first slot from min_slot on, or of the last if there is none.
+  [[gnu::always_inline]] size_t find_slot_index(size_t min_slot) const {
+    size_t index = 0;
+    for (size_t count = get_slot_count(); count > 1; count -= count / 2) {
+      index += count / 2 & -size_t{get_slot(index + count / 2 - 1) < min_slot};
+    }
+    return index;
+  }
 
   uint16_t get_words() const { return load_unaligned<uint16_t>(bytes); }
   const uint8_t* get_tile_words() const { return bytes + sizeof(uint16_t); }
@@ -145,8 +157,8 @@ struct PostingList {
   // These two require has_tile(). The first guesses where in the body the lanes are.
   [[gnu::always_inline]] void prefetch_lanes(size_t tile) const {
     const std::span<const uint8_t> body = get_body(count_bits_below(get_words(), tile / kWordTileCount));
-    __builtin_prefetch(body.data(), 0, 2);
-    __builtin_prefetch(body.data() + body.size() * (tile % kWordTileCount + 1) / kWordTileCount, 0, 2);
+    prefetch_line(body.data());
+    prefetch_line(body.data() + body.size() * (tile % kWordTileCount + 1) / kWordTileCount);
   }
   [[gnu::always_inline]] LaneMask get_lanes(size_t tile) const {
     const size_t rank = count_bits_below(get_words(), tile / kWordTileCount);
@@ -158,9 +170,9 @@ struct PostingList {
     constexpr size_t kLineBytes = 64;
     if (bytes != nullptr) {
       const size_t last_byte = std::min<size_t>(form / 2, count_header_bytes(kMaxPartitionWordCount)) - 1;
-      __builtin_prefetch(bytes, 0, 2);
-      __builtin_prefetch(bytes + std::min(kLineBytes, last_byte), 0, 2);
-      __builtin_prefetch(bytes + std::min(2 * kLineBytes, last_byte), 0, 2);
+      prefetch_line(bytes);
+      prefetch_line(bytes + std::min(kLineBytes, last_byte));
+      prefetch_line(bytes + std::min(2 * kLineBytes, last_byte));
     }
   }
   bool contains(Slot slot) const;

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "index/cells/postings/posting_list.h"
+#include "index/prefetch.h"
 #include "scoring/cell_vector.h"
 
 namespace driftless {
@@ -91,8 +92,8 @@ class PostingTable {
   // A fifth of the entries are in the bucket after their home.
   [[gnu::always_inline]] void prefetch_entry(TermKey key) const {
     const Bucket* const home = &get_bucket(get_home_bucket(key, home_bucket_count_));
-    __builtin_prefetch(home, 0, 2);
-    __builtin_prefetch(home + 1, 0, 2);
+    prefetch_line(home);
+    prefetch_line(home + 1);
   }
 
   PostingList find_list(TermKey key) const;

@@ -9,7 +9,6 @@ namespace driftless {
 namespace {
 
 constexpr WorkCost kAxisCost{2};
-constexpr WorkCost kRankingCost{10};  // Of one range.
 constexpr WorkCost kWordCost{30};
 constexpr WorkCost kGroupCost{30};
 constexpr WorkCost kTileCost{25};
@@ -30,6 +29,8 @@ constexpr size_t kSeedWordCount = 8;
 constexpr size_t kSeedTileCount = 20;
 constexpr size_t kScoredSeedTileCount = 6;
 constexpr size_t kFirstBatchWordCount = 16;
+// A given limit tightens less than that from the seeds.
+constexpr size_t kUnseededFirstBatchWordCount = 48;
 constexpr size_t kReservedCandidateCount = 128;
 
 int32_t multiply_coordinates(const CellCoordinates& coordinates, const ProjectedQuery& query, size_t cell) {
@@ -131,36 +132,37 @@ Status CellSearch::check_partition_is_vacated(size_t layout_index, const Partiti
   return {};
 }
 
-Status CellSearch::list_partitions(Step& step) {
-  const int32_t min_score = get_min_score();
-  for (uint32_t index = 0; index < layouts.size(); ++index) {
-    const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
-    const std::vector<RowRun>* const runs = filter_plan_ ? filter_plan_->find_direct_runs(index) : nullptr;
-    if (runs != nullptr && runs->empty()) {
+Status CellSearch::add_layout(uint32_t index, Step& step) {
+  const CellLayout& layout = get_cell_layout(layouts[index].view->layout);
+  const std::vector<RowRun>* const runs = filter_plan_ ? filter_plan_->find_direct_runs(index) : nullptr;
+  if (runs != nullptr && runs->empty()) {
+    return {};
+  }
+  const bool has_damage = layout.has_damaged_partition;
+  const bool is_restricted = filter_plan_ && filter_plan_->excludes_partitions(index);
+  if (runs == nullptr && !has_damage && !is_restricted) {
+    order_->add_ranges(layout, index, layout.range_summaries);
+    return {};
+  }
+  std::vector<const Partition*> direct_partitions(runs != nullptr ? layout.partitions.size() : 0);
+  for (size_t next_index = 0; const Partition& partition : layout.partitions) {
+    const size_t partition_index = next_index++;
+    if (is_restricted && !filter_plan_->may_have_rows(index, partition)) {
       continue;
     }
-    std::vector<const Partition*> direct_partitions(runs != nullptr ? layout.partitions.size() : 0);
-    for (uint32_t partition_index = 0; partition_index < layout.partitions.size(); ++partition_index) {
-      const Partition& partition = layout.partitions[partition_index];
-      if (filter_plan_ && !filter_plan_->may_have_rows(index, partition)) {
-        continue;
-      }
-      if (partition.is_damaged.load(std::memory_order_relaxed)) [[unlikely]] {
-        DRIFTLESS_RETURN_IF_ERROR(check_partition_is_vacated(index, partition));
-        continue;
-      }
-      if (runs != nullptr) {
-        direct_partitions[partition_index] = &partition;
-      } else {
-        order_->add_partition(partition, index, partition_index, min_score);
-      }
+    if (has_damage && partition.is_damaged) [[unlikely]] {
+      DRIFTLESS_RETURN_IF_ERROR(check_partition_is_vacated(index, partition));
+    } else if (runs != nullptr) {
+      direct_partitions[partition_index] = &partition;
+    } else {
+      order_->add_ranges(layout, index, layout.get_range_summaries(partition_index));
     }
-    if (runs != nullptr) {
-      if (!direct_scan_) {
-        direct_scan_.emplace(*this, *projected_, *word_weights_, step.workspace.kernels, *filter_plan_);
-      }
-      direct_scan_->add_runs(index, *runs, std::move(direct_partitions), step.cost);
+  }
+  if (runs != nullptr) {
+    if (!direct_scan_) {
+      direct_scan_.emplace(*this, *projected_, *word_weights_, step.workspace.kernels, *filter_plan_);
     }
+    direct_scan_->add_runs(index, *runs, std::move(direct_partitions), step.cost);
   }
   return {};
 }
@@ -170,17 +172,16 @@ CellSearch::Phase CellSearch::start_scan(Step& step) {
     filter_plan_->select_runs(step.cost);
   }
   order_.emplace(*projected_, *word_weights_, step.workspace.kernels, filter_plan_.has_value());
-  if (const Status status = list_partitions(step); !status) {
-    error = status.error();
-    return Phase::kFinished;
-  }
-  step.cost += kRankingCost * order_->get_range_count();
-  for (const SearchLayout& layout : layouts) {
-    step.statistics.covered_pair_count += layout.view->layout->row_count;
+  for (uint32_t index = 0; index < layouts.size(); ++index) {
+    if (const Status status = add_layout(index, step); !status) {
+      error = status.error();
+      return Phase::kFinished;
+    }
+    step.statistics.covered_pair_count += layouts[index].view->layout->row_count;
   }
   const double searched_share = filter_plan_ ? filter_plan_->get_accepted_share() : 1;
-  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount ||
-      order_->get_range_count() == 0 || has_max_distance()) {
+  if (static_cast<double>(row_count) * searched_share < kMinSeededRowCount || !order_->has_ranges() ||
+      has_max_distance()) {
     return start_batches(step);
   }
   select_seed_rows(step);
@@ -206,6 +207,7 @@ void CellSearch::select_seed_rows(Step& step) {
   }
   workspace.kernels.select_tiles(batch_, *projected_, min_score, workspace);
   workspace.kernels.retain_best_tiles(kSeedTileCount + 3 * hit_count / 2, workspace);
+  workspace.kernels.prepare_rows(*projected_, workspace);
   workspace.kernels.select_rows(*projected_, min_score, workspace, candidates_);
   workspace.kernels.retain_best_rows(kScoredSeedTileCount + hit_count, candidates_);
   step.cost += estimate_batch_cost(workspace);
@@ -217,7 +219,7 @@ void CellSearch::select_seed_rows(Step& step) {
 
 CellSearch::Phase CellSearch::start_batches(Step& step) {
   order_->rank_partitions(get_min_score(), step.cost);
-  batch_word_count_ = kFirstBatchWordCount;
+  batch_word_count_ = has_max_distance() ? kUnseededFirstBatchWordCount : kFirstBatchWordCount;
   order_->take_batch(batch_word_count_, get_min_score(), next_batch_);
   prepare_scans(next_batch_, step.cost);
   return Phase::kScanning;
@@ -233,14 +235,16 @@ CellSearch::Phase CellSearch::scan_next_batch(Step& step) {
   batch_word_count_ = std::min(3 * batch_word_count_, CellWorkspace::kMaxWordCount);
   order_->take_batch(batch_word_count_, min_score, next_batch_);
   CellWorkspace& workspace = step.workspace;
+  order_->retain_words(batch_, min_score);
   if (filter_plan_) {
     filter_plan_->restrict_partitions(batch_, /*is_seeding=*/false, workspace, step.cost);
   }
   workspace.kernels.select_tiles(batch_, *projected_, min_score, workspace);
-  prepare_scans(next_batch_, step.cost);
   if (filter_plan_) {
     filter_plan_->restrict_tiles(workspace, step.cost);
   }
+  workspace.kernels.prepare_rows(*projected_, workspace);
+  prepare_scans(next_batch_, step.cost);
   candidates_.clear();
   next_candidate_ = 0;
   workspace.kernels.select_rows(*projected_, min_score, workspace, candidates_);

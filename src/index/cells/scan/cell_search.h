@@ -38,8 +38,8 @@ class CellSearch final : public Search {
 
   // Fails unless the damaged partition has lost all its rows of these snapshots.
   Status check_partition_is_vacated(size_t layout_index, const Partition& partition) const;
-  // Gives each layout's rows to direct_scan_, or its partitions to order_.
-  Status list_partitions(Step& step);
+  // Gives the layout's rows to direct_scan_, or its ranges to order_.
+  Status add_layout(uint32_t index, Step& step);
   void select_seed_rows(Step& step);
   bool needs_filter_step() const { return filter_plan_ && filter_plan_->needs_step(); }
   // Completes scans, and starts to load what their first stage reads.

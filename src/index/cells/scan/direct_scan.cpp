@@ -1,6 +1,7 @@
 #include "index/cells/scan/direct_scan.h"
 
 #include "index/multiversioned.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 namespace {
@@ -38,7 +39,7 @@ void DirectScan::add_runs(uint32_t layout_index, std::span<const RowRun> runs,
   cost += kPartitionCost * partitions.size();
   const RowLevels& source =
       sources_.emplace_back(get_cell_layout(search_.layouts[layout_index].view->layout), layout_index, runs,
-                            std::move(partitions), query_, word_weights_, kernels_);
+                            std::move(partitions), query_, word_weights_, kernels_, get_min_score());
   source.count_levels(level_counts_);
   cost += kListedRowCost * source.get_row_count();
 }
@@ -72,25 +73,38 @@ bool DirectScan::select_next_levels(WorkCost& cost) {
   const uint32_t layout_index = source.get_layout_index();
   const CellLayout& layout = get_cell_layout(search_.layouts[layout_index].view->layout);
   const uint8_t min_level = get_score_level(min_score);
+  const uint8_t* const weights = word_weights_.get_weights(layout_index, 0);
+  const uint32_t* const word_partitions = layout.word_partitions.data();
+  const size_t old_count = candidates_.size();
+  candidates_.resize(old_count + row_indexes.size());
+  coordinates_.resize(old_count + row_indexes.size());
+  Candidate* candidate = &candidates_[old_count];
+  RowCoordinates* coordinates = &coordinates_[old_count];
   for (const uint32_t row_index : row_indexes) {
     const uint32_t layout_slot = source.get_slot(row_index);
-    const uint32_t partition_index = layout.word_partitions[layout_slot / kWordSlotCount];
+    const uint32_t partition_index = word_partitions[layout_slot / kWordSlotCount];
     const Partition* const partition = source.find_partition(partition_index);
     if (partition == nullptr || source.get_level(row_index) < min_level) {
       continue;
     }
-    const auto slot = static_cast<Slot>(layout_slot - layout.first_tiles[partition_index] * kTileRowCount);
+    const auto slot = static_cast<Slot>(layout_slot - partition->first_tile * kTileRowCount);
     // Only a damaged slot number has no range, and the scrub finds that.
     if (const CellRange* const range = partition->find_range(slot)) {
-      coordinates_.push_back({partition->locate_coordinates(*range, slot), range});
-      __builtin_prefetch(coordinates_.back().values, 0, 2);
-      candidates_.push_back(
-          {partition,
-           kTermWeightUnit * word_weights_.get_weights(layout_index, partition_index)[slot / kWordSlotCount],
-           row_index, static_cast<uint16_t>(source_index), static_cast<uint16_t>(layout_index),
-           static_cast<uint16_t>(partition_index), slot});
+      const int8_t* const values = partition->locate_coordinates(*range, slot);
+      prefetch_line(values);
+      *coordinates++ = {values, range};
+      *candidate++ = {
+          partition,
+          kTermWeightUnit * weights[partition_index * kMaxPartitionWordCount + slot / kWordSlotCount],
+          row_index,
+          static_cast<uint16_t>(source_index),
+          static_cast<uint16_t>(layout_index),
+          static_cast<uint16_t>(partition_index),
+          slot};
     }
   }
+  candidates_.resize(candidate - candidates_.data());
+  coordinates_.resize(candidates_.size());
 }
 
 [[DRIFTLESS_MULTIVERSIONED]] size_t DirectScan::load_candidates(WorkCost& cost) {
@@ -148,20 +162,26 @@ bool DirectScan::select_next_levels(WorkCost& cost) {
     test.list = word_weights_.find_list(term, key, row.layout_index, row.partition_index, *row.partition);
     test.list.prefetch_header();
   }
+  // The forms are unpredictable, so each has a loop of its own.
+  size_t map_count = 0;
+  for (TermTest& test : tests) {
+    const TermTest current = test;
+    test = tests[map_count];
+    tests[map_count] = current;
+    map_count += current.list.is_tile_map() ? 1 : 0;
+  }
   size_t body_count = 0;
-  for (const TermTest test : tests) {
-    const Slot slot = test.candidate->slot;
-    if (!test.list.is_tile_map()) {
-      test.candidate->max_score -= test.list.contains(slot) ? 0 : term_score;
-      continue;
-    }
-    const bool has_tile = test.list.has_tile(slot / kTileRowCount);
-    test.candidate->max_score -= has_tile ? 0 : term_score;
+  for (const TermTest test : tests.first(map_count)) {
+    const uint32_t has_tile = test.list.has_tile(test.candidate->slot / kTileRowCount) ? 1 : 0;
+    test.candidate->max_score -= term_score & static_cast<int32_t>(has_tile - 1);
     tests[body_count] = test;
-    body_count += has_tile ? 1 : 0;
+    body_count += has_tile;
   }
   for (const TermTest& test : tests.first(body_count)) {
     test.list.prefetch_lanes(test.candidate->slot / kTileRowCount);
+  }
+  for (const TermTest& test : tests.subspan(map_count)) {
+    test.candidate->max_score -= term_score & (int32_t{test.list.contains(test.candidate->slot)} - 1);
   }
   for (const TermTest& test : tests.first(body_count)) {
     const Slot slot = test.candidate->slot;

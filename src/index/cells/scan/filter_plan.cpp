@@ -43,6 +43,9 @@ constexpr double kMaxDirectShare = 0.0005;
 constexpr double kMaxDirectConjunctionShare = 0.001;
 constexpr double kMaxSlotFilterShare = 0.003;
 constexpr double kMinDirectRowCount = 100;
+// A filter counts as a conjunction if its first condition keeps this many times the rows that all keep. Its
+// masks then read far more positions than they keep.
+constexpr double kMinConjunctionRatio = 4;
 
 WorkCost round_cost(double nanoseconds) {
   return WorkCost(std::llround(nanoseconds));
@@ -97,7 +100,8 @@ void FilterPlan::schedule_next_step() {
   }
   next_step_test_cost_ =
       unread_conditions_.empty()
-          ? rejected_test_cost_ + search_.filter->estimate_bitmap_cost()
+          ? rejected_test_cost_ +
+                search_.filter->estimate_bitmap_cost(search_.row_count - search_.foreign_row_count)
           : kIntervalLookupCost * std::ssize(unread_conditions_.back()->intervals) * std::ssize(layouts_) -
                 kMaxInitialLookupCost;
 }
@@ -189,11 +193,12 @@ void FilterPlan::select_runs(WorkCost& cost) {
     }
     const CellLayout& layout = get_cell_layout(search_.layouts[index].view->layout);
     const auto row_count = static_cast<double>(layout.row_count);
+    const bool is_conjunction =
+        plan.conditions.front().kept_row_share > kMinConjunctionRatio * plan.conditions.back().kept_row_share;
     const double max_direct_count =
-        (plan.conditions.size() > 1 ? kMaxDirectConjunctionShare : kMaxDirectShare) * row_count +
-        kMinDirectRowCount;
+        (is_conjunction ? kMaxDirectConjunctionShare : kMaxDirectShare) * row_count + kMinDirectRowCount;
     const double max_listed_count =
-        std::max(max_direct_count, plan.conditions.size() > 1 ? kMaxSlotFilterShare * row_count : 0);
+        std::max(max_direct_count, is_conjunction ? kMaxSlotFilterShare * row_count : 0);
     if (plan.conditions.back().kept_row_share * row_count > max_listed_count) {
       continue;
     }
@@ -211,7 +216,7 @@ void FilterPlan::select_runs(WorkCost& cost) {
     }
     if (const auto count = static_cast<double>(count_run_rows(*runs)); count <= max_direct_count) {
       plan.direct_runs = std::move(runs);
-    } else if (plan.conditions.size() > 1) {
+    } else if (is_conjunction) {
       plan.slot_filter.emplace(layout, *runs);
       cost += round_cost(kLocatedRowNs * count);
     }
@@ -298,9 +303,9 @@ void FilterPlan::prefetch_partitions(std::span<const PartitionScan> scans) const
   }
 }
 
-void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool is_seeding,
+void FilterPlan::restrict_partitions(std::span<PartitionScan> scans, bool is_seeding,
                                      CellWorkspace& workspace, WorkCost& cost) const {
-  for (size_t index = 0; const PartitionScan& scan : scans) {
+  for (size_t index = 0; PartitionScan & scan : scans) {
     const LayoutPlan& layout = layouts_[scan.layout_index];
     BlockMask& mask = workspace.masks[index++];
     mask.reset_tiles(scan.partition->tile_count);
@@ -311,11 +316,12 @@ void FilterPlan::restrict_partitions(std::span<const PartitionScan> scans, bool 
       cost += round_cost(kConditionNs + kListedPositionNs * static_cast<double>(slots.size()));
       mask.retain_positions({&slots, 1});
       mask.applied_count = layout.conditions.size();
-      continue;
+    } else {
+      Savings savings = estimate_initial_savings(scan);
+      savings.row_ns = is_seeding ? kSeedTileRowsNs * static_cast<double>(count_scanned_tiles(scan)) : 0;
+      restrict_block(layout, scan.partition_index, savings, mask, cost);
     }
-    Savings savings = estimate_initial_savings(scan);
-    savings.row_ns = is_seeding ? kSeedTileRowsNs * static_cast<double>(count_scanned_tiles(scan)) : 0;
-    restrict_block(layout, scan.partition_index, savings, mask, cost);
+    scan.word_mask = mask.get_words();
   }
 }
 

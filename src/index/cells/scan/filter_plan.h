@@ -32,14 +32,18 @@ class FilterPlan {
 
   // An estimate from the conditions that have been looked up.
   double get_accepted_share() const { return accepted_share_; }
+  // Returns false if may_have_rows() holds for all partitions of the layout.
+  bool excludes_partitions(size_t layout_index) const {
+    return layouts_[layout_index].is_empty || layouts_[layout_index].slot_filter;
+  }
   // Returns false if the partition certainly has no accepted row.
   bool may_have_rows(size_t layout_index, const Partition& partition) const;
 
   // Starts to load what restrict_partitions() reads.
   void prefetch_partitions(std::span<const PartitionScan> scans) const;
-  // Sets the workspace's masks for CellKernels::select_tiles(). Seeds are chosen among accepted rows, so they
-  // get wider conditions too.
-  void restrict_partitions(std::span<const PartitionScan> scans, bool is_seeding, CellWorkspace& workspace,
+  // Sets the workspace's masks for CellKernels::select_tiles(), and removes the words without a row. Seeds
+  // are chosen among accepted rows, so they get wider conditions too.
+  void restrict_partitions(std::span<PartitionScan> scans, bool is_seeding, CellWorkspace& workspace,
                            WorkCost& cost) const;
   // These two remove candidates from the results of stages 2 and 3 on those scans.
   void restrict_tiles(CellWorkspace& workspace, WorkCost& cost) const;

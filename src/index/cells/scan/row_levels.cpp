@@ -1,12 +1,13 @@
 #include "index/cells/scan/row_levels.h"
 
 #include "index/cells/layout/cell_layout.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 
 RowLevels::RowLevels(const CellLayout& layout, uint32_t layout_index, std::span<const RowRun> runs,
                      std::vector<const Partition*> partitions, const ProjectedQuery& query,
-                     const WordWeights& word_weights, const CellKernels& kernels)
+                     const WordWeights& word_weights, const CellKernels& kernels, int32_t min_score)
     : layout_index_(layout_index),
       runs_(runs),
       partitions_(std::move(partitions)),
@@ -17,8 +18,30 @@ RowLevels::RowLevels(const CellLayout& layout, uint32_t layout_index, std::span<
   slots_ = std::make_unique_for_overwrite<uint32_t[]>(get_row_count());
   levels_.resize(get_row_count() + sizeof(CacheLine));
   std::vector<uint8_t> word_levels(layout.word_partitions.size() + kMaxPartitionWordCount);
-  kernels.compute_word_levels(partitions_, word_weights.get_weights(layout_index, 0), query,
-                              word_levels.data());
+  const uint8_t* const weights = word_weights.get_weights(layout_index, 0);
+  std::vector<RangeSource> sources;
+  if (std::ranges::find(partitions_, nullptr) == partitions_.end()) {
+    sources.push_back({layout.range_summaries, weights, layout_index});
+  } else {
+    for (size_t index = 0; index < partitions_.size(); ++index) {
+      if (partitions_[index] != nullptr) {
+        sources.push_back({layout.get_range_summaries(index), weights, layout_index});
+      }
+    }
+  }
+  const CellWeights cell_weights = kernels.compute_cell_weights(query, layout.max_norm, min_score);
+  std::vector<SearchRange> ranges;
+  for (const RangeSource& source : sources) {
+    kernels.select_ranges(source, query, cell_weights, ranges);
+  }
+  kernels.compute_word_levels(ranges, layout.first_tiles.data(), query, word_levels.data());
+  // DirectScan reads these for each row.
+  for (const SearchRange range : ranges) {
+    prefetch_bytes(range.summary->partition, 2 * sizeof(CacheLine));
+  }
+  for (const SearchRange range : ranges) {
+    prefetch_address(range.summary->partition->ranges.data());
+  }
   read_slots(layout, word_levels.data());
 }
 

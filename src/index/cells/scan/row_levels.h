@@ -13,10 +13,11 @@ using LevelCounts = std::array<uint32_t, kMaxScoreLevel + 1>;
 // The rows of one layout. Each has an index, in the order of the runs, and the level of its word.
 class RowLevels {
  public:
-  // runs must outlive it. An element of partitions is null if its rows are to be ignored.
+  // runs must outlive it. An element of partitions is null if its rows are to be ignored. A row that
+  // cannot reach min_score may get too low a level.
   RowLevels(const CellLayout& layout, uint32_t layout_index, std::span<const RowRun> runs,
             std::vector<const Partition*> partitions, const ProjectedQuery& query,
-            const WordWeights& word_weights, const CellKernels& kernels);
+            const WordWeights& word_weights, const CellKernels& kernels, int32_t min_score);
 
   uint32_t get_layout_index() const { return layout_index_; }
   const Partition* find_partition(size_t partition_index) const { return partitions_[partition_index]; }

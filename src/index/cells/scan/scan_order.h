@@ -1,7 +1,7 @@
 // Chooses the words that a search reads, and their order. The order changes its cost, and never its result.
 #pragma once
 
-#include "index/cells/scan/ranked_index.h"
+#include "index/cells/layout/cell_layout.h"
 #include "index/cells/scan/word_weights.h"
 
 namespace driftless {
@@ -12,10 +12,9 @@ class ScanOrder {
   ScanOrder(const ProjectedQuery& query, const WordWeights& word_weights, const CellKernels& kernels,
             bool is_masked);
 
-  // Requires that no scan has been created. The partitions of a layout are added in their order.
-  void add_partition(const Partition& partition, uint32_t layout_index, uint16_t partition_index,
-                     int32_t min_score);
-  size_t get_range_count() const { return ranges_.size(); }
+  // Requires that no scan has been created. The ranges of a layout are added in their order.
+  void add_ranges(const CellLayout& layout, uint32_t layout_index, std::span<const RangeSummary> summaries);
+  bool has_ranges() const { return !sources_.empty(); }
 
   // Returns a batch of about word_count words, which probably have the best rows.
   std::vector<PartitionScan> create_seed_scans(size_t word_count, int32_t min_score, WorkCost& cost);
@@ -23,17 +22,23 @@ class ScanOrder {
   void rank_partitions(int32_t min_score, WorkCost& cost);
   // Replaces scans by the next of those, which have about word_count words. It is empty after the last.
   void take_batch(size_t word_count, int32_t min_score, std::vector<PartitionScan>& scans);
+  // Removes the words from such a batch that no longer reach min_score.
+  void retain_words(std::span<PartitionScan> scans, int32_t min_score) const;
 
   // Completes scans that one of the methods above has created, and starts to load their posting lists. Those
   // methods have started to load what this reads.
   void find_posting_lists(std::span<PartitionScan> scans) const;
 
  private:
-  // Returns the words from that index on that lie in its partition.
-  std::span<const WordBound> get_partition_words(size_t first_index) const;
-  // Adds none if no word can reach min_score. Returns how many can.
-  size_t add_scan(std::span<const WordBound> words, int32_t min_score,
-                  std::vector<PartitionScan>& scans) const;
+  // Sets ranges_ to those whose cells and terms can reach min_score.
+  void select_ranges(int32_t min_score, WorkCost& cost);
+  // Keeps about word_count words of words_, with the best estimates.
+  void retain_best_words(size_t word_count);
+  // Returns the elements of words_ from that index on that lie in its partition.
+  std::span<RangeWords> get_partition_ranges(size_t first_index);
+  // Adds none if the ranges have no word.
+  void add_scan(std::span<RangeWords> ranges, std::vector<PartitionScan>& scans) const;
+  void prefetch_list_locations(std::span<const PartitionScan> scans) const;
   bool may_have_term(const PartitionScan& scan, size_t term) const {
     return (word_weights_.get_term_words(term, scan.layout_index, scan.partition_index) & scan.word_mask) !=
            0;
@@ -43,10 +48,12 @@ class ScanOrder {
   const WordWeights& word_weights_;
   const CellKernels& kernels_;
   const bool is_masked_;
-  std::vector<RangeBound> ranges_;
-  std::vector<RangeBound> seed_ranges_;
-  std::vector<WordBound> words_;
-  std::vector<RankedIndex> partitions_;  // The index of each one's first word.
+  absl::InlinedVector<RangeSource, 8> sources_;
+  float max_norm_ = 0;  // Of their rows.
+  std::vector<SearchRange> ranges_;
+  std::vector<RangeWords> words_;
+  int32_t ranking_min_score_ = 0;        // With which words_ were selected.
+  std::vector<RankedIndex> partitions_;  // The index of each one's first element of words_.
   size_t next_partition_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include "index/cells/cell_column.h"
 #include "index/multiversioned.h"
+#include "index/prefetch.h"
 
 namespace driftless {
 namespace {
@@ -63,8 +64,7 @@ WordWeights sum_weights(const SignatureBlock& block, size_t word, std::span<cons
     reachable_lanes = 2 * reachable_lanes + LaneMask{max_score >= min_score};
   }
   lanes &= reachable_lanes;
-  visit_bits(lanes,
-             [&](size_t lane) { __builtin_prefetch(&block.coordinates[word * kTileRowCount + lane]); });
+  visit_bits(lanes, [&](size_t lane) { prefetch_address(&block.coordinates[word * kTileRowCount + lane]); });
   LaneMask selected_lanes = 0;
   for (; lanes != 0; lanes &= lanes - 1) {
     const size_t lane = std::countr_zero(lanes);
@@ -94,10 +94,10 @@ void UnflushedScan::prefetch_block(SearchRow row) const {
   if (block == nullptr) {
     return;
   }
-  __builtin_prefetch(&block->row_count);
+  prefetch_address(&block->row_count);
   for (const SignatureBlock::BucketPair pair : std::span(term_buckets_).first(query_.query.terms.size())) {
-    __builtin_prefetch(&block->buckets[pair[0]]);
-    __builtin_prefetch(&block->buckets[pair[1]]);
+    prefetch_address(&block->buckets[pair[0]]);
+    prefetch_address(&block->buckets[pair[1]]);
   }
   prefetch_bytes(&block->cells[index],
                  std::min<size_t>(SignatureBlock::kRowCount - index, view.row_count - row.row));

@@ -3,6 +3,7 @@
 
 #include "index/cells/kernels/cell_kernels.h"
 #include "index/cells/layout/term_directory.h"
+#include "index/prefetch.h"
 #include "index/scan/search.h"
 
 namespace driftless {
@@ -24,7 +25,7 @@ class WordWeights {
                                                      size_t partition_index,
                                                      const Partition& partition) const {
     if (const ListReference* references = references_[layout_index * kMaxQueryTermCount + term]) {
-      __builtin_prefetch(&references[partition_index]);
+      prefetch_address(&references[partition_index]);
     } else {
       partition.postings.prefetch_entry(key);
     }
