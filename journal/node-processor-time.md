@@ -83,6 +83,8 @@ so the gain in latency is unknown. With the texts read for each query, it left t
 
 ## Next steps
 
+[scan-overheads.md](scan-overheads.md) has what became of steps 3 and 4.
+
 1. **The gateway limits one shard.** It took 412 µs a mixed search on Zen 3, so two cores end near 4,500/s, whatever the node does.
 2. **One layout instead of two** would save 15% to 20%, by the growth of the time with the rows. [shared-layouts.md](shared-layouts.md) has a design with a bounded peak.
 3. **Questions** are a tenth of the searches and a third of the unfiltered time: 4,700 tiles enter stage 3, and 240 quads leave it. Their frequent terms are in nearly every tile. Decoding four tiles' lanes at once should save a
