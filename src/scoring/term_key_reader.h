@@ -10,9 +10,10 @@
 namespace driftless {
 
 // Keys are ranks by frequency, so the gap after a key is typically about a 32nd of that key.
+inline constexpr int kKeyGapShift = 5;
+
 [[gnu::always_inline]] inline unsigned compute_code_order(uint64_t min_key) {
-  constexpr int kGapShift = 5;
-  return std::bit_width(min_key >> kGapShift);
+  return std::bit_width(min_key >> kKeyGapShift);
 }
 
 // It stays within its input, also if that is malformed.
@@ -21,9 +22,9 @@ class TermKeyReader {
   // This many zero bytes must follow the keys.
   static constexpr size_t kPaddingBytes = 16;
 
-  // The keys begin at bytes[offset]. Readers that share `bytes` need fewer registers.
-  [[gnu::always_inline]] TermKeyReader(const char* bytes, size_t offset)
-      : bit_offset_(8 * offset), word_(load_bits(bytes, bit_offset_)) {}
+  // min_key is 1 plus the key before bit_offset, or zero. Readers that share `bytes` need fewer registers.
+  [[gnu::always_inline]] TermKeyReader(const char* bytes, size_t bit_offset, uint64_t min_key = 0)
+      : bit_offset_(bit_offset), word_(load_bits(bytes, bit_offset_)), min_key_(min_key) {}
 
   [[gnu::always_inline]] bool has_key() const { return word_ != 0; }
   // Requires has_key(). A malformed key may exceed 32 bits.
@@ -58,7 +59,7 @@ class TermKeyReader {
 
   size_t bit_offset_;
   uint64_t word_;  // At least kMinLoadedBitCount bits from bit_offset_ on.
-  uint64_t min_key_ = 0;
+  uint64_t min_key_;
 };
 
 }  // namespace driftless

@@ -6,6 +6,7 @@
 
 #include "index/cells/postings/posting_merger.h"
 #include "index/cells/postings/term_inverter.h"
+#include "index/cells/postings/tile_decoder.h"
 
 namespace driftless {
 namespace {
@@ -92,6 +93,58 @@ TEST(Postings, tile_maps_keep_every_lane_count_in_full_and_partial_words) {
       }
     }
   }
+  expect_rows(invert_rows(rows).get_table(), rows);
+}
+
+// A vector lane stops at a long code and at a large key, so the rows differ in density and in range.
+TEST(TileDecoder, every_instruction_set_returns_the_encoded_keys) {
+  std::mt19937 random(4);
+  for (const InstructionSet instruction_set : get_supported_instruction_sets()) {
+    TileDecoder decoder(instruction_set);
+    for (size_t tile = 0; tile < 200; ++tile) {
+      std::vector<std::vector<TermKey>> expected_keys(kTileRowCount);
+      std::vector<std::string> rows;
+      for (std::vector<TermKey>& keys : expected_keys) {
+        const size_t max_count = random() % 400;
+        const size_t gap_shift = random() % 8;
+        for (uint64_t key = random() % (1 << tile % 14); key <= UINT32_MAX && keys.size() < max_count;
+             key += 1 + random() % (2 + (key >> gap_shift))) {
+          keys.push_back(key);
+        }
+        rows.push_back(encode_passage_terms(keys, 0).substr(1));
+      }
+      decoder.decode_rows(std::vector<std::string_view>(rows.begin(), rows.end()));
+      for (size_t lane = 0; lane < kTileRowCount; ++lane) {
+        ASSERT_TRUE(std::ranges::equal(decoder.get_keys(lane), expected_keys[lane])) << tile << ' ' << lane;
+      }
+    }
+  }
+}
+
+// A vector may be damaged in memory, and the inverter uses its keys as indexes.
+TEST(TileDecoder, keys_of_malformed_rows_ascend_and_are_equal_for_every_instruction_set) {
+  std::mt19937 random(5);
+  TileDecoder portable_decoder(InstructionSet::kPortable);
+  TileDecoder decoder;
+  for (size_t tile = 0; tile < 200; ++tile) {
+    std::vector<std::string> rows(kTileRowCount);
+    for (std::string& row : rows) {
+      row.resize(random() % 500);
+      std::ranges::generate(row, [&] { return static_cast<char>(random() % 8 < tile % 8 ? 0 : random()); });
+    }
+    const std::vector<std::string_view> views(rows.begin(), rows.end());
+    portable_decoder.decode_rows(views);
+    decoder.decode_rows(views);
+    for (size_t lane = 0; lane < kTileRowCount; ++lane) {
+      const std::span<TermKey> keys = decoder.get_keys(lane);
+      ASSERT_EQ(std::ranges::adjacent_find(keys, std::greater_equal()), keys.end()) << tile << ' ' << lane;
+      ASSERT_TRUE(std::ranges::equal(keys, portable_decoder.get_keys(lane))) << tile << ' ' << lane;
+    }
+  }
+}
+
+TEST(Postings, keeps_terms_that_every_slot_of_a_partition_has) {
+  const Rows rows(kMaxPartitionSlotCount, {0, 7, UINT32_MAX});
   expect_rows(invert_rows(rows).get_table(), rows);
 }
 

@@ -1,5 +1,6 @@
 #include "index/cells/layout/tile_geometry.h"
 
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -488,10 +489,15 @@ CenteredCone make_cone(const Vector& center, int32_t min_cosine) {
 
 // A model may leave its last axes zero.
 size_t count_used_axes(std::span<const CellCoordinates> vectors) {
-  CellCoordinates used_bits{1};
+  using Words = std::array<uint64_t, sizeof(CellCoordinates) / sizeof(uint64_t)>;
+  auto used_words = std::bit_cast<Words>(CellCoordinates{1});
   for (const CellCoordinates& vector : vectors) {
-    std::ranges::transform(used_bits, vector, used_bits.begin(), std::bit_or<int8_t>());
+    const auto words = std::bit_cast<Words>(vector);
+    for (size_t index = 0; index < words.size(); ++index) {
+      used_words[index] |= words[index];
+    }
   }
+  const auto used_bits = std::bit_cast<CellCoordinates>(used_words);
   return used_bits.rend() - std::find_if(used_bits.rbegin(), used_bits.rend(), std::identity());
 }
 

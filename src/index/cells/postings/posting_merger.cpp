@@ -25,7 +25,7 @@ class PostingMerger {
         next_hashes_[index] = get_next_hash(sources_[index]);
       }
       if (words_ != 0) {
-        writer.add_list(key, take_tiles());
+        writer.add_set(key, new_slots_, std::exchange(words_, 0), std::exchange(slot_count_, 0));
       }
     }
   }
@@ -59,19 +59,7 @@ class PostingMerger {
       words |= 1U << slot / (kTileRowCount * kWordTileCount);
     }
     words_ = words;
-  }
-
-  // Empties new_slots_.
-  [[gnu::always_inline]] std::span<const TileLanes> take_tiles() {
-    size_t tile_count = 0;
-    for (unsigned words = std::exchange(words_, 0); words != 0; words &= words - 1) {
-      const size_t word = std::countr_zero(words);
-      for (uint64_t tiles = std::exchange(new_slots_.tiles[word], 0); tiles != 0; tiles &= tiles - 1) {
-        const size_t tile = word * kWordTileCount + std::countr_zero(tiles);
-        tiles_[tile_count++] = {std::exchange(new_slots_.lanes[tile], 0), static_cast<uint16_t>(tile)};
-      }
-    }
-    return std::span(tiles_).first(tile_count);
+    slot_count_ += slot_count;
   }
 
   using SlotBuffer = std::array<Slot, kMaxPartitionSlotCount + 1>;
@@ -79,9 +67,9 @@ class PostingMerger {
   const std::span<MergeSource> sources_;
   std::vector<int64_t> next_hashes_;  // By source.
   const std::unique_ptr<SlotBuffer> old_slots_ = std::make_unique_for_overwrite<SlotBuffer>();
-  SlotSet new_slots_;   // Of the current term.
-  unsigned words_ = 0;  // The elements of new_slots_.tiles that are not zero.
-  std::array<TileLanes, kMaxPartitionTileCount> tiles_;
+  SlotSet new_slots_;      // Of the current term.
+  unsigned words_ = 0;     // The elements of new_slots_.tiles that are not zero.
+  size_t slot_count_ = 0;  // Of new_slots_.
 };
 
 void merge_postings(std::span<MergeSource> sources, PostingTableWriter& writer) {

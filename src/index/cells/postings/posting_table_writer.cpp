@@ -18,23 +18,15 @@ constexpr size_t kMaxTileMapBytes = PostingList::count_header_bytes(kMaxPartitio
                                     kMaxPartitionTileCount * (kFlagBits + kTileRowCount) / 8;
 static_assert(kMaxTileMapBytes <= PostingTable::kMaxListBytes);
 
-struct LaneForm {
-  uint8_t is_multiple;
-  uint8_t is_wide;
-  uint8_t bit_count;
-};
-
-// By the lane count.
-constexpr auto kLaneForms = [] {
-  std::array<LaneForm, kTileRowCount + 1> forms{};
-  for (size_t lane_count = 1; lane_count < forms.size(); ++lane_count) {
-    const uint8_t is_multiple = lane_count > 1 && lane_count <= kMaxPackedLaneCount;
-    const uint8_t is_wide = lane_count > 2;
-    forms[lane_count] = {
-        is_multiple, is_wide,
-        static_cast<uint8_t>(count_lane_bits(1, is_multiple, is_wide, is_multiple & is_wide))};
+// What a tile takes in a body, by its lane count.
+constexpr auto kTileBitCounts = [] {
+  std::array<uint8_t, kTileRowCount + 1> counts{};
+  for (size_t lane_count = 1; lane_count < counts.size(); ++lane_count) {
+    const size_t is_multiple = lane_count > 1 && lane_count <= kMaxPackedLaneCount ? 1 : 0;
+    const size_t is_wide = lane_count > 2 ? 1 : 0;
+    counts[lane_count] = kFlagBits + count_lane_bits(1, is_multiple, is_wide, is_multiple & is_wide);
   }
-  return forms;
+  return counts;
 }();
 
 template <typename Value>
@@ -51,69 +43,86 @@ template <typename Value>
   return packed;
 }
 
-// Overwrites the stream from first_bit on, and up to 16 bytes in all.
-[[gnu::always_inline]] inline void store_bits(uint64_t bits, uint8_t* stream, size_t first_bit) {
-  uint8_t* const bytes = stream + first_bit / 8;
-  const size_t shift = first_bit % 8;
-  store_unaligned((*bytes & ((uint64_t{1} << shift) - 1)) | bits << shift, bytes);
-  store_unaligned(bits >> 1 >> (63 - shift), bytes, 1);
-}
-
-// Encodes the body of the first word of `tiles`, and removes its tiles. Returns those, and advances body.
-[[gnu::always_inline]] inline uint64_t encode_word(std::span<const TileLanes>& tiles, uint8_t*& body) {
-  uint64_t tile_bits = 0;
+// Encodes the body of one word, and clears the lanes of its tiles. Returns the body's end, and may overwrite
+// 16 bytes beyond that.
+[[gnu::always_inline]] inline uint8_t* encode_word(uint64_t tiles, LaneMask* word_lanes, uint8_t* body) {
+  const size_t tile_count = std::popcount(tiles);
   uint64_t multiple = 0;
   uint64_t wide = 0;
-  size_t count = 0;
-  const size_t last_tile = tiles.front().tile | (kWordTileCount - 1);
-  do {
-    const LaneForm form = kLaneForms[std::popcount(tiles[count].lanes)];
-    tile_bits |= uint64_t{1} << tiles[count].tile % kWordTileCount;
-    multiple |= uint64_t{form.is_multiple} << count;
-    wide |= uint64_t{form.is_wide} << count;
-    ++count;
-  } while (count < tiles.size() && tiles[count].tile <= last_tile);
-  store_unaligned(multiple, body);
-  store_bits(wide, body, count);
-  size_t bit_count = kFlagBits * count;
-  for (const TileLanes tile : tiles.first(count)) {
-    const size_t lane_count = std::popcount(tile.lanes);
-    const uint64_t packed = pack_lanes(tile.lanes);
-    store_bits(packed ^ ((packed ^ tile.lanes) & -uint64_t{lane_count > kMaxPackedLaneCount}), body,
-               bit_count);
-    bit_count += kLaneForms[lane_count].bit_count;
+  size_t bit_count = kFlagBits * tile_count;
+  uint64_t pending_bits = 0;  // The incomplete 64 of the stream.
+  store_unaligned(uint64_t{0}, body, 0);
+  store_unaligned(uint64_t{0}, body, 1);
+  for (uint64_t flag = 1; tiles != 0; tiles &= tiles - 1, flag *= 2) {
+    const LaneMask lanes = std::exchange(word_lanes[std::countr_zero(tiles)], 0);
+    const LaneMask later_lanes = lanes & (lanes - 1);
+    uint64_t bits = lanes;
+    size_t length = kTileRowCount;
+    if ((later_lanes & (later_lanes - 1)) == 0) {
+      const uint64_t pair_mask = -uint64_t{later_lanes != 0};
+      bits = std::countr_zero(lanes) | (std::countr_zero(later_lanes) << kLaneBits & pair_mask);
+      length = kLaneBits + (kLaneBits & pair_mask);
+      multiple |= flag & pair_mask;
+    } else {
+      wide |= flag;
+      if (static_cast<size_t>(std::popcount(lanes)) <= kMaxPackedLaneCount) {
+        bits = pack_lanes(lanes);
+        length = kMaxPackedLaneCount * kLaneBits;
+        multiple |= flag;
+      }
+    }
+    const size_t shift = bit_count % 64;
+    pending_bits |= bits << shift;
+    store_unaligned(pending_bits, body, bit_count / 64);
+    pending_bits = (pending_bits & ((shift + length) / 64 - 1)) | bits >> 1 >> (63 - shift);
+    bit_count += length;
   }
-  tiles = tiles.subspan(count);
-  body += (bit_count + 7) / 8;
-  return tile_bits;
+  store_unaligned(pending_bits, body, bit_count / 64);
+  const unsigned __int128 flags = static_cast<unsigned __int128>(wide) << tile_count | multiple;
+  for (const size_t index : {0, 1}) {
+    store_unaligned(load_unaligned<uint64_t>(body, index) | static_cast<uint64_t>(flags >> 64 * index), body,
+                    index);
+  }
+  return body + (bit_count + 7) / 8;
 }
 
 // Returns the size. It may overwrite 16 bytes beyond that.
-[[gnu::always_inline]] inline size_t encode_tile_map(std::span<const TileLanes> tiles, uint16_t words,
-                                                     uint8_t* output) {
-  store_unaligned(words, output);
+[[gnu::always_inline]] inline size_t encode_tile_map(SlotSet& slots, unsigned words, uint8_t* output) {
+  store_unaligned(static_cast<uint16_t>(words), output);
   const size_t word_count = std::popcount(words);
-  uint8_t* const tile_words = output + sizeof(words);
+  uint8_t* const tile_words = output + sizeof(uint16_t);
   uint8_t* const offsets = tile_words + word_count * sizeof(uint64_t);
   uint8_t* body = output + PostingList::count_header_bytes(word_count);
-  for (size_t rank = 0; rank < word_count; ++rank) {
+  for (size_t rank = 0; rank < word_count; ++rank, words &= words - 1) {
+    const size_t word = std::countr_zero(words);
+    const uint64_t tiles = std::exchange(slots.tiles[word], 0);
+    store_unaligned(tiles, tile_words, rank);
     store_unaligned(static_cast<uint16_t>(body - output), offsets, rank);
-    store_unaligned(encode_word(tiles, body), tile_words, rank);
+    body = encode_word(tiles, &slots.lanes[word * kWordTileCount], body);
   }
   store_unaligned(static_cast<uint16_t>(body - output), offsets, word_count);
   return body - output;
 }
 
-[[gnu::always_inline]] inline void encode_slot_list(std::span<const TileLanes> tiles, uint8_t* output) {
-  size_t slot_count = 0;
-  for (const TileLanes tile : tiles) {
-    LaneMask lanes = tile.lanes;
-    do {
-      store_unaligned(static_cast<Slot>(tile.tile * kTileRowCount + std::countr_zero(lanes)), output,
-                      slot_count++);
-      lanes &= lanes - 1;
-    } while (lanes != 0);
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_tiles(const SlotSet& slots, unsigned words, const Visitor& visit) {
+  for (; words != 0; words &= words - 1) {
+    const size_t word = std::countr_zero(words);
+    for (uint64_t tiles = slots.tiles[word]; tiles != 0; tiles &= tiles - 1) {
+      visit(word * kWordTileCount + std::countr_zero(tiles));
+    }
   }
+}
+
+// get_body_bits returns the size of a tile map's bodies.
+template <typename GetBodyBits>
+[[gnu::always_inline]] inline bool prefers_slot_list(size_t slot_count, const unsigned& words,
+                                                     const GetBodyBits& get_body_bits) {
+  if (slot_count <= kMaxShortListSlotCount || slot_count > kMaxListedSlotCount) {
+    return slot_count <= kMaxShortListSlotCount;
+  }
+  const size_t body_bits = get_body_bits();
+  return slot_count * sizeof(Slot) <= PostingList::count_header_bytes(std::popcount(words)) + body_bits / 8;
 }
 
 struct ListForm {
@@ -121,23 +130,68 @@ struct ListForm {
   bool is_tile_map;
 };
 
-[[DRIFTLESS_MULTIVERSIONED]] ListForm encode_list(std::span<const TileLanes> tiles, uint8_t* output) {
+[[DRIFTLESS_MULTIVERSIONED]] ListForm encode_set(SlotSet& slots, unsigned words, size_t slot_count,
+                                                 uint8_t* output) {
+  const auto count_body_bits = [&]() __attribute__((always_inline)) {
+    size_t bit_count = 0;
+    visit_tiles(
+        slots, words, [&](size_t tile) __attribute__((always_inline)) {
+          bit_count += kTileBitCounts[std::popcount(slots.lanes[tile])];
+        });
+    return bit_count;
+  };
+  if (!prefers_slot_list(slot_count, words, count_body_bits)) {
+    return {encode_tile_map(slots, words, output), true};
+  }
+  size_t index = 0;
+  visit_tiles(
+      slots, words, [&](size_t tile) __attribute__((always_inline)) {
+        LaneMask lanes = std::exchange(slots.lanes[tile], 0);
+        do {
+          store_unaligned(static_cast<Slot>(tile * kTileRowCount + std::countr_zero(lanes)), output, index++);
+          lanes &= lanes - 1;
+        } while (lanes != 0);
+      });
+  slots.tiles = {};
+  return {slot_count * sizeof(Slot), false};
+}
+
+// Returns true only if encode_set() would choose a slot list.
+[[DRIFTLESS_MULTIVERSIONED]] bool is_slot_list_certain(std::span<const Slot> slots) {
   unsigned words = 0;
-  size_t slot_count = 0;
-  size_t body_bits = 0;
-  for (const TileLanes tile : tiles) {
-    words |= 1U << tile.tile / kWordTileCount;
-    slot_count += std::popcount(tile.lanes);
-    body_bits += kFlagBits + kLaneForms[std::popcount(tile.lanes)].bit_count;
+  return prefers_slot_list(
+      slots.size(), words, [&]() __attribute__((always_inline)) {
+        unsigned tile_count = 1;
+        unsigned word_bits = 1U << slots[0] / kWordSlotCount;
+        for (size_t index = 1; index < slots.size(); ++index) {
+          tile_count += (slots[index] ^ slots[index - 1]) >= kTileRowCount ? 1 : 0;
+          word_bits |= 1U << slots[index] / kWordSlotCount;
+        }
+        words = word_bits;
+        return tile_count * kTileBitCounts[1];
+      });
+}
+
+// Returns the words of the set, which was empty. SlotSet::insert() would wait for its last store.
+[[DRIFTLESS_MULTIVERSIONED]] unsigned fill_set(std::span<const Slot> slots, SlotSet& set) {
+  constexpr uint64_t kByteGatheringFactor = 0x0102040810204080;  // Moves each byte's low bit to the top byte.
+  std::array<uint8_t, kMaxPartitionTileCount> has_tile{};
+#pragma GCC unroll 4
+  for (const size_t slot : slots) {
+    set.lanes[slot / kTileRowCount] |= LaneMask{1} << slot % kTileRowCount;
+    has_tile[slot / kTileRowCount] = 1;
   }
-  const size_t list_bytes = slot_count * sizeof(Slot);
-  if (slot_count > kMaxListedSlotCount ||
-      (slot_count > kMaxShortListSlotCount &&
-       PostingList::count_header_bytes(std::popcount(words)) + body_bits / 8 < list_bytes)) {
-    return {encode_tile_map(tiles, words, output), true};
+  unsigned words = 0;
+  for (size_t word = slots.front() / kWordSlotCount; word <= slots.back() / kWordSlotCount; ++word) {
+    uint64_t tiles = 0;
+    for (size_t index = 0; index < kWordTileCount / 8; ++index) {
+      tiles |= load_unaligned<uint64_t>(&has_tile[word * kWordTileCount], index) * kByteGatheringFactor >>
+               56 << 8 * index;
+    }
+    set.tiles[word] = tiles;
+    words |= (tiles != 0 ? 1U : 0U) << word;
   }
-  encode_slot_list(tiles, output);
-  return {list_bytes, false};
+  return words;
 }
 
 }  // namespace
@@ -156,8 +210,17 @@ void PostingTableWriter::add_bytes(TermKey key, std::span<const std::byte> bytes
   list_bytes_ += bytes.size();
 }
 
-void PostingTableWriter::add_list(TermKey key, std::span<const TileLanes> tiles) {
-  const ListForm form = encode_list(tiles, reserve_list(kMaxTileMapBytes + 2 * sizeof(uint64_t)));
+void PostingTableWriter::add_list(TermKey key, std::span<const Slot> slots) {
+  if (is_slot_list_certain(slots)) {
+    add_bytes(key, std::as_bytes(slots));
+  } else {
+    add_set(key, slot_set_, fill_set(slots, slot_set_), slots.size());
+  }
+}
+
+void PostingTableWriter::add_set(TermKey key, SlotSet& slots, unsigned words, size_t slot_count) {
+  const ListForm form =
+      encode_set(slots, words, slot_count, reserve_list(kMaxTileMapBytes + 2 * sizeof(uint64_t)));
   entries_.push_back({key, static_cast<uint16_t>(2 * form.size_bytes + (form.is_tile_map ? 1 : 0))});
   list_bytes_ += form.size_bytes;
 }

@@ -8,12 +8,6 @@
 
 namespace driftless {
 
-// The rows of one tile that have a term.
-struct [[gnu::packed]] TileLanes {
-  LaneMask lanes;
-  uint16_t tile;
-};
-
 // A PostingTable reads the concatenation of the buckets and the lists.
 struct EncodedTable {
   std::span<const PostingTable::Bucket> buckets;
@@ -24,8 +18,11 @@ struct EncodedTable {
 // It keeps its memory from table to table. Not thread-safe.
 class PostingTableWriter {
  public:
-  // Terms must ascend by PostingTable::hash_key(). tiles is ascending and not empty.
-  void add_list(TermKey key, std::span<const TileLanes> tiles);
+  // Terms must ascend by PostingTable::hash_key(). slots is ascending and not empty.
+  void add_list(TermKey key, std::span<const Slot> slots);
+  // The same for slot_count slots. `words` has a bit for each element of slots.tiles that is not zero. It
+  // empties the set.
+  void add_set(TermKey key, SlotSet& slots, unsigned words, size_t slot_count);
   // The same for a list in a format of the caller's, of 1 to PostingTable::kMaxListBytes bytes.
   void add_bytes(TermKey key, std::span<const std::byte> bytes);
   // Begins the next table. The result is valid until the next call of any method.
@@ -40,6 +37,7 @@ class PostingTableWriter {
   // Returns the end of the used part of lists_, after which size_bytes may be written.
   uint8_t* reserve_list(size_t size_bytes);
 
+  SlotSet slot_set_;  // Empty between calls.
   std::vector<Entry> entries_;
   ScratchVector<uint8_t> lists_;
   size_t list_bytes_ = 0;  // The used part of lists_.
