@@ -192,6 +192,10 @@ void ShardIndex::put_rows(std::span<const PreparedRow> rows, const AttributeBatc
   }
   MutexLock lock(state_->mutex);
   RowStore& store = state_->rows;
+  // A segment with old and restored rows would make every search of this shard visit the old layout too.
+  if (state_->member->missing_row_count >= state_->options.segment_capacity) {
+    store.close_segment_if_mostly_deleted();
+  }
   const bool has_attributes = attributes != nullptr && store.try_append_attributes(*attributes);
   bool is_new = false;
   for (size_t index = 0; index < rows.size(); ++index) {

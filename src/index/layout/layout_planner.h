@@ -85,8 +85,12 @@ class LayoutPlanner {
   };
 
   void refresh_members(TimePoint now);
+  // A large repair lasts until its last row. The rest would get a flush of its own, at the priority of
+  // searches, just as the shard returns.
   bool is_restoring(const Member& member) const {
-    return member.missing_row_count >= options_.segment_capacity;
+    return member.missing_row_count >= options_.segment_capacity ||
+           (member.missing_row_count > 0 && !member.is_new() &&
+            member.count_unflushed_rows() > options_.cells.load_flush_row_count);
   }
   const SegmentView* find_view(const SegmentRange& range) const;
   double estimate_live_rows(std::span<const SegmentRange> ranges) const;

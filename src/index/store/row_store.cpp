@@ -164,8 +164,17 @@ bool RowStore::has_attribute_merge_backlog() const {
          slots_[slots_by_age_.back()]->get_attribute_index()->get_parts().size() > kMaxUnmergedTableCount;
 }
 
+void RowStore::close_segment_if_mostly_deleted() {
+  if (append_slot_ &&
+      2 * slots_[*append_slot_]->get_deletion_count() > slots_[*append_slot_]->get_row_count()) {
+    append_slot_.reset();
+  }
+}
+
 bool RowStore::is_compaction_due(const Segment& segment) const {
-  return has_many_deletions(segment.get_row_count(), segment.get_deletion_count(), segment_capacity_);
+  const bool is_closed = !segment.is_full() && (!append_slot_ || slots_[*append_slot_].get() != &segment);
+  return is_closed ||
+         has_many_deletions(segment.get_row_count(), segment.get_deletion_count(), segment_capacity_);
 }
 
 std::vector<SegmentView> RowStore::list_views_without_vectors(size_t max_count) const {

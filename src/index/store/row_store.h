@@ -54,6 +54,8 @@ class RowStore {
   std::vector<SegmentView> get_views() const;
   std::vector<std::shared_ptr<Segment>> list_segments() const;
 
+  // If most rows of the open segment are deleted, appends no more to it, and makes its compaction due.
+  void close_segment_if_mostly_deleted();
   bool is_compaction_due(const Segment& segment) const;
   // True if run_compaction_step() has work.
   bool has_segment_to_compact() const { return compaction_slot_ || choose_slot_to_compact(); }

@@ -7,6 +7,7 @@
 #include "index/cells/layout/cell_builder.h"
 #include "index/layout/layout_planner.h"
 #include "index/layout/layout_registry.h"
+#include "index/scan/search_scope.h"
 #include "index/scan_engine.h"
 #include "support/waiting.h"
 #include "unit/index/cell_corpus.h"
@@ -347,6 +348,43 @@ TEST(SharedLayoutsTest, a_restored_shard_does_not_wait_for_one_whose_restore_has
     node.finish_maintenance();
     return node.shards[0]->index.get_warm_up_progress() == 1;
   }));
+}
+
+// Erases all rows of shard 0, and restores them. As in a repair, a segment is filled before compaction runs.
+void repair_first_shard(TestNode& node) {
+  MirroredIndex& rows = *node.shards[0];
+  for (const auto& [id, row] : rows.reference) {
+    rows.index.erase(id);
+  }
+  rows.index.publish();
+  size_t missing_count = rows.reference.size();
+  rows.index.set_missing_row_count(missing_count);
+  for (const auto& [id, row] : rows.reference) {
+    rows.index.put({id, row.values, row.vector, row.metadata});
+    rows.index.publish();
+    rows.index.set_missing_row_count(--missing_count);
+    if (rows.reference.size() - missing_count > node.options.segment_capacity) {
+      node.finish_maintenance();
+    }
+  }
+}
+
+// The last segment has too few of the old rows to be compacted for their sake.
+TEST(SharedLayoutsTest, a_search_of_a_repaired_shard_visits_only_one_new_layout) {
+  constexpr size_t kRowCount = 4 * 256 + 20;
+  ShardIndexOptions options = kSmallOptions;
+  options.max_layout_share = 0;
+  options.max_layout_row_count = 5 * kRowCount - 10;  // So the new layout is not merged with the old one.
+  options.cells.flush_row_count = 5 * kRowCount;
+  TestNode node(5, options);
+  node.load_rows(kRowCount);
+  ASSERT_EQ(node.get_layouts().size(), 1);
+  repair_first_shard(node);
+  const SearchScope scope({node.shards[0]->index.get_snapshot()});
+  ASSERT_EQ(scope.layouts.size(), 1);
+  EXPECT_EQ(scope.layouts[0].view->layout->row_count, kRowCount);
+  EXPECT_TRUE(scope.first_uncovered_rows.empty());
+  node.check_queries(node.get_versions(), 20);
 }
 
 TEST(SharedLayoutsTest, a_dropped_shard_leaves_the_layouts_with_its_last_snapshot) {
