@@ -103,8 +103,7 @@ struct DriftService::State {
 
   bool is_file_equal_to_memory(const proto::ModelReference& model) const {
     const auto loaded = registry.find(SpaceId{model.space()});
-    const auto content = read_file(store.get_path(model.bundle_digest()));
-    return loaded && content && *content == loaded->standby.get_bundle()->get_bytes();
+    return loaded && store.has_equal_file(*loaded->standby.get_bundle());
   }
 
   // Restores a pristine copy that was modified or deleted, before an arbitration or a restart needs it.

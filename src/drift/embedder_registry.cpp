@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/concurrency/idle_class.h"
+
 namespace driftless {
 namespace {
 
@@ -32,7 +34,10 @@ std::vector<proto::ModelReference> list_models(const proto::SpaceSettings& setti
 
 EmbedderRegistry::EmbedderRegistry(IncidentLog& incidents, ModelLoader load_model,
                                    std::function<void()> on_change)
-    : incidents_(incidents), load_model_(std::move(load_model)), on_change_(std::move(on_change)) {
+    : incidents_(incidents),
+      load_model_(std::move(load_model)),
+      on_change_(std::move(on_change)),
+      background_pool_("drift-load", 1, set_idle_priority) {
   install_loop_.post_periodically(kInstallRetryInterval, [this] { install_models(); });
   probe_loop_.post_periodically(MonitoredEmbedder::kProbeInterval, [this] { probe_embedders(); });
   probe_loop_.post_periodically(kModelScrubInterval, [this] { scrub_models(); });
@@ -139,11 +144,13 @@ void EmbedderRegistry::install_models() {
   MutexLock lock(mutex_);
   const std::map<SpaceId, Entry> entries = entries_;
   lock.unlock();
+  const bool has_model =
+      std::ranges::any_of(entries, [](const auto& entry) { return entry.second.loaded != nullptr; });
   for (const auto& [space, entry] : entries) {
     if ((entry.loaded && !entry.incident) || Clock::now() < entry.next_install_time) {
       continue;
     }
-    const Status status = install_model(entry);
+    const Status status = install_model(entry, /*is_urgent=*/entry.loaded || !has_model);
     if (!status && std::exchange(last_install_error_, status.error().message) != status.error().message) {
       spdlog::warn("cannot install the model of space {} yet: {}", format_space_id(space),
                    last_install_error_);
@@ -151,13 +158,21 @@ void EmbedderRegistry::install_models() {
   }
 }
 
-Status EmbedderRegistry::install_model(const Entry& entry) {
+Status EmbedderRegistry::install_model(const Entry& entry, bool is_urgent) {
   const SpaceId space{entry.model.space()};
-  const auto bundle = load_model_(entry.model);
+  Result<ModelBundlePointer> bundle;
+  std::shared_ptr<MonitoredEmbedder> live;
+  bool has_passed = false;
+  const auto load_and_check = [&] {
+    bundle = load_model_(entry.model);
+    if (bundle) {
+      live = std::make_shared<MonitoredEmbedder>(Embedder(*bundle), make_drift_handler(space));
+      has_passed = (*bundle)->get_space() == space && live->pass_all_anchors();
+    }
+  };
+  is_urgent ? load_and_check() : background_pool_.run_task(load_and_check);
   DRIFTLESS_RETURN_IF_ERROR(bundle);
-  const Embedder embedder(*bundle);
-  const auto live = std::make_shared<MonitoredEmbedder>(embedder, make_drift_handler(space));
-  if ((*bundle)->get_space() != space || !live->pass_all_anchors()) {
+  if (!has_passed) {
     record_failed_install(entry, live->measure_space());
     return make_error(ErrorCode::kDrifted, "this machine computes the anchors of space {} instead",
                       format_space_id(live->measure_space()));
@@ -168,7 +183,7 @@ Status EmbedderRegistry::install_model(const Entry& entry) {
   {
     const MutexLock lock(mutex_);
     if (const auto current = entries_.find(space); current != entries_.end()) {
-      current->second.loaded = std::make_shared<LoadedSpace>(LoadedSpace{live, embedder});
+      current->second.loaded = std::make_shared<LoadedSpace>(LoadedSpace{live, live->get_embedder()});
       current->second.incident.reset();
       std::erase_if(current->second.scorers, [](const auto& scorer) { return scorer.expired(); });
       current->second.scorers.push_back((*bundle)->get_scorer());

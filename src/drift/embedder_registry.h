@@ -9,6 +9,7 @@
 
 #include "common/concurrency/event_loop.h"
 #include "common/concurrency/mutex.h"
+#include "common/concurrency/thread_pool.h"
 #include "drift/incident_log.h"
 #include "drift/monitored_embedder.h"
 #include "embedding/drift/embedder_fault.h"
@@ -62,7 +63,8 @@ class EmbedderRegistry {
 
   MonitoredEmbedder::DriftHandler make_drift_handler(SpaceId space);
   void install_models();
-  Status install_model(const Entry& entry);
+  // Unless is_urgent, it runs at idle priority: an upgrade makes all processes load a model at once.
+  Status install_model(const Entry& entry, bool is_urgent);
   void record_failed_install(const Entry& entry, SpaceId measured_space);
   void probe_embedders();
   // Reinstalls each model that has a damaged table in memory.
@@ -76,6 +78,7 @@ class EmbedderRegistry {
   std::vector<std::weak_ptr<MonitoredEmbedder>> monitored_ GUARDED_BY(mutex_);
   std::string last_install_error_;  // Used on install_loop_ only.
   // Separate threads, because a download must not delay the probes.
+  ThreadPool background_pool_;
   EventLoop install_loop_{"drift-install"};
   EventLoop probe_loop_{"drift-probe"};
 };

@@ -1,9 +1,11 @@
 #include "drift/model_store.h"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 
 #include "common/files/file.h"
+#include "common/files/file_operation.h"
 #include "common/hash.h"
 
 namespace driftless {
@@ -22,6 +24,20 @@ proto::ModelReference make_model_reference(const ModelBundle& bundle) {
   model.set_space(to_underlying(bundle.get_space()));
   model.set_bundle_digest(bundle.get_digest());
   return model;
+}
+
+bool ModelStore::has_equal_file(const ModelBundle& bundle) const {
+  const FileOperation operation;
+  std::ifstream file(get_path(bundle.get_digest()), std::ios::binary);
+  std::array<char, 1 << 16> block;
+  std::string_view bytes = bundle.get_bytes();
+  while (file.read(block.data(), block.size()).gcount() > 0) {
+    if (!bytes.starts_with(std::string_view(block.data(), file.gcount()))) {
+      return false;
+    }
+    bytes.remove_prefix(file.gcount());
+  }
+  return bytes.empty();
 }
 
 Result<bool> ModelStore::add(const ModelBundle& bundle) const {

@@ -25,6 +25,9 @@ class ModelStore {
   // with other content.
   [[nodiscard]] Result<bool> add(const ModelBundle& bundle) const;
 
+  // Compares the file block by block, because fresh memory of its size would take ten times as long.
+  bool has_equal_file(const ModelBundle& bundle) const;
+
   // Reads the file anew. Fails with kNotFound if it is missing, and kCorruption if its digest differs.
   [[nodiscard]] Result<ModelBundlePointer> load(std::string_view bundle_digest) const;
 

@@ -129,6 +129,20 @@ TEST_F(DriftServiceTest, deletes_unused_models_but_not_an_upload_that_awaits_its
   EXPECT_TRUE(store.load(get_default_model()->get_digest()));
 }
 
+TEST_F(DriftServiceTest, model_file_differs_by_any_changed_missing_or_added_byte) {
+  const ModelStore store(first.get_directory() / "other-models");
+  const ModelBundle& bundle = *get_default_model();
+  EXPECT_FALSE(store.has_equal_file(bundle));
+  ASSERT_TRUE(store.add(bundle));
+  EXPECT_TRUE(store.has_equal_file(bundle));
+  const std::string bytes(bundle.get_bytes());
+  const std::string prefix = bytes.substr(0, bytes.size() - 1);
+  for (const std::string& content : {prefix, bytes + 'x', prefix + static_cast<char>(~bytes.back())}) {
+    ASSERT_TRUE(write_file_atomically(store.get_path(bundle.get_digest()), content));
+    EXPECT_FALSE(store.has_equal_file(bundle));
+  }
+}
+
 TEST_F(DriftServiceTest, restores_a_model_file_that_is_replaced_on_disk) {
   const ModelStore store(first.get_directory() / "models");
   const std::string& digest = get_default_model()->get_digest();
