@@ -19,8 +19,10 @@ constexpr Version kProbeStride = 32;
 // A longer document counts as several sources, or a shard of few documents would have no symbols.
 constexpr Version kMaxSourceVersionCount = 1024;
 
-// A dictionary with fewer samples has a rival in every kSamplePackCount packs.
+// A dictionary with fewer samples has a rival in every kPacksPerImmatureRival packs. That training takes as
+// long as storing three packs, so an earlier one would dominate the load or the restore of a small shard.
 constexpr uint32_t kMinMatureSampleCount = 32768;
+constexpr uint64_t kPacksPerImmatureRival = 32;
 // The texts may change in kind. This often, a dictionary gets a rival if it has become much worse.
 constexpr uint64_t kPacksPerSizeCheck = 64;
 constexpr uint32_t kMaxSizePercent = 125;
@@ -68,7 +70,7 @@ proto::PackDictionary train_message(std::span<const TrainingText> texts) {
 
 Result<bool> needs_rival(uint64_t pack_index, const TextDictionary& incumbent, RowGroupSource read_group) {
   if (incumbent.get_message().sample_count() < kMinMatureSampleCount) {
-    return pack_index % kSamplePackCount == 0;
+    return pack_index % kPacksPerImmatureRival == 0;
   }
   if (pack_index % kPacksPerSizeCheck != 0) {
     return false;

@@ -286,10 +286,10 @@ TEST(DictionaryTrainingTest, replaces_the_incumbent_only_for_another_kind_of_tex
   const auto english = make_source("Either party may terminate this agreement by giving {} days of notice.");
   const auto german = make_source("Jede Partei kann diesen Vertrag mit einer Frist von {} Tagen beenden.");
   const TextDictionaryPointer first = choose_pack_dictionary(0, 1, nullptr, english).value();
-  EXPECT_EQ(choose_pack_dictionary(7, 8, first, german).value(), first);
-  const TextDictionaryPointer mature = choose_pack_dictionary(8, 9, first, german).value();
+  EXPECT_EQ(choose_pack_dictionary(31, 32, first, german).value(), first);
+  const TextDictionaryPointer mature = choose_pack_dictionary(32, 33, first, german).value();
   EXPECT_NE(mature, first);
-  EXPECT_EQ(choose_pack_dictionary(16, 17, mature, english).value(), mature);
+  EXPECT_EQ(choose_pack_dictionary(96, 97, mature, english).value(), mature);
   EXPECT_EQ(choose_pack_dictionary(64, 65, mature, german).value(), mature);
   EXPECT_NE(choose_pack_dictionary(64, 65, mature, english).value(), mature);
 }
