@@ -18,8 +18,8 @@ constexpr size_t kMaxShardPendingBytes = size_t{32} << 20;
 constexpr size_t kMaxPendingBytes = size_t{64} << 20;
 // What a request costs beyond its payload.
 constexpr size_t kRequestOverheadBytes = 1024;
-// Smaller writes do not wait for the apply queue: they share its tasks, which admitting them singly prevents.
-constexpr size_t kMaxUndelayedWriteBytes = size_t{16} << 10;
+// Writes up to this size are batched. They do not wait for the apply queue, which admits writes singly.
+constexpr size_t kMaxSmallWriteBytes = size_t{16} << 10;
 
 Result<std::string> check_and_encode(const ReplicaData& data, proto::WriteBatch batch, TimePoint deadline) {
   if (Clock::now() > deadline) {
@@ -181,20 +181,28 @@ void WriteService::handle_write(proto::WriteRequest request, Responder<proto::Wr
       return response;
     }));
   };
-  check_pool_.submit([this, ticket = request.ticket(), deadline, size_bytes, data = std::move(*data),
+  const bool is_small = size_bytes <= kMaxSmallWriteBytes;
+  auto check_write = [this, ticket = request.ticket(), deadline, is_small, data = std::move(*data),
                       batch = std::move(*request.mutable_batch()),
-                      on_applied = std::move(on_applied)]() mutable {
-    if (size_bytes > kMaxUndelayedWriteBytes) {
-      host_.wait_for_apply_capacity();
-    }
-    auto log_write = [this, ticket, deadline, payload = check_and_encode(*data, std::move(batch), deadline),
-                      on_applied = std::move(on_applied)]() mutable {
-      propose_write(ticket, std::move(payload), deadline, std::move(on_applied));
+                      on_applied = std::move(on_applied)]() mutable -> Callback<void()> {
+    auto log_write = [this, ticket, deadline, is_small,
+                      payload = check_and_encode(*data, std::move(batch), deadline),
+                      on_finished = WriteCallback(std::move(on_applied))]() mutable {
+      propose_write(ticket, std::move(payload), deadline,
+                    is_small ? batcher_.track_proposal(std::move(on_finished)) : std::move(on_finished));
     };
-    loop_.post([this, ticket, log_write = std::move(log_write)]() mutable {
+    return [this, ticket, log_write = std::move(log_write)]() mutable {
       finish_ticket(ticket, std::move(log_write));
+    };
+  };
+  if (is_small) {
+    batcher_.submit_write(std::move(check_write));
+  } else {
+    check_pool_.submit([this, check_write = std::move(check_write)]() mutable {
+      host_.wait_for_apply_capacity();
+      loop_.post(check_write());
     });
-  });
+  }
 }
 
 void WriteService::propose_write(const proto::WriteTicket& ticket, Result<std::string> payload,

@@ -3,6 +3,7 @@
 
 #include "common/random_id.h"
 #include "node/changes/change_runner.h"
+#include "replica/io/write_batcher.h"
 #include "replica/replica_host.h"
 #include "replication/write_sequencer.h"
 
@@ -41,6 +42,7 @@ class WriteService {
   size_t pending_bytes_ = 0;  // Of the requests that have no reply yet.
   std::map<ShardId, ShardWrites> shards_;
   ThreadPool check_pool_;
+  WriteBatcher batcher_{loop_, check_pool_, {}};
 };
 
 }  // namespace driftless

@@ -240,10 +240,12 @@ std::string compute_metadata_digest(const proto::DocumentRow& row) {
 
 Status update_document_rows(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
                             const DocumentMarks& marks, RowBatch& batch, PendingDocumentRows* pending_rows) {
+  PendingDocumentRows own_rows;
+  PendingDocumentRows& rows = pending_rows != nullptr ? *pending_rows : own_rows;
   for (const auto& [document_id, delta] : list_deltas(changes)) {
-    const Result<proto::DocumentRow> stored = pending_rows != nullptr && pending_rows->contains(document_id)
-                                                  ? pending_rows->find(document_id)->second
-                                                  : read_document_row(tables, shard, document_id);
+    const auto pending = rows.find(document_id);
+    const Result<proto::DocumentRow> stored =
+        pending != rows.end() ? std::move(pending->second) : read_document_row(tables, shard, document_id);
     DRIFTLESS_RETURN_IF_ERROR(stored);
     RowEditor editor(document_id, *stored);
     editor.remove_passages(delta.removed);
@@ -252,16 +254,22 @@ Status update_document_rows(const Tables& tables, ShardId shard, std::span<const
     const auto mark = marks.find(document_id);
     row.set_is_incomplete(mark == marks.end() ? stored->is_incomplete() : mark->second);
     if (row.index_bounds().empty()) {
-      batch.remove(Table::kState, make_document_key(shard, document_id));
       row.Clear();
+    }
+    rows.insert_or_assign(std::string(document_id), std::move(row));
+  }
+  write_document_rows(shard, own_rows, batch);
+  return {};
+}
+
+void write_document_rows(ShardId shard, const PendingDocumentRows& rows, RowBatch& batch) {
+  for (const auto& [document_id, row] : rows) {
+    if (row.index_bounds().empty()) {
+      batch.remove(Table::kState, make_document_key(shard, document_id));
     } else {
       batch.put(Table::kState, make_document_key(shard, document_id), row.SerializeAsString());
     }
-    if (pending_rows != nullptr) {
-      pending_rows->insert_or_assign(std::string(document_id), std::move(row));
-    }
   }
-  return {};
 }
 
 }  // namespace driftless

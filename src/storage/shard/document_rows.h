@@ -43,13 +43,15 @@ std::string compute_metadata_digest(const proto::DocumentRow& row);
 // By document ID, the new DocumentRow.is_incomplete of some of the documents that an entry changes.
 using DocumentMarks = std::map<std::string, bool, std::less<>>;
 
-// By document ID, the rows that a batch has changed and not written yet.
+// By document ID, the changed rows that are not in their batch yet. An empty one is deleted.
 using PendingDocumentRows = std::map<std::string, proto::DocumentRow, std::less<>>;
 
-// Adds to batch the rows that follow from the changes of one log entry. All calls for one batch need the same
-// pending_rows, which may be null if there is only one call.
+// Computes the rows that follow from the changes of one log entry, and adds them to pending_rows, or to batch
+// if that is null. Entries that share a batch need the same pending_rows.
 [[nodiscard]] Status update_document_rows(const Tables& tables, ShardId shard,
                                           std::span<const PassageChange> changes, const DocumentMarks& marks,
                                           RowBatch& batch, PendingDocumentRows* pending_rows = nullptr);
+
+void write_document_rows(ShardId shard, const PendingDocumentRows& rows, RowBatch& batch);
 
 }  // namespace driftless

@@ -176,6 +176,7 @@ class TableShardStore final : public ShardStore, private TrackedStore {
           text_blocks.push_back(applier.get_text_block());
         }
       }
+      write_document_rows(shard_, pending_rows, batch);
       DRIFTLESS_RETURN_IF_ERROR(
           write_entry_group(batch, std::move(state), text_blocks, applied_entries.back()));
     }
