@@ -115,7 +115,8 @@ Result<std::string> NodeInstance::start() {
       [](const proto::NodeProbeRequest&, Responder<proto::NodeProbeResponse> respond) {
         respond(proto::NodeProbeResponse());
       });
-  register_scan_methods(server_, loop_, host_, scan_engine_, text_workers_, passage_service_, drift_);
+  register_scan_methods(server_, loop_, host_, scan_engine_, text_workers_, passage_service_, drift_,
+                        vector_manager_.get_vector_cache());
   Result<std::string> address = server_.listen(options_.listen_address);
   DRIFTLESS_RETURN_IF_ERROR(address);
   DRIFTLESS_RETURN_IF_ERROR(

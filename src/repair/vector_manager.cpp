@@ -96,6 +96,7 @@ class VectorManager::State {
     return replica;
   }
 
+  VectorCache& get_vector_cache() { return node_.vector_cache; }
   TimePoint get_last_heavy_work_time() const { return last_heavy_step_time_; }
 
   void start_deferred_merges() {
@@ -337,6 +338,10 @@ void VectorManager::set_spaces(const proto::SpaceSettings& settings) {
 std::shared_ptr<VectorReplica> VectorManager::open_replica(std::shared_ptr<ShardStore> store,
                                                            VectorReplicaHooks hooks) {
   return state_->open_replica(std::move(store), std::move(hooks));
+}
+
+VectorCache& VectorManager::get_vector_cache() {
+  return state_->get_vector_cache();
 }
 
 TimePoint VectorManager::get_last_heavy_work_time() const {

@@ -46,6 +46,8 @@ class VectorManager {
   // in progress. The shard's previous replica, if any, must have been closed.
   std::shared_ptr<VectorReplica> open_replica(std::shared_ptr<ShardStore> store, VectorReplicaHooks hooks);
 
+  VectorCache& get_vector_cache();
+
   // Returns when the workers last advanced the restore of a large replica or a large merge.
   TimePoint get_last_heavy_work_time() const;
   // Ends the deferral of layouts, as a search does. Never blocks.

@@ -63,6 +63,14 @@ void SpaceScorer::restore_axes(const SpaceScorer& pristine) const {
   checksum_ = pristine.checksum_.load();
 }
 
+void SpaceScorer::decode_passage(std::string_view vector, DecodedPassage& passage) const {
+  if (const CellAxes* axes = find_cell_axes()) {
+    DRIFTLESS_CHECK(decode_cell_passage(vector, *axes, passage.cell_passage));
+  } else {
+    passage.code = parse_code(vector).value();
+  }
+}
+
 double SpaceScorer::compute_score(uint32_t distance) const {
   return cell_axes_ ? (kZeroScoreDistance - static_cast<double>(distance)) / kUnitDotProduct
                     : 1 - distance / (2 * kUnitDotProduct);
@@ -78,16 +86,20 @@ Result<QueryScorer> QueryScorer::create(SpaceScorerPointer space, std::string_vi
 }
 
 uint32_t QueryScorer::compute_distance(std::string_view passage_vector) {
+  space_->decode_passage(passage_vector, passage_);
+  return compute_distance(passage_);
+}
+
+uint32_t QueryScorer::compute_distance(const DecodedPassage& passage) {
   const CellAxes* axes = space_->find_cell_axes();
   if (axes == nullptr) {
-    return driftless::compute_distance(query_.code, parse_code(passage_vector).value());
+    return driftless::compute_distance(query_.code, passage.code);
   }
-  DRIFTLESS_CHECK(decode_cell_passage(passage_vector, *axes, passage_));
-  const auto [projection, is_new] = projections_.try_emplace(passage_.cell);
+  const auto [projection, is_new] = projections_.try_emplace(passage.cell_passage.cell);
   if (is_new) {
-    projection->second = project_query(*axes, query_.code, passage_.cell);
+    projection->second = project_query(*axes, query_.code, passage.cell_passage.cell);
   }
-  return compute_cell_distance(query_, projection->second, passage_);
+  return compute_cell_distance(query_, projection->second, passage.cell_passage);
 }
 
 }  // namespace driftless

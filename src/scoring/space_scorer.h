@@ -12,6 +12,12 @@
 
 namespace driftless {
 
+// A passage's vector, for its distances from several queries.
+struct DecodedPassage {
+  Code code{};               // In formats 1 and 2.
+  CellPassage cell_passage;  // In format 3.
+};
+
 // The part of a model that defines its distances. Thread-safe.
 class SpaceScorer {
  public:
@@ -28,6 +34,9 @@ class SpaceScorer {
   // Replaces the axes by those of `pristine`, a scorer of the same space, for every index that holds this
   // one.
   void restore_axes(const SpaceScorer& pristine) const;
+
+  // Overwrites passage, and reuses its memory. vector must come from an embedder of the space.
+  void decode_passage(std::string_view vector, DecodedPassage& passage) const;
 
   // Returns the score that the API reports. It falls as the distance grows, and is a cosine, plus
   // the weights of the matched terms in format 3.
@@ -51,6 +60,7 @@ class QueryScorer {
 
   // passage_vector must come from an embedder of the space.
   uint32_t compute_distance(std::string_view passage_vector);
+  uint32_t compute_distance(const DecodedPassage& passage);
 
  private:
   QueryScorer(SpaceScorerPointer space, CellQuery query)
@@ -59,7 +69,7 @@ class QueryScorer {
   SpaceScorerPointer space_;
   CellQuery query_;                                            // Has only its code in formats 1 and 2.
   absl::flat_hash_map<uint8_t, CellCoordinates> projections_;  // By cell.
-  CellPassage passage_;
+  DecodedPassage passage_;
 };
 
 }  // namespace driftless

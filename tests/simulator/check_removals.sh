@@ -328,7 +328,7 @@ replace_text replication/replica_log.cpp 'entries.push_back(slots_[index].entry)
   return entries;'
 check_removal "test of the unstable entries" --unfenced-scans
 
-replace_text replica/scan/write_conflicts.cpp 'footprint.has_key(get_routing_key(hit.id))' 'footprint.has_key(hit.id)'
+replace_text replica/scan/write_conflicts.cpp 'hit_keys.insert(get_routing_key(hit.id))' 'hit_keys.insert(hit.id)'
 check_conflict_removal "conflict with the document of a hit"
 
 replace_text replica/scan/write_conflicts.cpp 'hit.copy_count > 1' 'false'
@@ -343,13 +343,13 @@ check_conflict_removal "conflict with a candidate that ties with the last hit"
 replace_text replica/scan/write_conflicts.cpp 'is_full ? hits.back().distance' '!hits.empty() ? hits.back().distance'
 check_conflict_removal "infinite cutoff of a reply with fewer than k hits"
 
-replace_text replica/scan/write_conflicts.cpp ' || filter->may_be_undecided(candidates[index])' ''
+replace_text replica/scan/write_conflicts.cpp ' || filter->may_be_undecided(*footprint, index)' ''
 check_conflict_removal "conflict with a value that the filter cannot compare"
 
 replace_text replica/scan/write_conflicts.cpp 'code == ErrorCode::kInvalidArgument' 'false'
 check_conflict_removal "conflict with a rejection"
 
-replace_text replica/scan/write_conflicts.cpp 'footprint.has_partial_document()' 'false'
+replace_text replica/scan/write_conflicts.cpp 'footprint->has_partial_document()' 'false'
 check_conflict_removal "conflict of a phrase with a part of a document"
 
 replace_text replica/scan/entry_footprint.cpp 'compute_vector_digest(vector) == candidate.vector_digests[space_index]' '!vector.empty()'

@@ -7,7 +7,9 @@
 
 #include "access/stored_wall_values.h"
 #include "access/wall_guard.h"
+#include "common/concurrency/parallel.h"
 #include "common/json.h"
+#include "drift/write_parallelism.h"
 #include "replication/batch_compression.h"
 #include "replication/batch_passages.h"
 #include "replication/write_condition.h"
@@ -41,6 +43,26 @@ void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
   if (fields) {
     protection.mutable_folded_field_names()->Assign(fields->begin(), fields->end());
   }
+}
+
+Result<std::vector<uint64_t>> compute_code_digests(DriftService& drift, SpaceId space, TextSpan texts) {
+  const size_t texts_per_task = choose_texts_per_task(texts.size());
+  // Also without texts, one call checks that the space is loaded.
+  const size_t task_count = std::max<size_t>(1, (texts.size() + texts_per_task - 1) / texts_per_task);
+  std::vector<Result<std::vector<EncodedVector>>> parts(task_count);
+  run_in_parallel(task_count, 1, [&](size_t task, size_t /*count*/) {
+    const TextSpan remaining = texts.subspan(task * texts_per_task);
+    parts[task] = drift.embed_verified(space, remaining.first(std::min(texts_per_task, remaining.size())));
+  });
+  std::vector<uint64_t> digests;
+  digests.reserve(texts.size());
+  for (const Result<std::vector<EncodedVector>>& vectors : parts) {
+    DRIFTLESS_RETURN_IF_ERROR(vectors);
+    for (const EncodedVector& vector : *vectors) {
+      digests.push_back(compute_vector_digest(vector));
+    }
+  }
+  return digests;
 }
 
 }  // namespace
@@ -165,11 +187,11 @@ Status witness_batch(const GatewayContext& context, proto::WriteBatch& batch) {
     if (space != (*topology)->search_space && !context.drift.is_ready(space)) {
       continue;
     }
-    const Result<std::vector<EncodedVector>> vectors = context.drift.embed_verified(space, texts);
-    DRIFTLESS_RETURN_IF_ERROR(vectors);
+    const Result<std::vector<uint64_t>> digests = compute_code_digests(context.drift, space, texts);
+    DRIFTLESS_RETURN_IF_ERROR(digests);
     batch.add_spaces(to_underlying(space));
     for (size_t index = 0; index < puts.size(); ++index) {
-      puts[index]->add_code_digests(compute_vector_digest((*vectors)[index]));
+      puts[index]->add_code_digests((*digests)[index]);
     }
   }
   return {};

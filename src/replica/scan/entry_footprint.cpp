@@ -51,42 +51,64 @@ FootprintPointer EntryFootprint::compute(std::string_view payload) {
     footprint->spaces_.push_back(SpaceId{space});
   }
   for (const proto::Mutation& mutation : write.mutations()) {
-    footprint->keys_.emplace(get_routing_key(mutation.id()));
+    footprint->keys_.emplace_back(get_routing_key(mutation.id()));
     footprint->has_partial_document_ |= parse_passage_id(mutation.id()).has_value();
   }
   for (const proto::DocumentMutation& document : write.documents()) {
-    footprint->keys_.insert(document.id());
+    footprint->keys_.push_back(document.id());
   }
+  // The passages of a document usually follow each other.
+  footprint->keys_.erase(std::ranges::unique(footprint->keys_).begin(), footprint->keys_.end());
   complete_document_passages(write);
   for (proto::Mutation* passage : list_batch_passages(write)) {
     if (!passage->is_delete()) {
       const ValueDigest text_digest = compute_value_digest(remove_margins(passage->text()));
-      footprint->candidates_.push_back({std::move(*passage->mutable_text()),
+      footprint->candidates_.push_back({std::move(*passage->mutable_id()),
+                                        std::move(*passage->mutable_metadata()),
+                                        std::move(*passage->mutable_text()),
                                         text_digest,
-                                        extract_passage_attributes(passage->id(), passage->metadata()),
+
                                         {passage->code_digests().begin(), passage->code_digests().end()}});
     }
   }
   return footprint;
 }
 
-std::shared_ptr<const std::vector<EncodedVector>> EntryFootprint::find_vectors(
-    SpaceId space, const CandidateEmbedder& embed) const {
+std::span<const DecodedPassage> EntryFootprint::find_vectors(SpaceId space, const SpaceScorer& scorer,
+                                                             const CandidateEmbedder& embed) const {
   const MutexLock lock(mutex_);
   const auto [entry, is_new] = vectors_.try_emplace(space);
   if (!is_new) {
     return entry->second;
   }
-  std::vector<std::string_view> texts(candidates_.size());
-  std::ranges::transform(candidates_, texts.begin(), &Candidate::text);
-  Result<std::vector<EncodedVector>> vectors = embed(space, texts);
   const auto space_index = static_cast<size_t>(std::ranges::find(spaces_, space) - spaces_.begin());
+  std::vector<std::string_view> texts;
+  std::vector<uint64_t> digests;
+  for (const Candidate& candidate : candidates_) {
+    if (space_index >= std::min(spaces_.size(), candidate.vector_digests.size())) {
+      return {};
+    }
+    texts.push_back(candidate.text);
+    digests.push_back(candidate.vector_digests[space_index]);
+  }
+  const Result<std::vector<EncodedVector>> vectors = embed(space, texts, digests);
   const auto has_logged_digest = [&](const EncodedVector& vector, const Candidate& candidate) {
-    return space_index < std::min(spaces_.size(), candidate.vector_digests.size()) &&
-           compute_vector_digest(vector) == candidate.vector_digests[space_index];
+    return compute_vector_digest(vector) == candidate.vector_digests[space_index];
   };
   if (vectors && std::ranges::equal(*vectors, candidates_, has_logged_digest)) {
-    entry->second = std::make_shared<const std::vector<EncodedVector>>(std::move(*vectors));
+    for (const EncodedVector& vector : *vectors) {
+      scorer.decode_passage(vector, entry->second.emplace_back());
+    }
+  }
+  return entry->second;
+}
+
+const std::vector<FieldAttributes>& EntryFootprint::get_attributes(size_t candidate_index) const {
+  const MutexLock lock(mutex_);
+  const auto [entry, is_new] = attributes_.try_emplace(candidate_index);
+  if (is_new) {
+    const Candidate& candidate = candidates_[candidate_index];
+    entry->second = extract_passage_attributes(candidate.id, candidate.metadata);
   }
   return entry->second;
 }

@@ -1,6 +1,8 @@
 // Gathers the footprints of the shards that a scan does not fence, within a budget.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "replica/scan/entry_footprint.h"
 #include "replication/unstable_suffix.h"
 

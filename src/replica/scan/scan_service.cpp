@@ -1,10 +1,25 @@
 #include "replica/scan/scan_service.h"
 
+#include <functional>
+
 #include "replica/scan/fenced_scan.h"
 #include "replica/scan/scan_messages.h"
 
 namespace driftless {
 namespace {
+
+// Shares the vectors with the check of a write and with its application.
+Result<std::vector<EncodedVector>> embed_candidates(DriftService& drift, VectorCache& cache, SpaceId space,
+                                                    TextSpan texts, std::span<const uint64_t> digests) {
+  if (std::optional<std::vector<EncodedVector>> cached = cache.copy_vectors(digests)) {
+    return std::move(*cached);
+  }
+  Result<std::vector<EncodedVector>> vectors = drift.embed_fast(space, texts);
+  if (vectors) {
+    cache.insert_evictable(*vectors);
+  }
+  return vectors;
+}
 
 // What the requests share. Except for the engine, use it on the loop's thread.
 struct ScanService {
@@ -14,11 +29,10 @@ struct ScanService {
   TextWorkers& text_workers;
   PassageService& passages;
   DriftService& drift;
+  VectorCache& vector_cache;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ScanReplyStream>> reply_streams;  // By scan ID.
   FenceEnvironment fences{loop, host,
-                          [&drift = drift](SpaceId space, std::span<const std::string_view> texts) {
-                            return drift.embed_fast(space, texts);
-                          }};
+                          std::bind_front(embed_candidates, std::ref(drift), std::ref(vector_cache))};
 };
 
 // Returns, for each query, whether it came with a text that has the query's vector. The gateway has any other
@@ -82,9 +96,10 @@ Status start_scan(ScanService& service, const proto::ScanRequest& request, const
 }  // namespace
 
 void register_scan_methods(RpcServer& server, EventLoop& loop, ReplicaHost& host, ScanEngine& engine,
-                           TextWorkers& text_workers, PassageService& passages, DriftService& drift) {
-  const auto service =
-      std::make_shared<ScanService>(ScanService{loop, host, engine, text_workers, passages, drift});
+                           TextWorkers& text_workers, PassageService& passages, DriftService& drift,
+                           VectorCache& vector_cache) {
+  const auto service = std::make_shared<ScanService>(
+      ScanService{loop, host, engine, text_workers, passages, drift, vector_cache});
   server.register_streamed<proto::ScanRequest>(
       [service](const proto::ScanRequest& request, const ReplyStream& stream) {
         if (request.queries().empty()) {

@@ -1,5 +1,7 @@
 #include "replica/scan/write_conflicts.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "common/passages/document_id.h"
@@ -21,19 +23,26 @@ uint32_t compute_cutoff(const IndexQuery& query, const IndexHits& hits) {
   return std::min(query.get_max_distance(), is_full ? hits.back().distance : UINT32_MAX);
 }
 
-// Whether the footprint may change or delete a passage on which the hits depend.
-bool changes_relevant_passage(const EntryFootprint& footprint, const IndexQuery& query,
+// Whether the footprints may change or delete a passage on which the hits depend.
+bool changes_relevant_passage(std::span<const FootprintPointer> footprints, const IndexQuery& query,
                               const IndexHits& hits) {
-  // Text conditions may depend on other passages of a document, so a change of one can make a new hit.
-  if (has_phrases(query) && footprint.has_partial_document()) {
-    return true;
-  }
   // The hits at the distance of `after` do not count toward k, so the cutoff is unknown.
   if (query.collapse && query.after) {
     return true;
   }
-  return std::ranges::any_of(hits, [&](const IndexHit& hit) {
-    return footprint.has_key(get_routing_key(hit.id)) || (query.collapse && hit.copy_count > 1);
+  absl::flat_hash_set<std::string_view> hit_keys(hits.size());
+  for (const IndexHit& hit : hits) {
+    if (query.collapse && hit.copy_count > 1) {
+      return true;
+    }
+    hit_keys.insert(get_routing_key(hit.id));
+  }
+  // Text conditions may depend on other passages of a document, so a change of one can make a new hit.
+  const bool depends_on_other_passages = has_phrases(query);
+  return std::ranges::any_of(footprints, [&](const FootprintPointer& footprint) {
+    return (depends_on_other_passages && footprint->has_partial_document()) ||
+           std::ranges::any_of(footprint->get_keys(),
+                               [&](std::string_view key) { return hit_keys.contains(key); });
   });
 }
 
@@ -56,15 +65,16 @@ class CandidateFilter {
   }
 
   // Such a passage makes the search fail, at any distance.
-  bool may_be_undecided(const EntryFootprint::Candidate& candidate) const {
+  bool may_be_undecided(const EntryFootprint& footprint, size_t candidate_index) const {
     return filter_ && std::ranges::any_of(filter_->conditions, [&](const Condition& condition) {
              return !condition.undecided_intervals.empty() &&
-                    Condition{condition.fields, condition.undecided_intervals}.matches(candidate.attributes);
+                    Condition{condition.fields, condition.undecided_intervals}.matches(
+                        footprint.get_attributes(candidate_index));
            });
   }
 
-  bool may_match(const EntryFootprint::Candidate& candidate) const {
-    if (filter_ && !filter_->matches(candidate.attributes)) {
+  bool may_match(const EntryFootprint& footprint, size_t candidate_index) const {
+    if (filter_ && !filter_->matches(footprint.get_attributes(candidate_index))) {
       return false;
     }
     if (phrases_ && phrases_->has_document_scope()) {
@@ -73,7 +83,8 @@ class CandidateFilter {
     const auto refuse_successor = [](TokenGraph& /*graph*/) -> Result<bool> {
       return make_error(ErrorCode::kUnavailable, "the match depends on the next passage");
     };
-    return !phrases_ || evaluate_expression(phrases_->expression(), candidate.text, refuse_successor, [] {
+    const std::string& text = footprint.get_candidates()[candidate_index].text;
+    return !phrases_ || evaluate_expression(phrases_->expression(), text, refuse_successor, [] {
                           return Status();
                         }).value_or(true);
   }
@@ -92,15 +103,17 @@ bool may_add_hit(const UnstableWrites& writes, const IndexQuery& query, const In
   const uint32_t cutoff = compute_cutoff(query, hits);
   for (const FootprintPointer& footprint : writes.footprints) {
     const std::span<const EntryFootprint::Candidate> candidates = footprint->get_candidates();
-    const auto vectors = candidates.empty() ? nullptr : footprint->find_vectors(writes.space, writes.embed);
+    const auto vectors = candidates.empty()
+                             ? std::span<const DecodedPassage>()
+                             : footprint->find_vectors(writes.space, *writes.scorer, writes.embed);
     for (size_t index = 0; index < candidates.size(); ++index) {
-      if (!vectors || filter->may_be_undecided(candidates[index])) {
+      if (vectors.empty() || filter->may_be_undecided(*footprint, index)) {
         return true;
       }
       const bool is_copy = query.collapse && std::ranges::count(hits, candidates[index].text_digest,
                                                                 &IndexHit::text_digest) != 0;
-      if ((is_copy || scorer->compute_distance((*vectors)[index]) <= cutoff) &&
-          filter->may_match(candidates[index])) {
+      if ((is_copy || scorer->compute_distance(vectors[index]) <= cutoff) &&
+          filter->may_match(*footprint, index)) {
         return true;
       }
     }
@@ -117,14 +130,12 @@ bool has_conflict(const UnstableWrites& writes, const IndexQuery& query, const R
     return !writes.footprints.empty() &&
            (code == ErrorCode::kInvalidArgument || code == ErrorCode::kTooLarge);
   }
-  bool has_candidates = false;
-  for (const FootprintPointer& footprint : writes.footprints) {
-    if (changes_relevant_passage(*footprint, query, *hits)) {
-      return true;
-    }
-    has_candidates |= !footprint->get_candidates().empty();
-  }
-  return has_candidates && may_add_hit(writes, query, *hits);
+  const auto has_candidates = [](const FootprintPointer& footprint) {
+    return !footprint->get_candidates().empty();
+  };
+  return !writes.footprints.empty() &&
+         (changes_relevant_passage(writes.footprints, query, *hits) ||
+          (std::ranges::any_of(writes.footprints, has_candidates) && may_add_hit(writes, query, *hits)));
 }
 
 }  // namespace driftless

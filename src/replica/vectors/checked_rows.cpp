@@ -41,20 +41,27 @@ CheckedRows check_and_write_rows(ReplicaContext& replica, SpaceId space, std::sp
   return checked;
 }
 
-std::optional<AttributeBatch> extract_row_attributes(CheckedRows& rows) {
-  std::vector<RowAttributesPointer> attributes;
-  attributes.reserve(rows.size());
-  const PassageRecord* previous = nullptr;
+void extract_row_attributes(CheckedRows& rows) {
+  const CheckedRow* previous = nullptr;
   for (CheckedRow& checked : rows) {
     if (checked.matches_digest) {
       const PassageRecord& record = *checked.row->record;
       checked.attributes =
-          previous != nullptr && previous->metadata == record.metadata &&
-                  have_same_document(previous->id, record.id)
-              ? attributes.back()
+          previous != nullptr && previous->row->record->metadata == record.metadata &&
+                  have_same_document(previous->row->record->id, record.id)
+              ? previous->attributes
               : std::make_shared<const RowAttributes>(extract_passage_attributes(record.id, record.metadata));
+      previous = &checked;
+    }
+  }
+}
+
+std::optional<AttributeBatch> build_attribute_batch(std::span<const CheckedRow> rows) {
+  std::vector<RowAttributesPointer> attributes;
+  attributes.reserve(rows.size());
+  for (const CheckedRow& checked : rows) {
+    if (checked.attributes) {
       attributes.push_back(checked.attributes);
-      previous = &record;
     }
   }
   return AttributeBatch::build_if_suitable(attributes);

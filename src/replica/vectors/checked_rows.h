@@ -30,8 +30,10 @@ using CheckedRows = std::vector<CheckedRow>;
 CheckedRows check_and_write_rows(ReplicaContext& replica, SpaceId space, std::span<const VectorRow> rows,
                                  VectorSource source);
 
-// Sets the attributes of the rows that match their digests, and returns the batch of exactly those rows.
-std::optional<AttributeBatch> extract_row_attributes(CheckedRows& rows);
+// Sets the attributes of the rows that match their digests.
+void extract_row_attributes(CheckedRows& rows);
+// Returns the batch of exactly the rows that have attributes.
+std::optional<AttributeBatch> build_attribute_batch(std::span<const CheckedRow> rows);
 
 // Only logs a failure: the index stays right without the disk, and the scrub writes missing vectors later.
 void write_vectors(ReplicaContext& replica, SpaceId space, std::span<const StoredVector> vectors);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
+#include "drift/write_parallelism.h"
 
 namespace driftless {
 namespace {
@@ -56,7 +57,8 @@ Result<std::vector<EncodedVector>> verify_digests(SpaceVectors& vectors, TextSpa
   NodeContext& node = vectors.get_replica().node;
   const DriftEvidence evidence{Detector::kWriteWitness, "a passage's code differs from the arbiter's"};
   if (const auto embedder = vectors.get_trusted_embedder()) {
-    std::vector<EncodedVector> embedded = embedder->embed(texts);
+    std::vector<EncodedVector> embedded =
+        embed_in_parallel(*embedder, texts, choose_texts_per_task(texts.size()));
     std::vector<size_t> mismatches = find_mismatches(embedded, digests);
     if (!mismatches.empty() && !embedder->is_drifted()) {
       embedded = embedder->embed(texts, Precision::kExact);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "drift/write_parallelism.h"
+#include "index/cells/eager_signatures.h"
 #include "index/store/segment.h"
 #include "replica/vectors/row_integrity.h"
 
@@ -143,56 +145,87 @@ bool SpaceVectors::has_large_restore() {
   return tracker_.get_pending().get_size() >= kMinPendingCount;
 }
 
-void SpaceVectors::apply(std::span<const PassageChange> changes, LogPosition position) {
-  absl::flat_hash_set<Version> superseded;
-  for (const auto& [previous, current, text] : changes) {
-    if (previous && (!current || current->version != previous->version)) {
-      superseded.insert(previous->version);
+// What one log entry changes in the space.
+struct SpaceVectors::EntryPlan {
+  EntryPlan(const AppliedEntry& entry, SpaceId space, bool has_embedder) : position(entry.position) {
+    absl::flat_hash_set<Version> superseded;
+    for (const auto& [previous, current, text] : entry.changes) {
+      if (previous && (!current || current->version != previous->version)) {
+        superseded.insert(previous->version);
+      }
+    }
+    for (const PassageChange& change : entry.changes) {
+      const auto& [previous, current, text] = change;
+      const bool is_digest_update = previous && current && previous->version == current->version;
+      if (is_digest_update && previous->find_digest(space) == current->find_digest(space)) {
+        continue;
+      }
+      if (previous) {
+        stale_records.push_back(&*previous);
+      }
+      if (!current || superseded.contains(current->version)) {
+        continue;
+      }
+      if (has_embedder && !is_digest_update && current->find_digest(space)) {
+        embedded_changes.push_back(&change);
+      } else {
+        deferred_versions.push_back(current->version);
+      }
     }
   }
+
+  LogPosition position;
+  std::vector<const PassageRecord*> stale_records;
+  std::vector<const PassageChange*> embedded_changes;
   // A passage without a vector stays pending, and the background work reads its text from the store.
-  std::vector<Version> deferred;
+  std::vector<Version> deferred_versions;
+};
+
+void SpaceVectors::apply(std::span<const AppliedEntry> entries) {
+  const bool has_changes =
+      std::ranges::any_of(entries, [](const AppliedEntry& entry) { return !entry.changes.empty(); });
+  const auto embedder = !has_changes || has_large_restore() ? nullptr : get_trusted_embedder();
+  std::vector<EntryPlan> plans;
+  plans.reserve(entries.size());
   std::vector<const PassageRecord*> records;
   std::vector<std::string_view> texts;
-  std::vector<const PassageRecord*> stale_records;
-  const auto embedder = changes.empty() || has_large_restore() ? nullptr : get_trusted_embedder();
-  for (const auto& [previous, current, text] : changes) {
-    const bool is_digest_update = previous && current && previous->version == current->version;
-    if (is_digest_update && previous->find_digest(get_space()) == current->find_digest(get_space())) {
-      continue;
-    }
-    if (previous) {
-      stale_records.push_back(&*previous);
-    }
-    if (!current || superseded.contains(current->version)) {
-      continue;
-    }
-    if (embedder && !is_digest_update && current->find_digest(get_space())) {
-      records.push_back(&*current);
-      texts.push_back(text);
-    } else {
-      deferred.push_back(current->version);
+  for (const AppliedEntry& entry : entries) {
+    for (const PassageChange* change :
+         plans.emplace_back(entry, get_space(), embedder != nullptr).embedded_changes) {
+      records.push_back(&*change->current);
+      texts.push_back(change->text);
     }
   }
+  // A secondary embeds a whole batch of a bulk load here, and the next batch waits for it.
+  const size_t texts_per_task = std::min(choose_texts_per_task(texts.size()), kWorkUnitPassageCount);
   const std::vector<VectorRow> rows =
       records.empty() ? std::vector<VectorRow>()
-                      : compute_rows(*embedder, replica_->node.vector_cache, records, texts);
+                      : compute_rows(*embedder, replica_->node.vector_cache, records, texts, texts_per_task);
   CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, VectorSource::kWrite);
-  const std::optional<AttributeBatch> attributes = extract_row_attributes(checked);
+  extract_row_attributes(checked);
+  std::span<const CheckedRow> remaining = checked;
+  for (const EntryPlan& plan : plans) {
+    index_entry(plan, remaining.first(plan.embedded_changes.size()));
+    remaining = remaining.subspan(plan.embedded_changes.size());
+  }
+  build_eager_signatures(*index_.peek_snapshot(), rows.size());
+}
 
+void SpaceVectors::index_entry(const EntryPlan& plan, std::span<const CheckedRow> rows) {
+  const std::optional<AttributeBatch> attributes = build_attribute_batch(rows);
   const Transaction transaction(*this);
-  published_->retain_snapshot(position);
-  for (const PassageRecord* record : stale_records) {
+  published_->retain_snapshot(plan.position);
+  for (const PassageRecord* record : plan.stale_records) {
     is_index_changed_ |= index_.erase(record->id);
     tracker_.get_pending().erase(record->version);
     tracker_.get_undigested().erase(record->version);
   }
-  index_rows(checked, attributes, VectorSource::kWrite);
-  for (const Version version : deferred) {
+  index_rows(rows, attributes, VectorSource::kWrite);
+  for (const Version version : plan.deferred_versions) {
     tracker_.get_pending().insert(version);
   }
-  tracker_.set_applied_position(position);
-  if (!deferred.empty() && tracker_.is_embedder_trusted()) {
+  tracker_.set_applied_position(plan.position);
+  if (!plan.deferred_versions.empty() && tracker_.is_embedder_trusted()) {
     replica_->node.wake_workers();
   }
 }
@@ -203,7 +236,8 @@ void SpaceVectors::store_rows(std::span<const VectorRow> rows, VectorSource sour
   }
   // The disk comes first: once a version is pending, its repair must not be overwritten by this write.
   CheckedRows checked = check_and_write_rows(*replica_, get_space(), rows, source);
-  const std::optional<AttributeBatch> attributes = extract_row_attributes(checked);
+  extract_row_attributes(checked);
+  const std::optional<AttributeBatch> attributes = build_attribute_batch(checked);
   const MutexLock background_lock(background_mutex_);
   const Transaction transaction(*this);
   index_rows(checked, attributes, source);
@@ -218,8 +252,8 @@ void SpaceVectors::stage_vectors(std::span<const PassageRecord> records,
   write_vectors(*replica_, get_space(), vectors);
 }
 
-void SpaceVectors::index_rows(const CheckedRows& rows, const std::optional<AttributeBatch>& attributes,
-                              VectorSource source) {
+void SpaceVectors::index_rows(std::span<const CheckedRow> rows,
+                              const std::optional<AttributeBatch>& attributes, VectorSource source) {
   std::vector<PreparedRow> prepared;
   prepared.reserve(rows.size());
   std::vector<const PassageRecord*> damaged;

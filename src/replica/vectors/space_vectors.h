@@ -43,8 +43,9 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
   bool run_diagnosis_step();
   bool run_reinstall_step();
 
-  // Applies the changes of the log entry at `position` as one atomic step of the index.
-  void apply(std::span<const PassageChange> changes, LogPosition position);
+  // Applies each entry as one atomic step of the index. The entries share their embedding and their disk
+  // write.
+  void apply(std::span<const AppliedEntry> entries);
 
   // Checks each row against its logged digest, and writes it to the disk and to the index. A row that
   // differs is tagged with its own space and left out of the index, and the replica becomes drifted.
@@ -87,12 +88,14 @@ class SpaceVectors : public std::enable_shared_from_this<SpaceVectors> {
 
  private:
   class Transaction;
+  struct EntryPlan;
 
   bool has_large_restore();
+  void index_entry(const EntryPlan& plan, std::span<const CheckedRow> rows);
   bool needs_diagnosis() const EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     return own_embedder_ && own_embedder_ != diagnosed_embedder_.lock();
   }
-  void index_rows(const CheckedRows& rows, const std::optional<AttributeBatch>& attributes,
+  void index_rows(std::span<const CheckedRow> rows, const std::optional<AttributeBatch>& attributes,
                   VectorSource source) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void note_damaged_vector(Version version, Detector detector, std::string_view subject)
       EXCLUSIVE_LOCKS_REQUIRED(mutex_);

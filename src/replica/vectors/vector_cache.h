@@ -1,8 +1,9 @@
-// Keeps the vectors that a primary computed before logging their digests, so that it embeds each text once.
+// Keeps the vectors that a node computed before it applies their entries, so that it embeds each text once.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -19,6 +20,10 @@ class VectorCache {
   static constexpr size_t kMaxVectorCount = 200000;
 
   void insert(std::vector<EncodedVector> vectors);
+  // For the vectors of entries that may be applied already. Each replaces an earlier one, so none accumulate.
+  void insert_evictable(std::span<const EncodedVector> vectors);
+  // Returns one vector per digest, or nothing if any is missing.
+  std::optional<std::vector<EncodedVector>> copy_vectors(std::span<const uint64_t> digests);
   // Removes and returns one vector per digest, where there is one.
   std::vector<std::optional<EncodedVector>> take(std::span<const uint64_t> digests);
 
@@ -28,7 +33,15 @@ class VectorCache {
     uint32_t count = 0;
   };
 
+  struct EvictableEntry {
+    uint64_t digest = 0;
+    std::optional<EncodedVector> vector;
+  };
+
+  EvictableEntry* find_evictable(uint64_t digest) EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
   Mutex mutex_;
+  std::array<EvictableEntry, 4096> evictable_entries_ GUARDED_BY(mutex_);  // Direct-mapped by digest.
   absl::flat_hash_map<uint64_t, Entry> entries_ GUARDED_BY(mutex_);
 };
 

@@ -6,6 +6,20 @@
 #include "replication/batch_passages.h"
 
 namespace driftless {
+namespace {
+
+// A group ends with the entry that opens or retires a space, or that fills it.
+size_t count_grouped_entries(std::span<const AppliedEntry> entries) {
+  constexpr size_t kFullGroupChangeCount = 32;  // A larger group saves nothing more.
+  size_t change_count = 0;
+  const auto last = std::ranges::find_if(entries.first(entries.size() - 1), [&](const AppliedEntry& entry) {
+    change_count += entry.changes.size();
+    return entry.opened_space || entry.retired_space || change_count >= kFullGroupChangeCount;
+  });
+  return last - entries.begin() + 1;
+}
+
+}  // namespace
 
 VectorReplica::Activity::Activity(VectorReplica& replica) : replica_(replica) {
   const MutexLock lock(replica_.mutex_);
@@ -76,11 +90,14 @@ void VectorReplica::apply(std::span<const AppliedEntry> entries) {
   if (!activity) {
     return;
   }
-  for (const AppliedEntry& entry : entries) {
+  while (!entries.empty()) {
+    const std::span<const AppliedEntry> group = entries.first(count_grouped_entries(entries));
+    entries = entries.subspan(group.size());
     const auto spaces = list_spaces();  // Also keeps a retired space from being destroyed under the lock.
     for (const auto& space : spaces) {
-      space->apply(entry.changes, entry.position);
+      space->apply(group);
     }
+    const AppliedEntry& entry = group.back();
     if (entry.opened_space) {
       open_space(*entry.opened_space, entry.position, entry.opened_space->opened_after_version());
     }

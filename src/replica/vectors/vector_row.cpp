@@ -4,18 +4,21 @@
 
 #include "common/concurrency/parallel.h"
 #include "common/hash.h"
-#include "replica/vectors/passage_batch.h"
 
 namespace driftless {
-namespace {
 
-// A work unit of repair stays on its own thread, because the other workers fill the cores.
-constexpr size_t kTextsPerThread = kWorkUnitPassageCount;
-
-}  // namespace
+std::vector<EncodedVector> embed_in_parallel(MonitoredEmbedder& embedder, TextSpan texts,
+                                             size_t texts_per_task) {
+  std::vector<EncodedVector> vectors(texts.size());
+  run_in_parallel(texts.size(), texts_per_task, [&](size_t first, size_t count) {
+    std::ranges::move(embedder.embed(texts.subspan(first, count)), &vectors[first]);
+  });
+  return vectors;
+}
 
 std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder, VectorCache& cache,
-                                    std::span<const PassageRecord* const> records, TextSpan texts) {
+                                    std::span<const PassageRecord* const> records, TextSpan texts,
+                                    size_t texts_per_task) {
   const SpaceId space = embedder.get_embedder().get_bundle()->get_space();
   std::vector<uint64_t> digests(records.size());
   std::ranges::transform(records, digests.begin(),
@@ -28,11 +31,7 @@ std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder, VectorCache& ca
       uncached_texts.push_back(texts[index]);
     }
   }
-  // A secondary embeds a whole batch of a bulk load here, and the next batch waits for it.
-  std::vector<EncodedVector> vectors(uncached_texts.size());
-  run_in_parallel(vectors.size(), kTextsPerThread, [&](size_t first, size_t count) {
-    std::ranges::move(embedder.embed(TextSpan(uncached_texts).subspan(first, count)), &vectors[first]);
-  });
+  std::vector<EncodedVector> vectors = embed_in_parallel(embedder, uncached_texts, texts_per_task);
 
   std::vector<VectorRow> rows(records.size());
   auto next_vector = vectors.begin();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "drift/monitored_embedder.h"
+#include "replica/vectors/passage_batch.h"
 #include "replica/vectors/vector_cache.h"
 #include "storage/passage_record.h"
 
@@ -26,9 +27,14 @@ struct VectorRow {
   SpaceId measured_space{};
 };
 
+// Embeds the texts in parallel, in tasks of texts_per_task.
+std::vector<EncodedVector> embed_in_parallel(MonitoredEmbedder& embedder, TextSpan texts,
+                                             size_t texts_per_task);
+
 // Returns a row per record, from the cache or the embedder. Unless the embedder is known to have drifted, a
 // vector that differs from the record's digest has been recomputed in float64.
 std::vector<VectorRow> compute_rows(MonitoredEmbedder& embedder, VectorCache& cache,
-                                    std::span<const PassageRecord* const> records, TextSpan texts);
+                                    std::span<const PassageRecord* const> records, TextSpan texts,
+                                    size_t texts_per_task = kWorkUnitPassageCount);
 
 }  // namespace driftless

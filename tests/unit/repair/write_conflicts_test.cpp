@@ -137,7 +137,8 @@ class WriteConflicts : public testing::Test {
 
   UnstableWrites collect_writes(const std::vector<proto::WriteBatch>& batches) const {
     UnstableWrites writes{space_, get_default_model()->get_scorer(),
-                          [this](SpaceId /*space*/, std::span<const std::string_view> texts) {
+                          [this](SpaceId /*space*/, std::span<const std::string_view> texts,
+                                 std::span<const uint64_t> /*digests*/) {
                             return Result<std::vector<EncodedVector>>(embedder_.embed_passages(texts));
                           }};
     for (const proto::WriteBatch& batch : batches) {
