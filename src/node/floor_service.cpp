@@ -1,5 +1,7 @@
 #include "node/floor_service.h"
 
+#include <algorithm>
+
 #include "placement/floor_shard.h"
 #include "replication/epoch_floors.h"
 
@@ -19,24 +21,32 @@ void FloorService::read_floors(const proto::ReadFloorsRequest& request,
                        to_underlying(kFloorShard)));
     return;
   }
-  const auto answer_request = [driver, request] {
-    return answer_floor_read(request, driver->get_data()->store->share_state()->epoch_floors(),
-                             driver->get_replica()->get_configuration(),
+  const auto answer_request = [driver, request](const proto::EpochFloorTable& table) {
+    return answer_floor_read(request, table, driver->get_replica()->get_configuration(),
                              driver->get_replica()->get_incarnation());
   };
-  if (const auto suffix = driver->get_unstable_suffix(Epoch{}, host_.find_unconfirmed_pause());
-      suffix && std::ranges::none_of(suffix->entries, is_floor_update)) {
-    respond(answer_request());
-    return;
+  if (const auto suffix = driver->get_unstable_suffix(Epoch{}, host_.find_unconfirmed_pause())) {
+    const auto state = driver->get_data()->store->share_state();
+    if (std::ranges::none_of(suffix->entries, is_floor_update)) {
+      respond(answer_request(state->epoch_floors()));
+      return;
+    }
+    // An unstable floor needs neither a commit nor a write-back, because it can only cause fences.
+    if (const auto table = add_logged_updates(state->epoch_floors(), suffix->entries,
+                                              driver->get_replica()->get_status().last_position)) {
+      respond(answer_request(*table));
+      return;
+    }
   }
-  // An unstable floor needs no write-back, because it can only cause fences.
-  driver->fence_scan([answer_request, respond = std::move(respond)](const Result<ValidState>& state) mutable {
-    respond(state.map([&](ValidState /*state*/) {
-      proto::ReadFloorsResponse response = answer_request();
-      response.set_required_count(1);
-      return response;
-    }));
-  });
+  driver->fence_scan(
+      [driver, answer_request, respond = std::move(respond)](const Result<ValidState>& state) mutable {
+        respond(state.map([&](ValidState /*state*/) {
+          proto::ReadFloorsResponse response =
+              answer_request(driver->get_data()->store->share_state()->epoch_floors());
+          response.set_required_count(1);
+          return response;
+        }));
+      });
 }
 
 void FloorService::refresh_floors() {

@@ -54,6 +54,22 @@ bool is_floor_update(const LogEntryPointer& entry) {
   return entry->payload().starts_with(static_cast<char>(proto::LogRecord::kEpochFloorsFieldNumber << 3 | 2));
 }
 
+std::optional<proto::EpochFloorTable> add_logged_updates(proto::EpochFloorTable table,
+                                                         std::span<const LogEntryPointer> entries,
+                                                         LogPosition last_position) {
+  for (const LogEntryPointer& entry : entries) {
+    if (!is_floor_update(entry)) {
+      continue;
+    }
+    proto::LogRecord record;
+    if (!record.ParseFromString(entry->payload())) {
+      return std::nullopt;
+    }
+    apply_floor_update(record.epoch_floors(), last_position, table);
+  }
+  return table;
+}
+
 proto::ReadFloorsResponse answer_floor_read(const proto::ReadFloorsRequest& request,
                                             const proto::EpochFloorTable& table,
                                             const proto::ShardConfiguration& configuration,
@@ -65,7 +81,7 @@ proto::ReadFloorsResponse answer_floor_read(const proto::ReadFloorsRequest& requ
   response.set_incarnation(incarnation);
   response.set_required_count(compute_majority(configuration.activated().members()));
   if (request.known_version().activated_epoch() != activated_epoch ||
-      request.known_version().position() != table.position()) {
+      request.known_version().position() < table.position()) {
     const auto own_index = static_cast<int>(configuration.shard());
     *response.mutable_epochs() = select_known_floors(table, get_history(configuration)).epochs();
     response.mutable_epochs()->Resize(std::max(response.epochs_size(), own_index + 1), 0);

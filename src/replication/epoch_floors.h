@@ -1,6 +1,9 @@
 // The floor shard's table of epoch floors, as pure functions. See docs/internals/unfenced-scans.md.
 #pragma once
 
+#include <optional>
+#include <span>
+
 #include "proto/epoch_floor.pb.h"
 #include "replication/types.h"
 
@@ -24,6 +27,12 @@ bool covers_floors(const proto::EpochFloors& floors, const proto::EpochFloors& r
 
 // Whether the log entry has a LogRecord.epoch_floors. It parses nothing.
 bool is_floor_update(const LogEntryPointer& entry);
+
+// Returns `table` with the updates among `entries`, committed or not, or nothing if one cannot be parsed.
+// They are the end of a log whose last position is last_position.
+std::optional<proto::EpochFloorTable> add_logged_updates(proto::EpochFloorTable table,
+                                                         std::span<const LogEntryPointer> entries,
+                                                         LogPosition last_position);
 
 // For an in-sync replica of the floor shard whose table has all updates in its log, or that has run a fence.
 proto::ReadFloorsResponse answer_floor_read(const proto::ReadFloorsRequest& request,

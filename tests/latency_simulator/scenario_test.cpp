@@ -83,6 +83,17 @@ TEST(NarrowFleet, answers_in_full_through_one_tier_with_a_lost_and_a_cut_off_nod
   }
 }
 
+TEST(NarrowFleet, repeats_few_requests_while_the_floors_rise_after_the_loss_of_a_zone) {
+  Scenario scenario = create_scenario("narrow-fleet", 1500, 2500ms, {Fault::kLostZone});
+  scenario.has_floors = true;
+  const Recorder result = run_scenario(scenario);
+  SCOPED_TRACE(result.format_summary());
+  EXPECT_EQ(result.get_share(Outcome::kFull), 1);
+  EXPECT_LE(result.get_p99_ms(), kObjectiveMs);
+  EXPECT_FALSE(result.stage_latencies.at("fence").empty());
+  EXPECT_LE(result.retried_unit_count, result.first_unit_count / 20);
+}
+
 TEST(NarrowFleet, refuses_nothing_on_hosts_that_delay_each_wakeup) {
   Scenario scenario = get_scenarios().at("oversubscribed");
   scenario.environment.mean_core_wakeup_delay = 1300us;

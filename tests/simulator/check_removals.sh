@@ -274,6 +274,9 @@ check_removal "reports of a shard before its floor is requested" --unfenced-scan
 replace_text replication/replica.cpp ' || activated_epoch < floor' ' || floor == Epoch{}'
 check_removal "comparison of the activated epoch with the floor" --unfenced-scans
 
+replace_text replication/epoch_floors.cpp 'apply_floor_update(record.epoch_floors(), last_position, table);' ''
+check_unit_removal "unstable updates in a read of the floors" replication 'EpochFloors*'
+
 replace_text search/floor_check.cpp 'FloorReadId{read_count_ + 1}' 'FloorReadId{read_count_}'
 check_unit_removal "read of the floors after the search has arrived" search 'FloorCheck*'
 

@@ -6,8 +6,9 @@
 namespace driftless::latency {
 namespace {
 
-// Estimates: half of a write from its log entry to its apply, and half until it is stable.
-constexpr Seconds kWriteStageDuration = 12ms;
+// Estimates: from a proposal until the replicas have logged it, and from then until it is stable.
+constexpr Seconds kLoggingDelay = 3ms;
+constexpr Seconds kStabilityDelay = 21ms;
 // A heartbeat, a transaction of etcd, and a heartbeat.
 constexpr Seconds kActivationDelay = 30ms;
 
@@ -29,14 +30,14 @@ void FloorModel::store_floors() {
   if (requested_shards_.empty() || std::exchange(has_unstable_update_, true)) {
     return;
   }
-  simulation_.schedule_after(kWriteStageDuration, [this, shards = std::exchange(requested_shards_, {})] {
+  simulation_.schedule_after(kLoggingDelay, [this, shards = std::exchange(requested_shards_, {})] {
     floors_.mutable_version()->set_position(floors_.version().position() + 1);
     for (const ShardId shard : shards) {
       ++*floors_.mutable_epochs()->Mutable(static_cast<int>(to_underlying(shard)));
-      simulation_.schedule_after(kWriteStageDuration + kActivationDelay,
+      simulation_.schedule_after(kStabilityDelay + kActivationDelay,
                                  [this, shard] { ++activated_epochs_[to_underlying(shard)]; });
     }
-    simulation_.schedule_after(kWriteStageDuration, [this] {
+    simulation_.schedule_after(kStabilityDelay, [this] {
       has_unstable_update_ = false;
       store_floors();
     });

@@ -17,8 +17,6 @@ class FloorModel {
   // Raises the shard's floor, and then activates its next epoch.
   void request_floor(ShardId shard);
   const proto::ReadFloorsResponse& get_floors() const { return floors_; }
-  // A replica of the floor shard then answers a read only after a fence.
-  bool has_unstable_update() const { return has_unstable_update_; }
   bool needs_fence(const SendScan& call) const;
 
  private:

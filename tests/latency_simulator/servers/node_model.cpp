@@ -1,7 +1,6 @@
 #include "latency_simulator/servers/node_model.h"
 
 #include "latency_simulator/fleet.h"
-#include "placement/floor_shard.h"
 #include "search/scan_plan.h"
 
 namespace driftless::latency {
@@ -166,23 +165,14 @@ void NodeModel::send_fetch(Machine& caller, size_t text_count, Callback<void()> 
 }
 
 void NodeModel::send_floor_read(Machine& caller, std::function<void(proto::ReadFloorsResponse)> on_response) {
-  const auto respond = [this, &caller, on_response = std::move(on_response)](uint32_t required_count) {
-    proto::ReadFloorsResponse response = fleet_.get_floors().get_floors();
-    response.set_incarnation(reinterpret_cast<uintptr_t>(this));
-    response.set_required_count(required_count);
-    get_machine().send_message(caller, kSmallMessageBytes, {},
-                               std::bind_front(on_response, std::move(response)));
-  };
-  caller.send_message(get_machine(), kSmallMessageBytes, {}, [this, respond] {
-    if (!fleet_.get_floors().has_unstable_update()) {
-      respond(2);
-      return;
-    }
-    NodeModel* peer = list_peers(kFloorShard).front();
-    send_to_peer(*peer, kShardFenceBytes, kShardFenceCost, [this, peer, respond] {
-      peer->send_to_peer(*this, kShardFenceBytes, kShardFenceCost, std::bind_front(respond, 1));
-    });
-  });
+  caller.send_message(get_machine(), kSmallMessageBytes, {},
+                      [this, &caller, on_response = std::move(on_response)] {
+                        proto::ReadFloorsResponse response = fleet_.get_floors().get_floors();
+                        response.set_incarnation(reinterpret_cast<uintptr_t>(this));
+                        response.set_required_count(2);
+                        get_machine().send_message(caller, kSmallMessageBytes, {},
+                                                   std::bind_front(on_response, std::move(response)));
+                      });
 }
 
 void NodeModel::replicate_stage(ShardId shard, size_t size_bytes, Seconds duration,
