@@ -71,6 +71,10 @@ void FloorService::refresh_floors() {
   if (Epoch{request.history()} != history || covers_floors(floors.value_or(proto::EpochFloors()), request)) {
     return;
   }
+  update_budget_.refill(Clock::now(), kMaxFloorUpdatesPerS);
+  if (!update_budget_.try_spend_tokens(1)) {
+    return;
+  }
   proto::LogRecord record;
   *record.mutable_epoch_floors() = request;
   is_proposing_ = true;

@@ -3,6 +3,8 @@
 
 #include <optional>
 
+#include "common/concurrency/token_bucket.h"
+#include "placement/floor_shard.h"
 #include "replica/replica_host.h"
 
 namespace driftless {
@@ -28,6 +30,7 @@ class FloorService {
   EventLoop& loop_;
   Callback<void()> request_heartbeat_;
   bool is_proposing_ = false;
+  TokenBucket update_budget_{kMaxFloorUpdateBurst};
   mutable Mutex mutex_;
   std::optional<proto::EpochFloors> published_floors_ GUARDED_BY(mutex_);
 };

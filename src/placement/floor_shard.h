@@ -13,4 +13,9 @@ inline constexpr ShardId kSchemaShard = kFloorShard;
 // With fewer replicas no failure leads to an eviction, so such clusters store no floors, and always fence.
 inline constexpr uint32_t kMinReplicaCountForFloors = 3;
 
+// Each update of the floors delays the searches in progress. After the loss of a zone, the first writes to
+// hundreds of shards therefore share updates. See journal/zone-loss.md.
+inline constexpr double kMaxFloorUpdatesPerS = 5;
+inline constexpr double kMaxFloorUpdateBurst = 8;
+
 }  // namespace driftless

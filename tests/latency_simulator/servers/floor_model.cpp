@@ -27,9 +27,15 @@ void FloorModel::request_floor(ShardId shard) {
 
 // The floor shard has one update in progress at a time.
 void FloorModel::store_floors() {
-  if (requested_shards_.empty() || std::exchange(has_unstable_update_, true)) {
+  if (requested_shards_.empty() || has_unstable_update_ || !update_budget_.try_spend_tokens(1)) {
     return;
   }
+  has_unstable_update_ = true;
+  refill_time_ = std::max(refill_time_, simulation_.get_time()) + Seconds(1 / kMaxFloorUpdatesPerS);
+  simulation_.schedule_at(refill_time_, [this] {
+    update_budget_.add_tokens(1);
+    store_floors();
+  });
   simulation_.schedule_after(kLoggingDelay, [this, shards = std::exchange(requested_shards_, {})] {
     floors_.mutable_version()->set_position(floors_.version().position() + 1);
     for (const ShardId shard : shards) {

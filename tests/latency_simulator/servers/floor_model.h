@@ -3,7 +3,9 @@
 
 #include <vector>
 
+#include "common/concurrency/token_bucket.h"
 #include "latency_simulator/simulation.h"
+#include "placement/floor_shard.h"
 #include "proto/epoch_floor.pb.h"
 #include "search/search_messages.h"
 
@@ -27,6 +29,8 @@ class FloorModel {
   std::vector<uint64_t> activated_epochs_;
   std::vector<ShardId> requested_shards_;
   bool has_unstable_update_ = false;
+  TokenBucket update_budget_{kMaxFloorUpdateBurst};
+  Seconds refill_time_{};  // Of the last token that was spent.
 };
 
 }  // namespace driftless::latency
