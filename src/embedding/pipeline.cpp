@@ -24,7 +24,7 @@ constexpr int kMaxCodeComponent = 127;
 
 void prefetch_text(std::string_view text) {
   constexpr size_t kMaxPrefetchedBytes = 1024;  // The processor's own prefetcher takes over from there.
-  prefetch_bytes(text.data(), std::min(text.size(), kMaxPrefetchedBytes));
+  prefetch_cache_lines(text.data(), std::min(text.size(), kMaxPrefetchedBytes));
 }
 
 void prefetch_rows(const WeightTable& table, const ModelChecksums* checksums,

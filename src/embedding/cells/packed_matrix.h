@@ -37,7 +37,7 @@ class PackedMatrix {
   }
 
   void prefetch_blocks(size_t first_block, size_t block_count) const {
-    prefetch_bytes(blocks_.data() + first_block, block_count * sizeof(Block));
+    prefetch_cache_lines(blocks_.data() + first_block, block_count * sizeof(Block));
   }
 
   // Writes kBlockRowCount dot products for each of block_count blocks.

@@ -145,7 +145,7 @@ class Trainer {
     const FrequencyWeights& weights = input_.frequency_weights;
     const std::span<const Feature> features = task.extractor.count_occurrences(rows);
     for (const Feature& feature : features) {
-      prefetch_bytes(&vectors_[feature.row], sizeof(Row));
+      prefetch_cache_lines(&vectors_[feature.row], sizeof(Row));
     }
     Row sum{};
     for (const Feature& feature : features) {
@@ -221,8 +221,8 @@ class Trainer {
       task.contributions[partition].clear();
     }
     for (size_t index = 0; index < components.size(); ++index) {
-      prefetch_bytes(&vectors_[components[std::min(index + kPrefetchDistance, components.size() - 1)]],
-                     sizeof(Row));
+      prefetch_cache_lines(&vectors_[components[std::min(index + kPrefetchDistance, components.size() - 1)]],
+                           sizeof(Row));
       const uint32_t component = components[index];
       const Row& gradient = gradients[index];
       gradient_indexes_[component] = kNoGradient;

@@ -14,7 +14,7 @@ inline void prefetch_into_level_2(const void* address) {
   asm volatile("prefetcht1 %0" : : "m"(*static_cast<const char*>(address)));
 }
 
-inline void prefetch_bytes(const void* address, size_t byte_count) {
+inline void prefetch_cache_lines(const void* address, size_t byte_count) {
   constexpr size_t kCacheLineBytes = 64;
 #pragma GCC unroll 4
   for (size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
