@@ -88,3 +88,5 @@ the rest is spread over 30 loops. Halving it would save a fifth of a search.
 2. Store each vector with its text, if disk space allows. It is the only design found that gains more than a tenth.
 3. A request is authorized twice, for its head and with its body, which costs 1%. Binding a filter costs 2.4%.
 4. Gathers would replace most instructions of a lookup on Intel, but they are slow on AMD, and under the microcode against Downfall.
+
+[gateway-counts.md](gateway-counts.md) counts the instructions, system calls and context switches.
