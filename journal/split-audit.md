@@ -72,13 +72,20 @@ Both effects were then reproduced in `tests/api/test_slow_commits.py`, where eac
 | A shard whose seal is requested refuses new starts | A split beside 12 clients that repeat updates | No seal in 60 s, also with the first change alone | It finishes, and no update fails |
 
 One step that finishes several changes was the other candidate. It needs a new kind of log entry, and helps only changes without matches. The pipeline changes no format, because the applier
-already checks each step. The audit's saturated runs were not repeated.
+already checks each step. The main audit's `splits` with seed 11, which had failed, then passed
+on three cores at a load average of about 100: 157,911 requests in 240 s, 25 requested splits, and no violation.
 
 ## 400 to 800 shards under kills
 
-`test_400_shards_split_while_processes_are_killed` ran once, before those two changes, on three cores that it shared with other tests at a load average of 135. The splits took 773 s, during which
-59 nodes, 22 gateways and 17 active controllers were killed. The checker found no violation in 27,578 full answers, 16,940 gets and 11,858 acknowledged writes. No answer was partial.
-550 searches failed, whose statuses were not recorded, and 12 writes had an unknown outcome. The slowest write took 8.6 s.
+`test_400_shards_split_while_processes_are_killed` ran before and after those two changes, on three cores of a busy machine. The checker found no violation, and no answer was partial.
+
+| Run | Load average | Seconds | Kills of nodes, gateways, active controllers | Full answers | Failed searches | Acknowledged and unknown writes | Slowest write, s |
+|---|---|---|---|---|---|---|---|
+| Before, beside other tests | 135 | 773 | 59, 22, 17 | 27,578 | 550 | 11,858, 12 | 8.6 |
+| After | 60 to 95 | 554 | 54, 20, 15 | 23,764 | 274 | 12,150, 5 | 4.3 |
+
+The second run logged every failed response. Each was the 503 of a gateway without a key lease, as after a start: 41 of the searches. The other 233 got no response, as from a killed gateway.
+The twelve slowest single writes followed the kill of a node.
 
 ## What a kill adds to a write
 
