@@ -88,7 +88,7 @@ TEST(CellEmbedder, computes_the_distances_of_the_vectors_on_every_kernel_and_for
         QueryScorer scorer = QueryScorer::create(model->get_scorer(), query).value();
         std::vector<uint32_t> expected;
         std::ranges::transform(vectors, std::back_inserter(expected),
-                               std::bind_front(&QueryScorer::compute_distance, &scorer));
+                               [&](std::string_view vector) { return scorer.compute_distance(vector); });
         ASSERT_EQ(embedder.compute_distances(texts, scorer.get_query()), expected);
       }
     }
