@@ -49,3 +49,34 @@ It was a quarter or more of the layout work of a load, where each of a flush's f
 of a process now share their workspaces while any of them runs. In a load of 2.4 million rows into three shards, that halved the flush threads'
 samples in page zeroing, from 2,302 to 1,113, in one run each. The table of key states was thread-local at first, which kept 6 MB for every
 thread that had flushed. It is now part of the workspace.
+
+## Lists of slots, and eight rows at once
+
+The postings were still 2.4 µs of a start's 7 µs a row, on a Xeon whose cores other machines shared. A program outside the tree replayed seven real partitions through the inverter, with GCC. A partition had
+5 million postings, 2.4 million tile masks and 60,000 terms. The loops ran at about two instructions a cycle, so the instruction count was the limit: about 10,000 a row.
+
+| Design | µs a row |
+|---|---|
+| Tile masks and a counting sort | 2.33, 2.38, 2.41 |
+| Tile masks packed into four bytes, and appended to each term's list in chunks | 2.4 |
+| The same with prefetching | 2.2 |
+| **Slots appended to chunks, an AVX2 decoder, and tile maps encoded from a `SlotSet`** | 1.62, 1.61, 1.61 |
+
+The first and last rows are alternating runs. The tables had equal sizes and equal postings. By the profiles' shares, each part gained this much:
+
+| Part | Before | After |
+|---|---|---|
+| Decoding. Rows of similar size share a vector, and a lane leaves long codes to the scalar reader. | 0.5 | 0.3 |
+| Grouping by term | 1.25 | 0.7 |
+| Encoding the lists. A short one is now a copy, and the merge shares the encoder. | 0.45 | 0.45 |
+
+I had expected the masks to pay, because they leave 40% of the items. But an item cost 65 instructions, and a slot costs 12. Appending with a branch, or in separate
+loops without one, took the same time. A term now takes at least 64 bytes while its partition is built, and a posting 2.
+
+Finding the used axes in words instead of bytes took the tiles and cones from 0.42 to 0.37 µs a row, with identical results.
+
+A start with one shard of 5 million took 32.5, 32.0 and 31.6 core-seconds before, and 28.4, 25.6 and 28.8 after, in alternating runs. Its peak fell from 2.4 to 2.2 GiB. Other programs shared the cores, so the
+wall times of 16 to 20 s mean nothing. The same 14% would take an idle machine's 6.5 s to 5.6, which still misses 5 s.
+
+What remains is flat. Of 30 core-seconds, reading and inserting the rows takes 13, of which RocksDB has 3.5, and no other function over 0.8. The postings take 8.5, the tiles 2 and the filter index 1. Before any of it,
+one thread loads the model and then one opens the shard's packs, for 0.7 s in all.
