@@ -82,7 +82,8 @@ Stored layouts were not built. They would take 145 bytes a passage, and the disk
    metadata runs, 2 for their offsets, and about 4 of fixed size. One checksum for four rows saves 3 at the same strength. I wrote it and dropped it, because lists
    verify every row, and would hash four times as much. It needs a verifier that remembers the last group. The size code of a short fingerprint could be kept for
    each tile, which saves 1, and the Merkle tree's leaves could be an array, which saves 0.5.
-3. **The searches just after a load.** The last merge and the word index's backlog run then. A shard builds one word segment at a time, so a load into a single shard
-   leaves about 20 s of it. I did not profile which of them causes the tail.
+3. **The searches just after a load.** They visit every layout of the load until its last merge ends. In one profile of 2.5 million rows at 1,000 searches/s, the scans took 0.67 cores for those 15 s, and 0.37
+   afterwards, while the word index's backlog still ran. So the merge's duration is the cause, and a node at 60% of its capacity is saturated meanwhile. Merging fewer than 11 layouts during the load would shorten that, at
+   the load's expense. It was not built.
 4. **Erasure.** One thread checks the dictionaries and scans the records of every shard, also of those without a deletion, which was 32 of 46 s at 13 million. Each
    word segment with a deleted passage is built again from its texts. Deletions in all 13 shards were not measured at size.
