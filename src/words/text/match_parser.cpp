@@ -63,7 +63,7 @@ std::optional<char32_t> find_unexpected_character(std::string_view word) {
       std::u32string_view(U"#§¶№").find(characters.front()) == std::u32string_view::npos) {
     return characters.front();
   }
-  const size_t last_index = characters.find_last_not_of(U"!*.,;'’");
+  const size_t last_index = characters.find_last_not_of(U"!*.,;'’®™©℠");
   const char32_t last = characters[last_index];
   const bool is_unit = (last == U'%' || last == U'‰' || is_word_or_currency(static_cast<int32_t>(last))) &&
                        last_index != 0 && characters[last_index - 1] >= U'0' &&

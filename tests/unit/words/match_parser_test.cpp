@@ -136,6 +136,10 @@ TEST(MatchParserTest, refuses_pasted_characters_that_resemble_its_syntax) {
       parse_match("Inc., buyers’ fee; indemnif!, not! 5€ 2.5‰ #4711 №7 $ 合同 co\u00ADoperate हिन्दी"));
 }
 
+TEST(MatchParserTest, accepts_a_name_with_its_trademark_sign) {
+  EXPECT_TRUE(parse_match("CyberKnife® /5 PALFORZIA™, Acme© OR Globex℠"));
+}
+
 TEST(MatchParserTest, refuses_an_expression_beyond_its_limits) {
   std::string match = "a";
   for (size_t count = 1; count < kMaxMatchTermCount; ++count) {
