@@ -100,8 +100,24 @@ That first covered only moves. A file that was renamed and edited still returned
 document, so a sync now clears the digest of every document that it deletes, and the list of moved IDs is gone. The cost is that undoing a sync's deletes needs
 `--allow-wall-removal`, and that each deleted passage is rewritten once.
 
-For an export, the shard applies the restore's test to a put with `Wall-Removal: strict` that has `document_digest` and whose document is absent. Testing every put was rejected:
-a passage file that is corrected and loaded again after a delete would be refused. The first passage decides for all, since an amendment deletes the later ones with the older metadata.
+## An export after a move
 
-A random sequence of edits, renames, walls, syncs and restores, compared with a model over 75 seeds, found one remaining exposure: an export overwrites an ID that another file has taken. To
-the shard that is the undoing of an amendment. Refusing every such put was rejected, because undoing an amendment would then need the flag that lifts all walls.
+The shard first applied the restore's test only to a put that had `document_digest` and whose document was absent. An export could still overwrite an ID that another file had taken.
+So could one of 0.2.0, which has no digests, and a restored cluster knew of no deletes at all.
+
+| Option | Outcome |
+|---|---|
+| Refuse each export in a cluster with walls | Not built: undoing one delete would need the flag that lifts all walls. |
+| Look for the export's digests among the live documents | Not built: it misses a file that was renamed and edited. |
+| Test every put | Not built: a passage file that is corrected and loaded again after a delete would be refused. |
+| **Accept a file's passage only with evidence that its ID has that version** | Chosen. The evidence is the stored digest, or the hash of a delete. Undoing a file's amendment now needs the flag, or the earlier file. |
+
+The first passage decides for an absent document, since an amendment deletes the later ones with the older metadata. A line from before 0.2.0 names no file, so under an absent ID it is an ordinary passage.
+
+## Random sequences
+
+`test_wall_sequences.py` knows which contract each text belongs to. Before the rule above, 2 of its first 40 seeds exposed a contract. A third left two versions in one document after a sync:
+an export had replaced only the first passage, and the sync compared the digest that sorts first. The gateway now lists such a document as incomplete.
+
+An update of a renamed file's old ID during a sync was lost with that document, and the sync exited with 0. A sync that deletes now lists the later walls again, which costs a second listing in a cluster with walls.
+An update between that listing and the delete is still lost. Closing that gap needs a delete that is conditional on the metadata from which the move has copied.

@@ -24,6 +24,21 @@ The two restored Python tests pass with a release build of `f2240b1c`. Of the la
 | Walls and document scope ignore the other case's passages | Justified. Both cases share a cluster, and the first one's passage is rightly visible to the second key. |
 | Client, fuzzer, visibility, term directory, match bounds and fleet driver tests | As strict or stricter: new names, a second client, more assertions and another phase. |
 
+## Later walls and the dashboard's grammar
+
+These verdicts cover `f3930ef1` and `37ec15c0`. The tests of `tests/cli` were also run, and those of the dashboard only read.
+
+| Change | Verdict |
+|---|---|
+| `test_sync_keeps_a_later_wall` is replaced in `test_later_walls.py` | Justified. A sync now loads the edit instead of refusing it. The new tests also check the text and the walled key's count, and require the refusal for a new value. |
+| `test_restore_does_not_revive_the_old_id_of_a_moved_file` is replaced there | Stricter for walls: it adds an edit and an export. It no longer requires that a file which a sync has deleted returns, which the product now withholds. It also drops the count in the message, but compares all IDs. |
+| `test_manifest_that_changes_the_id_and_the_row_of_a_file_lifts_no_wall` | As strict. It still compares all metadata, and the refusal moves to a value that lifts the wall. |
+| `test_original_and_its_text_file_share_one_document_and_its_wall[--sync]` | As strict. The walled key still counts 0, and the new text is checked. |
+| `test_moved_file_is_refused_if_a_wall_hides_it_by_its_id` passes `--confirm` | As strict. Only its setup changes, and `test_attachments.py` requires the refusal without the flag. |
+| `test_files_of_a_backup_lift_a_later_wall_only_with_the_flag` uses one ID for each case | As strict. The cases shared a cluster, which remembers deleted metadata. |
+| Three dashboard tests of the search box's grammar are deleted | Justified. The grammar is gone, and `match_parser_test` covers the dashes and quotation marks. The page's test requires that a mistake shows an error and no hits, and that the first box sets no condition. |
+| The other dashboard tests type their phrase into `match` | As strict. They expect the same hits, and one adds a root, a proximity and a reload. |
+
 ## Earlier
 
 | Change | Verdict |

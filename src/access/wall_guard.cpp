@@ -220,13 +220,21 @@ Status WallGuard::check_current_walls(const AllWalls& current, bool replaces_met
 }
 
 Error make_wall_removal_error(std::string_view field) {
+  constexpr std::string_view kAdvice =
+      "lift the wall with --allow-wall-removal or the header Wall-Removal: allow";
+  if (field.empty()) {
+    return {
+        ErrorCode::kConflict,
+        fmt::format("metadata omits or changes a field by which a wall may hide the stored passage, or the "
+                    "document has another version of its file or none, so this one may be behind a wall "
+                    "under another ID: repeat the stored value, load the file itself, or {}",
+                    kAdvice)};
+  }
   return {
       ErrorCode::kConflict,
-      fmt::format("metadata omits or changes {} by which a wall may hide the stored {}passage: repeat the "
-                  "stored value to keep it hidden, or lift the wall with --allow-wall-removal or the "
-                  "header Wall-Removal: allow",
-                  field.empty() ? "a field" : fmt::format("the field \"{}\",", abbreviate_text(field, 80)),
-                  field.empty() ? "or deleted " : "")};
+      fmt::format("metadata omits or changes the field \"{}\", by which a wall may hide the stored passage: "
+                  "repeat the stored value to keep it hidden, or {}",
+                  abbreviate_text(field, 80), kAdvice)};
 }
 
 }  // namespace driftless

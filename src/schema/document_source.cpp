@@ -22,4 +22,13 @@ std::string find_document_digest(std::string_view metadata) {
   return find_string(metadata, kDigestField);
 }
 
+bool has_file_source(std::string_view metadata) {
+  return metadata.find(kSourceField) != std::string_view::npos &&
+         find_document_source(metadata).starts_with(kFileSourcePrefix);
+}
+
+std::string_view get_bytes_digest(std::string_view digest) {
+  return digest.substr(0, digest.find_first_of(".~/"));
+}
+
 }  // namespace driftless

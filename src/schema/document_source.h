@@ -8,6 +8,8 @@ namespace driftless {
 
 // The metadata field that holds the source.
 inline constexpr std::string_view kSourceField = "document_source";
+// Starts each source that `load` writes.
+inline constexpr std::string_view kFileSourcePrefix = "file-";
 // Identifies the directory or manifest through which the file was loaded.
 inline constexpr std::string_view kLoadField = "document_load";
 // A digest of what that load gave the document.
@@ -28,5 +30,11 @@ inline constexpr std::string_view kLaterWallsHeader = "Later-Walls";
 // metadata has the form of Passage::metadata. Both return an empty string if it has no such string.
 std::string find_document_source(std::string_view metadata);
 std::string find_document_digest(std::string_view metadata);
+
+// Whether `load` has read the passage from a file.
+bool has_file_source(std::string_view metadata);
+
+// Returns the part of a digest that depends only on the file's bytes.
+std::string_view get_bytes_digest(std::string_view digest);
 
 }  // namespace driftless

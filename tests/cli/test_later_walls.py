@@ -1,7 +1,11 @@
 """A sync loads an edited file behind its later wall, and no backup revives a document outside one."""
 
+import json
+
 import pytest
+from support.binary import run_driftless
 from support.documents import make_clauses
+from support.http_proxy import run_http_proxy
 
 pytestmark = pytest.mark.xdist_group("later_walls")
 
@@ -140,7 +144,36 @@ def test_file_that_has_taken_the_name_of_a_walled_one_loads_after_a_delete(works
     }
 
 
-@pytest.mark.xfail(strict=True, reason="the put resembles the undoing of an amendment", raises=AssertionError)
+def export_lines(workspace, *omitted_fields):
+    """Write all passages to export.jsonl. Omitted fields give the export of an earlier release."""
+    passages = [
+        {
+            "id": passage["id"],
+            "text": passage["text"],
+            "metadata": {
+                name: value for name, value in passage["metadata"].items() if name not in omitted_fields
+            },
+        }
+        for passage in workspace.admin.list_passages()
+    ]
+    workspace.write_file("export.jsonl", "\n".join(map(json.dumps, passages)))
+    return passages
+
+
+def assert_export_is_refused(workspace):
+    stored_passages = list(workspace.admin.list_passages())
+    result = workspace.run_command("load", "export.jsonl", check=False)
+    assert list(workspace.admin.list_passages()) == stored_passages
+    assert result.returncode == 1 and "another version of its file" in result.stderr
+
+
+OMITTED_FIELDS = {
+    "0.3.0": [],
+    "0.2.0": ["document_digest", "document_load"],
+    "0.1.2": ["document_digest", "document_load", "document_source"],
+}
+
+
 def test_export_does_not_store_a_renumbered_file_under_its_old_id(workspace):
     workspace.write_file("index/1.txt", "The terms of the merger.")
     workspace.load_files("index", access="open")
@@ -150,5 +183,108 @@ def test_export_does_not_store_a_renumbered_file_under_its_old_id(workspace):
     workspace.write_file("index/1.txt", "The opening hours.")
     workspace.load_files("index", "--sync", access="open")
     workspace.run_command("update", "--filter=document=index/2.txt", "--set=access=restricted")
-    workspace.run_command("load", *workspace.directory.glob("backup/passages-*"), check=False)
+    arguments = ["load", *workspace.directory.glob("backup/passages-*")]
+    result = workspace.run_command(*arguments, check=False)
     assert "merger" not in workspace.run_command("list", api_key=secret).stdout
+    assert result.returncode == 1 and "--allow-wall-removal" in result.stderr
+    workspace.run_command(*arguments, "--allow-wall-removal")
+    assert read_text(workspace, "index/1.txt") == "The terms of the merger."
+
+
+@pytest.mark.parametrize(
+    ("release", "is_replaced"), [("0.3.0", True), ("0.2.0", True), ("0.1.2", True), ("0.2.0", False)]
+)
+def test_export_of_a_release_adds_no_passage_of_a_renamed_file(workspace, release, is_replaced):
+    directory = f"{release}-{is_replaced}"
+    workspace.write_file(f"{directory}/1.txt", "\n\n".join(make_clauses(6, "Acme")))
+    workspace.load_files(directory, access="open")
+    workspace.create_key("read", access="restricted")
+    export_lines(workspace, *OMITTED_FIELDS[release])
+    (workspace.directory / directory / "1.txt").rename(workspace.directory / directory / "2.txt")
+    if is_replaced:  # The first passage stays equal.
+        workspace.write_file(f"{directory}/1.txt", make_clauses(6, "Acme")[0])
+    workspace.load_files(directory, "--sync", access="open")
+    assert_export_is_refused(workspace)
+
+
+def test_export_of_another_cluster_adds_no_document_of_a_file(workspace, walled_secret):
+    """A restored cluster does not remember what a sync has deleted before its backup."""
+    metadata = export_lines(workspace)[0]["metadata"] | {"document": "room/old_name.txt"}
+    line = {"id": "room/old_name.txt#0", "text": "The terms of the merger.", "metadata": metadata}
+    workspace.write_file("export.jsonl", json.dumps(line))
+    assert_export_is_refused(workspace)
+
+
+def test_export_changes_no_text_of_a_file_without_a_digest(workspace):
+    workspace.write_file("undigested.txt", "The terms of the merger.")
+    workspace.load_files("undigested.txt", access="open")
+    workspace.create_key("read", access="restricted")
+    workspace.run_command("update", "--filter=document=undigested.txt", "--remove=document_digest")
+    export_lines(workspace)
+    workspace.run_command("load", "export.jsonl")
+    workspace.run_command("delete", "--filter=document=undigested.txt")
+    workspace.run_command("load", "export.jsonl")
+    workspace.write_document("undigested.txt", "The opening hours.")
+    assert_export_is_refused(workspace)
+
+
+def test_lines_of_the_stored_version_and_of_no_file_load_beside_a_wall(workspace, walled_secret):
+    passages = export_lines(workspace)
+    passages.append({"id": "filing#0", "text": "A filing.", "metadata": {"document_source": "edgar"}})
+    for text in ("The first correction.", "The second correction."):
+        lines = [json.dumps(passage | {"text": text}) for passage in passages]
+        workspace.write_file("corrected.jsonl", "\n".join(lines))
+        workspace.run_command("load", "corrected.jsonl")
+        assert [passage["text"] for passage in workspace.admin.list_passages()] == [text] * 3
+
+
+@pytest.mark.parametrize("client", ["abc", "globex"], ids=["new_metadata_first", "old_metadata_first"])
+def test_sync_rewrites_a_document_that_an_export_has_mixed(workspace, client):
+    workspace.write_file("mixed/lease.txt", "The draft of Acme.")
+    workspace.load_files("mixed", client="acme")
+    export_lines(workspace)
+    workspace.write_file("mixed/lease.txt", "\n\n".join(make_clauses(6, "Globex")))
+    workspace.load_files("mixed", client=client)
+    workspace.run_command("load", "export.jsonl")
+    workspace.load_files("mixed", "--sync", client=client)
+    assert "Acme" not in read_text(workspace, "mixed/lease.txt")
+    assert "1 documents unchanged" in workspace.load_files("mixed", "--sync", client=client).stdout
+
+
+@pytest.mark.parametrize(
+    "request_path",
+    [
+        "/v1/documents",
+        pytest.param(
+            "/v1/update",
+            marks=pytest.mark.xfail(strict=True, reason="the delete has no condition", raises=AssertionError),
+        ),
+    ],
+)
+def test_sync_deletes_no_document_that_gets_a_wall_meanwhile(workspace, request_path):
+    """The update precedes the sync's first request to request_path."""
+    workspace.write_file(SECRET_ID, "The terms of the merger.")
+    workspace.load_files("room", access="open")
+    workspace.create_key("read", access="restricted")
+    (workspace.directory / SECRET_ID).rename(workspace.directory / "room/renamed.txt")
+    updates = []
+
+    def select_url(path):
+        if path == request_path and not updates:
+            arguments = (f"--filter=document={SECRET_ID}", "--set=access=restricted")
+            updates.append(workspace.run_command("update", *arguments))
+        return workspace.cluster.urls[0]
+
+    with run_http_proxy(select_url) as url:
+        arguments = (
+            "--documents",
+            "room",
+            "--sync",
+            "--metadata=access=open",
+            "--api-key",
+            workspace.admin_secret,
+        )
+        result = run_driftless("load", *arguments, "--url", url, cwd=workspace.directory, check=False)
+    assert len(updates) == 1 and result.returncode == 1 and SECRET_ID in result.stderr
+    assert workspace.list_documents()[SECRET_ID] == {"access": "restricted"}
+    assert SECRET_ID in workspace.expect_refusal("room", "--sync", access="open")

@@ -382,6 +382,28 @@ void DocumentFileLoader::keep_documents(const std::vector<std::string>& ids, boo
   }
 }
 
+Status DocumentFileLoader::check_absent_documents() const {
+  for (const auto& [load_id, digests] : documents_by_load_id_) {
+    if (may_remove_walls_ || absent_ids_.empty() || load_id.empty()) {
+      continue;
+    }
+    const Result<LoadedDocuments> documents = list_loaded_documents(client_, load_id, LaterWalls::kOnly);
+    DRIFTLESS_RETURN_IF_ERROR(documents);
+    for (const StoredFile& document : documents->later_wall_documents) {
+      if (absent_ids_.contains(document.id) &&
+          (document.has_wall_on_id || !later_wall_ids_.contains(document.id))) {
+        return make_error(
+            ErrorCode::kConflict,
+            "nothing was deleted, because {} was put behind a wall during the sync, and its file is "
+            "gone: if the file has a new ID, put that behind the wall too, and then run delete "
+            "--filter document=ID",
+            document.id);
+      }
+    }
+  }
+  return {};
+}
+
 std::vector<std::string> DocumentFileLoader::list_absent_ids() const {
   return {absent_ids_.begin(), absent_ids_.end()};
 }

@@ -32,6 +32,8 @@ class DocumentFileLoader {
   uint64_t get_unchanged_count() const { return unchanged_count_; }
   // Returns the documents of the sync's loads that belong to none of its files. All must have been loaded.
   std::vector<std::string> list_absent_ids() const;
+  // Fails if one of those has got a later wall since begin_load, which its renamed file would lack.
+  [[nodiscard]] Status check_absent_documents() const;
   // Returns the path of a new file whose bytes cannot be read, or an empty string. Any absent document may
   // have moved there.
   const std::string& get_unidentified_path() const { return unidentified_path_; }

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "common/hash.h"
+#include "schema/document_source.h"
 #include "schema/passage.h"
 
 namespace driftless {
@@ -110,7 +111,7 @@ std::vector<std::string> list_document_ids(const std::string& path) {
 
 // With the prefixes, no filter reads a digest as a number.
 std::string compute_file_source(const std::string& path) {
-  return "file-" + compute_path_digest(path);
+  return std::string(kFileSourcePrefix) + compute_path_digest(path);
 }
 
 std::string compute_load_id(const std::string& path) {

@@ -29,8 +29,4 @@ std::string format_stored_digest(std::string_view content_digest, size_t documen
   return fmt::format("{}/{}", content_digest, document_count);
 }
 
-std::string_view get_bytes_digest(std::string_view digest) {
-  return digest.substr(0, digest.find_first_of(".~/"));
-}
-
 }  // namespace driftless

@@ -16,7 +16,4 @@ inline constexpr std::string_view kDeclaredIdMark = "=";
 // The number of the file's documents shows whether an earlier load has stored all attachments.
 std::string format_stored_digest(std::string_view content_digest, size_t document_count);
 
-// Returns the part of either kind of digest that depends only on the file's bytes.
-std::string_view get_bytes_digest(std::string_view digest);
-
 }  // namespace driftless

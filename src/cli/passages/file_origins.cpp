@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cli/passages/file_digest.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "schema/document_source.h"

@@ -158,6 +158,7 @@ class FileLoader {
                       ids.size(), path));
       ids.clear();
     }
+    DRIFTLESS_RETURN_IF_ERROR(document_files_.check_absent_documents());
     DRIFTLESS_RETURN_IF_ERROR(clear_digests(ids));
     BulkSender sender(client_, "/v1/documents", make_request_headers(options_), options_.concurrency,
                       std::bind_front(&LoadReport::report_rejection, &report_));

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/passages/file_digest.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 

@@ -46,6 +46,10 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
     if (file.source.empty()) {
       file.source = find_document_source(metadata);
       file.digest = find_document_digest(metadata);
+    } else if (const std::string digest = find_document_digest(metadata);
+               !digest.empty() && digest != file.digest) {
+      // Puts have mixed two versions. No file has zero documents, so a sync writes this one again.
+      file.digest = file.digest.substr(0, file.digest.rfind('/')) + "/0";
     }
   }
   file.has_later_wall =

@@ -47,6 +47,14 @@ Result<std::string> read_state_row(const Tables& tables, const Key& key) {
   return tables.read_row(Table::kState, key, value).map([&](bool /*exists*/) { return value.ToString(); });
 }
 
+// Returns zero for a passage that has never been deleted.
+Result<uint64_t> read_deleted_hash(const Tables& tables, ShardId shard, std::string_view passage_id) {
+  const HashPosition position = locate_hash(shard, passage_id);
+  return read_state_row(tables, position.key).map([&](std::string_view hashes) {
+    return decode_trailing_number(hashes.substr(std::min(position.offset, hashes.size()), kHashBytes));
+  });
+}
+
 }  // namespace
 
 Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<const PassageChange> changes,
@@ -86,11 +94,15 @@ Status record_deleted_metadata(const Tables& tables, ShardId shard, std::span<co
 
 Result<bool> was_deleted_with_other_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
                                              std::string_view metadata) {
-  const HashPosition position = locate_hash(shard, passage_id);
-  return read_state_row(tables, position.key).map([&](std::string_view hashes) {
-    const uint64_t hash =
-        decode_trailing_number(hashes.substr(std::min(position.offset, hashes.size()), kHashBytes));
+  return read_deleted_hash(tables, shard, passage_id).map([&](uint64_t hash) {
     return hash != 0 && hash != hash_metadata(passage_id, metadata);
+  });
+}
+
+Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard, std::string_view passage_id,
+                                            std::string_view metadata) {
+  return read_deleted_hash(tables, shard, passage_id).map([&](uint64_t hash) {
+    return hash == hash_metadata(passage_id, metadata);
   });
 }
 

@@ -18,6 +18,11 @@ namespace driftless {
                                                            std::string_view passage_id,
                                                            std::string_view metadata);
 
+// Returns whether the passage has been deleted, and each time with this metadata.
+[[nodiscard]] Result<bool> was_deleted_only_with_metadata(const Tables& tables, ShardId shard,
+                                                          std::string_view passage_id,
+                                                          std::string_view metadata);
+
 // Returns whether a passage with this routing key has got other metadata after that version.
 [[nodiscard]] Result<bool> has_metadata_changed_after(const Tables& tables, ShardId shard,
                                                       std::string_view routing_key, Version version);

@@ -1,5 +1,7 @@
 #include "storage/shard/missing_documents.h"
 
+#include <functional>
+
 #include "common/passages/document_id.h"
 #include "replication/write_condition.h"
 #include "schema/document_source.h"
@@ -49,17 +51,28 @@ Result<SkippedDocuments> find_skipped_documents(const Tables& tables, ShardId sh
   return skipped;
 }
 
-Result<bool> may_revive_outside_wall(const Tables& tables, ShardId shard, const proto::WriteBatch& write,
-                                     const proto::Mutation& put) {
-  if (!write.wall_protection().is_strict() || write.restore_attempt_id() != 0 ||
-      put.metadata().find(kDigestField) == std::string::npos) {
+Result<bool> may_store_other_file_version(const Tables& tables, ShardId shard, const proto::Mutation& put,
+                                          std::string_view document_metadata,
+                                          std::optional<bool> has_stored_text) {
+  const std::optional<PassageLocation> location = parse_passage_id(put.id());
+  if (!location || (!has_file_source(put.metadata()) && !has_file_source(document_metadata))) {
     return false;
   }
-  // An amendment may have deleted the later passages earlier, so the first one decides for all.
-  const std::optional<PassageLocation> location = parse_passage_id(put.id());
-  return location ? was_deleted_with_other_metadata(
-                        tables, shard, format_passage_id({location->document_id, 0}), put.metadata())
-                  : false;
+  if (document_metadata.empty()) {
+    // An amendment may have deleted the later passages earlier, so the first one decides for all.
+    return was_deleted_only_with_metadata(tables, shard, format_passage_id({location->document_id, 0}),
+                                          put.metadata())
+        .map(std::logical_not());
+  }
+  const std::string digest = find_document_digest(put.metadata());
+  const std::string stored_digest = find_document_digest(document_metadata);
+  if (!digest.empty() || !stored_digest.empty()) {
+    return get_bytes_digest(digest) != get_bytes_digest(stored_digest);
+  }
+  // Release 0.2.0 stored no digest.
+  return has_stored_text ? !*has_stored_text
+                         : was_deleted_only_with_metadata(tables, shard, put.id(), put.metadata())
+                               .map(std::logical_not());
 }
 
 }  // namespace driftless

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
+
 #include "storage/shard/store_rows.h"
 
 namespace driftless {
@@ -16,10 +18,12 @@ using SkippedDocuments = absl::flat_hash_map<std::string, Version>;
     const Tables& tables, ShardId shard, const proto::WriteBatch& write,
     const absl::flat_hash_map<uint32_t, std::string>& refusals);
 
-// Whether put, whose document has no passage, may bring back a file's document outside a wall: the batch must
-// lift none, and the document was deleted with other metadata. A sync clears the digest before it deletes.
-[[nodiscard]] Result<bool> may_revive_outside_wall(const Tables& tables, ShardId shard,
-                                                   const proto::WriteBatch& write,
-                                                   const proto::Mutation& put);
+// Whether put may store a version of a file that has since been renamed and put behind a wall. That is any
+// version but the one that its ID has, or had at each of its deletions. A sync clears the digest before it
+// deletes. document_metadata is empty if the document is absent, and has_stored_text if the passage is.
+[[nodiscard]] Result<bool> may_store_other_file_version(const Tables& tables, ShardId shard,
+                                                        const proto::Mutation& put,
+                                                        std::string_view document_metadata,
+                                                        std::optional<bool> has_stored_text);
 
 }  // namespace driftless

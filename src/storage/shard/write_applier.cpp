@@ -247,11 +247,14 @@ Result<Version> WriteApplier::apply_mutation(int index) {
   if (const std::optional<Version> skip_reason = find_skip_reason(mutation, *wall_outcome, current)) {
     return record_line(*skip_reason);
   }
-  const Result<bool> may_lift_wall =
-      document->empty() ? may_revive_outside_wall(tables_, shard_, write_, mutation) : false;
-  DRIFTLESS_RETURN_IF_ERROR(may_lift_wall);
-  if (*may_lift_wall) {
-    return record_line(kWallFieldOmittedVersion);
+  if (write_.wall_protection().is_strict() && write_.restore_attempt_id() == 0 && !mutation.is_delete()) {
+    const Result<bool> is_other_version = may_store_other_file_version(
+        tables_, shard_, mutation, document->empty() ? std::string_view() : document->front(),
+        current ? std::optional(current->text_hash == decoded_.text_hashes[index]) : std::nullopt);
+    DRIFTLESS_RETURN_IF_ERROR(is_other_version);
+    if (*is_other_version) {
+      return record_line(kWallFieldOmittedVersion);
+    }
   }
   if (mutation.is_delete() && !current) {
     return record_line(allocate_version());
