@@ -119,5 +119,8 @@ The first passage decides for an absent document, since an amendment deletes the
 `test_wall_sequences.py` knows which contract each text belongs to. Before the rule above, 2 of its first 40 seeds exposed a contract. A third left two versions in one document after a sync:
 an export had replaced only the first passage, and the sync compared the digest that sorts first. The gateway now lists such a document as incomplete.
 
+Two seeds in 150 left attachments without their e-mail. A sync took them for the file's earlier documents, and refused it because they differed in `document_attachment`.
+With one attachment, it gave that field to the e-mail. A move now copies no field that `load` adds, except the digest.
+
 An update of a renamed file's old ID during a sync was lost with that document, and the sync exited with 0. A sync that deletes now lists the later walls again, which costs a second listing in a cluster with walls.
 An update between that listing and the delete is still lost. Closing that gap needs a delete that is conditional on the metadata from which the move has copied.

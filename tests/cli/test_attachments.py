@@ -106,3 +106,14 @@ def test_load_adds_no_attachment_outside_the_later_wall_of_its_mail(workspace, f
     result = workspace.load_files("room", *flags, access="open", check=False)
     assert list_visible_ids(workspace, secret) == ["room/public.txt"]
     assert result.returncode == 1 and ATTACHMENT_IDS[-1] in result.stderr
+
+
+@pytest.mark.parametrize("deleted_count", [1, 3])
+def test_sync_restores_a_mail_whose_attachments_have_stayed(workspace, deleted_count):
+    """The remaining attachments have the file's bytes, so the sync takes them for its earlier documents."""
+    flags = [f"--filter=document={document_id}" for document_id in ALL_IDS[:deleted_count]]
+    workspace.run_command("delete", *flags, "--confirm")
+    workspace.load_files("room", "--sync", access="open")
+    assert list_visible_ids(workspace) == ALL_IDS
+    attachments = workspace.admin.list_passages({"document_attachment": {"exists": True}})
+    assert sorted(passage["metadata"]["document"] for passage in attachments) == ATTACHMENT_IDS

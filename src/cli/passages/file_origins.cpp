@@ -86,7 +86,7 @@ Result<OriginMetadata> FileOrigins::read_metadata(GatewayClient& client, std::st
       }
       for (boost::json::value& passage : *passages) {
         boost::json::object& metadata = passage.at("metadata").as_object();
-        for (const std::string_view field : {kDocumentField, kSourceField, kLoadField}) {
+        for (const std::string_view field : {kDocumentField, kSourceField, kLoadField, kAttachmentField}) {
           metadata.erase(field);
         }
         metadata[kDigestField] = origins_.at(ids.front()).digest;
