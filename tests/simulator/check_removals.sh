@@ -1,60 +1,84 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail: removes one safety mechanism at a time from a copy of the sources, and
-# expects the random runs or a scripted test to notice.
-# Usage: tests/simulator/check_removals.sh [SEED_COUNT]
+# expects a scripted test or a random run to notice. The tests must pass on the unchanged sources.
+# Usage: tests/simulator/check_removals.sh [SEED_COUNT [PART_INDEX PART_COUNT]]
+# A part checks the removals whose index modulo PART_COUNT is PART_INDEX. Parts can run concurrently.
 set -euo pipefail
 
 seed_count=${1:-2000}
+part_index=${2:-0}
+part_count=${3:-1}
+seeds_per_batch=100
 repository=$(cd "$(dirname "$0")/../.." && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 git -C "$repository" ls-files -z | tar -C "$repository" --null -T - -c | tar -C "$copy" -x
 cd "$copy"
-cmake -S . -B build -G Ninja -DDRIFTLESS_BUILD_TESTS=ON >/dev/null
+cp -r src original_src
+export CCACHE_BASEDIR=$copy CCACHE_NOHASHDIR=1
+cmake -S . -B build -G Ninja -DDRIFTLESS_BUILD_TESTS=ON -DCMAKE_UNITY_BUILD=OFF >/dev/null
+removal_index=0
 missed_count=0
+edited_files=()
 
-# Replaces the text $2 with $3 in src/$1.
+is_in_part() { ((removal_index % part_count == part_index)); }
+
+# Replaces the text $2, which must occur exactly once, with $3 in src/$1.
 replace_text() {
+  is_in_part || return 0
   local file=src/$1 content
   content=$(<"$file")
   [[ $content == *"$2"* ]] || { echo "$file no longer contains: $2" >&2; exit 2; }
+  [[ $content != *"$2"*"$2"* ]] || { echo "$file contains more than once: $2" >&2; exit 2; }
   printf '%s\n' "${content/"$2"/"$3"}" >"$file"
+  edited_files+=("$file")
 }
 
-# Runs the simulator on the edited sources, reports the outcome under the name $1, and restores them.
-# Further arguments are passed to the simulator.
-check_removal() {
-  cmake --build build --target simulate simulator_test >build.log || { cat build.log >&2; exit 2; }
-  local status=0
-  build/tests/simulator/simulate --count "$seed_count" "${@:2}" >seeds.log 2>&1 || status=1
-  build/tests/simulator/simulator_test --gtest_filter='-RandomRun.*' >tests.log 2>&1 || status=1
-  echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
-  sed -n 's/^seed [0-9]*: \([^:]*\).*/\1/p' seeds.log | sort | uniq -c
-  sed -n 's/^\[  FAILED  \] \([0-9]*\) tests\{0,1\}, .*/        and \1 scripted tests/p' tests.log
-  missed_count=$((missed_count + 1 - status))
-  restore_sources
+build_targets() { cmake --build build --target "$@" >build.log || { cat build.log >&2; exit 2; }; }
+
+# Runs the tests of the program build/tests/$1 that match $2, up to the first failure.
+run_tests() {
+  build_targets "${1##*/}"
+  "build/tests/$1" --gtest_filter="$2" --gtest_fail_fast >tests.log 2>&1 && return
+  # The test that failed or crashed is the last to start before the first failure.
+  failure=$(sed -n 's/^\[ RUN      \] //p; /^\[  FAILED  \]/q' tests.log | tail -n 1)
+  return 1
 }
 
-# The same for the tests of module $2 that match $3. Their program is in the directory $4 below build/tests.
-check_unit_removal() {
-  cmake --build build --target "$2_test" >build.log || { cat build.log >&2; exit 2; }
-  local status=0
-  "build/tests/${4:-.}/$2_test" --gtest_filter="$3" >tests.log 2>&1 || status=1
-  echo "== $1: $([[ $status == 1 ]] && echo caught || echo MISSED)"
-  missed_count=$((missed_count + 1 - status))
-  restore_sources
+# Runs the scripted tests, then the seeds, up to the first failure. The arguments are passed to the simulator.
+run_simulator() {
+  run_tests simulator/simulator_test '-RandomRun.*' || return
+  build_targets simulate
+  for ((seed = 1; seed <= seed_count; seed += seeds_per_batch)); do
+    build/tests/simulator/simulate --seed "$seed" --count "$seeds_per_batch" "$@" >seeds.log 2>&1 && continue
+    failure=$(grep -m 1 '^seed [0-9]' seeds.log) || { cat seeds.log >&2; exit 2; }
+    return 1
+  done
 }
 
+# Runs the command that follows $1 on the edited sources, reports the outcome under the name $1, and restores them.
+expect_failure() {
+  if is_in_part; then
+    if "${@:2}"; then
+      echo "== $1: MISSED"
+      missed_count=$((missed_count + 1))
+    else
+      echo "== $1: caught by $failure"
+    fi
+    for file in "${edited_files[@]}"; do cp "original_$file" "$file"; done
+    edited_files=()
+  fi
+  removal_index=$((removal_index + 1))
+}
+
+# Arguments: the removal's name, then options of the simulator.
+check_removal() { expect_failure "$1" run_simulator "${@:2}"; }
+# Arguments: the removal's name, the module, the test filter, and the program's directory below build/tests.
+check_unit_removal() { expect_failure "$1" run_tests "${4:-.}/$2_test" "$3"; }
 check_document_removal() { check_unit_removal "$1" gateway 'DocumentSimulation*:FilterChangeSimulation*'; }
 check_split_removal() { check_unit_removal "$1" gateway 'SplitSimulation*'; }
 check_upgrade_removal() { check_unit_removal "$1" simulator 'ReleaseUpgradeSimulation*' simulator; }
 check_conflict_removal() { check_unit_removal "$1" repair 'WriteConflicts*:EntryFootprint*'; }
-
-restore_sources() {
-  for file in src/{common,placement,schema,replication,search,replica/{scan,vectors},controller/{coordinator,planning},storage/{shard,changes},gateway/{documents,changes,write}}/*.cpp; do
-    cmp -s "$repository/$file" "$file" || cp "$repository/$file" "$file"
-  done
-}
 
 replace_text replication/secondary.cpp 'std::min(matched_position_, log_.get_durable_position())' 'matched_position_'
 check_removal "fsync before a secondary's acknowledgement"
@@ -90,7 +114,7 @@ check_removal "incarnation check"
 # Only the first epoch keeps its no-op, because position 0 means that an epoch is not prepared.
 replace_text replication/primary.cpp 'log_.append(std::move(no_op));' \
   'if (no_op_position_ == LogPosition{1}) { log_.append(std::move(no_op)); } else { no_op_position_ = no_op_position_ - 1; }'
-replace_text replication/log_survey.cpp '< get_committed_point()' '< LogPoint{}'
+replace_text replication/log_survey.cpp 'best_node)) < get_committed_point()' 'best_node)) < LogPoint{}'
 check_removal "epoch no-op"
 
 replace_text replication/log_survey.cpp 'evidence_.committed' 'LogPoint{}'
@@ -114,7 +138,9 @@ check_removal "waiting for an absent member when only copies have restarted"
 replace_text replication/deduplication.cpp 'if (request_id.empty())' 'if (true)'
 check_removal "retry deduplication"
 
-replace_text replication/replica.cpp 'std::min(quorum_.get_published_position(), log_' 'std::min(quorum_.get_committed_position(), log_'
+replace_text replication/replica.cpp 'collect_apply(ReplicaActions& actions) {
+    const LogPosition position = std::min(quorum_.get_published_position(),' 'collect_apply(ReplicaActions& actions) {
+    const LogPosition position = std::min(quorum_.get_committed_position(),'
 check_removal "publication before apply"
 
 replace_text replication/replica.cpp 'if (is_activated(configuration_))' 'if (quorum_.is_member())'
