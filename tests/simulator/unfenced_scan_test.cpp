@@ -230,6 +230,12 @@ TEST_F(UnfencedScan, replica_of_an_epoch_that_no_view_has_stored_does_not_answer
   const auto restore_etcd = cluster->get_control_plane().save_etcd_snapshot();
   cluster->set_desired_nodes({"a", "b", "d"});
   wait_for_serving_nodes({"a", "b", "c", "d"});
+  // Until d knows that the epoch's no-op is stable, it answers without a fence only from a snapshot that
+  // expires.
+  cut_links_between("controller-0", {"a", "b", "c", "d"});
+  cluster->run_for(seconds(3));
+  wait_for_unfenced_search("d");
+  cluster->get_network().restore_links();
   cluster->isolate_nodes({"d"});
   cut_floor_shard_from_controller();
   for (const char* node : {"a", "b", "c"}) {
