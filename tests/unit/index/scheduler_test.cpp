@@ -113,12 +113,16 @@ TEST_F(SchedulerTest, many_expensive_searches_share_one_budget) {
   for (int count = 0; count < 100; ++count) {
     submit_query({.k = 1000, .collapse = true});
   }
-  constexpr int kSearchCount = 1500;  // These outlast the budget's initial burst by far.
-  Duration total{};
-  for (int count = 0; count < kSearchCount; ++count) {
-    total += run_until_finished(submit_query(ordinary_query)).latency;
+  // The first window includes the budget's initial burst.
+  constexpr int kWindowSearchCount = 500;
+  for (int window_index = 0; window_index < 3; ++window_index) {
+    Duration total{};
+    for (int count = 0; count < kWindowSearchCount; ++count) {
+      total += run_until_finished(submit_query(ordinary_query)).latency;
+    }
+    EXPECT_LT(total / kWindowSearchCount, baseline * 12 / 10) << "window_index " << window_index;
   }
-  EXPECT_LT(total / kSearchCount, baseline * 12 / 10);
+  EXPECT_GT(scheduler_.count_queued_searches(), 0);
 }
 
 TEST_F(SchedulerTest, too_many_expensive_searches_are_refused_before_their_deadline_or_answered) {

@@ -54,6 +54,16 @@ TEST_F(WarmUpTest, a_small_index_needs_none) {
   EXPECT_EQ(index.get_warm_up_progress(), 1);
 }
 
+TEST_F(WarmUpTest, a_repair_of_at_most_one_row_in_10000_needs_none) {
+  vectors.resize(30'000);
+  restore_rows(vectors.size());
+  finish_warm_up();
+  restore_rows(2);
+  EXPECT_EQ(index.get_warm_up_progress(), 1);
+  restore_rows(20);
+  EXPECT_LT(index.get_warm_up_progress(), 1);
+}
+
 TEST(ExhaustiveWarmUpTest, ends_with_the_restore) {
   ShardIndex index(SpaceId{1});
   index.set_missing_row_count(1);

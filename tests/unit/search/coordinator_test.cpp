@@ -222,21 +222,27 @@ class CoordinatorTest : public testing::Test {
   std::map<SearchId, TimePoint> submission_times;
 };
 
-enum class ClusterKind : uint8_t { kNarrow, kWide, kWideWithFetches };
-class RandomFaultTest : public CoordinatorTest, public testing::WithParamInterface<ClusterKind> {};
+class RandomFaultTest : public CoordinatorTest, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  RandomFaultTest() {
+    if (is_wide) {
+      widen_cluster();
+    }
+    if (!has_spare_texts) {
+      coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 0});
+    }
+  }
 
-INSTANTIATE_TEST_SUITE_P(Widths, RandomFaultTest,
-                         testing::Values(ClusterKind::kNarrow, ClusterKind::kWide,
-                                         ClusterKind::kWideWithFetches));
+  void TearDown() override { EXPECT_TRUE(has_spare_texts || fetch_count > 0); }
+
+  const bool is_wide = std::get<0>(GetParam());
+  const bool has_spare_texts = std::get<1>(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(WidthsAndSpareTexts, RandomFaultTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_delays_and_refusals) {
-  const bool is_wide = GetParam() != ClusterKind::kNarrow;
-  if (is_wide) {
-    widen_cluster();
-  }
-  if (GetParam() == ClusterKind::kWideWithFetches) {
-    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 0});
-  }
   std::mt19937 generator(1);
   std::map<std::string, Duration> total_delays;  // By query.
   get_behavior = [&](const SendScan& scan, const ScanPlan& plan) {
@@ -273,9 +279,6 @@ TEST_P(RandomFaultTest, answers_are_exact_over_the_searched_shards_under_random_
 }
 
 TEST_P(RandomFaultTest, any_guessed_distance_gives_an_exact_answer_under_delays_and_refusals) {
-  if (GetParam() != ClusterKind::kNarrow) {
-    widen_cluster();
-  }
   std::mt19937 generator(1);
   get_behavior = [&](const SendScan& scan, const ScanPlan&) {
     QueryBehavior behavior{1ms * (1 + generator() % (generator() % 10 == 0 ? 60 : 10))};
@@ -300,12 +303,6 @@ TEST_P(RandomFaultTest, any_guessed_distance_gives_an_exact_answer_under_delays_
 }
 
 TEST_P(RandomFaultTest, no_reply_below_a_raised_floor_reaches_the_answer) {
-  if (GetParam() != ClusterKind::kNarrow) {
-    widen_cluster();
-  }
-  if (GetParam() == ClusterKind::kWideWithFetches) {
-    coordinator = std::make_unique<SearchCoordinator>(SearchOptions{.max_spare_text_count = 0});
-  }
   std::mt19937 generator(1);
   const auto get_raised_shard = [&](const std::string& query) {
     return ShardId{static_cast<uint32_t>(std::stoul(query) % routes->shards.size())};
