@@ -12,7 +12,7 @@ The two restored Python tests pass with a release build of `f2240b1c`. Of the la
 | The sync by a walled key passes `--allow-wall-removal` | Justified. The assertions stay, and `test_lost_files.py` tests the refusal without the flag. |
 | `test_only_missing.py` loses an expected failure | Stricter |
 | `scan_plan_test` expects 3 texts instead of 2 | Justified. It is still an equality, and follows a fetch probability of 0.01 instead of 0.03. |
-| `coordinator_test` | As strict. The seed, workload and refusal limits of `RandomFaultTest` are those of 0.2.0. No commit records its failure at an interim bound of spare texts, so its cause is unreviewed. See the first open item. |
+| `coordinator_test` | As strict. The seed, workload and refusal limits of `RandomFaultTest` are those of 0.2.0. No commit records its failure at an interim bound of spare texts, so its cause is unreviewed. |
 | Admission bounds | As strict. The fixture's new delays are zero in the old tests, whose bounds stay. The limit of 300 ms is that of a new case, a queue outside the nodes. |
 | `test_refuses_more_groups_than_the_limit` | Stricter. It is renamed, keeps the 400, and also checks all 100,001 groups through pages. |
 | `test_fields_select_the_members_of_each_hit` | Justified. The gateway now needs each text to check its hit, and the test requires that it receives texts. |
@@ -39,13 +39,32 @@ These verdicts cover `f3930ef1` and `37ec15c0`. The tests of `tests/cli` were al
 | Three dashboard tests of the search box's grammar are deleted | Justified. The grammar is gone, and `match_parser_test` covers the dashes and quotation marks. The page's test requires that a mistake shows an error and no hits, and that the first box sets no condition. |
 | The other dashboard tests type their phrase into `match` | As strict. They expect the same hits, and one adds a root, a proximity and a reload. |
 
+## Floors, batches and the index's summaries
+
+These verdicts cover the other modified lines of `tests` from `1c9cd23f` to `28d1b786`, and come from reading.
+
+| Change | Verdict |
+|---|---|
+| The simulated gateway keeps a reply whose own floor has not risen, and repeats the others with the confirmed floors | Stricter. It follows the product, and the checker now sees both kinds of answer, which it used to discard. It does not model `add_logged_updates`, which a unit test and `test_rising_floors.py` cover. |
+| `FilterChangeSimulation` plans the steps of later changes early | Stricter. Its seeds and checks stay, and it requires that such a step occurs. |
+| `replica_of_an_epoch_that_no_view_has_stored_does_not_answer` first waits for an unfenced answer | Stricter. The replica used to fence in any case. |
+| `check_removals.sh` requires a unique match, and stops at a removal's first failure | Stricter. No removal is dropped, and 15 are new. |
+| `DictionaryTrainingTest` uses packs 31, 32 and 96 instead of 7, 8 and 16 | As strict. They follow the new interval of 32: at pack 96, only an immature dictionary would get a rival. |
+| `write_conflicts_test` and `cell_embedder_test` follow new signatures | As strict. The former's embedder ignores the digests, so it does not reach the vector cache. |
+| `filter_index_test` and `shared_layouts_test` call `mark_damaged()` | As strict. That is now the product's only way to set the flag. |
+| `test_slow_commits.py` and `test_search_sample.py` move their setup into helpers | As strict, with the same timeouts and assertions |
+| The latency simulator has floors | As strict. They are off in the old scenarios. |
+| `RandomFaultTest` runs narrow and wide, with and without spare texts | Stricter. The seed and the limits stay, and a case without spare texts must fetch. |
+| The scheduler's bound applies to each window of 500 searches | Stricter than in 0.2.0, which had only the first window |
+| `warm_up_test` has a repair of 2 rows without a warm-up, and of 20 with one | Justified. It states the product's present threshold from both sides. |
+
 ## Earlier
 
 | Change | Verdict |
 |---|---|
 | The impossible phrase search has 450 instead of 50 ms, on one thread | Justified. A descheduled node rightly causes a 429, and the search is now closer to the read budget. A later check requires the refusal at 10 ms. |
-| `many_expensive_searches_share_one_budget` averages 1,500 instead of 500 searches | **Weaker, open.** For a given cost of a search, three times the initial burst would pass. The budget's constants are those of 0.2.0, and the limit of 1.2 on the mean stays. |
-| The same commit drops "a small repair needs no warm-up" from `warm_up_test` | **Weaker, open.** That test would miss a needless warm-up after a repair of 20 rows, which costs time but no answer. |
+| `many_expensive_searches_share_one_budget` averages 1,500 instead of 500 searches | **Weaker, fixed in `3f995bce`.** For a given cost of a search, three times the initial burst would pass. The budget's constants are those of 0.2.0, and the limit of 1.2 on the mean stays. |
+| The same commit drops "a small repair needs no warm-up" from `warm_up_test` | **Weaker, fixed in `3f995bce`.** That test would miss a needless warm-up after a repair of 20 rows, which costs time but no answer. |
 | `complete_read_test` | As strict. Descending versions make the read reach the damaged table again. Its two migration tests are in `row_upgrade_test.cpp`. |
 | `test_filter_listing.py` | Justified. A document is on one shard, so it cannot move between listings. The race and the assertions stay. |
 | Ports to text pack 3 | As strict, with more kinds of damage and tighter size limits |
@@ -56,10 +75,4 @@ These verdicts cover `f3930ef1` and `37ec15c0`. The tests of `tests/cli` were al
 | The erasure helper skips a command whose directory is gone | Justified. It still times out unless a report names an existing directory. |
 | The field check's timeout gives 503 instead of 429 | As strict. The product changed, but `docs/schema.md` still said 429, and is corrected. |
 | Spare texts by default: `test_thresholds.py` passes the old default as a flag | **Weaker, fixed.** Its case "default" no longer ran the default. A third case does. |
-| Spare texts by default: the wide `RandomFaultTest` | **Weaker, open.** It follows the default, which rose from 48 to 1,000, so fewer of its searches fetch under delays and refusals. The `fetched` audits and cluster tests still do. |
-
-## Open
-
-1. Run both `RandomFaultTest` cases also with `max_spare_text_count = 0`, with the same seed and limits. A busy gateway fetches by default, so a failure there would concern the product.
-2. In the scheduler's test, bound the total delay of the first 500 searches too, and require that expensive searches are still running at the end.
-3. Restore the small repair in `warm_up_test`, or state that format 3 warms up after it.
+| Spare texts by default: the wide `RandomFaultTest` | **Weaker, fixed in `3f995bce`.** It follows the default, which rose from 48 to 1,000, so fewer of its searches fetch under delays and refusals. The `fetched` audits and cluster tests still do. |
