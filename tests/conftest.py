@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import threading
 
 import pytest
 
@@ -23,6 +24,18 @@ from support.format2_model import write_format2_model  # noqa: E402
 from support.oracle import Oracle  # noqa: E402
 
 CLUSTER_DEFAULTS = {"shards": 4, "etcd_members": 1, "node_threads": 2, "enable_fault_injection": True}
+
+
+def replace_dummy_main_thread():
+    """On a busy machine, an xdist worker may run its tests in a thread that `threading` has not started.
+
+    In Python 3.11.2, a multiprocessing child that is forked from such a thread exits with 1 after its work.
+    """
+    if isinstance(threading.main_thread(), threading._DummyThread):
+        threading._main_thread = threading._MainThread()
+
+
+os.register_at_fork(after_in_child=replace_dummy_main_thread)
 
 
 @pytest.fixture(autouse=True)
