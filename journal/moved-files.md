@@ -112,7 +112,8 @@ So could one of 0.2.0, which has no digests, and a restored cluster knew of no d
 | Test every put | Not built: a passage file that is corrected and loaded again after a delete would be refused. |
 | **Accept a file's passage only with evidence that its ID has that version** | Chosen. The evidence is the stored digest, or the hash of a delete. Undoing a file's amendment now needs the flag, or the earlier file. |
 
-The first passage decides for an absent document, since an amendment deletes the later ones with the older metadata. A line from before 0.2.0 names no file, so under an absent ID it is an ordinary passage.
+The first passage decides for an absent document, since an amendment deletes the later ones with the older metadata. A line from before 0.2.0 names no file, so the only evidence is against it:
+it is refused if it has the field `document`, and that document was deleted with other metadata. Requiring evidence for it would refuse every new passage with that field.
 
 ## Random sequences
 
@@ -122,5 +123,24 @@ an export had replaced only the first passage, and the sync compared the digest 
 Two seeds in 150 left attachments without their e-mail. A sync took them for the file's earlier documents, and refused it because they differed in `document_attachment`.
 With one attachment, it gave that field to the e-mail. A move now copies no field that `load` adds, except the digest.
 
-An update of a renamed file's old ID during a sync was lost with that document, and the sync exited with 0. A sync that deletes now lists the later walls again, which costs a second listing in a cluster with walls.
-An update between that listing and the delete is still lost. Closing that gap needs a delete that is conditional on the metadata from which the move has copied.
+## An update during a move
+
+An update of a renamed file's old ID during a sync was lost with that document, and the sync exited with 0. The old and the new ID are on different shards, so no move is atomic.
+
+| Option | Outcome |
+|---|---|
+| List the later walls again before the deletes | Built and dropped: it cost a second listing, lost an update after that listing, and left the new ID visible. |
+| Delete by a filter of the values that the sync has seen | Not built: a filter also matches a list that contains the value, and cannot exclude added fields. |
+| Copy the changed fields to the new ID with an update | Not built: an update may lift a wall that the new ID has got meanwhile. |
+| **A delete line with the hash of the listed metadata, and another attempt after a refusal** | Chosen. The gateway compares the hash, and the shard tests the gateway's read as for any amendment. No stored format or log entry changes. |
+
+The next attempt ignores the documents to which the refused ones have moved, and so runs as if the update had preceded the sync. A new command cannot do that, because it cannot tell a moved file from
+an older copy. After a kill it therefore stops at the old document's later wall, and the new ID is visible until someone follows that advice.
+
+Clearing the digest before the delete also erased the record of declared fields. After an update and a kill, the next sync saw no later wall and deleted the document. A sync now marks
+`document_load` instead, as a list that the source's filter still matches. The hash leaves out that mark.
+
+In 30 new seeds of `test_wall_sequences.py`, 167 updates met a move, 41 of them in a sync that was then killed, and none was lost. The earlier code failed 5 of the first 6 seeds.
+
+The hash compares values and not versions, so it misses a wall that is lifted before the move and set again before the delete. An ID that another file takes is not deleted. An update that
+precedes that file's write makes the sync refuse it, or counts as an update of that file.

@@ -91,8 +91,9 @@ Status check_same_file(std::string_view line_metadata, size_t id_count, const St
   };
   if (!find_document_source(*target.metadata).empty()) {
     // A manifest that declares an ID may give it another file.
+    const std::string load_id = find_document_load(line_metadata);
     const bool is_declared =
-        id_count == 1 && get_field_value(written, kLoadField).is_string() && is_kept(kLoadField);
+        id_count == 1 && !load_id.empty() && load_id == find_document_load(*target.metadata);
     return is_kept(kSourceField) || is_declared
                ? Status()
                : make_other_file_error(target.id, "was loaded from another file");

@@ -22,6 +22,12 @@ std::string find_document_digest(std::string_view metadata) {
   return find_string(metadata, kDigestField);
 }
 
+std::string find_document_load(std::string_view metadata) {
+  boost::json::object fields = parse_metadata(metadata);
+  const auto values = view_elements(fields[kLoadField]);
+  return !values.empty() && values.front().is_string() ? std::string(values.front().get_string()) : "";
+}
+
 bool has_file_source(std::string_view metadata) {
   return metadata.find(kSourceField) != std::string_view::npos &&
          find_document_source(metadata).starts_with(kFileSourcePrefix);

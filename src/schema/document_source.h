@@ -10,7 +10,8 @@ namespace driftless {
 inline constexpr std::string_view kSourceField = "document_source";
 // Starts each source that `load` writes.
 inline constexpr std::string_view kFileSourcePrefix = "file-";
-// Identifies the directory or manifest through which the file was loaded.
+// Identifies the directory or manifest through which the file was loaded. Before a sync deletes a
+// document, it makes this a list of that value and a random mark.
 inline constexpr std::string_view kLoadField = "document_load";
 // A digest of what that load gave the document.
 inline constexpr std::string_view kDigestField = "document_digest";
@@ -27,9 +28,14 @@ inline constexpr std::string_view kSourceChangeHeader = "Source-Change";
 // With the value "keep", a file that would lift a later wall keeps the stored values of that wall's fields.
 inline constexpr std::string_view kLaterWallsHeader = "Later-Walls";
 
-// metadata has the form of Passage::metadata. Both return an empty string if it has no such string.
+// In a delete line of a document: the hash that /v1/files/list has returned, which the document must still
+// have. The message of the refusal starts with this name.
+inline constexpr std::string_view kMetadataHashField = "metadata_hash";
+
+// metadata has the form of Passage::metadata. All return an empty string if it has no such string.
 std::string find_document_source(std::string_view metadata);
 std::string find_document_digest(std::string_view metadata);
+std::string find_document_load(std::string_view metadata);  // Without the mark.
 
 // Whether `load` has read the passage from a file.
 bool has_file_source(std::string_view metadata);

@@ -1,11 +1,14 @@
 """A sync loads an edited file behind its later wall, and no backup revives a document outside one."""
 
+import concurrent.futures
 import json
+import signal
+import time
 
 import pytest
-from support.binary import run_driftless
+from support.client import Client
 from support.documents import make_clauses
-from support.http_proxy import run_http_proxy
+from support.proxied_load import run_proxied_load
 
 pytestmark = pytest.mark.xdist_group("later_walls")
 
@@ -192,7 +195,8 @@ def test_export_does_not_store_a_renumbered_file_under_its_old_id(workspace):
 
 
 @pytest.mark.parametrize(
-    ("release", "is_replaced"), [("0.3.0", True), ("0.2.0", True), ("0.1.2", True), ("0.2.0", False)]
+    ("release", "is_replaced"),
+    [("0.3.0", True), ("0.2.0", True), ("0.1.2", True), ("0.2.0", False), ("0.1.2", False)],
 )
 def test_export_of_a_release_adds_no_passage_of_a_renamed_file(workspace, release, is_replaced):
     directory = f"{release}-{is_replaced}"
@@ -207,10 +211,24 @@ def test_export_of_a_release_adds_no_passage_of_a_renamed_file(workspace, releas
     assert_export_is_refused(workspace)
 
 
-def test_export_of_another_cluster_adds_no_document_of_a_file(workspace, walled_secret):
+@pytest.mark.parametrize(
+    "release",
+    [
+        "0.3.0",
+        pytest.param(
+            "0.1.2",
+            marks=pytest.mark.xfail(
+                strict=True, reason="the line looks like a new passage", raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_export_of_another_cluster_adds_no_document_of_a_file(workspace, walled_secret, release):
     """A restored cluster does not remember what a sync has deleted before its backup."""
-    metadata = export_lines(workspace)[0]["metadata"] | {"document": "room/old_name.txt"}
-    line = {"id": "room/old_name.txt#0", "text": "The terms of the merger.", "metadata": metadata}
+    metadata = export_lines(workspace, *OMITTED_FIELDS[release])[0]["metadata"] | {
+        "document": f"room/{release}.txt"
+    }
+    line = {"id": f"room/{release}.txt#0", "text": "The terms of the merger.", "metadata": metadata}
     workspace.write_file("export.jsonl", json.dumps(line))
     assert_export_is_refused(workspace)
 
@@ -251,40 +269,156 @@ def test_sync_rewrites_a_document_that_an_export_has_mixed(workspace, client):
     assert "1 documents unchanged" in workspace.load_files("mixed", "--sync", client=client).stdout
 
 
-@pytest.mark.parametrize(
-    "request_path",
-    [
-        "/v1/documents",
-        pytest.param(
-            "/v1/update",
-            marks=pytest.mark.xfail(strict=True, reason="the delete has no condition", raises=AssertionError),
-        ),
-    ],
-)
-def test_sync_deletes_no_document_that_gets_a_wall_meanwhile(workspace, request_path):
-    """The update precedes the sync's first request to request_path."""
+def test_line_without_a_document_field_loads_after_a_delete(workspace, walled_secret):
+    for state in ("draft", "final"):
+        line = {"id": "memo#0", "text": "A memo.", "metadata": {"state": state}}
+        workspace.write_file("memo.jsonl", json.dumps(line))
+        workspace.run_command("load", "memo.jsonl")
+        workspace.admin.load_passages([{"id": "memo#0", "delete": True}])
+
+
+def test_export_without_files_undoes_a_delete_beside_a_wall(workspace, walled_secret):
+    workspace.write_document("notice", "The lease ends.", access="open")
+    passages = export_lines(workspace)
+    (notice,) = [passage for passage in passages if passage["id"] == "notice#0"]
+    workspace.write_file("export.jsonl", json.dumps(notice))
+    workspace.run_command("delete", "--filter=document=notice")
+    workspace.run_command("load", "export.jsonl")
+    workspace.run_command("update", "--filter=document=notice", "--set=access=restricted")
+    workspace.run_command("delete", "--filter=document=notice")
+    assert_export_is_refused(workspace)
+    workspace.run_command("load", "export.jsonl", "--allow-wall-removal")
+    assert read_text(workspace, "notice") == "The lease ends."
+
+
+def run_proxied_sync(workspace, before_request, source=("room", "--metadata=access=open")):
+    return run_proxied_load(workspace, ["load", "--documents", *source, "--sync"], before_request)
+
+
+def update_secret(workspace, **fields):
+    """Return whether the old ID has still existed."""
+    update = {"filter": {"document": SECRET_ID}, "set": fields}
+    return workspace.admin.send_request("POST", "/v1/update", update).expect_json()["updated_count"] != 0
+
+
+def prepare_move(workspace, **updated_fields):
+    """Store only SECRET_ID, and rename its file."""
+    workspace.admin.load_passages(
+        [{"id": each["id"], "delete": True} for each in workspace.admin.list_passages()]
+    )
+    (workspace.directory / "room/renamed.txt").unlink(missing_ok=True)
     workspace.write_file(SECRET_ID, "The terms of the merger.")
     workspace.load_files("room", access="open")
-    workspace.create_key("read", access="restricted")
+    if updated_fields:
+        update_secret(workspace, **updated_fields)
     (workspace.directory / SECRET_ID).rename(workspace.directory / "room/renamed.txt")
-    updates = []
 
-    def select_url(path):
-        if path == request_path and not updates:
-            arguments = (f"--filter=document={SECRET_ID}", "--set=access=restricted")
-            updates.append(workspace.run_command("update", *arguments))
-        return workspace.cluster.urls[0]
 
-    with run_http_proxy(select_url) as url:
-        arguments = (
-            "--documents",
-            "room",
-            "--sync",
-            "--metadata=access=open",
-            "--api-key",
-            workspace.admin_secret,
-        )
-        result = run_driftless("load", *arguments, "--url", url, cwd=workspace.directory, check=False)
-    assert len(updates) == 1 and result.returncode == 1 and SECRET_ID in result.stderr
-    assert workspace.list_documents()[SECRET_ID] == {"access": "restricted"}
-    assert SECRET_ID in workspace.expect_refusal("room", "--sync", access="open")
+def sync_with_update(workspace, update_index, kill_index=None):
+    """Hide SECRET_ID before one request, and kill the sync before another. Return the result and the paths."""
+    paths = []
+
+    def before_request(index, path):
+        paths.append(path)
+        if index == update_index:
+            assert update_secret(workspace, access="restricted")
+        return index != kill_index
+
+    return run_proxied_sync(workspace, before_request), paths
+
+
+@pytest.mark.parametrize("earlier_fields", [{}, {"access": "internal"}], ids=["open", "later_wall"])
+def test_sync_moves_a_wall_that_the_old_id_gets_meanwhile(workspace, earlier_fields):
+    prepare_move(workspace, **earlier_fields)
+    secret = workspace.create_key("read", access="restricted")
+    _, paths = sync_with_update(workspace, None)
+    assert "/v1/update" in paths and paths[-1] == "/v1/documents"
+    for update_index in range(len(paths)):
+        prepare_move(workspace, **earlier_fields)
+        result, _ = sync_with_update(workspace, update_index)
+        assert result.returncode == 0, (update_index, result.stderr)
+        assert workspace.list_documents() == {"room/renamed.txt": {"access": "restricted"}}
+        assert workspace.count_passages(secret) == 0
+    assert "1 documents unchanged" in workspace.load_files("room", "--sync", access="open").stdout
+
+
+def test_interrupted_sync_loses_no_wall_that_the_old_id_gets_meanwhile(workspace):
+    prepare_move(workspace)
+    workspace.create_key("read", access="restricted")
+    delete_index = len(sync_with_update(workspace, None)[1]) - 1
+    prepare_move(workspace)
+    request_count = len(sync_with_update(workspace, delete_index)[1])
+    for kill_index in range(delete_index, request_count):
+        prepare_move(workspace)
+        assert sync_with_update(workspace, delete_index, kill_index)[0].returncode == -signal.SIGKILL
+        assert SECRET_ID in workspace.expect_refusal("room", "--sync", access="open")
+        documents = workspace.list_documents()
+        assert documents[SECRET_ID] == {"access": "restricted"} and "room/renamed.txt" in documents
+
+
+@pytest.mark.parametrize("change", ["edit", "wall_on_id"])
+def test_sync_keeps_a_document_whose_new_wall_cannot_move(workspace, change):
+    prepare_move(workspace)
+    workspace.create_key("read", access="restricted")
+    if change == "edit":
+        workspace.write_file("room/renamed.txt", "The final terms of the merger.")
+
+    def before_request(_, path):
+        if path == "/v1/update" and change == "edit":
+            update_secret(workspace, access="restricted")
+        elif path == "/v1/update":
+            workspace.create_key("read", document=SECRET_ID)
+
+    result = run_proxied_sync(workspace, before_request)
+    assert result.returncode == 1 and f"the file of {SECRET_ID}" in result.stderr
+    assert SECRET_ID in workspace.list_documents()
+
+
+def test_sync_ends_although_the_old_id_keeps_changing(workspace):
+    prepare_move(workspace)
+    result = run_proxied_sync(
+        workspace, lambda index, path: path != "/v1/update" or update_secret(workspace, review=index)
+    )
+    assert result.returncode == 1 and result.stderr.count("metadata_hash is outdated") == 3
+    assert sorted(workspace.list_documents()) == ["room/renamed.txt", SECRET_ID]
+
+
+def test_declared_id_gets_another_file_after_an_interrupted_delete(workspace):
+    for name in ("a", "b", "c"):
+        workspace.write_file(f"{name}.txt", f"Contract {name}.")
+    workspace.write_file("list.csv", "path,id\na.txt,A\nb.txt,B")
+    workspace.load_files("--manifest=list.csv")
+    workspace.write_file("list.csv", "path,id\na.txt,A")
+    result = run_proxied_sync(workspace, lambda _, path: path != "/v1/documents", ["--manifest=list.csv"])
+    assert result.returncode == -signal.SIGKILL
+    workspace.write_file("list.csv", "path,id\na.txt,A\nc.txt,B")
+    workspace.load_files("--manifest=list.csv", "--sync")
+    assert read_text(workspace, "B") == "Contract c."
+
+
+def test_delete_line_tests_the_listed_metadata_hash(workspace):
+    workspace.write_document("lease", "Rent is due monthly.", document_load="leases")
+    request = {"load": "leases", "later_walls": "check"}
+    (file,) = workspace.admin.send_request("POST", "/v1/files/list", request).expect_json()["files"]
+    hashes = [7, "", file["metadata_hash"], "of an absent document"]
+    lines = [{"id": "lease", "delete": True, "metadata_hash": each} for each in hashes]
+    reply = workspace.admin.send_request("POST", "/v1/documents", lines).expect_json()
+    assert [(error["line"], error["status"]) for error in reply["errors"]] == [(1, 400), (2, 409)]
+    assert workspace.list_documents() == {}
+
+
+def test_concurrent_update_and_conditional_delete_do_not_both_succeed(workspace):
+    request = {"load": "secrets", "later_walls": "check"}
+    updater = Client(
+        workspace.cluster.urls[-1], headers={"Authorization": f"Bearer {workspace.admin_secret}"}
+    )
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        for index in range(60):
+            workspace.write_document(SECRET_ID, "The terms.", document_load="secrets", access="open")
+            (file,) = workspace.admin.send_request("POST", "/v1/files/list", request).expect_json()["files"]
+            update = {"filter": {"document": SECRET_ID}, "set": {"access": "restricted"}, "confirm": True}
+            task = executor.submit(updater.send_request, "POST", "/v1/update", update)
+            time.sleep(index % 6 / 2000)
+            line = {"id": SECRET_ID, "delete": True, "metadata_hash": file["metadata_hash"]}
+            workspace.admin.send_request("POST", "/v1/documents", [line])
+            assert task.result().expect_json()["updated_count"] == workspace.admin.count_passages()

@@ -9,6 +9,7 @@ import contextlib
 import os
 import random
 import re
+import signal
 import subprocess
 import time
 from dataclasses import dataclass
@@ -17,6 +18,7 @@ from email.message import EmailMessage
 import pytest
 from support.client import Client
 from support.cluster import list_replicas
+from support.proxied_load import run_proxied_load
 from support.waiting import wait_until
 
 pytestmark = pytest.mark.xdist_group("wall_sequences")
@@ -291,6 +293,43 @@ class Sequence:
         )
         wait_until(self.are_replicas_verified, "every replica is verified")
 
+    def move_with_update(self):
+        """Rename a file, and hide its old IDs before a random request of the sync, which may then be killed."""
+        if self.sync_files() != 0:
+            return None
+        contracts = self.copy_contracts()
+        old_path = self.rename_file()
+        if not old_path:
+            return None
+        self.create_reader()
+        number = contracts[old_path].number
+        ids = sorted({each[0] for each in self.list_stored_versions() if each[1] == number})
+        update_index = self.random.randrange(14)
+        kill_index = update_index + self.random.choice([self.random.randrange(16), 1000, 1000])
+        updated_counts = []
+
+        def before_request(index, _):
+            if index == update_index:
+                update = {"filter": {"document": ids}, "set": {"access": "restricted"}, "confirm": True}
+                reply = self.workspace.admin.send_request("POST", "/v1/update", update).expect_json()
+                updated_counts.append(reply["updated_count"])
+            return index < kill_index
+
+        result = run_proxied_load(self.workspace, self.prepare_load("--sync"), before_request)
+        self.history.append(f"  {update_index} {kill_index} {updated_counts} {result.stderr[:400]}")
+        assert result.returncode in (0, -signal.SIGKILL)
+        assert any(each[1] == number for each in self.list_stored_versions())
+        if not any(updated_counts):
+            return None
+        if result.returncode != 0 and self.run_command(self.prepare_load("--sync")) != 0:
+            # The old IDs have kept the wall. Follow the advice of the refusal.
+            documents = self.workspace.list_documents()
+            assert all(documents[each]["access"] == "restricted" for each in ids)
+            stored_ids = sorted({each[0] for each in self.list_stored_versions() if each[1] == number})
+            self.hide_by_update((number, stored_ids))
+        self.walled_numbers.add(number)
+        return result.returncode
+
     def are_replicas_verified(self):
         replicas = list_replicas(self.workspace.admin.get_cluster_state())
         return replicas and all(replica["state"] == "verified" for replica in replicas)
@@ -358,3 +397,9 @@ def test_sequence_exposes_no_walled_contract(workspace, seed):
 def test_sequence_with_faults_exposes_no_walled_contract(workspace, seed):
     sequence = Sequence(workspace, seed, f"faults{seed}")
     sequence.run_steps({sequence.sync_with_faults: 4})
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_sequence_with_updates_during_moves_exposes_no_walled_contract(workspace, seed):
+    sequence = Sequence(workspace, seed, f"races{seed}")
+    sequence.run_steps({sequence.move_with_update: 25, sequence.add_file: 6, sequence.hide_by_id: 0})

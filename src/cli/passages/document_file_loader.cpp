@@ -68,7 +68,8 @@ bool has_existing_file(const StoredFile& document, const std::string& source_pat
 
 }  // namespace
 
-Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
+Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync,
+                                      const DocumentDigests& repeated_moves) {
   if (!is_sync && may_remove_walls_) {
     return {};
   }
@@ -84,8 +85,14 @@ Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
     Result<LoadedDocuments> documents =
         load_id.empty() ? LoadedDocuments() : list_loaded_documents(client_, load_id, later_walls);
     DRIFTLESS_RETURN_IF_ERROR(documents);
+    for (const auto& [id, bytes_digest] : repeated_moves) {
+      if (const auto found = documents->digests.find(id);
+          found != documents->digests.end() && get_bytes_digest(found->second) == bytes_digest) {
+        documents->digests.erase(found);
+      }
+    }
     for (const StoredFile& document : documents->later_wall_documents) {
-      if (!may_remove_walls_) {
+      if (!may_remove_walls_ && documents->digests.contains(document.id)) {
         if (!document.has_wall_on_id) {
           later_wall_ids_.insert(document.id);
         }
@@ -98,7 +105,7 @@ Status DocumentFileLoader::begin_load(const InputFiles& inputs, bool is_sync) {
     if (is_sync) {
       origins_.add_documents(documents->digests);
       for (const auto& [id, digest] : documents->digests) {
-        absent_ids_.insert(id);
+        absent_documents_[id] = {first_file->load_id, std::move(documents->metadata_hashes[id])};
       }
       documents_by_load_id_[load_id] = std::move(documents->digests);
     }
@@ -239,7 +246,7 @@ Status DocumentFileLoader::load_files(std::span<const InputFile> files) {
   std::vector<DeferredFile> deferred_files;
   // No lookup finds the document of a broken link, but its ID is among these.
   const auto has_absent_id = [&](const std::vector<std::string>& ids) {
-    return std::ranges::any_of(ids, [&](const std::string& id) { return absent_ids_.contains(id); });
+    return std::ranges::any_of(ids, [&](const std::string& id) { return absent_documents_.contains(id); });
   };
   DRIFTLESS_RETURN_IF_ERROR(read_files(
       changed_files_ ? *changed_files_ : files, [&](FileTask& task) { task.possible_origins = &origins_; },
@@ -340,6 +347,9 @@ Status DocumentFileLoader::move_documents(std::span<DeferredFile> deferred_files
       [&](const InputFile& file, FileLines result) {
         DeferredFile& move = *moves[&file - files.data()];
         move.has_error = !result.errors.empty();
+        for (const std::string& id : result.kept_ids) {
+          moves_[id] = get_bytes_digest(move.content_digest);
+        }
         move.line_names = send_lines(std::move(result));
       }));
   std::ignore = sender_.finish();  // The sender keeps its error.
@@ -375,37 +385,25 @@ std::vector<std::string_view> DocumentFileLoader::send_lines(FileLines result) {
 
 void DocumentFileLoader::keep_documents(const std::vector<std::string>& ids, bool keeps_descendants) {
   for (const std::string& id : ids) {
-    absent_ids_.erase(id);
+    absent_documents_.erase(id);
     if (keeps_descendants) {
-      absent_ids_.erase(absent_ids_.lower_bound(id + '/'), absent_ids_.lower_bound(id + char{'/' + 1}));
+      absent_documents_.erase(absent_documents_.lower_bound(id + '/'),
+                              absent_documents_.lower_bound(id + char{'/' + 1}));
     }
   }
 }
 
-Status DocumentFileLoader::check_absent_documents() const {
-  for (const auto& [load_id, digests] : documents_by_load_id_) {
-    if (may_remove_walls_ || absent_ids_.empty() || load_id.empty()) {
-      continue;
-    }
-    const Result<LoadedDocuments> documents = list_loaded_documents(client_, load_id, LaterWalls::kOnly);
-    DRIFTLESS_RETURN_IF_ERROR(documents);
-    for (const StoredFile& document : documents->later_wall_documents) {
-      if (absent_ids_.contains(document.id) &&
-          (document.has_wall_on_id || !later_wall_ids_.contains(document.id))) {
-        return make_error(
-            ErrorCode::kConflict,
-            "nothing was deleted, because {} was put behind a wall during the sync, and its file is "
-            "gone: if the file has a new ID, put that behind the wall too, and then run delete "
-            "--filter document=ID",
-            document.id);
-      }
+DocumentDigests DocumentFileLoader::list_moves(std::span<const std::string> origin_ids) const {
+  std::set<std::string_view> bytes_digests;
+  for (const std::string& id : origin_ids) {
+    const DocumentDigests& digests = documents_by_load_id_.at(std::string(absent_documents_.at(id).load_id));
+    if (const auto found = digests.find(id); found != digests.end()) {
+      bytes_digests.insert(get_bytes_digest(found->second));
     }
   }
-  return {};
-}
-
-std::vector<std::string> DocumentFileLoader::list_absent_ids() const {
-  return {absent_ids_.begin(), absent_ids_.end()};
+  DocumentDigests moves = moves_;
+  std::erase_if(moves, [&](const auto& move) { return !bytes_digests.contains(move.second); });
+  return moves;
 }
 
 }  // namespace driftless

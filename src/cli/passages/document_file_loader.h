@@ -11,6 +11,13 @@
 
 namespace driftless {
 
+// A document of the sync's loads that belongs to none of its files.
+struct AbsentDocument {
+  std::string_view load_id;
+  std::string metadata_hash;  // From before the sync's first write. Empty if it may remove walls.
+};
+using AbsentDocuments = std::map<std::string, AbsentDocument>;  // By ID.
+
 // The arguments of all methods must outlive it. Not thread-safe.
 class DocumentFileLoader {
  public:
@@ -23,17 +30,19 @@ class DocumentFileLoader {
         may_remove_walls_(may_remove_walls) {}
 
   // Call it before load_files, and in a sync call that once. Fails if the load may not write anything.
-  [[nodiscard]] Status begin_load(const InputFiles& inputs, bool is_sync);
+  // A sync ignores the documents of repeated_moves, a result of list_moves(), and so moves their files again.
+  [[nodiscard]] Status begin_load(const InputFiles& inputs, bool is_sync,
+                                  const DocumentDigests& repeated_moves);
 
   // Sends the lines of files in their order, but in a sync those of moved and walled files last. An error
   // means that some of the files were not read.
   [[nodiscard]] Status load_files(std::span<const InputFile> files);
 
   uint64_t get_unchanged_count() const { return unchanged_count_; }
-  // Returns the documents of the sync's loads that belong to none of its files. All must have been loaded.
-  std::vector<std::string> list_absent_ids() const;
-  // Fails if one of those has got a later wall since begin_load, which its renamed file would lack.
-  [[nodiscard]] Status check_absent_documents() const;
+  // All files must have been loaded.
+  const AbsentDocuments& get_absent_documents() const { return absent_documents_; }
+  // Returns the new IDs, with their bytes digests, of the files that have moved from these absent documents.
+  DocumentDigests list_moves(std::span<const std::string> origin_ids) const;
   // Returns the path of a new file whose bytes cannot be read, or an empty string. Any absent document may
   // have moved there.
   const std::string& get_unidentified_path() const { return unidentified_path_; }
@@ -71,7 +80,8 @@ class DocumentFileLoader {
   const std::string_view date_order_;
   const bool may_remove_walls_;
   std::map<std::string, DocumentDigests> documents_by_load_id_;  // Empty without a sync.
-  std::set<std::string> absent_ids_;
+  AbsentDocuments absent_documents_;
+  DocumentDigests moves_;  // The bytes digest of each moved file, by each ID that its documents may have.
   std::set<std::string> later_wall_ids_;  // Without those that a wall hides by their ID.
   std::string unidentified_path_;
   FileOrigins origins_;

@@ -2,6 +2,8 @@
 
 #include "access/wall_fields.h"
 #include "cli/passages/document_file_loader.h"
+#include "cli/standard_streams.h"
+#include "common/hash.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "ingest/document_file.h"
@@ -68,8 +70,8 @@ class FileLoader {
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
                 options.concurrency, std::bind_front(&LoadReport::report_rejection, &report_)) {}
 
-  Status load_all_files() {
-    DRIFTLESS_RETURN_IF_ERROR(document_files_.begin_load(inputs_, options_.is_sync));
+  Status load_all_files(const DocumentDigests& repeated_moves) {
+    DRIFTLESS_RETURN_IF_ERROR(document_files_.begin_load(inputs_, options_.is_sync, repeated_moves));
     for (std::span<const InputFile> files = inputs_.files; !files.empty();) {
       const size_t document_file_count =
           std::ranges::find(files, true, &InputFile::is_json_lines) - files.begin();
@@ -86,6 +88,10 @@ class FileLoader {
     const Status delete_status = delete_absent_documents();
     return status ? delete_status : status;
   }
+
+  // Whether the sync could not delete a document, because that has changed since the sync began.
+  bool has_outdated_delete() const { return !changed_ids_.empty(); }
+  DocumentDigests list_outdated_moves() const { return document_files_.list_moves(changed_ids_); }
 
  private:
   // group is one JSON Lines file, or consecutive document files.
@@ -135,44 +141,60 @@ class FileLoader {
 
   // A restore of missing passages withholds those that were deleted with other metadata than its backup has.
   // Otherwise it would revive the old ID of a renamed file, beside the new one and outside its later walls.
-  Status clear_digests(std::span<const std::string> ids) {
+  // The digest stays, because it shows a later wall to the next sync if this one does not delete the
+  // document.
+  Status mark_documents(const AbsentDocuments& documents) {
     constexpr size_t kIdsPerUpdate = 500;
-    for (std::span remaining_ids = ids; !remaining_ids.empty();) {
-      const std::span group = remaining_ids.first(std::min(remaining_ids.size(), kIdsPerUpdate));
+    constexpr size_t kMarkBytes = 4;
+    const std::string mark = "deleting-" + encode_hex(generate_random_bytes(kMarkBytes));
+    for (auto entry = documents.begin(); entry != documents.end();) {
+      const std::string_view load_id = entry->second.load_id;
+      boost::json::array ids;
+      for (; entry != documents.end() && entry->second.load_id == load_id && ids.size() < kIdsPerUpdate;
+           ++entry) {
+        ids.emplace_back(entry->first);
+      }
       const boost::json::object update{
-          {"filter", boost::json::object{{kDocumentField, boost::json::array(group.begin(), group.end())}}},
-          {"set", boost::json::object{{kDigestField, nullptr}}},
+          {"filter", boost::json::object{{kDocumentField, std::move(ids)}}},
+          {"set", boost::json::object{{kLoadField, boost::json::array{load_id, mark}}}},
           {"confirm", true}};
       DRIFTLESS_RETURN_IF_ERROR(send_write(client_, {"POST", "/v1/update", format_json(update)}).body);
-      remaining_ids = remaining_ids.subspan(group.size());
     }
     return {};
   }
 
   Status delete_absent_documents() {
-    std::vector<std::string> ids = document_files_.list_absent_ids();
-    if (const std::string& path = document_files_.get_unidentified_path(); !path.empty() && !ids.empty()) {
+    AbsentDocuments documents = document_files_.get_absent_documents();
+    if (const std::string& path = document_files_.get_unidentified_path();
+        !path.empty() && !documents.empty()) {
       report_.print_message(
           fmt::format("{} documents were not deleted, because one may have moved to {}: make that file "
                       "readable, or remove it from the source",
-                      ids.size(), path));
-      ids.clear();
+                      documents.size(), path));
+      documents.clear();
     }
-    DRIFTLESS_RETURN_IF_ERROR(document_files_.check_absent_documents());
-    DRIFTLESS_RETURN_IF_ERROR(clear_digests(ids));
+    DRIFTLESS_RETURN_IF_ERROR(mark_documents(documents));
     BulkSender sender(client_, "/v1/documents", make_request_headers(options_), options_.concurrency,
-                      std::bind_front(&LoadReport::report_rejection, &report_));
-    for (const std::string& id : ids) {
-      std::ignore =
-          sender.add_line({&id, 1}, format_json(boost::json::object{{"id", id}, {"delete", true}}), {id});
+                      [this](const BulkSender::LineLocation& location, std::string_view message) {
+                        report_.report_rejection(location, message);
+                        if (message.starts_with(kMetadataHashField)) {
+                          changed_ids_.emplace_back(location.source);
+                        }
+                      });
+    for (const auto& [id, document] : documents) {
+      boost::json::object line{{"id", id}, {"delete", true}};
+      if (!options_.may_remove_walls) {
+        line[kMetadataHashField] = document.metadata_hash;
+      }
+      std::ignore = sender.add_line({&id, 1}, format_json(line), {id});
     }
     const Status status = sender.finish();
     fmt::print("{} documents unchanged, {} deleted\n", document_files_.get_unchanged_count(),
                sender.get_acknowledged_count());
     DRIFTLESS_RETURN_IF_ERROR(status);
-    if (sender.get_acknowledged_count() != ids.size()) {
+    if (sender.get_acknowledged_count() != documents.size()) {
       return make_error(ErrorCode::kInvalidArgument, "{} of {} deletes were rejected",
-                        ids.size() - sender.get_acknowledged_count(), ids.size());
+                        documents.size() - sender.get_acknowledged_count(), documents.size());
     }
     return {};
   }
@@ -186,6 +208,7 @@ class FileLoader {
   BulkSender sender_;
   DocumentFileLoader document_files_{client_, sender_, report_, options_.date_order,
                                      options_.may_remove_walls};
+  std::vector<std::string> changed_ids_;  // Of the documents whose deletes were outdated.
   bool has_failed_lookup_ = false;
   uint64_t invalid_count_ = 0;  // The rejected lines that were not sent.
 };
@@ -200,7 +223,21 @@ Status load_input_files(GatewayClient& client, const FileLoadOptions& options, c
   if (probe->status >= 300 && probe->status != 429 && probe->status < 500) {
     return tl::unexpected(parse_error_response(*probe));
   }
-  return FileLoader(client, options, inputs).load_all_files();
+  constexpr int kMaxAttemptCount = 3;
+  DocumentDigests repeated_moves;
+  for (int attempt_count = 1;; ++attempt_count) {
+    FileLoader loader(client, options, inputs);
+    Status status = loader.load_all_files(repeated_moves);
+    if (!loader.has_outdated_delete()) {
+      return status;
+    }
+    print_diagnostic("if such a document's file has a new ID, that may lack the change: the sync {}\n",
+                     attempt_count == kMaxAttemptCount ? "does not start again" : "starts again");
+    if (attempt_count == kMaxAttemptCount) {
+      return status;
+    }
+    repeated_moves = loader.list_outdated_moves();
+  }
 }
 
 Status load_files(GatewayClient& client, const FileLoadOptions& options) {

@@ -3,6 +3,7 @@
 #include "cli/client/client_options.h"
 #include "common/json.h"
 #include "common/text.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {
@@ -87,6 +88,13 @@ Result<LoadedDocuments> list_loaded_documents(GatewayClient& client, const std::
     for (const json::value& element : reply->at("files").as_array()) {
       StoredFile file = parse_stored_file(element);
       documents.digests.emplace(file.id, file.digest);
+      if (later_walls == LaterWalls::kCheck) {
+        if (!element.as_object().contains(kMetadataHashField)) {
+          return make_error(ErrorCode::kConflict, "the gateway lists no {}: upgrade it to this release",
+                            kMetadataHashField);
+        }
+        documents.metadata_hashes.emplace(file.id, get_string(element, kMetadataHashField));
+      }
       if (file.has_later_wall) {
         documents.later_wall_documents.push_back(std::move(file));
       }

@@ -43,6 +43,7 @@ enum class LaterWalls { kIgnore, kCheck, kOnly };
 
 struct LoadedDocuments {
   DocumentDigests digests;
+  std::map<std::string, std::string> metadata_hashes;  // By ID. Only with LaterWalls::kCheck.
   std::vector<StoredFile> later_wall_documents;
 };
 

@@ -53,7 +53,8 @@ Result<FileQueries> parse_file_queries(std::string_view text) {
 }
 
 // Records the returned IDs in the audit log. A null element stands for no document.
-Result<json::array> format_files(const ApiRequest& request, std::span<const LoadedFile* const> files) {
+Result<json::array> format_files(const ApiRequest& request, std::span<const LoadedFile* const> files,
+                                 bool adds_metadata_hash = false) {
   ChangeAudit audit(request, "documents");
   json::array elements;
   for (const LoadedFile* file : files) {
@@ -67,6 +68,9 @@ Result<json::array> format_files(const ApiRequest& request, std::span<const Load
           json::object{{"id", file->id},
                        {"digest", file->digest.empty() ? json::value() : json::value(file->digest)},
                        {"has_source", !file->source.empty()}});
+      if (adds_metadata_hash) {
+        elements.back().as_object()[kMetadataHashField] = file->metadata_hash;
+      }
       if (file->has_wall_on_id) {
         elements.back().as_object()["has_wall_on_id"] = true;
       }
@@ -232,7 +236,7 @@ Task<Result<std::string>> serve_file_list(const GatewayContext& context, const A
       }
     }
     const std::optional<LoadCursor>& next = page->next_cursor;
-    return format_files(request, listed_files).map([&](json::array elements) {
+    return format_files(request, listed_files, list->checks_later_walls).map([&](json::array elements) {
       return format_json(
           json::object{{"files", std::move(elements)},
                        {"next_cursor", next ? json::value(fmt::format("{}:{}", next->bucket, next->after_id))

@@ -11,6 +11,7 @@
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_limits.h"
+#include "gateway/documents/metadata_hash.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
 
@@ -178,7 +179,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
                            std::bind_front(&WallGuard::may_change_passage, rules_.wall_guard))) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
   }
-  if (line.texts.empty() && !rules_.is_caller_restricted()) {
+  if (line.texts.empty() && !line.expected_metadata_hash && !rules_.is_caller_restricted()) {
     return std::string();
   }
   if (!line.texts.empty() && !document.metadata.empty() &&
@@ -191,6 +192,14 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
         ErrorCode::kConflict,
         "the stored passages of the document have too many different metadata to compare: delete "
         "them with the filter document=ID first");
+  }
+  if (line.expected_metadata_hash && !document.metadata.empty() &&
+      *line.expected_metadata_hash != compute_metadata_hash(document.metadata, rules_.wall_guard)) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} is outdated: the document was not deleted, because its metadata or a wall on its ID "
+        "has changed since it was listed",
+        kMetadataHashField);
   }
   if (line.texts.empty()) {
     return std::string();
@@ -296,7 +305,8 @@ proto::DocumentMutation& DocumentDecider::prepare_mutation(const DocumentLine& l
     mutations_.emplace_back().set_id(id);
   }
   proto::DocumentMutation& mutation = mutations_[*document.mutation_index];
-  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 && !rules_.is_caller_restricted();
+  const bool is_plain_delete = line.texts.empty() && line.ids.size() == 1 && !line.expected_metadata_hash &&
+                               !rules_.is_caller_restricted();
   if (!document.is_changed && !is_plain_delete && !rules_.is_cancellation) {
     mutation.set_expected_metadata_digest(document.stored.metadata_digest());
     if (compares_text(line, id)) {

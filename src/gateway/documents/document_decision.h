@@ -23,10 +23,11 @@ class WallGuard;
 struct DocumentLine {
   uint32_t line_index = 0;  // Under its request ID.
   bool has_id_list = false;
-  std::vector<std::string> ids;           // See find_target_index().
-  std::optional<size_t> chosen_id_index;  // Replaces find_target_index().
-  std::string metadata;                   // As the line gives it.
-  std::vector<std::string> texts;         // Of the passages, as stored. Empty for a delete.
+  std::vector<std::string> ids;                       // See find_target_index().
+  std::optional<size_t> chosen_id_index;              // Replaces find_target_index().
+  std::string metadata;                               // As the line gives it.
+  std::vector<std::string> texts;                     // Of the passages, as stored. Empty for a delete.
+  std::optional<std::string> expected_metadata_hash;  // Only for a delete. See kMetadataHashField.
 };
 
 // Each passage is indexed with its document's metadata. So that a small request cannot exhaust a node, the

@@ -4,6 +4,7 @@
 #include "common/passages/document_id.h"
 #include "gateway/write/request_identity.h"
 #include "ingest/splitting/document_splitter.h"
+#include "schema/document_source.h"
 
 namespace driftless {
 namespace {
@@ -70,7 +71,17 @@ Result<DocumentLine> parse_document_line(std::string_view text, uint32_t line_in
   if (!line.has_id_list) {
     line.ids.push_back(std::move(parsed->passage.id));
   }
-  if (!parsed->is_delete && line.texts.empty()) {
+  if (parsed->is_delete) {
+    const Result<boost::json::value> fields = parse_json(text);
+    DRIFTLESS_RETURN_IF_ERROR(fields);
+    if (const boost::json::value* hash = fields->as_object().if_contains(kMetadataHashField)) {
+      if (!hash->is_string()) {
+        return make_error(ErrorCode::kInvalidArgument, "{} must be a string, got {}", kMetadataHashField,
+                          abbreviate_json(*hash));
+      }
+      line.expected_metadata_hash = std::string(hash->get_string());
+    }
+  } else if (line.texts.empty()) {
     line.texts = split_document_for_storage(parsed->passage.text);
     if (line.texts.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "text must not be blank");

@@ -7,32 +7,17 @@
 
 #include "access/declared_fields.h"
 #include "access/wall_guard.h"
-#include "common/json.h"
-#include "common/passages/document_id.h"
 #include "gateway/api/router.h"
 #include "gateway/documents/document_states.h"
+#include "gateway/documents/metadata_hash.h"
 #include "gateway/selection/shard_selection.h"
 #include "rpc/message.h"
 #include "schema/document_source.h"
-#include "schema/passage.h"
 
 namespace driftless {
 namespace {
 
 constexpr uint32_t kDocumentsPerPage = 10'000;
-
-// A renamed file gets another source too.
-bool has_wall_on_id(WallGuard& guard, std::string_view metadata) {
-  static const std::string source_name = fold_field_name(kSourceField);
-  if (const WallFields& fields = guard.get_wall_fields();
-      fields && !fields->contains(std::string(kDocumentField)) && !fields->contains(source_name)) {
-    return false;
-  }
-  boost::json::object other_fields = parse_metadata(metadata);
-  other_fields.erase(kDocumentField);
-  other_fields.erase(kSourceField);
-  return !guard.check_replacement(metadata, format_json(other_fields));
-}
 
 void add_file(const std::string& id, const proto::DocumentState& state, const Caller& caller,
               std::vector<LoadedFile>& files) {
@@ -52,6 +37,8 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
       file.digest = file.digest.substr(0, file.digest.rfind('/')) + "/0";
     }
   }
+  file.metadata_hash = compute_metadata_hash(std::vector(state.metadata().begin(), state.metadata().end()),
+                                             caller.wall_guard.get());
   file.has_later_wall =
       caller.wall_guard && !find_declared_fields(file.digest).empty() &&
       (file.has_wall_on_id || std::ranges::any_of(state.metadata(), [&](const std::string& metadata) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "replication/write_condition.h"
 #include "schema/document_source.h"
@@ -55,14 +56,23 @@ Result<bool> may_store_other_file_version(const Tables& tables, ShardId shard, c
                                           std::string_view document_metadata,
                                           std::optional<bool> has_stored_text) {
   const std::optional<PassageLocation> location = parse_passage_id(put.id());
-  if (!location || (!has_file_source(put.metadata()) && !has_file_source(document_metadata))) {
+  if (!location) {
     return false;
   }
+  const bool has_file = has_file_source(put.metadata()) || has_file_source(document_metadata);
   if (document_metadata.empty()) {
     // An amendment may have deleted the later passages earlier, so the first one decides for all.
-    return was_deleted_only_with_metadata(tables, shard, format_passage_id({location->document_id, 0}),
-                                          put.metadata())
-        .map(std::logical_not());
+    const std::string first_id = format_passage_id({location->document_id, 0});
+    if (has_file) {
+      return was_deleted_only_with_metadata(tables, shard, first_id, put.metadata()).map(std::logical_not());
+    }
+    // Releases before 0.2.0 recorded no file, so any document may have had one.
+    return was_deleted_with_other_metadata(tables, shard, first_id, put.metadata()).map([&](bool differs) {
+      return differs && has_document_field(location->document_id, put.metadata());
+    });
+  }
+  if (!has_file) {
+    return false;
   }
   const std::string digest = find_document_digest(put.metadata());
   const std::string stored_digest = find_document_digest(document_metadata);

@@ -19,7 +19,7 @@ using SkippedDocuments = absl::flat_hash_map<std::string, Version>;
     const absl::flat_hash_map<uint32_t, std::string>& refusals);
 
 // Whether put may store a version of a file that has since been renamed and put behind a wall. That is any
-// version but the one that its ID has, or had at each of its deletions. A sync clears the digest before it
+// version but the one that its ID has, or had at each of its deletions. A sync marks the metadata before it
 // deletes. document_metadata is empty if the document is absent, and has_stored_text if the passage is.
 [[nodiscard]] Result<bool> may_store_other_file_version(const Tables& tables, ShardId shard,
                                                         const proto::Mutation& put,
