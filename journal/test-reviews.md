@@ -58,6 +58,16 @@ These verdicts cover the other modified lines of `tests` from `1c9cd23f` to `28d
 | The scheduler's bound applies to each window of 500 searches | Stricter than in 0.2.0, which had only the first window |
 | `warm_up_test` has a repair of 2 rows without a warm-up, and of 20 with one | Justified. It states the product's present threshold from both sides. |
 
+## Conditional deletes of a sync
+
+These verdicts cover `e64e7baa`, and come from reading and running its tests.
+
+| Change | Verdict |
+|---|---|
+| Three tests replace `test_sync_deletes_no_document_that_gets_a_wall_meanwhile` | Stricter. The update now precedes each request instead of two, and the walled key must count 0. The old assertions, a failed sync and a kept wall, remain for a killed sync and for a wall that cannot move. |
+| The tests of a killed sync never require that the new ID is hidden, and the random sequence hides it itself | A gap, but no weakening: the old test did not either. `test_next_sync_completes_the_move_of_a_killed_one` is now its expected failure. |
+| Two tests of exports get a case for 0.1.2 | Stricter. The old cases and their assertions stay. |
+
 ## Earlier
 
 | Change | Verdict |

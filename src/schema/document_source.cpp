@@ -28,6 +28,15 @@ std::string find_document_load(std::string_view metadata) {
   return !values.empty() && values.front().is_string() ? std::string(values.front().get_string()) : "";
 }
 
+bool has_delete_mark(std::string_view metadata) {
+  if (metadata.find(kDeleteMarkPrefix) == std::string_view::npos) {
+    return false;
+  }
+  boost::json::object fields = parse_metadata(metadata);
+  const auto values = view_elements(fields[kLoadField]);
+  return values.size() == 2 && values[1].is_string() && values[1].get_string().starts_with(kDeleteMarkPrefix);
+}
+
 bool has_file_source(std::string_view metadata) {
   return metadata.find(kSourceField) != std::string_view::npos &&
          find_document_source(metadata).starts_with(kFileSourcePrefix);

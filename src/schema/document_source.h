@@ -13,6 +13,7 @@ inline constexpr std::string_view kFileSourcePrefix = "file-";
 // Identifies the directory or manifest through which the file was loaded. Before a sync deletes a
 // document, it makes this a list of that value and a random mark.
 inline constexpr std::string_view kLoadField = "document_load";
+inline constexpr std::string_view kDeleteMarkPrefix = "deleting-";
 // A digest of what that load gave the document.
 inline constexpr std::string_view kDigestField = "document_digest";
 // Only an attachment has it: what its ID has after that of the outermost e-mail and a "/".
@@ -36,6 +37,9 @@ inline constexpr std::string_view kMetadataHashField = "metadata_hash";
 std::string find_document_source(std::string_view metadata);
 std::string find_document_digest(std::string_view metadata);
 std::string find_document_load(std::string_view metadata);  // Without the mark.
+
+// Whether kLoadField has the mark of a sync.
+bool has_delete_mark(std::string_view metadata);
 
 // Whether `load` has read the passage from a file.
 bool has_file_source(std::string_view metadata);

@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <filesystem>
 
 #include "cli/commands.h"
 #include "cli/passages/input_files.h"
@@ -16,6 +17,17 @@ struct LoadCommandOptions {
   std::vector<std::string> metadata_expressions;
 };
 
+Result<InputFiles> list_document_inputs(const LoadCommandOptions& options) {
+  Result<InputFiles> inputs = list_input_files(options.load.files, options.inputs);
+  DRIFTLESS_RETURN_IF_ERROR(inputs);
+  const auto json_lines = std::ranges::find(inputs->files, true, &InputFile::is_json_lines);
+  if (json_lines != inputs->files.end() && (options.load.is_sync || !options.inputs.metadata.empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "{} needs --documents, and only files that are {}, got {}",
+                      options.load.is_sync ? "--sync" : "--metadata", kDocumentExtensions, json_lines->path);
+  }
+  return inputs;
+}
+
 Status run_load(GatewayClient& client, LoadCommandOptions options) {
   if (!options.load.has_documents) {
     if (!options.metadata_expressions.empty()) {
@@ -29,14 +41,13 @@ Status run_load(GatewayClient& client, LoadCommandOptions options) {
   options.inputs.metadata = std::move(*metadata);
   options.inputs.is_sync = options.load.is_sync;
   options.inputs.manifest_syntax.ignored_columns = options.load.ignored_fields;
-  const Result<InputFiles> inputs = list_input_files(options.load.files, options.inputs);
-  DRIFTLESS_RETURN_IF_ERROR(inputs);
-  const auto json_lines = std::ranges::find(inputs->files, true, &InputFile::is_json_lines);
-  if (json_lines != inputs->files.end() && (options.load.is_sync || !options.inputs.metadata.empty())) {
-    return make_error(ErrorCode::kInvalidArgument, "{} needs --documents, and only files that are {}, got {}",
-                      options.load.is_sync ? "--sync" : "--metadata", kDocumentExtensions, json_lines->path);
+  // A pipe cannot be read again.
+  std::error_code error;
+  if (std::filesystem::is_fifo(options.inputs.manifest_path, error)) {
+    return load_input_files(client, options.load,
+                            [inputs = list_document_inputs(options)] { return inputs; });
   }
-  return load_input_files(client, options.load, *inputs);
+  return load_input_files(client, options.load, [&] { return list_document_inputs(options); });
 }
 
 void add_manifest_options(CLI::App& command, InputOptions& options) {

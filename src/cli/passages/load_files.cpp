@@ -146,7 +146,7 @@ class FileLoader {
   Status mark_documents(const AbsentDocuments& documents) {
     constexpr size_t kIdsPerUpdate = 500;
     constexpr size_t kMarkBytes = 4;
-    const std::string mark = "deleting-" + encode_hex(generate_random_bytes(kMarkBytes));
+    const std::string mark = std::string(kDeleteMarkPrefix) + encode_hex(generate_random_bytes(kMarkBytes));
     for (auto entry = documents.begin(); entry != documents.end();) {
       const std::string_view load_id = entry->second.load_id;
       boost::json::array ids;
@@ -154,8 +154,9 @@ class FileLoader {
            ++entry) {
         ids.emplace_back(entry->first);
       }
+      // Without kLoadField in the filter, the update would take a document back from another source.
       const boost::json::object update{
-          {"filter", boost::json::object{{kDocumentField, std::move(ids)}}},
+          {"filter", boost::json::object{{kDocumentField, std::move(ids)}, {kLoadField, load_id}}},
           {"set", boost::json::object{{kLoadField, boost::json::array{load_id, mark}}}},
           {"confirm", true}};
       DRIFTLESS_RETURN_IF_ERROR(send_write(client_, {"POST", "/v1/update", format_json(update)}).body);
@@ -215,7 +216,10 @@ class FileLoader {
 
 }  // namespace
 
-Status load_input_files(GatewayClient& client, const FileLoadOptions& options, const InputFiles& inputs) {
+Status load_input_files(GatewayClient& client, const FileLoadOptions& options,
+                        const InputLister& list_inputs) {
+  Result<InputFiles> inputs = list_inputs();
+  DRIFTLESS_RETURN_IF_ERROR(inputs);
   // A wrong URL fails here at once, instead of after the retries of the first bulk request. A proxy answers
   // with a transient status while its gateways restart.
   const Result<HttpResponse> probe = client.send_unchecked({.target = "/healthz"});
@@ -226,7 +230,7 @@ Status load_input_files(GatewayClient& client, const FileLoadOptions& options, c
   constexpr int kMaxAttemptCount = 3;
   DocumentDigests repeated_moves;
   for (int attempt_count = 1;; ++attempt_count) {
-    FileLoader loader(client, options, inputs);
+    FileLoader loader(client, options, *inputs);
     Status status = loader.load_all_files(repeated_moves);
     if (!loader.has_outdated_delete()) {
       return status;
@@ -237,6 +241,9 @@ Status load_input_files(GatewayClient& client, const FileLoadOptions& options, c
       return status;
     }
     repeated_moves = loader.list_outdated_moves();
+    // The next attempt also lists the documents of files that another load has added meanwhile.
+    inputs = list_inputs();
+    DRIFTLESS_RETURN_IF_ERROR(inputs);
   }
 }
 
@@ -245,7 +252,7 @@ Status load_files(GatewayClient& client, const FileLoadOptions& options) {
   for (const std::string& path : options.files) {
     inputs.files.push_back({.path = path, .is_json_lines = true});
   }
-  return load_input_files(client, options, inputs);
+  return load_input_files(client, options, [&] { return inputs; });
 }
 
 }  // namespace driftless

@@ -1,6 +1,7 @@
 // The work of `driftless load`, which `restore` shares.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,7 @@
 namespace driftless {
 
 struct InputFiles;
+using InputLister = std::function<Result<InputFiles>()>;
 
 struct FileLoadOptions {
   std::vector<std::string> files;
@@ -26,8 +28,8 @@ struct FileLoadOptions {
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.
 [[nodiscard]] Status load_files(GatewayClient& client, const FileLoadOptions& options);
-// The same for inputs, instead of the JSON Lines files in options.files.
+// The same for the result of list_inputs instead of options.files. Each attempt of a sync calls it.
 [[nodiscard]] Status load_input_files(GatewayClient& client, const FileLoadOptions& options,
-                                      const InputFiles& inputs);
+                                      const InputLister& list_inputs);
 
 }  // namespace driftless

@@ -17,6 +17,10 @@ Result<bool> may_put_lift_wall(const Tables& tables, ShardId shard, const proto:
   if (restore.may_remove_walls()) {
     return false;
   }
+  // A backup from between a sync's mark and its delete has the deleted metadata.
+  if (has_delete_mark(put.metadata())) {
+    return true;
+  }
   Result<bool> differs = was_deleted_with_other_metadata(tables, shard, put.id(), put.metadata());
   if (!differs || *differs || !restore.has_backup_version()) {
     return differs;
@@ -61,6 +65,9 @@ Result<bool> may_store_other_file_version(const Tables& tables, ShardId shard, c
   }
   const bool has_file = has_file_source(put.metadata()) || has_file_source(document_metadata);
   if (document_metadata.empty()) {
+    if (has_delete_mark(put.metadata())) {
+      return true;
+    }
     // An amendment may have deleted the later passages earlier, so the first one decides for all.
     const std::string first_id = format_passage_id({location->document_id, 0});
     if (has_file) {
