@@ -23,14 +23,14 @@ namespace {
 
 const CellLayoutOptions kSmallLayouts{
     .flush_row_count = 20, .min_warmed_row_count = 100, .partition_tile_count = 20};
+const ShardIndexOptions kSmallIndex{.segment_capacity = 512,
+                                    .max_layout_row_count = 5000,
+                                    .defers_layouts_during_load = false,
+                                    .cells = kSmallLayouts};
 
 struct CellIndex : MirroredIndex {
   explicit CellIndex(CellDistribution distribution = CellDistribution::kClustered, uint32_t axis_count = 24,
-                     const ShardIndexOptions& options = {.segment_capacity = 512,
-                                                         .max_layout_row_count = 5000,
-                                                         .defers_layouts_during_load = false,
-                                                         .cells = kSmallLayouts},
-                     uint32_t cell_count = 7)
+                     const ShardIndexOptions& options = kSmallIndex, uint32_t cell_count = 7)
       : MirroredIndex(options), corpus(distribution, axis_count, 1, cell_count) {
     index.set_scorer(corpus.get_scorer());
   }
@@ -546,7 +546,10 @@ TEST(CellIndexTest, row_checks_notice_a_damaged_signature) {
 }
 
 TEST(CellIndexTest, only_large_merges_are_heavy_work) {
-  CellIndex cells;
+  ShardIndexOptions options = kSmallIndex;
+  // Otherwise the merge depends on the measured write rate.
+  options.cells.min_bulk_rows_per_second = HUGE_VAL;
+  CellIndex cells(CellDistribution::kClustered, 24, options);
   cells.load_rows(1000);
   for (int row = 0; row < 3500; ++row) {
     cells.put_random_row("new-" + std::to_string(row));
