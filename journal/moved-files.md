@@ -147,12 +147,13 @@ precedes that file's write makes the sync refuse it, or counts as an update of t
 
 ## Other commands during a sync
 
-An independent tester (a model) found three faults in that protocol. `test_concurrent_sync.py` has their tests, and those of the open ones.
+An independent tester (a model) found these faults in that protocol. `test_concurrent_sync.py` has their tests, and those of the open ones.
 
 | Fault | Fix | Not built |
 |---|---|---|
 | The mark took a document back from a source that had just loaded it. That restored the listed hash, so the sync deleted it. | The update's filter also names `document_load`. | |
 | The next attempt listed the documents again but not the files, and deleted those that another load had added meanwhile. | Each attempt reads the directory or manifest again, unless that is a pipe. | Deleting only what the first attempt has listed: a file that has returned would still lose its document. |
+| A file that was loaded between the sync's reading of the directory and its listing of the documents lost its document. | A sync with deletes reads the source again, and keeps the documents of added files. A manifest in a pipe is read only once. | Listing the documents first: their load IDs come from the files. |
 | A backup from between the mark and the delete had the deleted metadata, so it revived a renamed file's old ID. | A marked passage returns only with `--allow-wall-removal`. | A second mark: a backup may follow that too. |
 
 These lost no document or wall: a kill before each of 14 requests, lost replies, two syncs that deleted 2,600 documents while a node was killed, walled keys, declared and required fields,

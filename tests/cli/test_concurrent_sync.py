@@ -72,7 +72,6 @@ def test_repeated_attempt_keeps_the_files_that_were_loaded_meanwhile(workspace):
     assert sorted(workspace.list_documents()) == ["room/a.txt", "room/b.txt", "room/c.txt"]
 
 
-@expect_failure("the sync reads the directory before it lists the documents")
 def test_sync_keeps_a_file_that_is_loaded_before_its_listing(workspace):
     load_room(workspace)
 

@@ -393,6 +393,19 @@ void DocumentFileLoader::keep_documents(const std::vector<std::string>& ids, boo
   }
 }
 
+void DocumentFileLoader::keep_documents_of_added_files(const InputFiles& inputs,
+                                                       const InputFiles& current_inputs) {
+  std::set<std::pair<std::string_view, std::string_view>> paths_and_ids;
+  for (const InputFile& file : inputs.files) {
+    paths_and_ids.emplace(file.path, file.id);
+  }
+  for (const InputFile& file : current_inputs.files) {
+    if (!paths_and_ids.contains({file.path, file.id})) {
+      keep_documents(list_possible_ids(file), /*keeps_descendants=*/true);
+    }
+  }
+}
+
 DocumentDigests DocumentFileLoader::list_moves(std::span<const std::string> origin_ids) const {
   std::set<std::string_view> bytes_digests;
   for (const std::string& id : origin_ids) {

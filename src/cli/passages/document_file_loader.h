@@ -39,6 +39,8 @@ class DocumentFileLoader {
   [[nodiscard]] Status load_files(std::span<const InputFile> files);
 
   uint64_t get_unchanged_count() const { return unchanged_count_; }
+  // Removes the documents of the files that only current_inputs has from the absent ones.
+  void keep_documents_of_added_files(const InputFiles& inputs, const InputFiles& current_inputs);
   // All files must have been loaded.
   const AbsentDocuments& get_absent_documents() const { return absent_documents_; }
   // Returns the new IDs, with their bytes digests, of the files that have moved from these absent documents.

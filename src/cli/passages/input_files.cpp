@@ -186,14 +186,16 @@ Result<InputFiles> select_manifest_files(const std::vector<std::string>& argumen
       return make_error(ErrorCode::kInvalidArgument, "{} has no row for {}", options.manifest_path,
                         file.path);
     }
-    print_diagnostic("warning: skipped {}, which has no row in {}\n", make_printable(file.path),
-                     make_printable(options.manifest_path));
+    if (options.prints_warnings) {
+      print_diagnostic("warning: skipped {}, which has no row in {}\n", make_printable(file.path),
+                       make_printable(options.manifest_path));
+    }
   }
   if (inputs.files.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "no path of {} is within the arguments; its first is {}",
                       options.manifest_path, inputs.skipped_files.front().path);
   }
-  if (!inputs.skipped_files.empty()) {
+  if (!inputs.skipped_files.empty() && options.prints_warnings) {
     print_diagnostic("warning: skipped {} rows of {}, whose files are outside the arguments\n",
                      inputs.skipped_files.size(), make_printable(options.manifest_path));
   }
@@ -215,7 +217,7 @@ Result<InputFiles> list_input_files(const std::vector<std::string>& arguments, c
   const bool has_manifest = !options.manifest_path.empty();
   Result<InputFiles> inputs = (has_manifest ? select_manifest_files : expand_arguments)(arguments, options);
   DRIFTLESS_RETURN_IF_ERROR(inputs);
-  if (!has_manifest) {
+  if (!has_manifest && options.prints_warnings) {
     warn_of_skipped_files(*inputs);
   }
   if (!options.source_name.empty()) {

@@ -32,6 +32,7 @@ struct InputOptions {
   ManifestSyntax manifest_syntax;
   std::string source_name;  // If set, it gives the load ID of all files.
   bool is_sync = false;
+  bool prints_warnings = true;  // Of each skipped file.
 };
 
 // X.pdf and X.pdf.txt are two forms of one contract, and so are X.docx and X.docx.txt. Returns the path of
@@ -39,7 +40,7 @@ struct InputOptions {
 std::string find_other_form(const std::string& path);
 
 // Without a manifest, replaces each directory by the document files below it, in sorted order. With one,
-// returns its rows, or those within the arguments if there are any. Warns of each skipped file.
+// returns its rows, or those within the arguments if there are any.
 [[nodiscard]] Result<InputFiles> list_input_files(const std::vector<std::string>& arguments,
                                                   const InputOptions& options);
 

@@ -47,7 +47,11 @@ Status run_load(GatewayClient& client, LoadCommandOptions options) {
     return load_input_files(client, options.load,
                             [inputs = list_document_inputs(options)] { return inputs; });
   }
-  return load_input_files(client, options.load, [&] { return list_document_inputs(options); });
+  return load_input_files(client, options.load, [&] {
+    Result<InputFiles> inputs = list_document_inputs(options);
+    options.inputs.prints_warnings = false;
+    return inputs;
+  });
 }
 
 void add_manifest_options(CLI::App& command, InputOptions& options) {

@@ -70,7 +70,7 @@ class FileLoader {
         sender_(client, options.has_documents ? "/v1/documents" : "/v1/bulk", make_request_headers(options),
                 options.concurrency, std::bind_front(&LoadReport::report_rejection, &report_)) {}
 
-  Status load_all_files(const DocumentDigests& repeated_moves) {
+  Status load_all_files(const DocumentDigests& repeated_moves, const InputLister& list_inputs) {
     DRIFTLESS_RETURN_IF_ERROR(document_files_.begin_load(inputs_, options_.is_sync, repeated_moves));
     for (std::span<const InputFile> files = inputs_.files; !files.empty();) {
       const size_t document_file_count =
@@ -85,7 +85,7 @@ class FileLoader {
     if (!options_.is_sync || has_failed()) {
       return status;
     }
-    const Status delete_status = delete_absent_documents();
+    const Status delete_status = delete_absent_documents(list_inputs);
     return status ? delete_status : status;
   }
 
@@ -164,7 +164,13 @@ class FileLoader {
     return {};
   }
 
-  Status delete_absent_documents() {
+  Status delete_absent_documents(const InputLister& list_inputs) {
+    // inputs_ is older than the listing of the documents, which may have those of another load's new files.
+    if (!document_files_.get_absent_documents().empty()) {
+      const Result<InputFiles> current_inputs = list_inputs();
+      DRIFTLESS_RETURN_IF_ERROR(current_inputs);
+      document_files_.keep_documents_of_added_files(inputs_, *current_inputs);
+    }
     AbsentDocuments documents = document_files_.get_absent_documents();
     if (const std::string& path = document_files_.get_unidentified_path();
         !path.empty() && !documents.empty()) {
@@ -231,7 +237,7 @@ Status load_input_files(GatewayClient& client, const FileLoadOptions& options,
   DocumentDigests repeated_moves;
   for (int attempt_count = 1;; ++attempt_count) {
     FileLoader loader(client, options, *inputs);
-    Status status = loader.load_all_files(repeated_moves);
+    Status status = loader.load_all_files(repeated_moves, list_inputs);
     if (!loader.has_outdated_delete()) {
       return status;
     }

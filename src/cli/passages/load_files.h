@@ -28,7 +28,7 @@ struct FileLoadOptions {
 
 // Prints progress, each rejected line and a summary. Succeeds only if every line was acknowledged.
 [[nodiscard]] Status load_files(GatewayClient& client, const FileLoadOptions& options);
-// The same for the result of list_inputs instead of options.files. Each attempt of a sync calls it.
+// The same for the result of list_inputs instead of options.files. A sync calls it again before it deletes.
 [[nodiscard]] Status load_input_files(GatewayClient& client, const FileLoadOptions& options,
                                       const InputLister& list_inputs);
 
