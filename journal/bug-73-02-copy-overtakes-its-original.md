@@ -10,6 +10,6 @@ with stored texts. The smaller requests of [bug 70.1](bug-70-01-load-fails-on-ma
 
 **Fix.** A request that writes text files waits for all earlier requests. The check before the writes, and JSON Lines, stay concurrent.
 
-**Cost.** Large loads of text files are slower. [performance.md](../docs/performance.md#release-020-beside-012) has the figures.
+**Cost.** Large loads of text files are slower. 300 files took 3.8 to 4.1 s under 0.2.0, against 0.34 to 0.40 s under 0.1.2.
 
 **Test.** `test_copy_is_compared_with_an_earlier_file_whose_request_is_slow`, which failed before the fix.
