@@ -41,7 +41,7 @@ These verdicts cover `f3930ef1` and `37ec15c0`. The tests of `tests/cli` were al
 
 ## Floors, batches and the index's summaries
 
-These verdicts cover the other modified lines of `tests` from `1c9cd23f` to `28d1b786`, and come from reading.
+These verdicts cover the other modified lines of `tests` from `1c9cd23f` to `28d1b786`, and the last three rows' later changes. They come from reading.
 
 | Change | Verdict |
 |---|---|
@@ -57,6 +57,9 @@ These verdicts cover the other modified lines of `tests` from `1c9cd23f` to `28d
 | `RandomFaultTest` runs narrow and wide, with and without spare texts | Stricter. The seed and the limits stay, and a case without spare texts must fetch. |
 | The scheduler's bound applies to each window of 500 searches | Stricter than in 0.2.0, which had only the first window |
 | `warm_up_test` has a repair of 2 rows without a warm-up, and of 20 with one | Justified. It states the product's present threshold from both sides. |
+| `only_large_merges_are_heavy_work` disables the bulk policy (`17a4e3b1`) | As strict. Its assertions stay, and it now has one policy at any speed. It no longer covers the choice of merges at a bulk rate. |
+| ThreadSanitizer suppresses `RowBatch::write` (`d5f9af36`) | **Weaker**, and justified by RocksDB's write groups. It also hides a race on what `Tables::write` reads: the database's handle, the byte counter, the failure status, and `is_in_bulk_mode_`, which has a lock. The rows are encoded outside it. |
+| `conftest.py` replaces a dummy main thread after a fork | As strict. A child that raises still exits with 1. |
 
 ## Conditional deletes of a sync
 
