@@ -224,7 +224,7 @@ check_document_removal "recording the lines of a document request"
 replace_text storage/shard/write_applier.cpp 'if (document.is_redacted() || has_decided_line(recorded_, document)) {' 'if (document.is_redacted()) {'
 check_document_removal "skipping a late or duplicated document mutation"
 
-replace_text gateway/documents/document_decision.cpp ' && !rules_.is_caller_restricted();' ';'
+replace_text gateway/documents/document_decision.cpp '!rules_.is_caller_restricted();' 'true;'
 check_document_removal "the condition of a delete by a caller with a wall"
 
 replace_text storage/changes/change_applier.cpp 'if (verdict.has_modification()) {' 'if (false) {'
