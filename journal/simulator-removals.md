@@ -26,3 +26,12 @@ records a membership change.
 
 The no-op's removal also removes the planner's check that the best log reaches the activated epoch. Otherwise
 every recovery would block, and the removal would be caught for a trivial reason.
+
+## A run of all 126 removals
+
+The script now stops at a removal's first failure, so it no longer prints the counts above. At `5a3e0472`, four parts took about five minutes
+on five cores, with Clang and a warm ccache. Tests caught 124 removals, and a random seed caught one. The run found two defects in the checks:
+
+- The second edit of the no-op's removal had moved to a new use of the same text, without an error. Each text must now occur exactly once.
+- The reader for an epoch that only logs have recorded was missed. Its test cut the replica off before it knew that the epoch's no-op was stable, so it
+  fenced in any case. The test now waits for that, and the removal gives a stale read.

@@ -79,3 +79,28 @@ matched no suppression. With `called_from_lib:librocksdb.so` too, those four tes
 Of 372 cluster tests on 24 cores, six at a time, 370 then passed. The load into 16 shards exceeded the write timeout. One
 controller reported a read in `ASN1_STRING_cmp` against an allocation in another thread's handshake. Both were inside OpenSSL,
 which appears to fill a shared certificate's cached fields under a lock and to test them with an atomic, so that function is suppressed.
+
+## ThreadSanitizer and protobuf's maps
+
+Under the sanitizer, protobuf's header adds two members to `MapFieldBase` that the system's library lacks. Once the check for unknown fields read maps
+by reflection, every node crashed as it started. `cmake/thread_sanitizer` hides the sanitizer from that one header.
+
+The only reported races were then reads by the leader of a RocksDB write group, which appends the other threads' batches through libstdc++. Those stacks have
+no frame of RocksDB, so `RowBatch::write` is suppressed. That would also hide a real race below this function.
+
+The run that followed, at `5a3e0472` and `28d1b786`, was partial: it had five cores of a machine with a load average above 100. It reported no other race.
+
+| Tests | Result |
+|---|---|
+| 19 smoke tests, with a build whose check skipped maps | 18 passed. The split's test had searches refused with 429, and passed with less load. |
+| A sample through splits and kills, concurrent changes by filter, backups during a split | Passed |
+| `test_bulk_load.py` | Timed out before the nodes entered bulk mode |
+| Unit tests of `common`, `http`, `rpc`, `security`, `replica` and `node` | Three failed, apparently by timeouts, and passed with less load. |
+| Unit tests of `repair` and `storage` | Stopped after 10 of 49 and 47 of 132 had passed. Two of `repair` failed: one passed with less load, and the other's repairs took 76 to 84 s. |
+| The other unit tests | Not run |
+
+## Forks in an xdist worker
+
+Five tests in a row failed in one worker with "workload process 0 exited with 1", and no traceback. execnet can run a worker's tests outside the main thread, and
+in Python 3.11.2 a `multiprocessing` child of such a thread exits with 1 after its work. Running pytest in such a thread reproduces the exit code, and
+`conftest.py` now gives the child a proper main thread. The five tests pass since.
