@@ -29,6 +29,7 @@ SEARCH_THREAD_COUNT = 6
 # Each shard has one or two markers, so every k includes all of them.
 HIT_COUNTS = (2 * SHARD_COUNT, 2 * SHARD_COUNT + 5, 60)
 FLOOR_FAULTS = ("delay", "cut_primary", "cut_secondary", "cut_gateway")
+DEFAULT_ROUND_COUNT = len(FLOOR_FAULTS)
 
 
 class Markers:
@@ -170,7 +171,7 @@ class FloorSchedule:
         self.run_search_burst(20)
 
 
-def run_schedule(directory, model_path, seed="1", round_count=str(len(FLOOR_FAULTS))):
+def run_schedule(directory, model_path, seed="1", round_count=DEFAULT_ROUND_COUNT):
     options = {"shards": SHARD_COUNT, "nodes": 6, "etcd_members": 1, "node_threads": 1}
     with PartitionableCluster(directory, model=model_path, **options) as cluster:
         schedule = FloorSchedule(cluster, int(seed))
