@@ -263,11 +263,13 @@ def test_promises_hold_beside_a_process_that_a_finalization_has_excluded(
     restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
     cluster.wait_until_verified()
     with Workload(cluster.urls, sample_passages, search_rate=40) as workload:
-        cluster.kill_processes(name, "controller-0")
+        # A running controller could get a heartbeat before the pause, and then refuse the finalization.
+        controllers = [controller for controller in ("controller-0", "controller-1") if controller != name]
+        cluster.kill_processes(name, *controllers)
         set_binary(cluster, name, BINARY)
         cluster.start_processes(name)
         cluster.pause_processes(name)
-        cluster.start_processes("controller-0")
+        cluster.start_processes(*controllers)
         assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 2}
         cluster.resume_processes(name)
         wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
