@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(driftless VERSION 0.3.0 LANGUAGES C CXX)
+project(driftless VERSION 0.4.0 LANGUAGES C CXX)
 
 option(DRIFTLESS_BUILD_TESTS "Build the tests and the micro-benchmarks" OFF)
 option(CMAKE_UNITY_BUILD "Compile the sources of each directory as one translation unit" ON)

@@ -3,7 +3,7 @@
 // To change a stored format, a message or the effect of a log entry:
 // 1. Add a ClusterVersion, and make it max_version in release.cpp.
 // 2. Read both formats always.
-// 3. Write the new format only if get_cluster_version() has reached that version. The effect of a log entry
+// 3. Write the new format only if has_cluster_version() is true for that version. The effect of a log entry
 //    must depend on the entry alone, because the replicas learn the version at different times.
 // docs/internals/cluster-version.md has the protocol.
 #pragma once
@@ -20,7 +20,8 @@ namespace driftless {
 
 // The numbers are stored and sent: append only.
 enum class ClusterVersion : uint32_t {
-  kInitial = 1,  // The formats of release 0.3.0.
+  kInitial = 1,     // The formats of release 0.3.0.
+  kRelease040 = 2,  // The formats of release 0.4.0.
 };
 
 struct ReleaseInfo {
@@ -61,6 +62,9 @@ class ClusterVersionState {
 
 // These use the ClusterVersionState of this process.
 ClusterVersion get_cluster_version();
+inline bool has_cluster_version(ClusterVersion version) {
+  return get_cluster_version() >= version;
+}
 [[nodiscard]] Status raise_cluster_version(ClusterVersion version);
 [[nodiscard]] Status set_cluster_version_store(ClusterVersion stored_version,
                                                std::function<Status(ClusterVersion)> store_version);

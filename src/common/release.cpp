@@ -6,7 +6,7 @@ namespace driftless {
 ReleaseInfo get_release() {
   return {.name = DRIFTLESS_VERSION,
           .min_version = ClusterVersion::kInitial,
-          .max_version = ClusterVersion::kInitial};
+          .max_version = ClusterVersion::kRelease040};
 }
 
 }  // namespace driftless

@@ -229,7 +229,7 @@ def test_erasure_returns_or_names_the_awaited_node(start_cluster):
 
 def test_finalize_upgrade_returns_the_cluster_version(start_cluster):
     with Client(start_cluster(shards=1, nodes=1).urls) as client:
-        assert client.finalize_upgrade() == client.get_cluster_state()["cluster_version"] == 1
+        assert client.finalize_upgrade() == client.get_cluster_state()["cluster_version"] == 2
 
 
 def test_split_returns_or_names_the_awaited_shard(start_cluster):

@@ -1,4 +1,6 @@
-# A later release for the tests: the libraries of this one, with the objects that next_release.cpp replaces.
-add_executable(driftless_next ${PROJECT_SOURCE_DIR}/src/main.cpp next_release.cpp)
+# Other releases for the tests: the libraries of this one, with the objects that NAME_release.cpp replaces.
 get_target_property(libraries driftless LINK_LIBRARIES)
-target_link_libraries(driftless_next PRIVATE ${libraries})
+foreach(name next previous)
+  add_executable(driftless_${name} ${PROJECT_SOURCE_DIR}/src/main.cpp ${name}_release.cpp)
+  target_link_libraries(driftless_${name} PRIVATE ${libraries})
+endforeach()

@@ -1,4 +1,4 @@
-// What a later release changes: from cluster version 2 on, each write entry ends with a checksum field.
+// What a later release changes: from cluster version 3 on, each write entry ends with a checksum field.
 //
 // This file defines every symbol of the three source files that it replaces, so the linker does not take
 // their objects from the libraries.
@@ -22,7 +22,7 @@
 namespace driftless {
 namespace {
 
-constexpr ClusterVersion kEntryChecksums{2};
+constexpr ClusterVersion kEntryChecksums{3};
 
 // Returns field 1000 of a LogRecord, with the hash of content as a fixed64.
 std::string encode_checksum_field(std::string_view content) {

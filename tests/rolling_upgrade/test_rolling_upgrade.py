@@ -1,4 +1,4 @@
-"""Clusters that run this build beside that of next_release.cpp, which supports cluster versions 1 and 2."""
+"""Clusters that run this build beside that of next_release.cpp, which supports cluster versions 1 to 3."""
 
 import contextlib
 import random
@@ -12,17 +12,14 @@ import pytest
 from support.binary import BINARY, run_driftless
 from support.client import CONNECTION_ERRORS
 from support.recovery import erase_disks, kill_all_processes, restore_etcd_snapshot, save_etcd_snapshot
+from support.releases import set_binary
 from support.waiting import wait_until
 from support.workload import Workload
 
 NEXT_BINARY = BINARY.parent / "tests/rolling_upgrade/driftless_next"
 ROLES = ("controller", "gateway", "node")
 NEW_FORMAT_MESSAGE = "read a log entry with a checksum"
-REFUSAL = "has cluster version 2, but release"
-
-
-def set_binary(cluster, name, binary):
-    cluster.update_process(name, argv=[str(binary), *cluster.get_process(name)["argv"][1:]])
+REFUSAL = "has cluster version 3, but release"
 
 
 def restart_with_binary(cluster, names, binary, signal_number=signal.SIGKILL):
@@ -79,7 +76,7 @@ def finalize_during_kill(cluster, generator):
         time.sleep(generator.uniform(0, 0.1))
         cluster.kill_processes(*names)
         cluster.start_processes(*names)
-    assert result.result().stdout == "the cluster version is 2\n", result.result().stderr
+    assert result.result().stdout == "the cluster version is 3\n", result.result().stderr
 
 
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 7))])
@@ -94,7 +91,7 @@ def test_promises_hold_through_upgrade_rollback_and_finalization(
         for binary in (NEXT_BINARY, BINARY, NEXT_BINARY):
             roll_processes(cluster, workload, generator, binary)
         assert not any(NEW_FORMAT_MESSAGE in cluster.read_log(node) for node in nodes)
-        assert {read_stored_version(cluster, name) for name in cluster.list_names(*ROLES)} == {1}
+        assert {read_stored_version(cluster, name) for name in cluster.list_names(*ROLES)} == {2}
 
         finalize_during_kill(cluster, generator)
         wait_until(
@@ -113,7 +110,7 @@ def test_promises_hold_through_upgrade_rollback_and_finalization(
 
 def test_member_that_is_down_prevents_finalization_until_it_is_upgraded_or_removed(start_cluster):
     cluster = start_cluster(shards=1)
-    assert finalize_upgrade(cluster).stdout == "the cluster version is 1\n"
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
     assert cluster.client.get_cluster_state()["release_upgrade"] is None
 
     # The last report of node-2 follows its rollback.
@@ -125,28 +122,28 @@ def test_member_that_is_down_prevents_finalization_until_it_is_upgraded_or_remov
     cluster.kill_processes("node-2", "gateway-1")
     restart_with_binary(cluster, cluster.list_names("controller"), NEXT_BINARY)
     result = finalize_upgrade(cluster)
-    assert result.returncode == 1 and "do not support cluster version 2 (gateway-1, node-2)" in result.stderr
+    assert result.returncode == 1 and "do not support cluster version 3 (gateway-1, node-2)" in result.stderr
     status = cluster.run_command("status").stdout
     assert "release       mixed: " in status and " on gateway-1, node-2; next on " in status
-    assert "cluster version 2 needs the newer release on gateway-1, node-2" in status
+    assert "cluster version 3 needs the newer release on gateway-1, node-2" in status
 
     set_binary(cluster, "node-2", NEXT_BINARY)
     cluster.start_processes("node-2")
     wait_for_release(cluster, ["node-2"], NEXT_BINARY)
-    assert "do not support cluster version 2 (gateway-1)" in finalize_upgrade(cluster).stderr
+    assert "do not support cluster version 3 (gateway-1)" in finalize_upgrade(cluster).stderr
     cluster.wait_for_state(lambda state: not state["gateways"][1]["alive"], "gateway-1 is dead")
     cluster.run_command("nodes", "remove", "gateway-1")
     assert (
-        "cluster version 2 is pending: run `driftless cluster finalize-upgrade`"
+        "cluster version 3 is pending: run `driftless cluster finalize-upgrade`"
         in cluster.run_command("status").stdout
     )
 
     # A member that supports the version may be down, and learns it later.
     cluster.kill_processes("node-2")
     for _ in range(2):
-        assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
-    assert "release       next; cluster version 2\n" in cluster.run_command("status").stdout
-    assert read_stored_version(cluster, "node-2") == 1
+        assert finalize_upgrade(cluster).stdout == "the cluster version is 3\n"
+    assert "release       next; cluster version 3\n" in cluster.run_command("status").stdout
+    assert read_stored_version(cluster, "node-2") == 2
 
     # Neither of these directories has the new version, so the processes start, but cannot join.
     set_binary(cluster, "node-2", BINARY)
@@ -158,7 +155,7 @@ def test_member_that_is_down_prevents_finalization_until_it_is_upgraded_or_remov
                 assert any(REFUSAL in line for line in process.stdout)
             finally:
                 process.kill()
-        assert read_stored_version(cluster, name) == 1
+        assert read_stored_version(cluster, name) == 2
     state = cluster.wait_for_state(lambda state: not state["nodes"][2]["alive"], "node-2 is dead")
     assert [member["release"]["name"] for member in list_members(state)] == ["next"] * len(
         list_members(state)
@@ -169,7 +166,7 @@ def test_member_that_is_down_prevents_finalization_until_it_is_upgraded_or_remov
     set_binary(cluster, "node-2", NEXT_BINARY)
     cluster.start_processes("node-2")
     cluster.wait_until_verified()
-    assert read_stored_version(cluster, "node-2") == 2
+    assert read_stored_version(cluster, "node-2") == 3
 
 
 def test_node_without_controller_learns_the_version_from_its_peers(start_cluster):
@@ -177,12 +174,12 @@ def test_node_without_controller_learns_the_version_from_its_peers(start_cluster
     restart_with_binary(cluster, cluster.list_names(*ROLES), NEXT_BINARY)
     cluster.wait_until_verified()
     cluster.pause_processes("node-2")
-    assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
-    wait_until(lambda: read_stored_version(cluster, "node-0") == 2, "node-0 stores version 2")
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 3\n"
+    wait_until(lambda: read_stored_version(cluster, "node-0") == 3, "node-0 stores version 3")
     cluster.kill_processes("controller-0")
-    assert read_stored_version(cluster, "node-2") == 1
+    assert read_stored_version(cluster, "node-2") == 2
     cluster.resume_processes("node-2")
-    wait_until(lambda: read_stored_version(cluster, "node-2") == 2, "node-2 stores version 2")
+    wait_until(lambda: read_stored_version(cluster, "node-2") == 3, "node-2 stores version 3")
 
 
 def test_finalized_version_refuses_rollback_and_survives_restore_of_etcd(start_cluster, tmp_path):
@@ -192,9 +189,9 @@ def test_finalized_version_refuses_rollback_and_survives_restore_of_etcd(start_c
     shutil.copytree(cluster.get_data_directory("etcd-0"), tmp_path / "snapshot")
     cluster.start_processes("etcd-0")
     restart_with_binary(cluster, names, NEXT_BINARY)
-    assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 3\n"
     wait_until(cluster.can_write_all_shards, "the cluster accepts writes")
-    wait_until(lambda: {read_stored_version(cluster, name) for name in names} == {2}, "all store version 2")
+    wait_until(lambda: {read_stored_version(cluster, name) for name in names} == {3}, "all store version 3")
     cluster.wait_until_verified()
     kill_all_processes(cluster)
 
@@ -209,8 +206,8 @@ def test_finalized_version_refuses_rollback_and_survives_restore_of_etcd(start_c
     restore_etcd_snapshot(cluster, tmp_path / "snapshot")
     erase_disks(cluster, controllers)
     cluster.start_processes("etcd-0", *names)
-    assert cluster.wait_until_verified()["cluster_version"] == 2
-    assert any("recovered cluster version 2" in cluster.read_log(name) for name in controllers)
+    assert cluster.wait_until_verified()["cluster_version"] == 3
+    assert any("recovered cluster version 3" in cluster.read_log(name) for name in controllers)
     assert cluster.client.count_passages() == 30
 
     # A controller of the earlier release with an empty directory does not take over.
@@ -270,11 +267,11 @@ def test_promises_hold_beside_a_process_that_a_finalization_has_excluded(
         cluster.start_processes(name)
         cluster.pause_processes(name)
         cluster.start_processes(*controllers)
-        assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 2}
+        assert send_finalization_until_answered(cluster).expect_json() == {"cluster_version": 3}
         cluster.resume_processes(name)
         wait_until(lambda: REFUSAL in cluster.read_current_log(name), f"{name} logs its refusal")
         workload.wait_for_progress()
-        assert read_stored_version(cluster, name) == 1
+        assert read_stored_version(cluster, name) == 2
         restart_with_binary(cluster, [name], NEXT_BINARY)
         cluster.wait_until_verified()
         workload.wait_for_progress()
@@ -288,9 +285,9 @@ def test_outdated_controller_does_not_keep_a_restored_etcd(start_cluster, tmp_pa
     save_etcd_snapshot(cluster, tmp_path / "snapshot")
     names = cluster.list_names(*ROLES)
     restart_with_binary(cluster, names, NEXT_BINARY)
-    assert finalize_upgrade(cluster).stdout == "the cluster version is 2\n"
+    assert finalize_upgrade(cluster).stdout == "the cluster version is 3\n"
     wait_until(cluster.can_write_all_shards, "the cluster accepts writes")
-    wait_until(lambda: {read_stored_version(cluster, name) for name in names} == {2}, "all store version 2")
+    wait_until(lambda: {read_stored_version(cluster, name) for name in names} == {3}, "all store version 3")
     cluster.kill_processes("etcd-0", "controller-0", "controller-1")
     restore_etcd_snapshot(cluster, tmp_path / "snapshot")
     erase_disks(cluster, ["controller-0"])
@@ -301,5 +298,5 @@ def test_outdated_controller_does_not_keep_a_restored_etcd(start_cluster, tmp_pa
     )
     cluster.start_processes("controller-1")
     state = cluster.wait_until_verified()
-    assert (state["active_controller"], state["cluster_version"]) == ("controller-1", 2)
+    assert (state["active_controller"], state["cluster_version"]) == ("controller-1", 3)
     assert cluster.client.count_passages() == 30
