@@ -1,0 +1,75 @@
+"""An S3 bucket in memory, for the replies that a real server does not give on demand. It checks no signature."""
+
+import contextlib
+import http.server
+import re
+from urllib.parse import parse_qsl, urlsplit
+
+from support.http_server import serve_http
+from support.repositories import S3Server
+
+
+class MemoryBucket:
+    def __init__(self):
+        self.objects = {}
+        self.max_listed_count = (
+            None  # Truncates each listing without a continuation token, like ListObjects v1.
+        )
+        self.next_put_error = None  # The error code of a 400 for the next PUT.
+
+    @contextlib.contextmanager
+    def serve_repository(self):
+        """Yield a Repository in this bucket."""
+        bucket = self
+
+        class RequestHandler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+            disable_nagle_algorithm = True
+
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                status, content = bucket._handle_request(
+                    self.command, urlsplit(self.path), self.headers, body
+                )
+                if status >= 400:
+                    content = f"<Error><Code>{content}</Code><Message>{content}</Message></Error>".encode()
+                self.send_response_only(status)
+                self.send_header("Content-Length", len(content))
+                self.end_headers()
+                self.wfile.write(content)
+
+            do_PUT = do_DELETE = do_GET
+
+        with serve_http(RequestHandler) as url:
+            yield S3Server(url).create_repository()
+
+    def _handle_request(self, method, url, headers, body):
+        """Return the status, and the content or an error code."""
+        key = "/".join(url.path.split("/")[2:])
+        if method == "PUT":
+            error_code, self.next_put_error = self.next_put_error, None
+            if error_code:
+                return 400, error_code
+            if key in self.objects and headers["If-None-Match"] == "*":
+                return 412, "PreconditionFailed"
+            self.objects[key] = body
+            return 200, b""
+        if method == "DELETE":
+            self.objects.pop(key, None)
+            return 204, b""
+        if not key:
+            return 200, self._format_listing(dict(parse_qsl(url.query)))
+        if key not in self.objects:
+            return 404, "NoSuchKey"
+        if not headers["Range"]:
+            return 200, self.objects[key]
+        content = self.objects[key][int(re.search(r"\d+", headers["Range"])[0]) :]
+        return (206, content) if content else (416, "InvalidRange")
+
+    def _format_listing(self, query):
+        prefix, marker = query.get("prefix", ""), query.get("marker", "")
+        keys = [key for key in sorted(self.objects) if key.startswith(prefix) and key > marker]
+        listed_keys = keys[: self.max_listed_count]
+        contents = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in listed_keys)
+        is_truncated = "true" if listed_keys != keys else "false"
+        return f"<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{contents}</ListBucketResult>".encode()

@@ -1,0 +1,192 @@
+"""Splits, moves and requests that stall."""
+
+import collections
+import contextlib
+import itertools
+import json
+import re
+import socket
+import statistics
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from known_bugs.conditions import holds_within
+from support.binary import REPOSITORY
+from support.client import CONNECTION_ERRORS, Client, encode_json_lines
+from support.keys import connect, create_admin_key
+from support.preload import preload_library
+from support.proxy import TcpProxy
+from support.recovery import set_argument
+from support.splits import split_shards
+from support.waiting import wait_until
+from support.walls import create_key
+
+pytestmark = pytest.mark.long
+
+
+def write_passages(cluster, count):
+    passages = [
+        {"id": f"p{index}", "text": f"Clause {index}.", "metadata": {"serial": f"s{index}", "kind": "lease"}}
+        for index in range(count)
+    ]
+    cluster.client.load_passages(passages, 10_000)
+
+
+def has_split_finished(cluster):
+    return "the split has finished" in cluster.read_log("controller-0")
+
+
+def measure_median_s(function, count):
+    durations_s = []
+    for _ in range(count):
+        start_time = time.monotonic()
+        function()
+        durations_s.append(time.monotonic() - start_time)
+    return statistics.median(durations_s)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 114: shard 0's moves ignore the zones")
+def test_drain_after_a_split_keeps_each_majority_out_of_one_zone(start_small_cluster):
+    def get_zone(name):
+        return int(name.removeprefix("node-")) % 3
+
+    for _ in range(3):  # The bug needs a move of shard 0 that outlasts that of its successor.
+        cluster = start_small_cluster(replicas=3, nodes=9, zones=3, node_threads=1)
+        write_passages(cluster, 60_000)
+        split_shards(cluster, 8)
+        names = [replica["node"] for replica in cluster.wait_until_verified()["shards"][0]["replicas"]]
+        for name in names:
+            cluster.client.send_request("PUT", f"/v1/drains/{name}").expect_json()
+        for name in names:
+            cluster.run_command("nodes", "drain", name, "--wait")
+        cluster.stop_all()
+        for voters in re.findall(r"epoch \d+: .* voters=\[(.*?)\]", cluster.read_log("controller-0")):
+            zone_counts = collections.Counter(map(get_zone, voters.split(", ")))
+            assert zone_counts.total() != 3 or len(zone_counts) == 3, voters
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 117: an inherited child keeps a dead node")
+def test_split_ends_after_a_node_dies_and_the_controller_restarts(start_small_cluster):
+    cluster = start_small_cluster(replicas=3, nodes=4, controller_argument=["--rebuild-timeout-seconds=2"])
+    write_passages(cluster, 200)
+    name = cluster.client.get_cluster_state()["shards"][0]["replicas"][-1]["node"]
+    cluster.pause_processes(name)
+    cluster.run_command("shards", "split", "--to", 2)
+    wait_until(
+        lambda: "copying it to" in cluster.read_log("controller-0"), "the split starts", interval_s=0.01
+    )
+    cluster.kill_processes("controller-0", name)
+    cluster.start_processes("controller-0")
+    assert holds_within(lambda: has_split_finished(cluster), 30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 211: a sending session is never closed")
+def test_stalled_readers_leave_room_for_a_new_client(start_small_cluster):
+    cluster = start_small_cluster()
+    cluster.client.load_passages([{"id": f"p{index}", "text": "Rent is due. " * 80} for index in range(250)])
+    cluster.kill_processes("gateway-0")
+    argv = cluster.get_process("gateway-0")["argv"]
+    cluster.update_process(
+        "gateway-0", argv=["/usr/bin/prlimit", "--nofile=1024:1024", *argv]
+    )  # 576 connections
+    cluster.start_processes("gateway-0")
+    cluster.wait_for_full_answers()
+    body = json.dumps({"query": "rent", "k": 250, "timeout_ms": 10_000})
+    request = f"POST /v1/search HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+
+    def is_ready():
+        with (
+            contextlib.closing(Client(cluster.urls[0], 3)) as client,
+            contextlib.suppress(*CONNECTION_ERRORS),
+        ):
+            return client.send_request("GET", "/readyz").status == 200
+        return False
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(700):
+            reader = stack.enter_context(socket.socket())
+            # As for a client that has left an Ethernet, the kernel then accepts only a part of the response.
+            reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+            reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+            reader.settimeout(10)
+            with contextlib.suppress(OSError):
+                reader.connect(("127.0.0.1", cluster.base_port))
+                reader.sendall(request.encode())
+                reader.recv(1, socket.MSG_PEEK)
+        assert holds_within(is_ready, 30)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 212: a split does not throttle a load")
+def test_split_ends_during_a_load(start_small_cluster, sample_passages):
+    cluster = start_small_cluster(replicas=3, nodes=3)
+    is_stopped = threading.Event()
+    batch_indexes = itertools.count()
+
+    def load_passages():
+        client = connect(cluster)
+        while not is_stopped.is_set():
+            prefix = f"{next(batch_indexes)}-"
+            client.send_bulk(
+                [{"id": prefix + line["id"], "text": line["text"]} for line in sample_passages[:1000]]
+            )
+
+    with ThreadPoolExecutor(4) as executor:
+        futures = [executor.submit(load_passages) for _ in range(4)]
+        try:
+            wait_until(lambda: cluster.client.count_passages() >= 20_000, "20,000 passages are loaded")
+            cluster.run_command("shards", "split", "--to", 2)
+            has_finished = holds_within(lambda: has_split_finished(cluster), 30)
+        finally:
+            is_stopped.set()
+    for future in futures:
+        future.result()
+    assert has_finished
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 213: a slow disk causes no eviction")
+def test_writes_stop_waiting_for_a_replica_with_a_slow_disk(start_small_cluster, tmp_path, monkeypatch):
+    cluster = start_small_cluster(replicas=3, nodes=3)
+    cluster.kill_processes("node-2")
+    preload_library(monkeypatch, REPOSITORY / "tests/api/slow_sync.c", tmp_path)
+    monkeypatch.setenv("SLOW_SYNC_PATH", str(tmp_path / "slow"))
+    cluster.start_processes("node-2")
+    cluster.wait_until_verified()
+    (tmp_path / "slow").touch()  # Each sync of node-2 now takes 0.2 s longer.
+
+    def are_writes_fast():
+        return measure_median_s(lambda: cluster.client.put_passage("lease", "Rent."), 9) < 0.1
+
+    assert holds_within(are_writes_fast, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 214: a read of 200 walls has 3 s")
+def test_key_is_revoked_with_large_walls_and_a_slow_link_to_etcd(start_small_cluster):
+    cluster = start_small_cluster(insecure=True)
+    cluster.client.declare_field("matter")
+    admin = connect(cluster, create_admin_key(cluster.client, "root"))
+    create_key(admin, "bob")
+    users = [f"user:00u{index:020}" for index in range(8000)]
+    for index in range(40):
+        wall = {"name": f"wall-{index}", "filter": {"matter": f"m{index}"}, "deny": users}
+        admin.send_request("POST", "/v1/walls", encode_json_lines([wall])).expect_json()
+    with TcpProxy(cluster.get_process("etcd-0")["address"]) as proxy:
+        proxy.response_bytes_per_s = 3_000_000
+        cluster.kill_processes("controller-0")
+        set_argument(cluster, "controller-0", "--etcd", f"http://{proxy.address}")
+        cluster.start_processes("controller-0")
+        assert holds_within(lambda: admin.send_request("DELETE", "/v1/keys/bob").status == 200, 25)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 216: the count visits every distinct value"
+)
+def test_grouped_count_without_matches_takes_no_time_for_each_value(start_small_cluster):
+    cluster = start_small_cluster()
+    write_passages(cluster, 400_000)
+
+    def measure_count_s(field):
+        return measure_median_s(lambda: cluster.client.count_passages({"kind": "none"}, group_by=field), 101)
+
+    assert measure_count_s("serial") < 3 * measure_count_s("kind")

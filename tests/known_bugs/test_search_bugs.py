@@ -1,0 +1,88 @@
+"""Wrong matches, groups and output."""
+
+import csv
+import io
+import re
+
+import pytest
+from support.client import make_passage_path
+from support.documents import write_documents
+
+pytestmark = pytest.mark.xdist_group("search_bugs")
+
+
+def write_values(client, field, values):
+    """Store one passage for each value. The first is the best hit for the query `rent`."""
+    client.load_passages(
+        [
+            {
+                "id": f"{field}-{index}",
+                "text": "Rent" + " is due on notice" * index,
+                "metadata": {field: value},
+            }
+            for index, value in enumerate(values)
+        ]
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 120: numeric strings count as unreadable")
+def test_skip_unreadable_keeps_numeric_strings(shared_cluster):
+    write_values(shared_cluster.client, "fee", ["12.50", 20, "3.00"])
+    body = {"filter": {"fee": {"gte": 10, "skip_unreadable": True}}}
+    response = shared_cluster.client.send_request("POST", "/v1/count", body)
+    assert response.status == 400 or response.expect_json()["count"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 513: a grouped hit is not read as output")
+def test_put_of_a_grouped_hit_keeps_the_passage(shared_cluster):
+    client = shared_cluster.client
+    passages = [{"text": "The tenant pays the rent.", "page": 3}]
+    write_documents(shared_cluster, {"id": "hit", "passages": passages, "metadata": {"matter": "m1"}})
+    expected_metadata = client.get_passage("hit#0")["metadata"]
+    (hit,) = client.search("rent", filter={"document": "hit"}, collapse="matter", hits_per_group=2)["hits"]
+    client.send_request("PUT", make_passage_path("hit#0"), hit)
+    passage = client.get_passage("hit#0")
+    assert (passage.get("page"), passage["metadata"]) == (3, expected_metadata)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 604: a group's filter has one spelling")
+def test_hits_per_group_returns_every_spelling_of_a_date(shared_cluster):
+    write_values(shared_cluster.client, "signed", ["31.03.2024", "2024-03-31", "31 March 2024"])
+    search_filter = {"signed": {"exists": True}}
+    answer = shared_cluster.client.search("rent", filter=search_filter, collapse="signed", hits_per_group=5)
+    assert len(answer["hits"]) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 610: equal values form two groups")
+def test_equal_dates_form_one_group(shared_cluster):
+    shared_cluster.client.declare_field("filed", "date", "unix_seconds")
+    write_values(shared_cluster.client, "filed", [1709251200, "2024-03-01"])
+    body = {"filter": {"filed": "2024-03-01"}, "group_by": "filed"}
+    groups = shared_cluster.client.send_request("POST", "/v1/count", body).expect_json()["groups"]
+    assert [group["count"] for group in groups] == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 612: a stroke is not treated as an accent")
+def test_phrase_ignores_the_stroke_of_a_letter(shared_cluster):
+    shared_cluster.client.put_passage("court", "The court in Łódź decides.")
+    assert shared_cluster.client.count_passages(contains=["court in Lodz"]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 613: the number 1.10 is read as a price")
+def test_inline_clauses_from_ten_get_no_wrong_number(shared_cluster):
+    clauses = [
+        f"1.{number}" + f" The Tenant shall perform duty {number} at its own cost." * 10
+        for number in range(1, 21)
+    ]
+    write_documents(shared_cluster, {"id": "inline", "text": " ".join(clauses)})
+    passages = shared_cluster.client.send_request("GET", "/v1/document?id=inline").expect_json()["passages"]
+    for passage in passages:
+        assert passage.get("clause") in (None, "1." + re.search(r"duty (\d+)", passage["text"])[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 707: a convertible cell has no apostrophe")
+def test_csv_marks_a_cell_that_a_spreadsheet_reads_as_a_date(shared_cluster):
+    write_values(shared_cluster.client, "reference", ["MAR-12"])
+    output = shared_cluster.run_command("list", "--format", "csv").stdout.lstrip("\ufeff")
+    cells = {row["id"]: row["reference"] for row in csv.DictReader(io.StringIO(output))}
+    assert cells["reference-0"] == "'MAR-12"
