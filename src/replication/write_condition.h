@@ -16,8 +16,10 @@ namespace driftless {
 inline constexpr Version kHiddenPassageVersion = 0;
 inline constexpr Version kConditionFailedVersion = std::numeric_limits<Version>::max();
 inline constexpr Version kWallFieldOmittedVersion = kConditionFailedVersion - 1;
-// The metadata does not fit the schema. No record stores it, since a retry may succeed.
+// The metadata does not fit the schema. See WriteBatch.records_refusals.
 inline constexpr Version kRefusedVersion = kConditionFailedVersion - 2;
+// See Mutation.is_metadata_hidden.
+inline constexpr Version kHiddenMetadataVersion = kConditionFailedVersion - 4;
 
 // The mutation needs a WallVerdict, or follows one with its ID that does. No record stores it.
 inline constexpr Version kUndecidedVersion = kConditionFailedVersion - 3;

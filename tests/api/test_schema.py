@@ -109,14 +109,6 @@ def test_every_write_route_refuses_a_value_that_does_not_fit(cluster, field):
     assert list_values(client, field, {"exists": True}) == ["31/03/2024"] * 16
 
 
-def test_a_refused_line_is_stored_by_its_retry_after_the_declaration_is_removed(cluster, field):
-    cluster.client.declare_field(field, "number")
-    headers = {"Idempotency-Key": field}
-    assert cluster.client.send_bulk(make_passages(field, ["n/a"]), headers).expect_json()["errors"]
-    cluster.client.send_request("DELETE", f"/v1/schema/{field}").expect_json()
-    assert not cluster.client.send_bulk(make_passages(field, ["n/a"]), headers).expect_json()["errors"]
-
-
 def test_a_declaration_is_refused_while_a_stored_value_does_not_fit(cluster, field):
     client = cluster.client
     client.load_passages(make_passages(field, [*range(50), "n/a"]))

@@ -93,7 +93,8 @@ void add_bulk_routes(Router& router, const GatewayContext& context) {
                     .role = Role::kWrite,
                     .handler = std::bind_front(handle_bulk, std::cref(context)),
                     .max_body_bytes = kMaxRequestBodyBytes,
-                    .accepts_json_array = true});
+                    .accepts_json_array = true,
+                    .is_cancellable = true});
 }
 
 }  // namespace driftless

@@ -38,9 +38,10 @@ struct ParsedChange {
   std::string change_id;
   proto::FilterChangeDefinition definition;
   bool has_one_condition = false;
+  Status wall_status;
 };
 
-// For a body that bind_selection accepts. It does not depend on the schema, which may change before a retry.
+// For a body that is a JSON object. It does not depend on the schema, which may change before a retry.
 std::string describe_change_content(std::string_view body, const DateOrderRules& date_order) {
   return canonicalize_json(body) + describe_date_order_effect(date_order, [&](const DateOrderRules& rules) {
            json::object fields = parse_metadata(body);
@@ -65,7 +66,7 @@ std::string compute_change_id(const WriteOrigin& origin, std::string_view body) 
       .substr(0, kRequestIdBytes);
 }
 
-// Finds the one ID, if any, that a bound filter requires the field `document` to equal.
+// Finds the one ID, if any, that a filter with converted operands requires the field `document` to equal.
 void find_named_document(json::value filter, ParsedChange& change) {
   size_t condition_count = 0;
   visit_conditions(filter, [&](std::string_view field, json::value& operand) {
@@ -86,9 +87,10 @@ Result<ParsedChange> parse_change(const ApiRequest& request, const Selection& se
   DRIFTLESS_RETURN_IF_ERROR(origin);
   ParsedChange change;
   if (route.is_update) {
-    Result<proto::MetadataUpdate> update = parse_metadata_update(selection.other_fields, *origin);
+    Result<ParsedUpdate> update = parse_metadata_update(selection.other_fields, *origin);
     DRIFTLESS_RETURN_IF_ERROR(update);
-    *change.definition.mutable_update() = std::move(*update);
+    *change.definition.mutable_update() = std::move(update->update);
+    change.wall_status = std::move(update->wall_status);
   } else {
     change.definition.mutable_removal();
   }
@@ -102,6 +104,37 @@ Result<ParsedChange> parse_change(const ApiRequest& request, const Selection& se
   change.definition.set_reports_ids(request.caller.audit != nullptr);
   find_named_document(parse_json(selection.requested_filter).value(), change);
   return change;
+}
+
+// Returns what identifies the record of a request that bind_selection or parse_change refuses. The definition
+// has no filter, so it cannot start the change. Returns nothing if no attempt of the request can have a
+// record.
+std::optional<ParsedChange> identify_unbound_change(const ApiRequest& request, const ChangeRoute& route) {
+  const Result<WriteOrigin> origin = parse_write_origin(request);
+  Result<json::value> body = parse_json(request.http.body);
+  if (!origin || !body || !is_json_object(*body)) {
+    return std::nullopt;
+  }
+  json::object& fields = body->get_object();
+  // A body that is sent to the wrong route has the change ID that it would have on the right one.
+  if (fields["dry_run"] == true || (fields.contains("set") || fields.contains("remove")) != route.is_update) {
+    return std::nullopt;
+  }
+  ParsedChange change{.change_id = compute_change_id(*origin, request.http.body)};
+  if (route.is_update) {
+    change.definition.mutable_update();
+  }
+  change.definition.set_reports_ids(request.caller.audit != nullptr);
+  json::value& filter = fields["filter"];
+  convert_operands(filter, origin->date_order);
+  find_named_document(std::move(filter), change);
+  return change;
+}
+
+// Whether error is an outcome that the request's retries have to get too.
+bool needs_refusal_record(const ApiRequest& request, const Error& error) {
+  return !find_header(request.http.headers, kIdempotencyKeyHeader).empty() &&
+         (error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kForbidden);
 }
 
 // The shards check the new metadata of each match. This also refuses an update that has none.
@@ -196,11 +229,46 @@ std::string report_dry_run(const ApiRequest& request, const ChangeRoute& route, 
                                   {"refusal", refusal ? json::value(*refusal) : json::value()}});
 }
 
+Task<Result<std::string>> finish_change(const ApiRequest& request, const ChangeRoute& route,
+                                        ChangeCoordinator& coordinator, const std::string& requested_filter) {
+  ChangeAudit matches(request, route.audit_field);
+  const Result<uint64_t> passage_count = co_await coordinator.run_change(requested_filter, matches);
+  matches.finish_audit();
+  co_return passage_count.map(
+      [&](uint64_t count) { return fmt::format(R"({{"{}":{}}})", route.count_field, count); });
+}
+
+// An earlier attempt may have been bound to another schema. This one cancels the change where that has not
+// started it.
+Task<Result<std::string>> serve_unbound_change(const GatewayContext& context, const ApiRequest& request,
+                                               const ChangeRoute& route, Error refusal) {
+  std::optional<ParsedChange> change;
+  if (needs_refusal_record(request, refusal)) {
+    change = co_await run_work(&context.workers, [&] { return identify_unbound_change(request, route); });
+  }
+  if (!change) {
+    co_return tl::unexpected(std::move(refusal));
+  }
+  ChangeCoordinator coordinator(context, request, change->change_id, change->definition,
+                                /*is_cancellation=*/true);
+  Status status;
+  if (is_cancellation(request)) {
+    status = co_await coordinator.survey_shards();
+  } else {
+    status = co_await coordinator.record_refusal(refusal);
+  }
+  if (!status) {
+    co_return tl::unexpected(status.error());
+  }
+  const std::string no_filter;
+  co_return co_await finish_change(request, route, coordinator, no_filter);
+}
+
 Task<Result<std::string>> serve_change(const GatewayContext& context, const ApiRequest& request,
                                        const ChangeRoute& route) {
   const Result<Selection> selection = co_await bind_selection(context, request, route.fields);
   if (!selection) {
-    co_return tl::unexpected(selection.error());
+    co_return co_await serve_unbound_change(context, request, route, selection.error());
   }
   if (request.caller.audit) {
     for (const auto& [field, value] : selection->other_fields) {
@@ -210,15 +278,16 @@ Task<Result<std::string>> serve_change(const GatewayContext& context, const ApiR
   const Result<ParsedChange> change =
       co_await run_work(&context.workers, [&] { return parse_change(request, *selection, route); });
   if (!change) {
-    co_return tl::unexpected(change.error());
+    co_return co_await serve_unbound_change(context, request, route, change.error());
   }
-  ChangeCoordinator coordinator(context, request, change->change_id, change->definition,
-                                is_cancellation(request) && !selection->is_dry_run);
-  if (const Status status = co_await coordinator.survey_shards(); !status) {
-    co_return tl::unexpected(status.error());
+  const bool cancels_change = is_cancellation(request) && !selection->is_dry_run;
+  ChangeCoordinator coordinator(context, request, change->change_id, change->definition, cancels_change);
+  Status status = cancels_change ? Status() : change->wall_status;
+  if (status) {
+    status = co_await coordinator.survey_shards();
   }
   // The checks that a change has passed may fail once it has changed passages.
-  if (!coordinator.get_attempt().is_retry()) {
+  if (status && !coordinator.get_attempt().is_retry()) {
     const Result<Refusal> refusal =
         co_await review_change(context, request, *selection, *change, coordinator);
     if (selection->is_dry_run) {
@@ -226,22 +295,15 @@ Task<Result<std::string>> serve_change(const GatewayContext& context, const ApiR
         return report_dry_run(request, route, coordinator.get_attempt(), reason);
       });
     }
-    if (!refusal) {
-      Status status;
-      if (refusal.error().code == ErrorCode::kInvalidArgument) {
-        status = co_await coordinator.detect_concurrent_attempt();
-      }
-      if (!status || !coordinator.get_attempt().is_retry()) {
-        co_return tl::unexpected(status ? refusal.error() : status.error());
-      }
-    }
+    status = refusal.map([](const Refusal& /*reason*/) {});
   }
-  ChangeAudit matches(request, route.audit_field);
-  const Result<uint64_t> passage_count =
-      co_await coordinator.run_change(selection->requested_filter, matches);
-  matches.finish_audit();
-  co_return passage_count.map(
-      [&](uint64_t count) { return fmt::format(R"({{"{}":{}}})", route.count_field, count); });
+  if (!status && !selection->is_dry_run && needs_refusal_record(request, status.error())) {
+    status = co_await coordinator.record_refusal(status.error());
+  }
+  if (!status) {
+    co_return tl::unexpected(status.error());
+  }
+  co_return co_await finish_change(request, route, coordinator, selection->requested_filter);
 }
 
 }  // namespace

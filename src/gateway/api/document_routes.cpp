@@ -97,7 +97,8 @@ void add_document_routes(Router& router, const GatewayContext& context) {
                   .path = "/v1/documents",
                   .role = Role::kWrite,
                   .max_body_bytes = kMaxRequestBodyBytes,
-                  .accepts_json_array = true},
+                  .accepts_json_array = true,
+                  .is_cancellable = true},
                  write_documents);
 }
 

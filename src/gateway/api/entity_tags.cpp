@@ -89,12 +89,12 @@ std::string format_entity_tag(const Caller& caller, Version version, std::string
   return caller.may_see_versions() ? fmt::format("\"{}\"", version) : fmt::format("\"{}\"", content_tag);
 }
 
-Result<proto::WriteCondition> parse_write_condition(const ApiRequest& request) {
+Result<proto::WriteCondition> parse_write_condition(const HttpRequest& request, const Caller& caller) {
   proto::WriteCondition condition;
-  for (const auto& [name, value] : request.http.headers) {
+  for (const auto& [name, value] : request.headers) {
     const bool is_negated = absl::EqualsIgnoreCase(name, "If-None-Match");
     if ((is_negated || absl::EqualsIgnoreCase(name, "If-Match")) &&
-        !add_tag_list(value, is_negated, request.caller,
+        !add_tag_list(value, is_negated, caller,
                       is_negated ? *condition.mutable_if_none_match() : *condition.mutable_if_match())) {
       return make_error(ErrorCode::kInvalidArgument,
                         R"({} is '{}': expected * or a list of entity tags, such as "7")", name,
@@ -105,13 +105,14 @@ Result<proto::WriteCondition> parse_write_condition(const ApiRequest& request) {
 }
 
 Status refuse_write_condition(const ApiRequest& request) {
-  return parse_write_condition(request).and_then([](const proto::WriteCondition& condition) -> Status {
-    if (condition.has_if_match() || condition.has_if_none_match()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "If-Match and If-None-Match apply only to the put or delete of one passage");
-    }
-    return {};
-  });
+  return parse_write_condition(request.http, request.caller)
+      .and_then([](const proto::WriteCondition& condition) -> Status {
+        if (condition.has_if_match() || condition.has_if_none_match()) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "If-Match and If-None-Match apply only to the put or delete of one passage");
+        }
+        return {};
+      });
 }
 
 }  // namespace driftless

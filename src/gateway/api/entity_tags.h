@@ -14,7 +14,8 @@ std::string compute_content_tag(std::string_view text, std::string_view metadata
 std::string format_entity_tag(const Caller& caller, Version version, std::string_view content_tag);
 
 // A tag that the caller cannot have received matches no passage.
-[[nodiscard]] Result<proto::WriteCondition> parse_write_condition(const ApiRequest& request);
+[[nodiscard]] Result<proto::WriteCondition> parse_write_condition(const HttpRequest& request,
+                                                                  const Caller& caller);
 
 // Fails if the request has If-Match or If-None-Match. For routes that write several passages.
 [[nodiscard]] Status refuse_write_condition(const ApiRequest& request);

@@ -60,7 +60,8 @@ Task<HttpResponse> delete_if_damaged(const GatewayContext& context, const ApiHan
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
   Result<QueryParameters> parameters = parse_query_parameters(request.query_string, {"id"});
   if (topology && (*topology)->shard_map.is_legacy() && parameters && refuse_write_condition(request) &&
-      request.caller.mandatory_filter.empty()) {
+      request.caller.mandatory_filter.empty() &&
+      find_header(request.http.headers, kCancellationHeader).empty()) {
     proto::MigrationDeleteRequest message;
     message.set_id(request.path_parameter.empty() ? (*parameters)["id"] : request.path_parameter);
     if (const Status status = validate_id(message.id()); !status) {

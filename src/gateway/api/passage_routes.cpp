@@ -41,54 +41,62 @@ Result<PassageLine> parse_request_line(const ApiRequest& request, const WriteOri
   Result<Passage> passage =
       parse_passage_body(request.path_parameter, request.http.body, {.date_order = origin.date_order});
   DRIFTLESS_RETURN_IF_ERROR(passage);
-  DRIFTLESS_RETURN_IF_ERROR(check_new_metadata(request.caller, passage->metadata));
   return PassageLine{.passage = std::move(*passage)};
 }
 
-Result<proto::WriteBatch> build_batch(const ApiRequest& request) {
+struct PassageWrite {
+  proto::WriteBatch batch;
+  std::string content_tag;  // Of the request's passage, which the batch lacks if it only records an outcome.
+};
+
+Result<PassageWrite> build_write(const ApiRequest& request) {
   const Result<WriteOrigin> origin = parse_write_origin(request);
   DRIFTLESS_RETURN_IF_ERROR(origin);
   DRIFTLESS_RETURN_IF_ERROR(validate_id(request.path_parameter));
-  const Result<proto::WriteCondition> condition = parse_write_condition(request);
+  const Result<proto::WriteCondition> condition = parse_write_condition(request.http, request.caller);
   DRIFTLESS_RETURN_IF_ERROR(condition);
   Result<PassageLine> line = parse_request_line(request, *origin);
   DRIFTLESS_RETURN_IF_ERROR(line);
+  const Result<bool> is_hidden = check_line_walls(*origin, *line);
+  DRIFTLESS_RETURN_IF_ERROR(is_hidden);
+  // The tags that match for the caller depend on its walls, which may change before a retry.
+  const Result<proto::WriteCondition> sent_condition = parse_write_condition(request.http, Caller());
+  DRIFTLESS_RETURN_IF_ERROR(sent_condition);
   const std::string& id = request.path_parameter;
-  RequestIdentity identity(
-      *origin, fmt::format("{} {} {}{}", request.http.method, id.size(), id, condition->SerializeAsString()));
+  RequestIdentity identity(*origin, fmt::format("{} {} {}{}", request.http.method, id.size(), id,
+                                                sent_condition->SerializeAsString()));
   if (!line->is_delete) {
     identity.add_line(request.http.body, {}, id);
   }
-  proto::WriteBatch batch;
-  proto::Mutation& mutation = add_mutation(batch, std::move(*line));
+  PassageWrite write{.content_tag = compute_content_tag(line->passage.text, line->passage.metadata)};
+  proto::Mutation& mutation = add_mutation(write.batch, std::move(*line));
+  mutation.set_is_metadata_hidden(*is_hidden);
   if (condition->ByteSizeLong() != 0) {
     *mutation.mutable_condition() = *condition;
   }
-  complete_batch(batch, identity.compute_request_id(/*part_index=*/0), *origin);
-  return batch;
+  complete_batch(write.batch, identity.compute_request_id(/*part_index=*/0), *origin);
+  return write;
 }
 
-void send_write(const GatewayContext& context, ShardId shard, proto::WriteBatch batch, ApiRequest request,
+void send_write(const GatewayContext& context, ShardId shard, PassageWrite write, ApiRequest request,
                 HttpResponder respond) {
-  const proto::Mutation& mutation = batch.mutations(0);
-  const std::string content_tag = compute_content_tag(mutation.text(), mutation.metadata());
   const ClientConnection connection = make_client_connection(request);
-  write_to_shard(context, shard, std::move(batch), connection, OverloadPolicy::kRefuse,
-                 [request = std::move(request), content_tag,
+  write_to_shard(context, shard, std::move(write.batch), connection, OverloadPolicy::kRefuse,
+                 [request = std::move(request), content_tag = std::move(write.content_tag),
                   respond = std::move(respond)](const Result<proto::WriteResponse>& reply) mutable {
                    respond(make_write_response(request, reply, content_tag));
                  });
 }
 
 void write_passage(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
-  Result<proto::WriteBatch> batch = build_batch(request);
+  Result<PassageWrite> write = build_write(request);
   const Result<TopologyPointer> topology = context.topology_source.get_topology();
-  if (!batch || !topology) {
-    respond(make_error_response(batch ? topology.error() : batch.error()));
+  if (!write || !topology) {
+    respond(make_error_response(write ? topology.error() : write.error()));
     return;
   }
   const ShardId shard = (*topology)->find_shard(request.path_parameter);
-  send_write(context, shard, std::move(*batch), std::move(request), std::move(respond));
+  send_write(context, shard, std::move(*write), std::move(request), std::move(respond));
 }
 
 void handle_write(const GatewayContext& context, ApiRequest request, HttpResponder respond) {
@@ -149,7 +157,12 @@ Task<HttpResponse> handle_get(const GatewayContext& context, ApiRequest request)
 
 // Proxies normalize paths, which changes an ID such as "a/../b". They forward a query string unchanged.
 void add_id_routes(Router& router, const std::string& method, Role role, const ApiHandler& handler) {
-  router.add_route({method, "/v1/passages/{id}", role, handler});
+  const bool is_cancellable = role == Role::kWrite;
+  router.add_route({.method = method,
+                    .path = "/v1/passages/{id}",
+                    .role = role,
+                    .handler = handler,
+                    .is_cancellable = is_cancellable});
   const auto handle_query = [handler](ApiRequest request) {
     Result<QueryParameters> parameters = parse_query_parameters(request.query_string, {"id"});
     if (!parameters) {
@@ -162,7 +175,8 @@ void add_id_routes(Router& router, const std::string& method, Role role, const A
                     .path = "/v1/passage",
                     .role = role,
                     .handler = handle_query,
-                    .has_query_parameters = true});
+                    .has_query_parameters = true,
+                    .is_cancellable = is_cancellable});
 }
 
 }  // namespace

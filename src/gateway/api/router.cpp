@@ -54,6 +54,17 @@ Status check_query_string(const Route& route, std::string_view query) {
                     route.path, abbreviate_text(query, kMaxQuotedPathBytes));
 }
 
+// An ignored header would make the cancellation run the request.
+Status check_cancellation_header(const Route& route, const HttpRequest& request) {
+  if (route.is_cancellable || find_header(request.headers, kCancellationHeader).empty()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} {} cannot be cancelled: the header {} applies only to writes of passages and documents",
+      route.method, route.path, kCancellationHeader);
+}
+
 HttpResponse make_no_route_response(std::string_view method, std::string_view path,
                                     std::set<std::string_view> methods) {
   const std::string quoted_path = abbreviate_text(path, kMaxQuotedPathBytes);
@@ -221,9 +232,9 @@ tl::expected<Router::Match, HttpResponse> Router::match_request(const HttpReques
     }
     Result<Caller> caller = authorizer_ ? authorizer_(request, route.role) : Caller{};
     Result<std::string> parameter =
-        check_query_string(route, std::string_view(request.target).substr(path.size())).and_then([&] {
-          return decode_percent(*encoded_parameter);
-        });
+        check_query_string(route, std::string_view(request.target).substr(path.size()))
+            .and_then([&] { return check_cancellation_header(route, request); })
+            .and_then([&] { return decode_percent(*encoded_parameter); });
     if (!caller || !parameter) {
       return tl::unexpected(make_error_response(caller ? parameter.error() : caller.error()));
     }

@@ -83,6 +83,8 @@ enum class RoutePriority {
   kLatencyCritical,
 };
 
+inline constexpr std::string_view kCancellationHeader = "Cancel-Request";
+
 struct Route {
   std::string method;
   std::string path;  // Literal, or a prefix followed by one parameter: "/v1/passages/{id}".
@@ -96,6 +98,8 @@ struct Route {
   bool has_query_parameters = false;
   // The handler reads JSON Lines, to which the RouteLimiter converts a JSON array.
   bool accepts_json_array = false;
+  // Whether the handler implements kCancellationHeader. Otherwise the route refuses that header.
+  bool is_cancellable = false;
 };
 
 // Identifies the sender of a request, or refuses it. Called for every route, also with Role::kNone, and

@@ -63,8 +63,12 @@ void add_selection_routes(Router& router, const GatewayContext& context) {
   get_word_characters();  // Builds the table before a request waits for it.
   add_json_route(router, context, {"POST", "/v1/count", Role::kRead}, serve_count);
   add_json_route(router, context, {"POST", "/v1/list", Role::kRead}, serve_list);
-  add_json_route(router, context, {"POST", "/v1/delete", Role::kWrite}, serve_delete);
-  add_json_route(router, context, {"POST", "/v1/update", Role::kWrite}, serve_update);
+  add_json_route(router, context,
+                 {.method = "POST", .path = "/v1/delete", .role = Role::kWrite, .is_cancellable = true},
+                 serve_delete);
+  add_json_route(router, context,
+                 {.method = "POST", .path = "/v1/update", .role = Role::kWrite, .is_cancellable = true},
+                 serve_update);
 }
 
 }  // namespace driftless

@@ -73,10 +73,10 @@ proto::FilterChangeRecord ChangeAttempt::make_start_record(
   return record;
 }
 
-proto::FilterChangeRecord ChangeAttempt::make_cancellation_record() const {
+proto::FilterChangeRecord ChangeAttempt::make_cancellation_record(uint32_t refusal_code) const {
   proto::FilterChangeRecord record;
   record.set_change_id(change_id_);
-  record.mutable_cancellation();
+  record.mutable_cancellation()->set_refusal_code(refusal_code);
   return record;
 }
 
@@ -89,6 +89,12 @@ void ChangeAttempt::record_result(ShardId shard, const Progress& progress) {
 
 Result<uint64_t> ChangeAttempt::get_result() const {
   const ErrorCode code = has_own_effect_ ? ErrorCode::kUnavailable : ErrorCode::kConflict;
+  if (get_refusal_code() != 0) {
+    return make_error(
+        static_cast<ErrorCode>(get_refusal_code()),
+        "an earlier request with this Idempotency-Key was refused: send the request with a new key "
+        "to have it checked again");
+  }
   if (is_cancelled()) {
     return make_error(code, "the request with this Idempotency-Key has been cancelled");
   }

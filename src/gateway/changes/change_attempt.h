@@ -36,6 +36,8 @@ class ChangeAttempt {
   bool is_retry() const;
   // Whether no attempt has started the change, and none will.
   bool is_cancelled() const;
+  // The ErrorCode with which an attempt was refused, if that has cancelled the change, or zero.
+  uint32_t get_refusal_code() const { return get_anchor_outcome().refusal_code(); }
   // For a retry: the shards that the change covers.
   std::vector<ShardId> list_recorded_shards() const;
 
@@ -44,12 +46,13 @@ class ChangeAttempt {
   std::vector<ShardId> list_unstarted_shards() const;
   proto::FilterChangeRecord make_start_record(ShardId shard,
                                               const proto::FilterChangeDefinition& definition) const;
-  proto::FilterChangeRecord make_cancellation_record() const;
+  proto::FilterChangeRecord make_cancellation_record(uint32_t refusal_code = 0) const;
 
   // progress is the shard's last, which has finished or is cancelled.
   void record_result(ShardId shard, const proto::FilterChangeProgress& progress);
   // Returns the number of passages of all attempts. Fails with kConflict if the change has ended without
-  // covering all its matches, or with kUnavailable if this attempt has changed passages before that.
+  // covering all its matches, or with kUnavailable if this attempt has changed passages before that. A
+  // refused change fails with the code of its refusal.
   [[nodiscard]] Result<uint64_t> get_result() const;
 
  private:

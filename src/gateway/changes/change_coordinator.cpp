@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/json.h"
 #include "gateway/routing/replica_call.h"
 #include "gateway/selection/shard_selection.h"
@@ -46,8 +47,8 @@ Task<Status> ChangeCoordinator::survey_shards() {
 Task<Status> ChangeCoordinator::survey_attempt_shards() {
   const ShardId anchor = attempt_.get_anchor();
   Status status;
-  if (is_cancellation_) {
-    status = co_await commit_record(anchor, attempt_.make_cancellation_record());
+  if (is_cancellation_ || refusal_code_) {
+    status = co_await commit_record(anchor, attempt_.make_cancellation_record(refusal_code_.value_or(0)));
   }
   if (status) {
     status = co_await survey_shard(anchor, /*checks_matches=*/true);
@@ -65,17 +66,11 @@ Task<Status> ChangeCoordinator::survey_attempt_shards() {
   co_return status;
 }
 
-Task<Status> ChangeCoordinator::detect_concurrent_attempt() {
-  proto::FilterChangeSurveyResponse earlier = attempt_.get_surveys().at(attempt_.get_anchor());
-  Status status = co_await survey_shard(attempt_.get_anchor(), /*checks_matches=*/false);
-  if (status && attempt_.is_retry()) {
-    status = co_await survey_other_shards();
-  } else {
-    attempt_.record_survey(attempt_.get_anchor(), std::move(earlier));
-  }
-  if (!status && context_.topology_source.get_shard_map().get_split_counts().switched !=
-                     attempt_.get_shard_map().get_split_counts().switched) {
-    status = co_await survey_shards();
+Task<Status> ChangeCoordinator::record_refusal(Error refusal) {
+  refusal_code_ = has_cluster_version(ClusterVersion::kRelease040) ? static_cast<uint32_t>(refusal.code) : 0;
+  const Status status = co_await survey_shards();
+  if (status && attempt_.is_cancelled() && attempt_.get_refusal_code() == refusal_code_) {
+    co_return tl::unexpected(std::move(refusal));
   }
   co_return status;
 }

@@ -21,8 +21,9 @@ class ChangeCoordinator {
   Task<Status> survey_shards();
   const ChangeAttempt& get_attempt() const { return attempt_; }
   bool needs_one_shard() const { return !definition_.document_id().empty(); }
-  // Surveys the shards again if a concurrent attempt has started the change meanwhile.
-  Task<Status> detect_concurrent_attempt();
+  // Records refusal as the request's outcome, and fails with it. Succeeds instead, with the surveys of a
+  // retry, if another attempt has recorded another outcome first.
+  Task<Status> record_refusal(Error refusal);
 
   // Starts the change wherever it has not started, and waits for its end. Returns the number of passages of
   // all attempts. After any error but kUnavailable, this attempt has changed nothing. requested_filter is
@@ -46,7 +47,8 @@ class ChangeCoordinator {
   const std::string document_id_;  // As requested.
   proto::FilterChangeDefinition definition_;
   ChangeAttempt attempt_;
-  uint64_t unlisted_count_ = 0;  // Of the matches whose IDs no replica had in memory any more.
+  std::optional<uint32_t> refusal_code_;  // Set by record_refusal().
+  uint64_t unlisted_count_ = 0;           // Of the matches whose IDs no replica had in memory any more.
 };
 
 }  // namespace driftless

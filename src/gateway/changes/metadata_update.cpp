@@ -28,7 +28,7 @@ Status add_field(std::string_view field, FieldSet& fields) {
 
 }  // namespace
 
-Result<proto::MetadataUpdate> parse_metadata_update(const json::object& fields, const WriteOrigin& origin) {
+Result<ParsedUpdate> parse_metadata_update(const json::object& fields, const WriteOrigin& origin) {
   proto::MetadataUpdate update;
   if (const json::value* assignments = fields.if_contains("set")) {
     const Result<std::string> metadata = serialize_metadata(*assignments, origin.date_order);
@@ -55,10 +55,10 @@ Result<proto::MetadataUpdate> parse_metadata_update(const json::object& fields, 
   if (changed_fields.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "an update needs at least one field in set or remove");
   }
-  if (origin.caller.wall_guard) {
-    DRIFTLESS_RETURN_IF_ERROR(origin.caller.wall_guard->check_update(update.assignments(), changed_fields));
-  }
-  return update;
+  WallGuard* guard = origin.caller.wall_guard.get();
+  Status wall_status =
+      guard != nullptr ? guard->check_update(update.assignments(), changed_fields) : Status();
+  return ParsedUpdate{std::move(update), std::move(wall_status)};
 }
 
 }  // namespace driftless

@@ -7,9 +7,14 @@
 
 namespace driftless {
 
-// fields has the request's `set` and `remove`, if any. Fails with kForbidden if the update would move a
-// passage out of the caller's mandatory filter.
-[[nodiscard]] Result<proto::MetadataUpdate> parse_metadata_update(const boost::json::object& fields,
-                                                                  const WriteOrigin& origin);
+struct ParsedUpdate {
+  proto::MetadataUpdate update;
+  // kForbidden if the update would hide a passage from the caller. That does not concern a retry.
+  Status wall_status;
+};
+
+// fields has the request's `set` and `remove`, if any.
+[[nodiscard]] Result<ParsedUpdate> parse_metadata_update(const boost::json::object& fields,
+                                                         const WriteOrigin& origin);
 
 }  // namespace driftless

@@ -14,6 +14,7 @@
 #include "gateway/documents/metadata_hash.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
+#include "schema/schema.h"
 
 namespace driftless {
 namespace {
@@ -153,6 +154,12 @@ Status DocumentDecider::check_line(const DocumentLine& line) const {
   return validate_line(line, line.ids[choose_id_index(line)]).map([](const std::string& /*metadata*/) {});
 }
 
+bool DocumentDecider::is_document_valid(const std::string& id, const Schema* schema) const {
+  const Document& document = documents_.at(id);
+  return !document.is_changed || document.metadata.empty() ||
+         (schema != nullptr && schema->check_metadata(document.metadata.front()));
+}
+
 size_t DocumentDecider::choose_id_index(const DocumentLine& line) const {
   if (line.chosen_id_index || line.ids.size() == 1) {
     return line.chosen_id_index.value_or(0);
@@ -173,6 +180,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   if (rules_.is_cancellation) {
     return make_error(ErrorCode::kConflict, "the write with this Idempotency-Key is cancelled");
   }
+  DRIFTLESS_RETURN_IF_ERROR(line.shard_refusal);
   const Document& document = documents_.at(id);
   if (rules_.is_caller_restricted() &&
       !std::ranges::all_of(document.metadata,

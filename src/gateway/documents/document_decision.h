@@ -28,6 +28,7 @@ struct DocumentLine {
   std::string metadata;                               // As the line gives it.
   std::vector<std::string> texts;                     // Of the passages, as stored. Empty for a delete.
   std::optional<std::string> expected_metadata_hash;  // Only for a delete. See kMetadataHashField.
+  Status shard_refusal;  // Of an earlier round. The line is then decided only to record it.
 };
 
 // Each passage is indexed with its document's metadata. So that a small request cannot exhaust a node, the
@@ -75,6 +76,9 @@ class DocumentDecider {
 
   // Returns the refusal that decide_line would give now, apart from that by kMaxExcessBytes.
   [[nodiscard]] Status check_line(const DocumentLine& line) const;
+
+  // Whether the metadata that the lines so far leave in the document passes schema. A null schema is unknown.
+  bool is_document_valid(const std::string& id, const Schema* schema) const;
 
   // One for each document, with the combined effect of its lines.
   std::vector<proto::DocumentMutation> take_mutations() { return std::move(mutations_); }

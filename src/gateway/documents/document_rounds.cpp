@@ -38,6 +38,7 @@ bool DocumentRounds::parse_next_line() {
   Line& line = lines_[index];
   if (Result<DocumentLine> document = parse_document_line(line.input.text, index, rules_.date_order)) {
     line.ids = document->ids;
+    document->shard_refusal = line.shard_refusal;
     round.documents.push_back(std::move(*document));
   } else {
     finish_line(line, tl::unexpected(document.error()));
@@ -55,9 +56,18 @@ std::vector<std::string> DocumentRounds::list_document_ids() const {
   return ids;
 }
 
+bool DocumentRounds::has_repeated_id() const {
+  absl::flat_hash_set<std::string_view> seen_ids;
+  return std::ranges::any_of(round_.value().documents, [&](const DocumentLine& document) {
+    return std::ranges::any_of(document.ids,
+                               [&](const std::string& id) { return !seen_ids.insert(id).second; });
+  });
+}
+
 void DocumentRounds::set_states(DocumentStates states) {
   Round& round = round_.value();
   round.outcomes = std::move(states.outcomes);
+  round.schema = std::move(states.schema);
   round.decider.emplace(rules_);
   for (auto& [id, state] : states.documents) {
     round.known_ids.insert(id);
@@ -102,7 +112,11 @@ void DocumentRounds::decide_line(DocumentLine document) {
   DocumentDecider& decider = round.decider.value();
   const size_t id_index = decider.choose_id_index(document);
   const std::string& id = document.ids.at(id_index);
-  if (round.unchosen_ids.contains(id)) {
+  const bool may_hide_refusal = !std::ranges::all_of(document.ids, [&](const std::string& candidate) {
+    return decider.is_document_valid(candidate, round.schema.get());
+  });
+  combines_lines_ &= !may_hide_refusal;
+  if (may_hide_refusal || round.unchosen_ids.contains(id)) {
     defer_line(document);
     return;
   }
@@ -156,7 +170,11 @@ Status DocumentRounds::record_result(size_t mutation_index, const Status& result
   if (result) {
     finish_decided_lines(outcomes);
   } else if (result.error().code == ErrorCode::kInvalidArgument && outcomes.size() == 1) {
-    finish_line(lines_[outcomes[0].line_index()], result);
+    Line& line = lines_[outcomes[0].line_index()];
+    line.shard_refusal = result;
+    if (!rules_.records_refusals) {
+      finish_line(line, result);
+    }
   } else if (result.error().code == ErrorCode::kInvalidArgument) {
     combines_lines_ = false;
   } else if (result.error().code != ErrorCode::kPreconditionFailed) {

@@ -8,6 +8,10 @@
 // A line with a list of IDs could be applied on one shard by each of two attempts. So the shard of its last
 // ID always records it first: either with its outcome, or with the choice of an ID on another shard, which
 // binds all attempts. A round that has to record such choices sends nothing else.
+//
+// A shard checks only the last metadata of a mutation against the schema. So a line is combined with an
+// earlier one only if the metadata that it replaces fits the schema. If the shard refuses the single line of
+// a mutation, the next round records that refusal, before or with the document's later lines.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -25,6 +29,8 @@ struct DocumentStates {
   absl::flat_hash_map<std::string, proto::DocumentState> documents;
   proto::LineOutcomes outcomes;  // Of the group's request ID, on all those shards together.
   Status status;                 // One of the failures.
+  // The current one, if has_repeated_id() and it could be read. Without it, no lines are combined.
+  std::shared_ptr<const Schema> schema;
 };
 
 struct FinishedLine {
@@ -46,6 +52,7 @@ class DocumentRounds {
   void begin_round();
   bool parse_next_line();
   std::vector<std::string> list_document_ids() const;
+  bool has_repeated_id() const;
   void set_states(DocumentStates states);
   bool decide_next_line();
   std::vector<proto::DocumentMutation> take_mutations();
@@ -59,6 +66,7 @@ class DocumentRounds {
     InputLine input;
     std::vector<std::string> ids;  // Once it has been parsed.
     LineDecision decision;         // Of its last round.
+    Status shard_refusal;
     bool is_finished = false;
   };
   using LineOutcomeList = google::protobuf::RepeatedPtrField<proto::DocumentLineOutcome>;
@@ -73,6 +81,7 @@ class DocumentRounds {
     absl::flat_hash_set<std::string> unchosen_ids;
     std::map<std::string, proto::DocumentMutation> choices;  // By the last ID of their lines.
     proto::LineOutcomes outcomes;
+    std::shared_ptr<const Schema> schema;
     std::optional<DocumentDecider> decider;
     std::vector<LineOutcomeList> sent_lines;  // By mutation.
   };
@@ -86,8 +95,7 @@ class DocumentRounds {
   DocumentRules& rules_;
   std::vector<Line> lines_;  // By line index.
   std::vector<FinishedLine> finished_;
-  // Cleared once a shard has refused the metadata that several lines leave, to find the line that is the
-  // cause.
+  // Cleared once one of several lines of a document may not fit the schema, so that its shard checks each.
   bool combines_lines_ = true;
   std::optional<Round> round_;
 };

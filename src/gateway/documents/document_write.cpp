@@ -8,6 +8,7 @@
 #include "gateway/write/bulk_write.h"
 #include "gateway/write/line_error_audit.h"
 #include "gateway/write/shard_write.h"
+#include "proto/schema.pb.h"
 #include "replication/batch_passages.h"
 #include "schema/document_source.h"
 
@@ -18,6 +19,8 @@ namespace {
 constexpr std::chrono::milliseconds kTaskTimeSlice{20};
 // Writers that conflict wait for a random part of this time, so that they do not conflict again.
 constexpr std::chrono::microseconds kMaxConflictDelay{4000};
+// A write does not need the schema's shard. Without its reply, the lines of one document take a round each.
+constexpr std::chrono::milliseconds kSchemaReadTimeout{500};
 
 // Performs the I/O of one request's DocumentRounds.
 class DocumentWrite {
@@ -77,7 +80,9 @@ class DocumentWrite {
   Task<Status> run_round(DocumentRounds& rounds, const std::string& request_id, bool is_first_round) {
     std::vector<std::string> ids;
     const auto parse_line = [&] { return rounds.parse_next_line(); };
+    bool needs_schema = false;
     const auto list_ids = [&]() -> Status {
+      needs_schema = rounds.has_repeated_id();
       ids = rounds.list_document_ids();
       return is_first_round ? audit_ids(audited_documents_, ids) : Status();
     };
@@ -86,6 +91,10 @@ class DocumentWrite {
       co_return status;
     }
     DocumentStates states = co_await read_document_states(context_, std::move(ids), request_id);
+    if (needs_schema) {
+      const auto schema = co_await read_schema_state(context_, kSchemaShard, kSchemaReadTimeout);
+      states.schema = schema ? context_.schema_cache.update_schema(*schema) : nullptr;
+    }
     const Status read_status = states.status;
     rounds.set_states(std::move(states));
 

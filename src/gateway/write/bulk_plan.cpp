@@ -37,20 +37,21 @@ proto::WriteBatch& reserve_element(BulkPlan& plan, ShardId shard, const BatchEle
 }
 
 Status plan_line(BulkPlan& plan, const InputLine& input, size_t line_index, const PassageSyntax& syntax,
-                 const Caller& caller) {
+                 const WriteOrigin& origin) {
   Result<PassageLine> line = parse_passage_line(input.text, syntax);
   DRIFTLESS_RETURN_IF_ERROR(line);
   const Passage& passage = line->passage;
-  if (caller.audit) {
+  if (origin.caller.audit) {
     plan.audited_lines.push_back({input.number, passage.id, line->is_delete});
   }
-  DRIFTLESS_RETURN_IF_ERROR(line->is_delete ? Status() : check_new_metadata(caller, passage.metadata));
+  const Result<bool> is_hidden = check_line_walls(origin, *line);
+  DRIFTLESS_RETURN_IF_ERROR(is_hidden);
   proto::WriteBatch& batch =
       reserve_element(plan, plan.shard_map.find_passage_shard(passage.id),
                       {input.number, line_index / kPartLineCount, 1,
                        passage.id.size() + passage.text.size() + passage.metadata.size()});
   batch.add_line_indexes(line_index % kPartLineCount);
-  add_mutation(batch, std::move(*line));
+  add_mutation(batch, std::move(*line)).set_is_metadata_hidden(*is_hidden);
   return {};
 }
 
@@ -93,7 +94,7 @@ Result<BulkPlan> plan_bulk(std::string_view body, const ShardMap& shard_map, con
   size_t line_count = 0;
   auto errors = collect_line_errors(body, [&](const InputLine& input) {
     identity.add_line(input.text, syntax);
-    return plan_line(plan, input, line_count++, syntax, origin.caller);
+    return plan_line(plan, input, line_count++, syntax, origin);
   });
   DRIFTLESS_RETURN_IF_ERROR(errors);
   plan.errors = std::move(*errors);

@@ -58,7 +58,16 @@ Status refresh_digests(const GatewayContext& context, proto::WriteBatch& batch,
   return witness_batch(context, batch);
 }
 
-// False for a cancellation.
+// A shard reports the cause of a refusal only with the entry that records it.
+void copy_refusal_messages(const proto::WriteResponse& earlier_reply, proto::WriteResponse& reply) {
+  for (const proto::MetadataRefusal& refusal : earlier_reply.refusals()) {
+    if (refusal.has_message() && reply.versions(static_cast<int>(refusal.index())) == kRefusedVersion) {
+      *reply.add_refusals() = refusal;
+    }
+  }
+}
+
+// False for a cancellation, and for a put that only records its refusal.
 bool can_change_passage(const proto::Mutation& mutation) {
   return !mutation.condition().has_if_match() || mutation.condition().if_match().ByteSizeLong() != 0;
 }
@@ -249,7 +258,11 @@ class ShardWrite {
       if (!status) {
         co_return tl::unexpected(status.error());
       }
+      const proto::WriteResponse earlier_reply = std::move(*reply);
       reply = co_await run_attempt(ErrorCode::kUnavailable);
+      if (reply) {
+        copy_refusal_messages(earlier_reply, *reply);
+      }
     }
     co_return reply;
   }

@@ -7,6 +7,7 @@
 
 #include "access/stored_wall_values.h"
 #include "access/wall_guard.h"
+#include "common/cluster_version.h"
 #include "common/concurrency/parallel.h"
 #include "common/json.h"
 #include "drift/write_parallelism.h"
@@ -18,7 +19,6 @@
 namespace driftless {
 namespace {
 
-constexpr std::string_view kCancellationHeader = "Cancel-Request";
 constexpr size_t kMaxIdempotencyKeyBytes = 512;
 
 void protect_walls(proto::WriteBatch& batch, const WriteOrigin& origin) {
@@ -72,7 +72,7 @@ bool is_cancellation(const ApiRequest& request) {
 }
 
 Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
-  const std::string_view key = find_header(request.http.headers, "Idempotency-Key");
+  const std::string_view key = find_header(request.http.headers, kIdempotencyKeyHeader);
   if (key.size() > kMaxIdempotencyKeyBytes) {
     return make_error(ErrorCode::kInvalidArgument, "Idempotency-Key has {} bytes: the limit is {}",
                       key.size(), kMaxIdempotencyKeyBytes);
@@ -113,8 +113,8 @@ proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line) {
 }
 
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin) {
-  if (origin.is_cancellation) {
-    for (proto::Mutation& mutation : *batch.mutable_mutations()) {
+  for (proto::Mutation& mutation : *batch.mutable_mutations()) {
+    if (origin.is_cancellation || mutation.is_metadata_hidden()) {
       mutation.clear_text();
       mutation.clear_metadata();
       mutation.set_is_delete(true);
@@ -122,11 +122,20 @@ void complete_batch(proto::WriteBatch& batch, std::string request_id, const Writ
     }
   }
   batch.set_request_id(std::move(request_id));
+  // Also without an idempotency key, because the gateway repeats a batch whose reply is lost.
+  batch.set_records_refusals(has_cluster_version(ClusterVersion::kRelease040));
   protect_walls(batch, origin);
 }
 
-Status check_new_metadata(const Caller& caller, std::string_view metadata) {
-  return caller.wall_guard ? caller.wall_guard->check_new_metadata(metadata) : Status();
+Result<bool> check_line_walls(const WriteOrigin& origin, const PassageLine& line) {
+  if (!origin.caller.wall_guard || line.is_delete || origin.is_cancellation) {
+    return false;
+  }
+  const Status status = origin.caller.wall_guard->check_new_metadata(line.passage.metadata);
+  if (!status && (origin.idempotency_key.empty() || !has_cluster_version(ClusterVersion::kRelease040))) {
+    return tl::unexpected(status.error());
+  }
+  return !status;
 }
 
 Status add_wall_verdicts(WallGuard& guard, const proto::WriteResponse& reply, proto::WriteBatch& batch) {
@@ -205,7 +214,14 @@ Status check_mutation_applied(Version version) {
     return tl::unexpected(make_wall_removal_error());
   }
   if (version == kRefusedVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "metadata does not fit the schema");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "metadata did not fit the schema at an earlier attempt of this request: send it with a new "
+        "Idempotency-Key to have it checked again");
+  }
+  if (version == kHiddenMetadataVersion) {
+    return make_error(ErrorCode::kForbidden,
+                      "metadata does not match the API key's filter, or a wall hides it from the caller");
   }
   if (version == kConditionFailedVersion) {
     return make_error(ErrorCode::kPreconditionFailed,

@@ -16,6 +16,7 @@ namespace driftless {
 inline constexpr std::chrono::seconds kWriteTimeout{10};
 
 inline constexpr size_t kRequestIdBytes = 16;
+inline constexpr std::string_view kIdempotencyKeyHeader = "Idempotency-Key";
 
 // The client's request that batches belong to.
 struct WriteOrigin {
@@ -36,12 +37,14 @@ bool is_cancellation(const ApiRequest& request);
 // Appends line to batch, and returns its mutation.
 proto::Mutation& add_mutation(proto::WriteBatch& batch, PassageLine line);
 
-// For the mutations of a client's puts and deletes. Sets the request ID and the WallProtection. For a
-// cancellation, it makes each mutation fail its condition. Each put must have passed check_new_metadata().
+// For the mutations of a client's puts and deletes. Sets the request ID and the WallProtection. It removes
+// the effect of each mutation that is cancelled, or whose is_metadata_hidden is set from check_line_walls().
 void complete_batch(proto::WriteBatch& batch, std::string request_id, const WriteOrigin& origin);
 
-// Fails with kForbidden if a wall would hide a passage with metadata from caller.
-[[nodiscard]] Status check_new_metadata(const Caller& caller, std::string_view metadata);
+// Returns whether a wall would hide the new passage of line from the caller. The shard then decides between
+// that refusal and the outcome of an earlier attempt. Fails with kForbidden instead if it cannot have or
+// record one.
+[[nodiscard]] Result<bool> check_line_walls(const WriteOrigin& origin, const PassageLine& line);
 
 // Answers the questions that reply has about undecided mutations of batch. It may compile walls.
 [[nodiscard]] Status add_wall_verdicts(WallGuard& guard, const proto::WriteResponse& reply,

@@ -247,11 +247,12 @@ Result<ChangeEffects> continue_change(const ChangeSource& source, ChangeCache& c
 }
 
 Result<ChangeEffects> cancel_change(const ChangeSource& source, const proto::ShardState& state,
-                                    const std::string& change_id) {
-  return find_change(source, state, change_id).map([](const proto::FilterChangeOutcome& earlier) {
+                                    const proto::FilterChangeRecord& record) {
+  return find_change(source, state, record.change_id()).map([&](const proto::FilterChangeOutcome& earlier) {
     ChangeEffects effects;
     if (earlier.progress().stage() == Progress::UNKNOWN) {
       effects.outcome.emplace().mutable_progress()->set_stage(Progress::CANCELLED);
+      effects.outcome->set_refusal_code(record.cancellation().refusal_code());
     }
     return effects;
   });
@@ -303,7 +304,7 @@ Result<ChangeEffects> apply_filter_change(const ChangeSource& source, ChangeCach
     case proto::FilterChangeRecord::kStep:
       return continue_change(source, cache, state, record.change_id(), *record.mutable_step());
     case proto::FilterChangeRecord::kCancellation:
-      return cancel_change(source, state, record.change_id());
+      return cancel_change(source, state, record);
     case proto::FilterChangeRecord::kDocumentFieldUse:
       state.set_document_field_use(std::max(state.document_field_use(), record.document_field_use()));
       return ChangeEffects();

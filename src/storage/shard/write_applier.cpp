@@ -208,15 +208,18 @@ Result<Version> WriteApplier::apply_mutation(int index) {
   if (const std::optional<Version> version = find_line_version(recorded_, line_index)) {
     return *version;
   }
-  if (report_refusal()) {
-    return kRefusedVersion;
-  }
   const auto record_line = [&](Version version) {
     decided_.add_line_indexes(line_index);
     decided_.add_versions(version);
     return version;
   };
+  if (report_refusal()) {
+    return write_.records_refusals() ? record_line(kRefusedVersion) : kRefusedVersion;
+  }
   proto::Mutation& mutation = *write_.mutable_mutations(index);
+  if (mutation.is_metadata_hidden()) {
+    return record_line(kHiddenMetadataVersion);
+  }
   if (write_.has_missing_restore()) {
     if (const auto skipped = skipped_documents_.find(std::string(get_routing_key(mutation.id())));
         skipped != skipped_documents_.end()) {

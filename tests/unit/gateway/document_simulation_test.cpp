@@ -14,6 +14,7 @@
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
 #include "replication/write_condition.h"
+#include "schema/schema.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace driftless {
@@ -272,6 +273,7 @@ class DocumentSimulation {
 
   void send_mutations(const AttemptPointer& attempt) {
     DocumentRounds& rounds = attempt->rounds.value();
+    attempt->states.schema = has_faults_ && random_() % 8 == 0 ? nullptr : std::make_shared<const Schema>();
     rounds.set_states(std::move(attempt->states));
     while (rounds.decide_next_line()) {
     }
