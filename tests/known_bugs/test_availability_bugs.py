@@ -4,6 +4,7 @@ import collections
 import contextlib
 import itertools
 import json
+import os
 import re
 import socket
 import statistics
@@ -27,11 +28,8 @@ pytestmark = pytest.mark.long
 
 
 def write_passages(cluster, count):
-    passages = [
-        {"id": f"p{index}", "text": f"Clause {index}.", "metadata": {"serial": f"s{index}", "kind": "lease"}}
-        for index in range(count)
-    ]
-    cluster.client.load_passages(passages, 10_000)
+    passages = [{"id": f"p{index}", "text": f"Clause {index}."} for index in range(count)]
+    cluster.client.load_passages(passages)
 
 
 def has_split_finished(cluster):
@@ -52,9 +50,9 @@ def test_drain_after_a_split_keeps_each_majority_out_of_one_zone(start_small_clu
     def get_zone(name):
         return int(name.removeprefix("node-")) % 3
 
-    for _ in range(3):  # The bug needs a move of shard 0 that outlasts that of its successor.
+    for _ in range(5):  # The bug needs a move of shard 0 that outlasts that of its successor.
         cluster = start_small_cluster(replicas=3, nodes=9, zones=3, node_threads=1)
-        write_passages(cluster, 60_000)
+        write_passages(cluster, 5000)
         split_shards(cluster, 8)
         names = [replica["node"] for replica in cluster.wait_until_verified()["shards"][0]["replicas"]]
         for name in names:
@@ -180,13 +178,21 @@ def test_key_is_revoked_with_large_walls_and_a_slow_link_to_etcd(start_small_clu
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 216: the count visits every distinct value"
+    strict=True, raises=AssertionError, reason="bug 216: it checksums the values of all fields"
 )
 def test_grouped_count_without_matches_takes_no_time_for_each_value(start_small_cluster):
     cluster = start_small_cluster()
-    write_passages(cluster, 400_000)
+    passages = [
+        {
+            "id": f"p{index}",
+            "text": "Rent.",
+            "metadata": {"kind": "lease", "serial": [os.urandom(24).hex() for _ in range(16)]},
+        }
+        for index in range(50_000)
+    ]
+    cluster.client.load_passages(passages, 5000)
 
-    def measure_count_s(field):
-        return measure_median_s(lambda: cluster.client.count_passages({"kind": "none"}, group_by=field), 101)
+    def measure_count_s(**fields):
+        return measure_median_s(lambda: cluster.client.count_passages({"kind": "none"}, **fields), 101)
 
-    assert measure_count_s("serial") < 3 * measure_count_s("kind")
+    assert measure_count_s(group_by="kind") < 2 * measure_count_s()
