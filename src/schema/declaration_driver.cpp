@@ -18,11 +18,21 @@ tl::unexpected<Error> make_unknown_outcome_error(const Error& cause) {
 
 }  // namespace
 
+std::optional<proto::SchemaChange> make_declaration_fence(const State& state) {
+  if (state.stage() != State::CHECKING) {
+    return std::nullopt;
+  }
+  proto::SchemaChange change;
+  (*change.mutable_successor() = state).set_revision(state.revision() + 1);
+  return change;
+}
+
 DeclarationDriver::Action DeclarationDriver::on_state(TimePoint now, Result<State> state) {
   if (!state) {
     return Finish{failure_ ? make_unknown_outcome_error(state.error()) : failure_};
   }
-  if (!change_time_ || state->revision() != state_.revision() ||
+  // A fence raises the revision, and is no sign of a running driver.
+  if (!change_time_ || state->driver_id() != state_.driver_id() || state->stage() != state_.stage() ||
       state->heartbeat_count() != state_.heartbeat_count()) {
     change_time_ = now;
   }
@@ -30,7 +40,10 @@ DeclarationDriver::Action DeclarationDriver::on_state(TimePoint now, Result<Stat
   if (state_.stage() == State::SETTLED) {
     return start_declaration(now);
   }
-  return owns_state() ? copy_state() : wait_for_other_driver(now);
+  if (!owns_state()) {
+    return wait_for_other_driver(now);
+  }
+  return state_.stage() == State::CHECKING ? continue_declaration() : copy_state();
 }
 
 DeclarationDriver::Action DeclarationDriver::on_all_shards(const Status& status) {
@@ -42,12 +55,13 @@ DeclarationDriver::Action DeclarationDriver::on_all_shards(const Status& status)
   }
   if (!status) {
     failure_ = status;
-    return propose_stage(State::DECIDED);
+    return decide_declaration();
   }
   if (!std::exchange(is_copied_, true)) {
     return CheckAllShards{state_.pending()};
   }
-  return propose_stage(State::DECIDED, /*applies_goal=*/true);
+  is_checked_ = true;
+  return decide_declaration();
 }
 
 DeclarationDriver::Action DeclarationDriver::start_declaration(TimePoint now) const {
@@ -59,6 +73,10 @@ DeclarationDriver::Action DeclarationDriver::start_declaration(TimePoint now) co
   if (present == nullptr ? is_removal(*goal_) : *present == *goal_) {
     return Finish{};
   }
+  if (has_started_) {
+    return Finish{
+        make_unknown_outcome_error({.message = "another gateway has ended or replaced this declaration"})};
+  }
   if (present == nullptr && schema.get_declarations().size() >= kMaxDeclaredFieldCount) {
     return Finish{make_error(ErrorCode::kInvalidArgument, "the schema already has the limit of {} fields",
                              kMaxDeclaredFieldCount)};
@@ -67,7 +85,22 @@ DeclarationDriver::Action DeclarationDriver::start_declaration(TimePoint now) co
     return Finish{
         make_error(ErrorCode::kUnavailable, "other declarations have delayed this one, so repeat it")};
   }
+  if (Status status = checks_.check_connection().and_then(checks_.check_access); !status) {
+    return Finish{std::move(status)};
+  }
   return propose_stage(State::CHECKING);
+}
+
+DeclarationDriver::Action DeclarationDriver::continue_declaration() {
+  if (!std::exchange(has_started_, true)) {
+    failure_ = checks_.check_connection();
+  }
+  return !failure_ || is_checked_ ? decide_declaration() : copy_state();
+}
+
+DeclarationDriver::Action DeclarationDriver::decide_declaration() {
+  failure_ = failure_.and_then(checks_.check_access);
+  return propose_stage(State::DECIDED, /*applies_goal=*/failure_.has_value());
 }
 
 DeclarationDriver::Action DeclarationDriver::wait_for_other_driver(TimePoint now) {

@@ -11,8 +11,13 @@
 // So the passages of every shard fit the fields of the first shard at all times. Any driver completes the
 // steps of one whose heartbeats have stopped, and decides against its declaration. The clock only affects
 // when that happens, since a deposed driver's compare-and-set fails.
+//
+// A driver takes step 1 at most once, and then checks that its client is still connected. A declaration that
+// begins after the client has left finds that state or a later one, and so takes effect later. The driver
+// checks its access before each attempt at step 3, which make_declaration_fence() makes it repeat.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <variant>
 
@@ -24,6 +29,17 @@ namespace driftless {
 // A driver's host sends heartbeats at the first interval. A state without any for the second is abandoned.
 inline constexpr Duration kSchemaHeartbeatInterval = std::chrono::seconds(1);
 inline constexpr Duration kSchemaAbandonmentTimeout = std::chrono::seconds(5);
+
+// A failure of either ends the declaration without an effect.
+struct DeclarationChecks {
+  std::function<Status()> check_connection = [] { return Status(); };
+  // Whether the API keys and the walls permit it.
+  std::function<Status()> check_access = [] { return Status(); };
+};
+
+// Returns the change for the first shard after which no declaration commits on a check_access() that preceded
+// the read of state. It has that effect even if its compare-and-set fails. Returns nothing if none is needed.
+std::optional<proto::SchemaChange> make_declaration_fence(const proto::SchemaState& state);
 
 class DeclarationDriver {
  public:
@@ -48,8 +64,9 @@ class DeclarationDriver {
 
   // id is random and not zero. Without a goal, the driver only settles an abandoned state. It waits for other
   // drivers until deadline. Its first action is ReadFirstShard.
-  DeclarationDriver(uint64_t id, std::optional<FieldDeclaration> goal, TimePoint deadline)
-      : id_(id), goal_(std::move(goal)), deadline_(deadline) {}
+  DeclarationDriver(uint64_t id, std::optional<FieldDeclaration> goal, TimePoint deadline,
+                    DeclarationChecks checks = {})
+      : id_(id), goal_(std::move(goal)), deadline_(deadline), checks_(std::move(checks)) {}
 
   Action on_state(TimePoint now, Result<proto::SchemaState> state);
   Action on_all_shards(const Status& status);
@@ -63,6 +80,8 @@ class DeclarationDriver {
 
  private:
   Action start_declaration(TimePoint now) const;
+  Action continue_declaration();
+  Action decide_declaration();
   Action wait_for_other_driver(TimePoint now);
   Action copy_state();
   Action propose_stage(proto::SchemaState::Stage stage, bool applies_goal = false) const;
@@ -70,8 +89,11 @@ class DeclarationDriver {
   const uint64_t id_;
   const std::optional<FieldDeclaration> goal_;
   const TimePoint deadline_;
+  const DeclarationChecks checks_;
   proto::SchemaState state_;
-  std::optional<TimePoint> change_time_;  // When state_ was first seen with its revision and heartbeat count.
+  std::optional<TimePoint> change_time_;  // When state_ was first seen with its stage and heartbeats.
+  bool has_started_ = false;              // The first shard has had the goal as pending.
+  bool is_checked_ = false;               // All passages fit the goal.
   bool is_copied_ = false;                // All shards have state_.
   Status failure_;                        // Why this driver has decided against its goal.
 };

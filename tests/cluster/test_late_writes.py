@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import socket
 import time
 from urllib.parse import urlsplit
@@ -60,3 +61,23 @@ def test_a_reused_idempotency_key_applies_every_line_of_other_content(start_clus
             client.send_bulk(body, {"Idempotency-Key": "sync"}).expect_json()
             assert sum(client.get_passage(line["id"]) is not None for line in lines) == expected_count
             client.load_passages(deletes)
+
+
+@contextlib.contextmanager
+def abandon_request(cluster, method, path, body):
+    """Send a request to the paused gateway-1, and close it. That gateway handles it after the block."""
+    with contextlib.closing(open_connection(cluster.urls[1])) as connection:
+        cluster.pause_processes("gateway-1")
+        connection.request(method, path, json.dumps(body))
+        connection.sock.shutdown(socket.SHUT_WR)
+        yield
+        cluster.resume_processes("gateway-1")
+        connection.getresponse().read()
+
+
+def test_a_paused_gateway_drops_an_abandoned_declaration(start_cluster):
+    cluster = start_cluster(shards=2)
+    with abandon_request(cluster, "PUT", "/v1/schema/signed", {"type": "date", "format": "mdy"}):
+        cluster.client.declare_field("signed", "date", "dmy")
+    [field] = cluster.client.send_request("GET", "/v1/schema").expect_json()["fields"]
+    assert field["format"] == "dmy"

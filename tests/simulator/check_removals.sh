@@ -251,6 +251,15 @@ check_removal "ignoring an old copy of the schema"
 replace_text schema/declaration_driver.cpp 'now - change_time_.value_or(now) >= kSchemaAbandonmentTimeout' 'false'
 check_removal "ending an abandoned declaration"
 
+replace_text schema/declaration_driver.cpp 'failure_ = checks_.check_connection();' ''
+check_removal "checking the connection once a declaration is pending"
+
+replace_text schema/declaration_driver.cpp 'if (has_started_) {' 'if (false) {'
+check_removal "ending a deposed declaration"
+
+replace_text schema/declaration_driver.cpp 'if (state.stage() != State::CHECKING) {' 'if (true) {'
+check_removal "the fence of a pending declaration"
+
 # Scans without a fence.
 replace_text replication/planner.cpp '!evidence_.floor || evidence_.floor->stored_floor >= Epoch{current_.epoch()}' 'true'
 check_removal "floor before an activation" --unfenced-scans

@@ -20,7 +20,9 @@ constexpr Duration kFaultDuration = 120s;
 
 class SchemaSimulation {
  public:
-  explicit SchemaSimulation(uint64_t seed) : random_(seed) {}
+  // With has_departures, clients close their connections and lose their keys.
+  explicit SchemaSimulation(uint64_t seed, bool has_departures = false)
+      : random_(seed), has_departures_(has_departures) {}
 
   void run() {
     for (int index = 0; index < 12; ++index) {
@@ -53,12 +55,20 @@ class SchemaSimulation {
     std::array<std::string, 2> passages;  // Their metadata. An empty one is absent.
   };
 
+  struct Client {
+    TimePoint start_time;
+    TimePoint close_time = TimePoint::max();
+    bool has_key = true;
+    bool is_revocation_acknowledged = false;
+  };
+
   struct Host {
     Driver driver;
     uint64_t id;
     std::optional<FieldDeclaration> goal;
     uint64_t start_version;
     bool is_running = true;
+    bool was_pending = false;
   };
   using HostPointer = std::shared_ptr<Host>;
 
@@ -101,7 +111,13 @@ class SchemaSimulation {
   }
 
   State change_shard(Shard& shard, const proto::SchemaChange& change) {
+    const uint64_t previous_version = get_version();
     apply_schema_change(shard.state, change);
+    if (get_version() != previous_version) {
+      const Client& client = clients_.at(shard.state.driver_id());
+      EXPECT_LE(last_acknowledged_start_time_, client.close_time) << "it follows a later declaration";
+      EXPECT_FALSE(client.is_revocation_acknowledged);
+    }
     // One version stands for one set of declarations everywhere.
     const Schema schema = decode_schema(shard.state);
     EXPECT_TRUE(schemas_.try_emplace(schema.get_version(), schema).first->second.get_declarations() ==
@@ -142,9 +158,40 @@ class SchemaSimulation {
 
   void start_driver(const std::optional<FieldDeclaration>& goal) {
     const uint64_t id = random_() | 1U;
-    const auto host = std::make_shared<Host>(Host{Driver(id, goal, now_ + 60s), id, goal, get_version()});
+    Client& client = clients_[id] = {now_};
+    const auto make_status = [](bool is_valid) {
+      return is_valid ? Status() : make_error(ErrorCode::kConflict, "has left");
+    };
+    const DeclarationChecks checks{[=, this, &client] { return make_status(now_ < client.close_time); },
+                                   [=, &client] { return make_status(client.has_key); }};
+    const auto host =
+        std::make_shared<Host>(Host{Driver(id, goal, now_ + 60s, checks), id, goal, get_version()});
+    if (has_departures_ && goal && draw_fault(30)) {
+      client.close_time = now_ + draw_duration(1s);
+      schedule(client.close_time - now_ + 1ms,
+               [this, field = goal->field] { start_driver(FieldDeclaration{field}); });
+    } else if (has_departures_ && goal && draw_fault(50)) {
+      schedule(draw_duration(2s), [this, &client] { revoke_key(client); });
+    }
     perform_action(host, Driver::ReadFirstShard{});
     send_heartbeats(host);
+  }
+
+  void revoke_key(Client& client) {
+    client.has_key = false;
+    const auto acknowledge = [&client](const Result<State>& state) {
+      client.is_revocation_acknowledged = state.has_value();
+    };
+    const auto send_fence = [=, this](const Result<State>& state) {
+      if (const auto fence = state ? make_declaration_fence(*state) : std::nullopt) {
+        call_shard(
+            0, [=, this](Shard& shard) { return change_shard(shard, *fence); }, acknowledge);
+      } else {
+        acknowledge(state);
+      }
+    };
+    call_shard(
+        0, [](Shard& shard) { return shard.state; }, send_fence);
   }
 
   void send_heartbeats(const HostPointer& host) {
@@ -175,9 +222,11 @@ class SchemaSimulation {
             0, [](Shard& shard) { return shard.state; }, on_state);
       });
     } else if (const auto* first = std::get_if<Driver::ChangeFirstShard>(&action)) {
+      EXPECT_FALSE(host->was_pending && first->change.successor().has_pending()) << "it starts over";
       call_shard(
           0, [this, change = first->change](Shard& shard) { return change_shard(shard, change); }, on_state);
     } else if (const auto* all = std::get_if<Driver::ChangeAllShards>(&action)) {
+      host->was_pending |= all->change.copy().has_pending();
       call_all_shards(host,
                       [this, change = all->change](Shard& shard) { return change_shard(shard, change); });
     } else {
@@ -196,6 +245,7 @@ class SchemaSimulation {
     if (!status || !host.goal) {
       return;
     }
+    last_acknowledged_start_time_ = std::max(last_acknowledged_start_time_, clients_.at(host.id).start_time);
     const uint64_t version = host.driver.get_state().version();
     EXPECT_GE(version, host.start_version);
     EXPECT_TRUE(schemas_[version].get_type(host.goal->field) == host.goal->type);
@@ -205,6 +255,9 @@ class SchemaSimulation {
   }
 
   std::mt19937_64 random_;
+  const bool has_departures_;
+  std::map<uint64_t, Client> clients_;  // By the ID of the driver.
+  TimePoint last_acknowledged_start_time_;
   TimePoint now_;
   std::multimap<TimePoint, std::function<void()>> events_;
   std::array<Shard, kShardCount> shards_;
@@ -224,6 +277,17 @@ TEST(SchemaSimulationTest, passages_always_fit_the_schema_and_every_declaration_
   }
   EXPECT_GT(change_count, 100);
   EXPECT_GT(refusal_count, 50);
+}
+
+TEST(SchemaSimulationTest, declaration_follows_neither_a_later_one_nor_its_revocation) {
+  uint64_t change_count = 0;
+  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SchemaSimulation simulation(seed, /*has_departures=*/true);
+    simulation.run();
+    change_count += simulation.get_version();
+  }
+  EXPECT_GT(change_count, 100);
 }
 
 }  // namespace

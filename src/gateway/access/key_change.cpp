@@ -1,6 +1,7 @@
 #include "gateway/access/key_change.h"
 
 #include "gateway/access/key_quorum.h"
+#include "gateway/schema/declaration.h"
 
 namespace driftless {
 namespace {
@@ -150,23 +151,25 @@ class KeyChange {
   }
 
   // A batch that was authorized before the change has an earlier ticket than these barriers. A barrier that
-  // fails has taken kWriteTimeout, after which its primary refuses such a ticket.
+  // fails has taken kWriteTimeout, after which its primary refuses such a ticket. A pending declaration has
+  // to check its access again.
   Task<> wait_for_sent_writes() {
     const Result<TopologyPointer> topology = context_.topology_source.get_topology();
     const TimePoint end_time = Clock::now() + kWriteTimeout;
-    size_t pending_count = topology ? (*topology)->all_shards->size() : 0;
+    size_t pending_count = topology ? (*topology)->all_shards->size() + 1 : 0;
     bool has_failed = pending_count == 0;
     if (!has_failed) {
       co_await await_callback<bool>([&](Callback<void(bool)> on_done) {
         const auto shared_on_done = std::make_shared<Callback<void(bool)>>(std::move(on_done));
+        const auto record_reply = [&, shared_on_done](const auto& reply) {
+          has_failed |= !reply;
+          if (--pending_count == 0) {
+            (*shared_on_done)(true);
+          }
+        };
+        fence_declarations(context_, record_reply);
         for (const ShardId shard : *(*topology)->all_shards) {
-          write_to_shard(context_, shard, {}, ClientConnection(), OverloadPolicy::kWait,
-                         [&, shared_on_done](const Result<proto::WriteResponse>& reply) {
-                           has_failed |= !reply;
-                           if (--pending_count == 0) {
-                             (*shared_on_done)(true);
-                           }
-                         });
+          write_to_shard(context_, shard, {}, ClientConnection(), OverloadPolicy::kWait, record_reply);
         }
       });
     }

@@ -5,6 +5,7 @@
 #include "gateway/api/routes.h"
 #include "gateway/schema/declaration.h"
 #include "gateway/schema/schema_access.h"
+#include "gateway/write/shard_write.h"
 #include "schema/schema_export.h"
 #include "security/api_key.h"
 
@@ -57,6 +58,24 @@ Result<FieldDeclaration> parse_request(const ApiRequest& request) {
   });
 }
 
+// keys and declaration must outlive the result.
+DeclarationChecks make_checks(KeyCache& keys, const ApiRequest& request,
+                              const FieldDeclaration& declaration) {
+  const ClientConnection connection = make_client_connection(request);
+  const auto check_connection = [connection]() -> Status {
+    if (has_client_left(connection)) {
+      return make_error(ErrorCode::kUnavailable, "the client has closed its connection");
+    }
+    return {};
+  };
+  const auto check_access = [connection, &keys, &declaration]() -> Status {
+    DRIFTLESS_RETURN_IF_ERROR(connection.check_credentials ? connection.check_credentials() : Status());
+    return keys.read_table([&](const KeyTable& table) { return check_walls_agree(table, declaration); })
+        .and_then([](Status outcome) { return outcome; });
+  };
+  return {check_connection, check_access};
+}
+
 Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, ApiRequest request) {
   const Result<FieldDeclaration> declaration = parse_request(request);
   if (!declaration) {
@@ -68,14 +87,12 @@ Task<HttpResponse> handle_change(const GatewayContext& context, KeyCache& keys, 
   if (request.caller.audit) {
     request.caller.audit->add_json("declaration", reply);
   }
+  const DeclarationChecks checks = make_checks(keys, request, *declaration);
   Status status = context.topology_source.get_topology()
-                      .and_then([&](const TopologyPointer&) {
-                        return keys.read_table(
-                            [&](const KeyTable& table) { return check_walls_agree(table, *declaration); });
-                      })
-                      .and_then([](Status outcome) { return outcome; });
+                      .and_then([&](const TopologyPointer&) { return check_request_age(request); })
+                      .and_then(checks.check_access);
   if (status) {
-    status = co_await declare_field(context, *declaration);
+    status = co_await declare_field(context, *declaration, checks);
   }
   co_return make_json_response(status.map([&] { return reply; }));
 }

@@ -6,7 +6,6 @@
 #include "gateway/routing/replica_call.h"
 #include "gateway/schema/schema_access.h"
 #include "gateway/selection/shard_selection.h"
-#include "schema/declaration_driver.h"
 
 namespace driftless {
 namespace {
@@ -78,9 +77,11 @@ Task<> send_heartbeats(const GatewayContext& context, std::weak_ptr<const Driver
   }
 }
 
-Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclaration> goal) {
+Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclaration> goal,
+                        DeclarationChecks checks) {
   const uint64_t id = generate_random_id();
-  const auto driver = std::make_shared<Driver>(id, std::move(goal), Clock::now() + kMaxQueueDuration);
+  const auto driver =
+      std::make_shared<Driver>(id, std::move(goal), Clock::now() + kMaxQueueDuration, std::move(checks));
   spawn_task(context.cluster_loop, send_heartbeats(context, driver, id));
   Driver::Action action = Driver::ReadFirstShard{};
   while (!std::holds_alternative<Driver::Finish>(action)) {
@@ -106,10 +107,23 @@ Task<Status> run_driver(const GatewayContext& context, std::optional<FieldDeclar
   co_return std::get<Driver::Finish>(action).status;
 }
 
+Task<> commit_fence(const GatewayContext& context, Callback<void(Status)> on_done) {
+  Result<proto::SchemaState> state = co_await read_schema_state(context, kSchemaShard, kStepTimeout);
+  if (const auto fence = state ? make_declaration_fence(*state) : std::nullopt) {
+    state = co_await change_shard(context, kSchemaShard, *fence);
+  }
+  on_done(state.map([](const proto::SchemaState& /*state*/) {}));
+}
+
 }  // namespace
 
-Task<Status> declare_field(const GatewayContext& context, FieldDeclaration declaration) {
-  return run_on_cluster_loop(context, run_driver(context, std::move(declaration)));
+Task<Status> declare_field(const GatewayContext& context, FieldDeclaration declaration,
+                           DeclarationChecks checks) {
+  return run_on_cluster_loop(context, run_driver(context, std::move(declaration), std::move(checks)));
+}
+
+void fence_declarations(const GatewayContext& context, Callback<void(Status)> on_done) {
+  spawn_task(context.cluster_loop, commit_fence(context, std::move(on_done)));
 }
 
 Task<> watch_schema(const GatewayContext& context) {
@@ -120,7 +134,8 @@ Task<> watch_schema(const GatewayContext& context) {
     }
     const auto state = co_await read_schema_state(context, kSchemaShard, kStepHedgeDelay);
     if (state && state->stage() != proto::SchemaState::SETTLED) {
-      if (const Status status = co_await run_driver(context, std::nullopt); !status) {
+      const DeclarationChecks no_checks;
+      if (const Status status = co_await run_driver(context, std::nullopt, no_checks); !status) {
         spdlog::warn("a declaration has not reached all shards yet: {}", status.error().message);
       }
     }

@@ -71,17 +71,22 @@ bool is_cancellation(const ApiRequest& request) {
   return find_header(request.http.headers, kCancellationHeader) == "true";
 }
 
+Status check_request_age(const ApiRequest& request) {
+  if (const auto connection = request.http.connection.lock();
+      connection && connection->get_receive_age() > kWriteTimeout) {
+    return make_error(ErrorCode::kOverloaded, "the write waited for more than {} s in the gateway",
+                      kWriteTimeout.count());
+  }
+  return {};
+}
+
 Result<WriteOrigin> parse_write_origin(const ApiRequest& request) {
   const std::string_view key = find_header(request.http.headers, kIdempotencyKeyHeader);
   if (key.size() > kMaxIdempotencyKeyBytes) {
     return make_error(ErrorCode::kInvalidArgument, "Idempotency-Key has {} bytes: the limit is {}",
                       key.size(), kMaxIdempotencyKeyBytes);
   }
-  if (const auto connection = request.http.connection.lock();
-      connection && connection->get_receive_age() > kWriteTimeout) {
-    return make_error(ErrorCode::kOverloaded, "the write waited for more than {} s in the gateway",
-                      kWriteTimeout.count());
-  }
+  DRIFTLESS_RETURN_IF_ERROR(check_request_age(request));
   const std::string_view cancellation = find_header(request.http.headers, kCancellationHeader);
   if (!cancellation.empty() && (cancellation != "true" || key.empty())) {
     return make_error(ErrorCode::kInvalidArgument,

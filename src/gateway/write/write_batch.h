@@ -32,6 +32,9 @@ bool is_cancellation(const ApiRequest& request);
 
 // Fails with kOverloaded if the request arrived more than kWriteTimeout ago, as after a pause: its client may
 // have timed out behind a proxy that keeps the connection open.
+[[nodiscard]] Status check_request_age(const ApiRequest& request);
+
+// Includes check_request_age().
 [[nodiscard]] Result<WriteOrigin> parse_write_origin(const ApiRequest& request);
 
 // Appends line to batch, and returns its mutation.
