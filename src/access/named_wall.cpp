@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/wall_definition.h"
 #include "common/json.h"
 #include "query/filter_binding.h"
 
@@ -39,9 +40,14 @@ NamedWall::FilterParts split_filter(json::value filter) {
 
 }  // namespace
 
-NamedWall::NamedWall(proto::WallRecord record)
+NamedWall::NamedWall(proto::WallRecord record, bool is_widened)
     : is_allow_only_(record.is_allow_only() && !record.is_deleted()),
-      principal_mask_(record.is_deleted() ? 0 : compute_principal_mask(record.principals())),
+      denies_group_(!record.is_allow_only() && !record.is_deleted() &&
+                    std::ranges::any_of(
+                        record.principals(),
+                        [](const std::string& principal) { return principal.starts_with(kGroupPrincipal); })),
+      principal_mask_((record.is_deleted() ? 0 : compute_principal_mask(record.principals())) |
+                      (denies_group_ ? compute_principal_mask(std::array{kUnknownGroupPrincipal}) : 0)),
       record_(std::move(record)) {
   Result<json::value> bound = bind_wall_filter(record_);
   if (!bound) {
@@ -50,12 +56,17 @@ NamedWall::NamedWall(proto::WallRecord record)
   visit_conditions(*bound, [&](std::string_view name, json::value& operand) {
     fields_.push_back(WallField::describe_condition(name, operand));
   });
-  filter_ = parse_filter_text(format_json(mark_hiding_conditions(std::move(*bound)))).value_or(Filter());
+  json::value marked = mark_hiding_conditions(std::move(*bound));
+  if (is_widened) {
+    marked = widen_wall_conditions(std::move(marked));
+  }
+  filter_ = parse_filter_text(format_json(marked)).value_or(Filter());
 }
 
 bool NamedWall::excludes_viewer(const Viewer& viewer) const {
   const bool is_listed = std::ranges::any_of(viewer.principals, [&](const std::string& principal) {
-    return std::binary_search(record_.principals().begin(), record_.principals().end(), principal);
+    return (denies_group_ && principal == kUnknownGroupPrincipal) ||
+           std::binary_search(record_.principals().begin(), record_.principals().end(), principal);
   });
   return record_.is_allow_only() ? !is_listed && !viewer.is_admin : is_listed;
 }
@@ -69,12 +80,13 @@ const NamedWall::FilterParts& NamedWall::get_filter_parts() const {
 }
 
 Result<json::value> bind_wall_filter(const proto::WallRecord& record) {
-  return parse_json(record.filter()).map([&](json::value filter) {
-    if (const json::value types = parse_json(record.field_types()).value_or(nullptr); types.is_object()) {
-      add_field_types(filter, types.get_object());
-    }
-    return filter;
-  });
+  Result<json::value> filter = parse_json(record.filter());
+  if (filter && !record.field_types().empty()) {
+    const json::value types = parse_json(record.field_types()).value_or(nullptr);
+    DRIFTLESS_RETURN_IF_ERROR(serialize_field_types(types));
+    add_field_types(*filter, types.get_object());
+  }
+  return filter;
 }
 
 bool have_same_definition(const proto::WallRecord& first, const proto::WallRecord& second) {

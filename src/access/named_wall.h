@@ -15,7 +15,7 @@ namespace driftless {
 template <typename Principals>
 uint64_t compute_principal_mask(const Principals& principals) {
   uint64_t mask = 0;
-  for (const std::string& principal : principals) {
+  for (const std::string_view principal : principals) {
     mask |= uint64_t{1} << (hash_bytes(principal) % 64);
   }
   return mask;
@@ -24,8 +24,9 @@ uint64_t compute_principal_mask(const Principals& principals) {
 // Immutable.
 class NamedWall {
  public:
-  // A filter that does not parse hides every passage. A deleted record hides none.
-  explicit NamedWall(proto::WallRecord record);
+  // A filter that does not parse hides every passage. A deleted record hides none. Only the log entries of
+  // cluster version 1 omit widen_wall_conditions().
+  explicit NamedWall(proto::WallRecord record, bool is_widened = true);
 
   const proto::WallRecord& get_record() const { return record_; }
   // Accepts the passages that the wall covers.
@@ -33,6 +34,7 @@ class NamedWall {
   const std::vector<WallField>& get_fields() const { return fields_; }
   bool excludes_viewer(const Viewer& viewer) const;
   bool is_allow_only() const { return is_allow_only_; }
+  bool denies_group() const { return denies_group_; }
   uint64_t get_principal_mask() const { return principal_mask_; }
 
   // The text of bind_wall_filter(), divided around the elements of its first list of values. Walls with the
@@ -46,8 +48,9 @@ class NamedWall {
   const FilterParts& get_filter_parts() const;
 
  private:
-  // These two repeat the record, so that most walls need not read it.
+  // These three repeat the record, so that most walls need not read it.
   const bool is_allow_only_;
+  const bool denies_group_;
   const uint64_t principal_mask_;
   mutable std::once_flag parts_flag_;
   mutable std::unique_ptr<const FilterParts> parts_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "schema/document_attributes.h"
+
 namespace driftless {
 namespace {
 
@@ -58,8 +60,8 @@ bool Visibility::admits_passage(std::span<const FieldAttributes> fields) const {
          !walls_->has_anchored_wall(fields, [&](const NamedWall& wall) { return is_excluded_by(wall); });
 }
 
-bool Visibility::admits_metadata(std::string_view metadata) const {
-  return admits_passage(extract_attributes(metadata));
+bool Visibility::admits_metadata(std::string_view passage_id, std::string_view metadata) const {
+  return admits_passage(extract_passage_attributes(passage_id, metadata));
 }
 
 bool Visibility::admits_update(std::string_view assignments,

@@ -28,7 +28,7 @@ class Visibility final : public Restriction, public std::enable_shared_from_this
   }
 
   // metadata has the form of Passage::metadata.
-  bool admits_metadata(std::string_view metadata) const;
+  bool admits_metadata(std::string_view passage_id, std::string_view metadata) const;
   // Whether a visible passage stays so if the fields, which are from encode_field(), get the values in
   // assignments, or none. It ignores the walls that also depend on other fields.
   bool admits_update(std::string_view assignments, const std::set<std::string>& changed_fields) const;

@@ -6,6 +6,7 @@
 #include "common/json.h"
 #include "common/passages/document_id.h"
 #include "common/unicode.h"
+#include "schema/document_attributes.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
 
@@ -66,7 +67,11 @@ bool WallCondition::is_lifted(std::span<const FieldAttributes> before,
 
 Wall parse_wall(std::string_view filter_text) {
   Wall wall;
-  const json::value filter = filter_text.empty() ? json::array() : parse_json(filter_text).value();
+  const json::value filter =
+      widen_wall_conditions(filter_text.empty() ? json::array() : parse_json(filter_text).value_or(nullptr));
+  if (!std::ranges::all_of(view_elements(filter), is_json_object)) {
+    return {std::make_shared<WallCondition>(WallField(), format_json(filter))};
+  }
   for (const json::value& element : view_elements(filter)) {
     for (const auto& [name, operators] : element.as_object()) {
       json::object condition;
@@ -99,8 +104,8 @@ WallSet::WallSet(std::span<const Wall* const> walls) {
 
 const WallField* WallSet::find_lifted_field(const WallFieldChange& change,
                                             const WallSet* skipped_walls) const {
-  const std::vector<FieldAttributes> before = extract_attributes(change.before);
-  const std::vector<FieldAttributes> after = extract_attributes(change.after);
+  const std::vector<FieldAttributes> before = extract_passage_attributes(change.passage_id, change.before);
+  const std::vector<FieldAttributes> after = extract_passage_attributes(change.passage_id, change.after);
   for (const std::string& name : list_changed_names(change)) {
     if (!conditions_.contains(name)) {
       continue;

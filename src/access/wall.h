@@ -49,7 +49,8 @@ class WallCondition {
 
 using Wall = std::vector<std::shared_ptr<const WallCondition>>;
 
-// filter_text is the JSON of the filter that accepts the visible passages, or empty.
+// filter_text is the JSON of the filter that accepts the visible passages, or empty. Any other text gives a
+// wall that hides every passage.
 Wall parse_wall(std::string_view filter_text);
 
 // A key's `allow` and `deny`. Thread-safe.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/concurrency/mutex.h"
 #include "common/hash.h"
 #include "common/json.h"
@@ -17,10 +18,14 @@ namespace json = boost::json;
 // Walls that differ only in a list of values are merged into this many filters of each kind. Most of those
 // are the same for other callers and after the change of a wall, so a node has compiled them already.
 constexpr uint32_t kChunkCount = 64;
+// Precedes the filters of a restriction line if they follow widen_wall_conditions().
+constexpr std::string_view kWideningMark = "+";
 
 // Thread-safe.
 class CompiledWallCache {
  public:
+  explicit CompiledWallCache(bool is_widened) : is_widened_(is_widened) {}
+
   NamedWallPointer compile_wall(std::string filter) {
     if (const MutexLock lock(mutex_); walls_.contains(filter)) {
       return walls_.at(filter);
@@ -29,7 +34,7 @@ class CompiledWallCache {
     record.set_name(compute_sha256(filter));
     record.set_filter(std::move(filter));
     record.set_is_allow_only(true);
-    auto wall = std::make_shared<const NamedWall>(std::move(record));
+    auto wall = std::make_shared<const NamedWall>(std::move(record), is_widened_);
     const MutexLock lock(mutex_);
     filter_bytes_ += wall->get_record().filter().size();
     if (filter_bytes_ > kMaxFilterBytes) {
@@ -44,6 +49,7 @@ class CompiledWallCache {
   // A compiled filter takes about 20 times its text.
   static constexpr size_t kMaxFilterBytes = size_t{1} << 20;
 
+  const bool is_widened_;
   Mutex mutex_;
   absl::flat_hash_map<std::string_view, NamedWallPointer> walls_ GUARDED_BY(mutex_);  // By their filters.
   size_t filter_bytes_ GUARDED_BY(mutex_) = 0;
@@ -55,8 +61,11 @@ class ExpandedWallSource final : public RestrictionSource {
   bool is_ready(std::string_view /*line*/) const override { return false; }
 
   Status add_restriction(std::string_view line, Filter& filter) const override {
-    static CompiledWallCache cache;
-    const Result<json::value> filters = parse_json(line.substr(1));
+    static CompiledWallCache plain_cache(/*is_widened=*/false);
+    static CompiledWallCache widening_cache(/*is_widened=*/true);
+    const bool is_widened = line.substr(1).starts_with(kWideningMark);
+    CompiledWallCache& cache = is_widened ? widening_cache : plain_cache;
+    const Result<json::value> filters = parse_json(line.substr(1 + (is_widened ? kWideningMark.size() : 0)));
     DRIFTLESS_RETURN_IF_ERROR(filters);
     const auto walls = std::make_shared<WallIndex>();
     for (const json::value& covering_filter : view_elements(*filters)) {
@@ -88,9 +97,16 @@ std::string expand_walls(const Visibility& visibility) {
     filters.push_back(fmt::format("{}{}{}", std::get<0>(key), fmt::join(values, ","), std::get<1>(key)));
   }
   std::ranges::sort(filters);
+  const bool is_widened = has_cluster_version(ClusterVersion::kRelease040);
+  std::string line = filters.empty() ? ""
+                                     : fmt::format("{}{}[{}]\n", kRestrictionMark,
+                                                   is_widened ? kWideningMark : "", fmt::join(filters, ","));
   const std::shared_ptr<const KeyWall>& key_wall = visibility.get_viewer().key_wall;
-  return (filters.empty() ? "" : fmt::format("{}[{}]\n", kRestrictionMark, fmt::join(filters, ","))) +
-         (key_wall ? key_wall->get_filter_text() : "");
+  if (!key_wall) {
+    return line;
+  }
+  const std::string& text = key_wall->get_filter_text();
+  return line + (is_widened ? format_json(widen_wall_conditions(parse_json(text).value_or(nullptr))) : text);
 }
 
 Result<Filter> parse_expanded_filter(std::string_view text) {

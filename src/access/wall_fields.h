@@ -37,6 +37,7 @@ std::string select_wall_values(std::string_view metadata, const WallFields& fiel
 struct WallFieldChange {
   std::string before;
   std::string after;
+  std::string passage_id;  // Empty to test only the stored value of `document`.
 
   auto operator<=>(const WallFieldChange&) const = default;
 };

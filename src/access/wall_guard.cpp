@@ -5,6 +5,7 @@
 #include "access/wall_expansion.h"
 #include "common/json.h"
 #include "common/passages/document_id.h"
+#include "schema/document_attributes.h"
 #include "schema/document_source.h"
 #include "schema/passage.h"
 
@@ -27,8 +28,8 @@ WallFields collect_wall_fields(const AllWalls& walls) {
 
 // Returns a field by which change takes a passage out of a wall, or null.
 const WallField* find_lifted_field(const WallIndex& walls, const WallFieldChange& change) {
-  const std::vector<FieldAttributes> before = extract_attributes(change.before);
-  const std::vector<FieldAttributes> after = extract_attributes(change.after);
+  const std::vector<FieldAttributes> before = extract_passage_attributes(change.passage_id, change.before);
+  const std::vector<FieldAttributes> after = extract_passage_attributes(change.passage_id, change.after);
   const WallField* lifted_field = nullptr;
   const auto is_lifted = [&](const NamedWall& wall) {
     const std::vector<Condition>& conditions = wall.get_filter().conditions;
@@ -68,15 +69,21 @@ const Visibility& WallGuard::get_visibility() {
   return *visibility_;
 }
 
-bool WallGuard::may_change_passage(std::string_view stored_metadata) {
+std::string WallGuard::reduce_passage_id(std::string_view passage_id) const {
+  const std::optional<PassageLocation> location =
+      wall_fields_ && wall_fields_->contains(kDocumentField) ? parse_passage_id(passage_id) : std::nullopt;
+  return location ? format_passage_id({location->document_id}) : "";
+}
+
+bool WallGuard::may_change_passage(std::string_view passage_id, std::string_view stored_metadata) {
   if (!is_caller_restricted_) {
     return true;
   }
-  std::string values = select_wall_values(stored_metadata, wall_fields_);
+  std::pair values(reduce_passage_id(passage_id), select_wall_values(stored_metadata, wall_fields_));
   if (const MutexLock lock(mutex_); visible_values_.contains(values)) {
     return true;
   }
-  if (!get_visibility().admits_metadata(values)) {
+  if (!get_visibility().admits_metadata(values.first, values.second)) {
     return false;
   }
   const MutexLock lock(mutex_);
@@ -85,8 +92,8 @@ bool WallGuard::may_change_passage(std::string_view stored_metadata) {
   return true;
 }
 
-Status WallGuard::check_new_metadata(std::string_view metadata) {
-  return check_visibility(may_change_passage(metadata));
+Status WallGuard::check_new_metadata(std::string_view passage_id, std::string_view metadata) {
+  return check_visibility(may_change_passage(passage_id, metadata));
 }
 
 Status WallGuard::check_update(std::string_view assignments, const std::set<std::string>& changed_fields) {
@@ -130,7 +137,8 @@ Status WallGuard::check_file_fields(std::string_view line_metadata) const {
   return make_error(ErrorCode::kConflict, "{}", describe_missing_fields("a wall uses", missing_names));
 }
 
-Status WallGuard::check_replacement(std::string_view stored_metadata, std::string_view new_metadata) {
+Status WallGuard::check_replacement(std::string_view passage_id, std::string_view stored_metadata,
+                                    std::string_view new_metadata) {
   std::optional<WallFieldChange> change =
       find_wall_field_change(get_wall_fields(), removal_, stored_metadata, new_metadata);
   if (!change) {
@@ -139,28 +147,38 @@ Status WallGuard::check_replacement(std::string_view stored_metadata, std::strin
   if (!walls_.key_walls) {
     return tl::unexpected(make_wall_removal_error());
   }
-  if (const MutexLock lock(mutex_); accepted_changes_.contains(*change)) {
+  // Release 0.3.0 and a rename of the document keep a passage hidden only by its stored value of `document`.
+  DRIFTLESS_RETURN_IF_ERROR(check_change(*change));
+  change->passage_id = reduce_passage_id(passage_id);
+  return change->passage_id.empty() ? Status() : check_change(std::move(*change));
+}
+
+Status WallGuard::check_change(WallFieldChange change) {
+  if (const MutexLock lock(mutex_); accepted_changes_.contains(change)) {
     return {};
   }
-  const WallField* field = find_lifted_field(*walls_.named_walls, *change);
-  field = field != nullptr ? field : walls_.key_walls->find_lifted_field(*change);
+  const WallField* field = find_lifted_field(*walls_.named_walls, change);
+  field = field != nullptr ? field : walls_.key_walls->find_lifted_field(change);
   if (field != nullptr) {
     return tl::unexpected(make_wall_removal_error(field->name));
   }
   const MutexLock lock(mutex_);
-  accepted_changes_.insert(std::move(*change));
+  accepted_changes_.insert(std::move(change));
   return {};
 }
 
-proto::WallVerdict WallGuard::decide_mutation(const proto::StoredWallValues& stored,
+proto::WallVerdict WallGuard::decide_mutation(std::string_view passage_id,
+                                              const proto::StoredWallValues& stored,
                                               std::optional<std::string_view> new_metadata) {
   proto::WallVerdict verdict;
   verdict.set_values_digest(compute_values_digest(stored));
-  if (!std::ranges::all_of(stored.document(), std::bind_front(&WallGuard::may_change_passage, this))) {
+  if (!std::ranges::all_of(stored.document(),
+                           std::bind_front(&WallGuard::may_change_passage, this, passage_id))) {
     verdict.set_outcome(proto::WallVerdict::DOCUMENT_HIDDEN);
-  } else if (stored.has_replaced() && !may_change_passage(stored.replaced())) {
+  } else if (stored.has_replaced() && !may_change_passage(passage_id, stored.replaced())) {
     verdict.set_outcome(proto::WallVerdict::PASSAGE_HIDDEN);
-  } else if (stored.has_replaced() && new_metadata && !check_replacement(stored.replaced(), *new_metadata)) {
+  } else if (stored.has_replaced() && new_metadata &&
+             !check_replacement(passage_id, stored.replaced(), *new_metadata)) {
     verdict.set_outcome(proto::WallVerdict::LIFTS_WALL);
   } else {
     verdict.set_outcome(proto::WallVerdict::ADMITTED);
@@ -189,8 +207,9 @@ bool WallGuard::is_caller_affected(const WallIndex& current) const {
     });
   };
   return !is_caller_restricted_ || has_expanded_walls_ || std::ranges::any_of(new_walls, has_new_field) ||
-         std::ranges::any_of(visible_values_, [&](const std::string& values) {
-           const std::vector<FieldAttributes> fields = extract_attributes(values);
+         std::ranges::any_of(visible_values_, [&](const auto& values) {
+           const std::vector<FieldAttributes> fields =
+               extract_passage_attributes(values.first, values.second);
            return std::ranges::any_of(
                new_walls, [&](const NamedWall* wall) { return wall->get_filter().matches(fields); });
          });

@@ -42,10 +42,10 @@ class WallGuard {
   const WallFields& get_wall_fields() const { return wall_fields_; }
 
   // Whether the caller may change a passage with stored_metadata. The write has to be conditional on it.
-  bool may_change_passage(std::string_view stored_metadata);
+  bool may_change_passage(std::string_view passage_id, std::string_view stored_metadata);
   // These two fail with kForbidden if the result would be hidden from the caller. See
   // Visibility::admits_update.
-  [[nodiscard]] Status check_new_metadata(std::string_view metadata);
+  [[nodiscard]] Status check_new_metadata(std::string_view passage_id, std::string_view metadata);
   [[nodiscard]] Status check_update(std::string_view assignments,
                                     const std::set<std::string>& changed_fields);
   // Returns expand_walls() for a change by filter.
@@ -56,10 +56,11 @@ class WallGuard {
 
   // Fails with kConflict if replacing stored_metadata by new_metadata lifts a wall that must stay. The write
   // has to be conditional on stored_metadata.
-  [[nodiscard]] Status check_replacement(std::string_view stored_metadata, std::string_view new_metadata);
+  [[nodiscard]] Status check_replacement(std::string_view passage_id, std::string_view stored_metadata,
+                                         std::string_view new_metadata);
 
   // Decides a put or a delete that its shard has left undecided. new_metadata is absent for a delete.
-  proto::WallVerdict decide_mutation(const proto::StoredWallValues& stored,
+  proto::WallVerdict decide_mutation(std::string_view passage_id, const proto::StoredWallValues& stored,
                                      std::optional<std::string_view> new_metadata);
 
   // Fails with kConflict if a wall that the guard lacks would have changed one of its answers, or concerns
@@ -69,6 +70,9 @@ class WallGuard {
 
  private:
   const Visibility& get_visibility();
+  // Returns one ID for all passages that the walls can tell apart only by their metadata.
+  std::string reduce_passage_id(std::string_view passage_id) const;
+  Status check_change(WallFieldChange change);
   bool is_caller_affected(const WallIndex& current) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool is_replacement_affected(const AllWalls& current) const EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -82,7 +86,8 @@ class WallGuard {
 
   mutable Mutex mutex_;
   std::set<WallFieldChange> accepted_changes_ GUARDED_BY(mutex_);
-  absl::flat_hash_set<std::string> visible_values_ GUARDED_BY(mutex_);  // From select_wall_values().
+  // From reduce_passage_id() and select_wall_values().
+  absl::flat_hash_set<std::pair<std::string, std::string>> visible_values_ GUARDED_BY(mutex_);
   bool has_expanded_walls_ GUARDED_BY(mutex_) = false;
   // These have been found not to affect the caller, since the last change of the two members above.
   std::shared_ptr<const WallIndex> harmless_walls_ GUARDED_BY(mutex_);

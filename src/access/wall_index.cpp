@@ -89,8 +89,9 @@ void WallIndex::update_entries(const IndexedWall& indexed, int change) {
       field_counts_.erase(field);
     }
   }
+  active_count_ += change;
   allow_only_count_ += record.is_allow_only() ? change : 0;
-  for (const std::string& principal : record.principals()) {
+  const auto update_principal = [&](const std::string& principal) {
     PrincipalWalls& walls = principals_[principal];
     (record.is_allow_only() ? walls.allow_count : walls.deny_count) += change;
     if (indexed.anchor == nullptr && !record.is_allow_only()) {
@@ -99,6 +100,10 @@ void WallIndex::update_entries(const IndexedWall& indexed, int change) {
     if (walls.allow_count + walls.deny_count == 0) {
       principals_.erase_key(principal);
     }
+  };
+  std::ranges::for_each(record.principals(), update_principal);
+  if (wall->denies_group()) {
+    update_principal(std::string(kUnknownGroupPrincipal));
   }
   if (indexed.anchor != nullptr) {
     update_anchor({wall, indexed.anchor, wall->get_principal_mask(), wall->is_allow_only()}, change);

@@ -42,6 +42,8 @@ class WallIndex {
   // With the number of conditions on each.
   const std::map<WallField, size_t>& get_fields() const { return field_counts_; }
 
+  bool has_active_wall() const { return active_count_ != 0; }
+
   // False only if every wall admits viewer. It is true if different principals satisfy the allow_only walls.
   bool may_exclude_viewer(const Viewer& viewer) const;
   // Returns the walls without a positive condition that exclude viewer.
@@ -83,6 +85,7 @@ class WallIndex {
   void update_anchor(const Anchor& anchor, int change);
 
   uint64_t digest_ = 0;
+  size_t active_count_ = 0;
   size_t allow_only_count_ = 0;
   PersistentMap<std::string, IndexedWall> walls_;
   PersistentMap<uint64_t, absl::InlinedVector<Anchor, 1>> anchors_;  // By the hash of a field and a prefix.

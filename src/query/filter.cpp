@@ -21,6 +21,8 @@ using Intervals = std::vector<AttributeInterval>;
 constexpr std::string_view kWallOption = "is_wall";
 // Its value after mark_hiding_conditions.
 constexpr std::string_view kHidingWall = "hiding";
+// The option that widen_wall_conditions sets.
+constexpr std::string_view kWideningOption = "is_widened";
 
 // Returns the union as sorted, disjoint and non-empty intervals.
 Intervals merge_intervals(Intervals intervals) {
@@ -89,6 +91,7 @@ struct ConditionContext {
   std::string_view field;
   FieldType type;
   bool is_wall = false;
+  bool is_widened = false;
   bool skips_undecided = false;
   bool accepts_undecided = false;
   std::map<TextMatch, AttributeInterval> equal_fields;
@@ -150,6 +153,7 @@ class FilterBuilder {
     DRIFTLESS_RETURN_IF_ERROR(type);
     context.type = std::move(*type);
     context.is_wall = !is_from_client_ && operators.contains(kWallOption);
+    context.is_widened = context.is_wall && operators.contains(kWideningOption);
     context.skips_undecided =
         context.is_wall || (operators.contains(kSkipOperator) && operators.at(kSkipOperator) == true);
     context.accepts_undecided = context.is_wall && operators.at(kWallOption) == json::string(kHidingWall);
@@ -164,7 +168,7 @@ class FilterBuilder {
         bounds.push_back({name, &value});
       } else if (const bool is_option = name == kTypeOption || name == kFormatOption ||
                                         (name == kSkipOperator && value.is_bool()) ||
-                                        (name == kWallOption && context.is_wall);
+                                        ((name == kWallOption || name == kWideningOption) && context.is_wall);
                  !is_option || ++option_count == operators.size()) {
         return make_error(
             ErrorCode::kInvalidArgument,
@@ -185,7 +189,10 @@ class FilterBuilder {
 
   Status add_value_set(ConditionContext& context, std::string_view name, const json::value& operand) {
     DRIFTLESS_RETURN_IF_ERROR(count_values(std::max<size_t>(view_elements(operand).size(), 1)));
-    const TextMatch match = select_match(name);
+    // Two spellings of an ID are two documents.
+    const bool hides_other_spellings = context.is_widened && context.accepts_undecided && name == "any_of" &&
+                                       !is_identifier_field(context.field);
+    const TextMatch match = hides_other_spellings ? TextMatch::kFolded : select_match(name);
     Comparison comparison;
     for (const json::value& element : view_elements(operand)) {
       if (element.is_null() || !is_json_scalar(element)) {
@@ -210,13 +217,17 @@ class FilterBuilder {
 
   void add_condition(ConditionContext& context, Comparison comparison, bool is_negated,
                      TextMatch match = TextMatch::kCanonical) {
+    // Whether more intervals make the filter accept fewer passages, or a hiding one cover more.
+    const bool do_intervals_exclude = is_negated != context.accepts_undecided;
     if (context.skips_undecided) {
       Intervals undecided = std::exchange(comparison.undecided, {});
-      append_intervals(comparison.accepted,
-                       is_negated != context.accepts_undecided ? std::move(undecided) : Intervals());
+      append_intervals(comparison.accepted, do_intervals_exclude ? std::move(undecided) : Intervals());
     }
     const AttributeInterval& fields = context.get_equal_fields(match);
-    Condition added{fields, add_document_intervals(fields, std::move(comparison.accepted), context.is_wall),
+    const DocumentValues values = !context.is_wall                             ? DocumentValues::kId
+                                  : context.is_widened && do_intervals_exclude ? DocumentValues::kBoth
+                                                                               : DocumentValues::kStored;
+    Condition added{fields, add_document_intervals(fields, std::move(comparison.accepted), values),
                     is_negated, std::move(comparison.undecided)};
     added.is_declared =
         !added.undecided_intervals.empty() && context.type.get_kind() != FieldKind::kUndeclared;
@@ -293,6 +304,15 @@ json::value mark_wall_conditions(json::value filter) {
 json::value mark_hiding_conditions(json::value filter) {
   visit_conditions(filter, [](std::string_view /*field*/, json::value& operand) {
     expand_operators(operand)[kWallOption] = kHidingWall;
+  });
+  return filter;
+}
+
+json::value widen_wall_conditions(json::value filter) {
+  visit_conditions(filter, [](std::string_view /*field*/, json::value& operand) {
+    if (is_json_object(operand) && operand.get_object().contains(kWallOption)) {
+      operand.get_object()[kWideningOption] = true;
+    }
   });
   return filter;
 }

@@ -70,6 +70,10 @@ Filter select_undecided_passages(Filter filter, const Condition& condition);
 boost::json::value mark_wall_conditions(boost::json::value filter);
 // The same for a filter that selects the hidden passages, and therefore accepts what it cannot decide.
 boost::json::value mark_hiding_conditions(boost::json::value filter);
+// Makes the result of either hide more. Where a match hides a passage, a condition on `document` also tests
+// the passage's ID, and an any_of on another field becomes any_of_folded. A text that another process parses
+// may have this form only in cluster version 2.
+boost::json::value widen_wall_conditions(boost::json::value filter);
 
 // Parses a filter: an object, or an array of objects that all have to hold. Merges the exclusions of each
 // field, drops conditions that others imply, and enforces the limits on values and conditions.

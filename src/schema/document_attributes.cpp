@@ -56,13 +56,20 @@ bool have_same_document(std::string_view first_id, std::string_view second_id) {
 
 std::vector<AttributeInterval> add_document_intervals(const AttributeInterval& fields,
                                                       std::vector<AttributeInterval> intervals,
-                                                      bool is_wall) {
+                                                      DocumentValues values) {
   static const std::string document_field = encode_field(kDocumentField);
-  const char prefix = is_wall ? kStoredDocumentPrefix : kDocumentIdPrefix;
   const std::string first_unprefixed{kStoredDocumentPrefix + 1};
   const size_t interval_count = fields.contains(document_field) ? intervals.size() : 0;
   for (size_t index = 0; index < interval_count; ++index) {
-    intervals.push_back({prefix + intervals[index].begin, prefix + intervals[index].end});
+    const auto add_interval = [&](char prefix) {
+      intervals.push_back({prefix + intervals[index].begin, prefix + intervals[index].end});
+    };
+    if (values != DocumentValues::kStored) {
+      add_interval(kDocumentIdPrefix);
+    }
+    if (values != DocumentValues::kId) {
+      add_interval(kStoredDocumentPrefix);
+    }
     intervals[index].begin = std::max(intervals[index].begin, first_unprefixed);
   }
   return intervals;

@@ -8,6 +8,7 @@
 #include "access/wall_definition.h"
 #include "common/hash.h"
 #include "common/json.h"
+#include "common/text.h"
 #include "common/types.h"
 #include "query/filter.h"
 #include "query/filter_binding.h"
@@ -134,8 +135,9 @@ Status parse_field(std::string_view field, const json::value& value, WallCheck c
                     abbreviate_text(field, 80));
 }
 
+// Malformed text becomes a string, which is no filter.
 json::value parse_optional_filter(const std::string& text) {
-  return text.empty() ? json::value() : parse_json(text).value();
+  return text.empty() ? json::value() : parse_json(text).value_or(json::string(make_printable(text)));
 }
 
 Result<proto::ApiKey> parse_key(const json::value& document, WallCheck check_wall) {
@@ -235,12 +237,16 @@ json::object format_key(const proto::ApiKey& key) {
   }
   if (!key.disabled_reason().empty()) {
     fields["disabled_reason"] = key.disabled_reason();
+  } else if (const Status syntax = check_wall_syntax(build_mandatory_filter(key));
+             !syntax && !key.is_revoked()) {
+    fields["disabled_reason"] = syntax.error().message;
   }
   return fields;
 }
 
 json::object parse_field_types(const proto::ApiKey& key) {
-  return key.field_types().empty() ? json::object() : parse_optional_filter(key.field_types()).as_object();
+  const json::value field_types = parse_optional_filter(key.field_types());
+  return serialize_field_types(field_types) ? field_types.get_object() : json::object();
 }
 
 std::string_view get_role_name(proto::KeyRole role) {
@@ -260,14 +266,30 @@ bool lacks_value_rules(const proto::ApiKey& key) {
 }
 
 std::string build_mandatory_filter(const proto::ApiKey& key) {
+  if (!has_wall(key)) {
+    return "";
+  }
   const json::value deny = parse_optional_filter(key.deny_filter());
   const json::value allow = parse_optional_filter(key.allow_filter());
-  const auto format_wall = [field_types = parse_field_types(key)](json::value filter) {
+  const json::object field_types = parse_field_types(key);
+  if ((!deny.is_null() && !is_json_object(deny)) || field_types.empty() != key.field_types().empty()) {
+    return "null";
+  }
+  const auto format_wall = [&](json::value filter) {
     add_field_types(filter, field_types);
     return format_json(mark_wall_conditions(std::move(filter)));
   };
   return combine_filters(allow.is_null() ? "" : format_wall(allow),
                          deny.is_null() ? "" : format_wall(make_deny_filter(deny.as_object())));
+}
+
+Status check_wall_syntax(std::string_view mandatory_filter) {
+  const Result<json::value> filter = parse_json(mandatory_filter.empty() ? "{}" : mandatory_filter);
+  if (!filter || !std::ranges::all_of(view_elements(*filter), is_json_object)) {
+    return make_error(ErrorCode::kInvalidArgument, "its wall does not parse: {}",
+                      filter ? "allow, deny or field_types is malformed" : filter.error().message);
+  }
+  return {};
 }
 
 }  // namespace driftless

@@ -35,7 +35,7 @@ bool is_temporary_key(const proto::ApiKey& key);
 // about the secret.
 boost::json::object format_key(const proto::ApiKey& key);
 
-// Returns ApiKey.field_types.
+// Returns ApiKey.field_types, or an empty object if that does not parse.
 boost::json::object parse_field_types(const proto::ApiKey& key);
 
 std::string_view get_role_name(proto::KeyRole role);
@@ -48,7 +48,10 @@ bool needs_wall_conversion(const proto::ApiKey& key);
 bool lacks_value_rules(const proto::ApiKey& key);
 
 // Returns the filter, in JSON, of the passages that match the key's allow filter and have none of its
-// denied values. It is empty for an unrestricted key. key comes from parse_key_definition.
+// denied values. It is empty for an unrestricted key, and no filter if a part of the wall is malformed.
 std::string build_mandatory_filter(const proto::ApiKey& key);
+
+// Fails unless mandatory_filter, a result of that function, is empty, or JSON objects. It tests no operand.
+[[nodiscard]] Status check_wall_syntax(std::string_view mandatory_filter);
 
 }  // namespace driftless

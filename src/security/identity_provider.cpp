@@ -71,6 +71,9 @@ std::shared_ptr<const KeyGrant> make_user_grant(const TokenClaims& claims, const
       viewer->principals.push_back(std::move(principal));
     }
   }
+  if (!claims.has_groups_claim) {
+    viewer->principals.emplace_back(kUnknownGroupPrincipal);
+  }
   return std::make_shared<const KeyGrant>(
       KeyGrant{.name = viewer->principals.front(), .role = role, .viewer = viewer});
 }

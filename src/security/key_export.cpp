@@ -59,16 +59,17 @@ Result<proto::ApiKey> parse_key_line(Result<json::value> document, uint32_t defa
     fields.erase("deny");
     definition = parse_exported_key(*document);
   }
-  return definition.and_then([&](proto::ApiKey key) {
+  return definition.and_then([&](proto::ApiKey key) -> Result<proto::ApiKey> {
     key.set_secret_sha256(absl::HexStringToBytes(hash.get_string().c_str()));
     key.set_is_revoked(is_revoked.get_bool());
     key.set_value_rules(has_wall(key) ? rules : 0);
     key.set_disabled_reason(disabled_reason.is_null() ? "" : std::string(disabled_reason.get_string()));
-    // The conversion disables a legacy key whose wall is invalid.
-    const bool is_in_use = rules == kCurrentValueRules && !key.is_revoked() && disabled_reason.is_null();
-    return parse_filter_text(is_in_use ? build_mandatory_filter(key) : "").map([&](const Filter&) {
-      return key;
-    });
+    const std::string filter = key.is_revoked() ? "" : build_mandatory_filter(key);
+    DRIFTLESS_RETURN_IF_ERROR(check_wall_syntax(filter));
+    // The conversion disables a legacy key whose wall has an invalid condition.
+    const bool is_in_use = rules == kCurrentValueRules && disabled_reason.is_null();
+    DRIFTLESS_RETURN_IF_ERROR(parse_filter_text(is_in_use ? filter : ""));
+    return key;
   });
 }
 

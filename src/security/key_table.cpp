@@ -40,7 +40,11 @@ bool lacks_conversion(const std::map<std::string, proto::ApiKey>& keys, const pr
          needs_wall_conversion(known->second);
 }
 
-Status check_usability(const proto::ApiKey& key) {
+Status check_usability(const proto::ApiKey& key, std::string_view mandatory_filter) {
+  if (const Status syntax = check_wall_syntax(mandatory_filter); !syntax) {
+    return make_error(ErrorCode::kUnauthenticated, "the API key \"{}\" is disabled, because {}", key.name(),
+                      syntax.error().message);
+  }
   if (!key.disabled_reason().empty()) {
     return make_error(
         ErrorCode::kUnauthenticated,
@@ -84,10 +88,8 @@ bool KeyTable::accepts_caller(const std::string& key_name) const {
 }
 
 bool KeyTable::has_change(const proto::KeyTableRequest& request) const {
-  const auto lacking_walls = plan_wall_change(*wall_table_.get_index(), request);
-  if (const bool has_walls = lacking_walls && lacking_walls->empty();
-      !has_walls || request.has_changed_walls()) {
-    return has_walls;
+  if (request.has_changed_walls() || !has_imported_walls(*wall_table_.get_index(), request)) {
+    return false;
   }
   if (request.has_converted_keys()) {
     return std::ranges::none_of(request.converted_keys().keys(),
@@ -356,13 +358,14 @@ bool KeyTable::store_key(const proto::ApiKey& key) {
     for (const std::string& group : key.groups()) {
       viewer->principals.push_back(std::string(kGroupPrincipal) + group);
     }
+    const std::string filter = build_mandatory_filter(key);
     if (has_wall(key)) {
-      viewer->key_wall = wall_table_.store_key_wall(build_mandatory_filter(key));
+      viewer->key_wall = wall_table_.store_key_wall(filter);
       have_walls_changed = true;
     }
-    grants_by_secret_hash_[key.secret_sha256()] = std::make_shared<KeyGrant>(
-        KeyGrant{key.name(), key.role(), check_usability(key), std::move(viewer), key.has_batch_priority(),
-                 key.max_rate() > 0 ? std::make_shared<RateLimiter>(key.max_rate()) : nullptr});
+    grants_by_secret_hash_[key.secret_sha256()] = std::make_shared<KeyGrant>(KeyGrant{
+        key.name(), key.role(), check_usability(key, filter), std::move(viewer), key.has_batch_priority(),
+        key.max_rate() > 0 ? std::make_shared<RateLimiter>(key.max_rate()) : nullptr});
   }
   return have_walls_changed;
 }

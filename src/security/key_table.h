@@ -74,7 +74,8 @@ class KeyTable {
   using LazyWallSet = std::shared_future<std::shared_ptr<const WallSet>>;
   LazyWallSet get_walls() const { return walls_; }
 
-  // Whether the request's change of keys or walls would change nothing, because it has been made.
+  // Whether the request's change of keys, or its import, has been made. False for changed_walls, because an
+  // equal definition may be older than a failed change that is still on its way.
   bool has_change(const proto::KeyTableRequest& request) const;
   // Returns the keys that the request's change has to store, without their revisions.
   [[nodiscard]] Result<std::vector<proto::ApiKey>> plan_change(const proto::KeyTableRequest& request) const;

@@ -39,8 +39,12 @@ tl::unexpected<Error> make_token_error(fmt::format_string<Arguments...> format, 
 // A wall that denies a group must not miss a member whose token omits it.
 Result<std::vector<std::string>> parse_groups(json::object& claims, const std::string& claim_name) {
   const json::value external_claims = claims["_claim_names"];
-  if ((!claims["hasgroups"].is_null() && claims["hasgroups"] != false) ||
-      (external_claims.is_object() && external_claims.get_object().contains(claim_name))) {
+  const auto is_external = [&](std::string_view name) {
+    return external_claims.is_object() && external_claims.get_object().contains(name);
+  };
+  // The marker of Microsoft Entra has the name "groups", whichever claim would have had them.
+  if ((!claims["hasgroups"].is_null() && claims["hasgroups"] != false) || is_external(claim_name) ||
+      (claims[claim_name].is_null() && is_external("groups"))) {
     return make_token_error(
         "omits its groups because they are too many: have the provider send only those that walls and roles "
         "use");
@@ -88,7 +92,7 @@ Result<TokenClaims> parse_claims(std::string_view payload, const TokenRules& rul
   const std::chrono::duration<double> expiry_seconds(std::min(expiry.to_number<double>(), kMaxUnixSeconds));
   return parse_groups(claims, rules.groups_claim).map([&](std::vector<std::string> groups) {
     return TokenClaims{
-        subject, std::move(groups),
+        subject, std::move(groups), !claims[rules.groups_claim].is_null(),
         SystemClock::time_point(std::chrono::duration_cast<SystemClock::duration>(expiry_seconds))};
   });
 }

@@ -19,6 +19,7 @@ struct TokenRules {
 struct TokenClaims {
   std::string subject;
   std::vector<std::string> groups;
+  bool has_groups_claim = false;
   std::chrono::system_clock::time_point expiry_time;
 };
 

@@ -10,9 +10,13 @@ namespace driftless {
 
 class WallIndex;
 
-// Returns the records that walls lacks, without revisions. Fails with kNotFound for the deletion of an
-// unknown wall. An import replaces no wall, because that could lift one: it adds its own under another name.
+// Returns the records to store, without revisions. They include those that repeat a stored definition, so
+// that no earlier attempt can follow them. Fails with kNotFound for the deletion of an unknown wall. An
+// import replaces no other definition, because that could lift a wall: it adds its own under another name.
 [[nodiscard]] Result<std::vector<proto::WallRecord>> plan_wall_change(const WallIndex& walls,
                                                                       const proto::KeyTableRequest& request);
+
+// Whether walls has each definition of request.imported_keys.
+bool has_imported_walls(const WallIndex& walls, const proto::KeyTableRequest& request);
 
 }  // namespace driftless

@@ -225,12 +225,12 @@ def test_file_does_not_name_a_declared_field_in_another_spelling(workspace, requ
     workspace.load_files("--manifest", "list.csv")
 
 
-def test_wall_warns_of_other_spellings_and_unknown_keys(workspace, request):
+def test_wall_warns_of_unknown_keys_but_not_of_other_spellings(workspace, request):
     workspace.write_document("a", "The first lease.", client="Müller GmbH")
     workspace.write_document("b", "The second lease.", client="Müller\u00a0GmbH")
     request.addfinalizer(lambda: workspace.run_command("wall", "delete", "conflict"))
     arguments = ("wall", "set", "conflict")
-    warnings = workspace.run_command(*arguments, "--filter=client=Müller GmbH", "--deny=key:Root").stderr
-    assert "1 passages" in warnings and "--any-spelling" in warnings and "key:Root" in warnings
+    warnings = workspace.run_command(*arguments, "--filter=client=MÜLLER GmbH", "--deny=key:Root").stderr
+    assert "passage" not in warnings and "key:Root" in warnings
     result = workspace.run_command(*arguments, "--any-spelling=client=Müller GmbH", "--allow-only=key:root")
     assert result.stderr == ""

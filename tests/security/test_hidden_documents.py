@@ -59,7 +59,7 @@ def test_wall_on_document_tests_the_stored_field(secured):
             ({"allow": {"document": "secret"}}, ["part#1"]),
             ({"allow": {"document": "part"}}, []),
             ({"allow": {"document": {"exists": True}}}, ["part#1"]),
-            ({"allow": {"document": {"exists": False}}}, ["part#2"]),
+            ({"allow": {"document": {"exists": False}}}, []),
         ]
     ):
         reader = secured.connect(secured.create_key(f"document-wall-{index}", **wall))

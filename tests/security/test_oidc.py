@@ -52,6 +52,16 @@ def test_walls_and_the_audit_log_know_users_and_their_groups(firm):
     assert json.loads(firm.cluster.run_command("count", "--api-key", ann_token).stdout) == 1
 
 
+@pytest.mark.parametrize("wall_filter", [{"matter": "closed"}, {"matter": {"none_of": ["open"]}}], ids=str)
+def test_token_without_groups_claim_passes_no_wall_that_denies_a_group(firm, wall_filter):
+    unknown, known = (firm.connect(firm.provider.sign_token(groups=groups)) for groups in (None, []))
+    put_wall(firm.admin, "w", wall_filter, deny=["group:conflicted"])
+    assert (list_found_ids(unknown), list_found_ids(known)) == ({"open"}, {"open", "closed"})
+    assert (unknown.count_passages(), unknown.get_passage("closed")) == (1, None)
+    put_wall(firm.admin, "w", wall_filter, deny=["user:another"])
+    assert list_found_ids(unknown) == {"open", "closed"}
+
+
 @pytest.mark.parametrize(
     ("groups", "expected_statuses"),
     [

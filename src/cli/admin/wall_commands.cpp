@@ -35,10 +35,6 @@ Result<int64_t> count_matches(GatewayClient& client, const json::value& filter) 
 
 // Catches a misspelled value. It is no error, since a wall may precede the passages that it hides.
 void warn_of_unmatched_values(GatewayClient& client, const json::value& filter) {
-  const Result<int64_t> count = count_matches(client, filter);
-  if (count == 0) {
-    print_diagnostic("warning: the wall's filter {} matches no stored passage\n", format_json(filter));
-  }
   json::value folded_filter = filter;
   visit_conditions(folded_filter, [](std::string_view field, json::value& operand) {
     if (json::object& operators = expand_operators(operand);
@@ -48,11 +44,8 @@ void warn_of_unmatched_values(GatewayClient& client, const json::value& filter) 
       operators[kAnySpellingOperator] = std::move(values);
     }
   });
-  const int64_t other_count = count ? count_matches(client, folded_filter).value_or(0) - *count : 0;
-  if (other_count > 0) {
-    print_diagnostic(
-        "warning: the wall leaves out {} passages that spell its value differently: use --any-spelling\n",
-        other_count);
+  if (count_matches(client, folded_filter) == 0) {
+    print_diagnostic("warning: the wall's filter {} matches no stored passage\n", format_json(filter));
   }
 }
 
@@ -130,7 +123,7 @@ void add_wall_commands(CLI::App& app) {
                  "Condition on the passages behind the wall, as in `search`")
       ->allow_extra_args(false);
   set.add_option("--any-spelling", options->spelling_expressions,
-                 "FIELD=VALUE that also matches other case, spacing and punctuation; repeatable")
+                 "Like --filter FIELD=VALUE, but also for other spellings of a document's ID; repeatable")
       ->allow_extra_args(false);
   set.add_option("--allow-only", options->allowed_principals,
                  "key:NAME, user:SUBJECT or group:NAME that may see them; repeatable")

@@ -182,13 +182,16 @@ Status KeyStore::change_keys(const proto::KeyTableRequest& request) {
                       "the change arrived late, or the controller has reloaded the API keys");
   }
   DRIFTLESS_RETURN_IF_ERROR(order_wall_change(request));
-  if (table_.has_change(request)) {
-    return {};
-  }
+  // No outcome may rest on a table that a late transaction can still change.
+  DRIFTLESS_RETURN_IF_ERROR(has_unconfirmed_commit_ ? commit_records({}) : Status());
+  const bool is_repeated = table_.has_change(request);
   if (!table_.accepts_caller(condition.issuer_name())) {
-    return make_error(ErrorCode::kUnauthenticated, "the caller lost its access while the request ran");
+    return is_repeated
+               ? Status()
+               : make_error(ErrorCode::kUnauthenticated, "the caller lost its access while the request ran");
   }
-  Result<std::vector<proto::ApiKey>> keys = table_.plan_change(request);
+  Result<std::vector<proto::ApiKey>> keys =
+      is_repeated ? std::vector<proto::ApiKey>() : table_.plan_change(request);
   DRIFTLESS_RETURN_IF_ERROR(keys);
   // An imported key must not be valid without the walls of its import.
   DRIFTLESS_RETURN_IF_ERROR(plan_wall_change(*table_.get_wall_table().get_index(), request)
@@ -211,7 +214,6 @@ Status KeyStore::order_wall_change(const proto::KeyTableRequest& request) {
   std::erase_if(wall_change_ages_ms_, [&](const auto& entry) {
     return entry.first.first != period_.get_id() || entry.second + kTimeoutMs < age_ms;
   });
-  // A change that stores nothing counts too, because it is acknowledged like any other.
   for (const proto::WallRecord& wall : request.changed_walls().walls()) {
     wall_change_ages_ms_[{period_.get_id(), wall.name()}] = age_ms;
   }
@@ -294,7 +296,8 @@ Status KeyStore::commit_records(proto::KeyTableUpdate update,
     transaction.writes.push_back({std::string(kVotersKey), update.voters().SerializeAsString()});
   }
   const auto etcd_revision = etcd_.commit(transaction);
-  if (!etcd_revision) {
+  has_unconfirmed_commit_ = !etcd_revision;
+  if (has_unconfirmed_commit_) {
     check_time_ = {};
     return make_error(ErrorCode::kUnavailable, "etcd has not confirmed the change: {}",
                       etcd_revision.error().message);

@@ -46,8 +46,9 @@ class KeyStore {
   EtcdClient& etcd_;
   const ClusterMembership membership_;
   KeyTable table_;
-  EtcdEntry revision_entry_;  // As this store has last written it.
-  TimePoint check_time_;      // table_ has every change that was committed before this time.
+  EtcdEntry revision_entry_;             // As this store has last written it.
+  TimePoint check_time_;                 // table_ has every change that was committed before this time.
+  bool has_unconfirmed_commit_ = false;  // etcd may yet apply it, until the revision key changes.
   LeasePeriod period_;
   // The period's age at the latest change of each wall, by the period's ID and the wall's name.
   std::map<std::pair<uint64_t, std::string>, uint64_t> wall_change_ages_ms_;

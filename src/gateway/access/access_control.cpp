@@ -4,6 +4,7 @@
 
 #include "access/wall_guard.h"
 #include "access/wall_reference.h"
+#include "common/cluster_version.h"
 #include "gateway/write/write_batch.h"
 #include "security/api_key.h"
 #include "security/browser_guard.h"
@@ -34,11 +35,36 @@ bool is_recovery_request(const HttpRequest& request) {
          path.starts_with("/v1/nodes/") || path.starts_with("/v1/drains/");
 }
 
-// With a provider, these are all that a cluster without keys allows a request without credentials.
+// With a provider or a named wall, these are all that a cluster without keys allows a request without
+// credentials. None returns a wall or a passage.
 bool is_setup_request(const HttpRequest& request) {
   const std::string_view path = get_path(request);
-  return is_recovery_request(request) || path == "/v1/keys" || path == "/v1/import/keys" ||
-         path == "/v1/export/keys";
+  return is_recovery_request(request) || path == "/v1/keys" || path == "/v1/import/keys";
+}
+
+Status check_no_walls(const KeyCache& keys) {
+  if (keys.get_named_walls()->has_active_wall()) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "the cluster has walls, so the request needs the header Authorization: sign in, or "
+                      "create an admin key");
+  }
+  return {};
+}
+
+// A node of cluster version 1 may not know that a wall which denies a group also denies an unknown one.
+Result<std::shared_ptr<const KeyGrant>> check_groups_known(const KeyCache& keys, const TokenRules& rules,
+                                                           std::shared_ptr<const KeyGrant> grant) {
+  if (!has_cluster_version(ClusterVersion::kRelease040) &&
+      grant->viewer->principals.back() == kUnknownGroupPrincipal &&
+      keys.get_named_walls()->may_exclude_viewer(
+          {{std::string(kUnknownGroupPrincipal)}, /*is_admin=*/true})) {
+    return make_error(
+        ErrorCode::kUnauthenticated,
+        "the token lacks the claim \"{}\", and a wall denies a group: have the provider send that "
+        "claim, or finalize the upgrade",
+        rules.groups_claim);
+  }
+  return grant;
 }
 
 // No key can have these names.
@@ -61,6 +87,11 @@ Status check_key(const KeyCache& keys, const std::string& key_name) {
                       key_name.empty() ? "the first API key was created" : "the API key was revoked");
   }
   return {};
+}
+
+Status check_anonymous_access(const KeyCache& keys, bool is_setup) {
+  DRIFTLESS_RETURN_IF_ERROR(check_key(keys, ""));
+  return is_setup ? Status() : check_no_walls(keys);
 }
 
 // The nodes apply no wall to a read that carries no reference, although their walls may be more recent.
@@ -144,7 +175,8 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
     return make_certificate_grant(request);
   }
   const bool may_be_anonymous =
-      secret.empty() && !options_.uses_tls && (!identity_provider_ || is_setup_request(request));
+      secret.empty() && !options_.uses_tls &&
+      (!identity_provider_ || is_setup_request(request) || get_path(request) == "/v1/export/keys");
   const auto lookup = keys_.read_table([&](const KeyTable& table) {
     return std::pair(table.get_keys().empty(), secret.empty() ? nullptr : table.find_grant(secret));
   });
@@ -153,12 +185,14 @@ Result<std::shared_ptr<const KeyGrant>> AccessControl::authenticate_request(
     if (options_.listens_on_loopback) {
       DRIFTLESS_RETURN_IF_ERROR(check_loopback_host(request));
     }
+    DRIFTLESS_RETURN_IF_ERROR(is_setup_request(request) ? Status() : check_no_walls(keys_));
     return nullptr;
   }
   DRIFTLESS_RETURN_IF_ERROR(lookup);
   if (!lookup->second && identity_provider_ && has_token_form(secret)) {
-    return identity_provider_->authenticate_token(secret).map_error(
-        std::bind_front(explain_token_error, std::cref(*identity_provider_)));
+    return identity_provider_->authenticate_token(secret)
+        .map_error(std::bind_front(explain_token_error, std::cref(*identity_provider_)))
+        .and_then(std::bind_front(check_groups_known, std::cref(keys_), std::cref(options_.oidc.rules)));
   }
   if (!lookup->second) {
     return make_error(ErrorCode::kUnauthenticated, "{}",
@@ -194,7 +228,8 @@ Result<Caller> AccessControl::authorize_request(const HttpRequest& request, Role
   if (grant == nullptr) {
     return is_recovery_request(request)
                ? Caller{}
-               : Caller{.check_credentials = std::bind_front(check_key, std::cref(keys_), std::string())};
+               : Caller{.check_credentials = std::bind_front(check_anonymous_access, std::cref(keys_),
+                                                             is_setup_request(request))};
   }
   if (const auto role = static_cast<proto::KeyRole>(required_role); grant->role < role) {
     return make_error(ErrorCode::kForbidden, "{}{} has the role {}, but this request needs {}",

@@ -113,7 +113,8 @@ void handle_write(const GatewayContext& context, ApiRequest request, HttpRespond
 Result<HttpResponse> make_passage_response(const proto::GetResponse& response, const ApiRequest& request,
                                            const Topology& topology) {
   const proto::StoredPassage& passage = response.passage();
-  if (!response.has_passage() || !request.caller.may_see_metadata(passage.metadata())) {
+  if (!response.has_passage() ||
+      !request.caller.may_see_metadata(request.path_parameter, passage.metadata())) {
     return make_error_response(
         {ErrorCode::kNotFound, fmt::format("no passage has the id \"{}\"", request.path_parameter)},
         /*resource=*/"passage");

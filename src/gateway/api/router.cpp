@@ -172,9 +172,9 @@ Task<HttpResponse> run_on_executor(TaskExecutor executor, Task<HttpResponse> han
 
 }  // namespace
 
-bool Caller::may_see_metadata(std::string_view metadata) const {
+bool Caller::may_see_metadata(std::string_view passage_id, std::string_view metadata) const {
   const std::shared_ptr<const Visibility> visibility = get_visibility ? get_visibility() : nullptr;
-  return !visibility || visibility->admits_metadata(metadata);
+  return !visibility || visibility->admits_metadata(passage_id, metadata);
 }
 
 Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request) {

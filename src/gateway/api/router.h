@@ -50,7 +50,7 @@ struct Caller {
   std::shared_ptr<RateLimiter> rate_limiter;
 
   // Call it after the metadata has been read. It may compile a wall.
-  bool may_see_metadata(std::string_view metadata) const;
+  bool may_see_metadata(std::string_view passage_id, std::string_view metadata) const;
   // Versions count all writes to a shard, those of hidden passages too.
   bool may_see_versions() const { return mandatory_filter.empty(); }
 };

@@ -183,8 +183,8 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   DRIFTLESS_RETURN_IF_ERROR(line.shard_refusal);
   const Document& document = documents_.at(id);
   if (rules_.is_caller_restricted() &&
-      !std::ranges::all_of(document.metadata,
-                           std::bind_front(&WallGuard::may_change_passage, rules_.wall_guard))) {
+      !std::ranges::all_of(document.metadata, std::bind_front(&WallGuard::may_change_passage,
+                                                              rules_.wall_guard, format_passage_id({id})))) {
     return make_error(ErrorCode::kForbidden, "the API key may not change the document with this id");
   }
   if (line.texts.empty() && !line.expected_metadata_hash && !rules_.is_caller_restricted()) {
@@ -221,7 +221,7 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
   if (!metadata || rules_.wall_guard == nullptr) {
     return metadata;
   }
-  DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(*metadata));
+  DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_new_metadata(format_passage_id({id}), *metadata));
   const Status status = check_replacement(id, *metadata);
   if (!status && rules_.keeps_later_walls && is_file_line(line.has_id_list, line.metadata)) {
     if (Result<std::string> kept_metadata = keep_later_walls(line, id, *metadata)) {
@@ -234,7 +234,8 @@ Result<std::string> DocumentDecider::validate_line(const DocumentLine& line, con
 
 Status DocumentDecider::check_replacement(const std::string& id, std::string_view metadata) const {
   for (const std::string& stored : documents_.at(id).metadata) {
-    DRIFTLESS_RETURN_IF_ERROR(rules_.wall_guard->check_replacement(stored, metadata));
+    DRIFTLESS_RETURN_IF_ERROR(
+        rules_.wall_guard->check_replacement(format_passage_id({id}), stored, metadata));
   }
   return {};
 }
@@ -248,8 +249,8 @@ Result<std::string> DocumentDecider::keep_later_walls(const DocumentLine& line, 
                                                  guard.get_wall_fields()),
                      id, stored);
   DRIFTLESS_RETURN_IF_ERROR(metadata);
-  DRIFTLESS_RETURN_IF_ERROR(guard.check_new_metadata(*metadata));
-  DRIFTLESS_RETURN_IF_ERROR(guard.check_replacement(declared_metadata, *metadata));
+  DRIFTLESS_RETURN_IF_ERROR(guard.check_new_metadata(format_passage_id({id}), *metadata));
+  DRIFTLESS_RETURN_IF_ERROR(guard.check_replacement(format_passage_id({id}), declared_metadata, *metadata));
   DRIFTLESS_RETURN_IF_ERROR(check_replacement(id, *metadata));
   return metadata;
 }

@@ -7,6 +7,7 @@
 
 #include "access/declared_fields.h"
 #include "access/wall_guard.h"
+#include "common/passages/document_id.h"
 #include "gateway/api/router.h"
 #include "gateway/documents/document_states.h"
 #include "gateway/documents/metadata_hash.h"
@@ -26,7 +27,7 @@ void add_file(const std::string& id, const proto::DocumentState& state, const Ca
   }
   LoadedFile& file = files.emplace_back(LoadedFile{id});
   for (const std::string& metadata : state.metadata()) {
-    file.is_visible &= caller.may_see_metadata(metadata);
+    file.is_visible &= caller.may_see_metadata(format_passage_id({id}), metadata);
     file.has_wall_on_id |= caller.wall_guard && has_wall_on_id(*caller.wall_guard, metadata);
     if (file.source.empty()) {
       file.source = find_document_source(metadata);

@@ -22,7 +22,7 @@ bool has_wall_on_id(WallGuard& guard, std::string_view metadata) {
   boost::json::object other_fields = parse_metadata(metadata);
   other_fields.erase(kDocumentField);
   other_fields.erase(kSourceField);
-  return !guard.check_replacement(metadata, format_json(other_fields));
+  return !guard.check_replacement(/*passage_id=*/"", metadata, format_json(other_fields));
 }
 
 std::string compute_metadata_hash(std::span<const std::string> metadata_list, WallGuard* guard) {

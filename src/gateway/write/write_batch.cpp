@@ -136,7 +136,7 @@ Result<bool> check_line_walls(const WriteOrigin& origin, const PassageLine& line
   if (!origin.caller.wall_guard || line.is_delete || origin.is_cancellation) {
     return false;
   }
-  const Status status = origin.caller.wall_guard->check_new_metadata(line.passage.metadata);
+  const Status status = origin.caller.wall_guard->check_new_metadata(line.passage.id, line.passage.metadata);
   if (!status && (origin.idempotency_key.empty() || !has_cluster_version(ClusterVersion::kRelease040))) {
     return tl::unexpected(status.error());
   }
@@ -163,7 +163,8 @@ Status add_wall_verdicts(WallGuard& guard, const proto::WriteResponse& reply, pr
     proto::Mutation& mutation = *batch.mutable_mutations(index);
     const auto add_verdict = [&](const proto::StoredWallValues& values) {
       *mutation.add_wall_verdicts() = guard.decide_mutation(
-          values, mutation.is_delete() ? std::nullopt : std::optional<std::string_view>(mutation.metadata()));
+          mutation.id(), values,
+          mutation.is_delete() ? std::nullopt : std::optional<std::string_view>(mutation.metadata()));
     };
     const proto::Mutation* put = mutation.is_delete() ? nullptr : &mutation;
     if (const auto values = values_by_index.find(index); values != values_by_index.end()) {

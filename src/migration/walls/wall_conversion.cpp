@@ -86,9 +86,10 @@ WallConversion::WallConversion(std::vector<proto::ApiKey> keys) : keys_(std::mov
 WallConversion::~WallConversion() = default;
 
 void WallConversion::add_tests(size_t key_index, const std::string& filter_text, bool is_deny) {
-  const json::value filter = filter_text.empty() ? json::array() : parse_json(filter_text).value();
+  const json::value filter = filter_text.empty() ? json::array() : parse_json(filter_text).value_or(nullptr);
   for (const json::value& element : view_elements(filter)) {
-    for (const auto& [field, operand] : element.as_object()) {
+    // check_wall_syntax() disables a key with any other element.
+    for (const auto& [field, operand] : element.is_object() ? element.get_object() : json::object()) {
       json::object condition;
       condition[field] = operand;
       proto::ApiKey part;

@@ -5,6 +5,7 @@
 #include "common/passages/document_hash.h"
 #include "common/passages/document_id.h"
 #include "query/filter.h"
+#include "schema/document_attributes.h"
 #include "storage/shard/document_rows.h"
 #include "storage/shard/write_applier.h"
 
@@ -48,7 +49,7 @@ Result<VisiblePassages> select_visible_passages(const StoreReader& reader, const
                                                 const proto::DocumentPageRequest& request,
                                                 const Filter& filter) {
   const auto is_visible = [&](const std::string& metadata) {
-    return filter.matches(extract_attributes(metadata));
+    return filter.matches(extract_passage_attributes(format_passage_id({request.document_id()}), metadata));
   };
   const size_t max_count = size_t{request.limit()} + 1;
   const auto visible_group_count =

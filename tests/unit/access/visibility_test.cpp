@@ -156,7 +156,7 @@ TEST(VisibilityTest, every_form_agrees_with_a_test_of_each_wall_while_walls_chan
         });
         ++outcome_counts[is_visible ? 1 : 0];
         ASSERT_TRUE(is_visible || !reference.empty());
-        ASSERT_EQ(visibility->admits_metadata(metadata), is_visible);
+        ASSERT_EQ(visibility->admits_metadata("", metadata), is_visible);
         ASSERT_EQ(is_admitted_by_effects(restricted, fields), is_visible);
         ASSERT_EQ(is_admitted_by_effects(expanded, fields), is_visible);
         ASSERT_EQ(expanded.matches(fields), is_visible);
@@ -170,24 +170,24 @@ TEST(VisibilityTest, a_wall_covers_the_values_that_it_cannot_compare) {
   const auto walls =
       add_walls({}, {R"({"name":"w","filter":{"signed":{"gte":"2024-03-01"}},"deny":["key:ann"]})"});
   const Visibility visibility(make_viewer({"key:ann"}), walls);
-  EXPECT_TRUE(visibility.admits_metadata(R"({"signed":"2024-01-03"})"));
-  EXPECT_FALSE(visibility.admits_metadata(R"({"signed":"01/03/2024"})"));
+  EXPECT_TRUE(visibility.admits_metadata("", R"({"signed":"2024-01-03"})"));
+  EXPECT_FALSE(visibility.admits_metadata("", R"({"signed":"01/03/2024"})"));
 }
 
 TEST(VisibilityTest, a_change_leaves_the_earlier_index_as_it_was) {
   const auto before = add_walls({}, {R"({"name":"w","filter":{"matter":"a"},"allow_only":[]})"});
   const auto after = add_walls(*before, {R"({"name":"w","filter":{"matter":"b"},"allow_only":[]})"});
-  EXPECT_FALSE(Visibility(make_viewer({}), before).admits_metadata(R"({"matter":"a"})"));
-  EXPECT_TRUE(Visibility(make_viewer({}), before).admits_metadata(R"({"matter":"b"})"));
-  EXPECT_TRUE(Visibility(make_viewer({}), after).admits_metadata(R"({"matter":"a"})"));
+  EXPECT_FALSE(Visibility(make_viewer({}), before).admits_metadata("", R"({"matter":"a"})"));
+  EXPECT_TRUE(Visibility(make_viewer({}), before).admits_metadata("", R"({"matter":"b"})"));
+  EXPECT_TRUE(Visibility(make_viewer({}), after).admits_metadata("", R"({"matter":"a"})"));
 }
 
 TEST(NamedWallGuardTest, a_new_wall_stops_only_the_writes_that_it_concerns) {
   const auto key_walls = std::make_shared<const WallSet>();
   const auto walls = add_walls({}, {R"({"name":"a","filter":{"matter":"a"},"deny":["key:ann"]})"});
   WallGuard guard({key_walls, walls}, WallRemoval::kStrict, make_viewer({"key:ann"}));
-  ASSERT_TRUE(guard.check_new_metadata(R"({"matter":"written"})"));
-  ASSERT_TRUE(guard.check_replacement(R"({"matter":"stored"})", R"({"matter":"written"})"));
+  ASSERT_TRUE(guard.check_new_metadata("", R"({"matter":"written"})"));
+  ASSERT_TRUE(guard.check_replacement("", R"({"matter":"stored"})", R"({"matter":"written"})"));
   const auto continues_after = [&](std::string_view definition) {
     return guard.check_current_walls({key_walls, add_walls(*walls, {definition})}, true).has_value();
   };

@@ -20,7 +20,7 @@ AllWalls make_walls(std::initializer_list<const Wall*> walls) {
 class WallGuardTest : public testing::Test {
  protected:
   bool is_accepted(WallRemoval removal, std::string_view stored, std::string_view written) {
-    return WallGuard(walls_, removal).check_replacement(stored, written).has_value();
+    return WallGuard(walls_, removal).check_replacement("", stored, written).has_value();
   }
 
   const Wall deny_acme_ = parse_wall(kDenyAcme);
@@ -74,19 +74,19 @@ TEST_F(WallGuardTest, a_new_wall_stops_only_the_requests_that_it_concerns) {
   const Wall deny_matter = parse_wall(R"({"matter":{"none_of_folded":[7]}})");
   const auto current_walls = make_walls({&deny_acme_, &deny_initech});
   WallGuard guard(walls_, WallRemoval::kStrict);
-  ASSERT_TRUE(guard.check_replacement(R"({"client":"hooli"})", R"({"client":"other"})"));
+  ASSERT_TRUE(guard.check_replacement("", R"({"client":"hooli"})", R"({"client":"other"})"));
   EXPECT_TRUE(guard.check_current_walls(current_walls, true));
   EXPECT_FALSE(guard.check_current_walls(make_walls({&deny_acme_, &deny_matter}), true));
-  ASSERT_TRUE(guard.check_replacement(R"({"client":"initech"})", R"({"client":"other"})"));
+  ASSERT_TRUE(guard.check_replacement("", R"({"client":"initech"})", R"({"client":"other"})"));
   EXPECT_FALSE(guard.check_current_walls(current_walls, true));
 }
 
 TEST(WallGuardWithoutWallsTest, accepts_only_what_is_safe_under_any_wall) {
   WallGuard guard({}, WallRemoval::kRefuse);
-  EXPECT_FALSE(guard.check_replacement(R"({"a":1,"b":2})", R"({"a":1})"));
-  EXPECT_TRUE(guard.check_replacement(R"({"a":1,"b":2})", R"({"a":1,"b":3})"));
+  EXPECT_FALSE(guard.check_replacement("", R"({"a":1,"b":2})", R"({"a":1})"));
+  EXPECT_TRUE(guard.check_replacement("", R"({"a":1,"b":2})", R"({"a":1,"b":3})"));
   EXPECT_FALSE(guard.check_file_fields(R"({"a":1})"));
-  EXPECT_FALSE(WallGuard({}, WallRemoval::kStrict).check_replacement(R"({"a":1})", R"({"a":2})"));
+  EXPECT_FALSE(WallGuard({}, WallRemoval::kStrict).check_replacement("", R"({"a":1})", R"({"a":2})"));
 }
 
 }  // namespace
