@@ -78,12 +78,15 @@ void FloorService::refresh_floors() {
   proto::LogRecord record;
   *record.mutable_epoch_floors() = request;
   is_proposing_ = true;
-  driver->propose(record.SerializeAsString(), TimePoint::max(), [this](const WriteOutcome& outcome) {
-    is_proposing_ = false;
-    if (outcome) {
-      loop_.post([this] { refresh_floors(); });
-    }
-  });
+  driver->propose(
+      record.SerializeAsString(), TimePoint::max(),
+      [this](const WriteOutcome& outcome) {
+        is_proposing_ = false;
+        if (outcome) {
+          loop_.post([this] { refresh_floors(); });
+        }
+      },
+      EntryScope::kCluster);
 }
 
 void FloorService::publish_floors(const std::optional<proto::EpochFloors>& floors) {

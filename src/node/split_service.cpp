@@ -171,9 +171,12 @@ void SplitService::propose_record(ShardId shard, std::string payload) {
     finish_step(shard, make_error(ErrorCode::kNotPrimary, "the replica has been removed"));
     return;
   }
-  driver->propose(std::move(payload), TimePoint::max(), [this, shard](const WriteOutcome& outcome) {
-    finish_step(shard, outcome.map([](const AppliedWrite& /*write*/) {}));
-  });
+  driver->propose(
+      std::move(payload), TimePoint::max(),
+      [this, shard](const WriteOutcome& outcome) {
+        finish_step(shard, outcome.map([](const AppliedWrite& /*write*/) {}));
+      },
+      EntryScope::kCluster);
 }
 
 void SplitService::finish_step(ShardId shard, const Status& status) {

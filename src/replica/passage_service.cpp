@@ -96,7 +96,18 @@ void PassageService::register_methods(RpcServer& server) {
       [this](proto::GetRequest request, Responder<proto::GetResponse> respond) {
         handle_get(std::move(request), std::move(respond));
       });
-  register_store_read<proto::DocumentStateRequest>(server, std::mem_fn(&ShardStore::find_document_states));
+  server.register_method<proto::DocumentStateRequest, proto::DocumentStateResponse>(
+      [this](proto::DocumentStateRequest request, Responder<proto::DocumentStateResponse> respond) {
+        const ShardId shard{request.shard()};
+        const ReadScope scope =
+            request.request_id().empty() ? ReadScope::kPassages : ReadScope::kWriteOutcomes;
+        submit_fenced_read<proto::DocumentStateResponse>(
+            shard, std::move(respond),
+            [request = std::move(request)](const ShardStore& store) {
+              return store.find_document_states(request);
+            },
+            scope);
+      });
   register_store_read<proto::PassageMetadataRequest>(server, std::mem_fn(&ShardStore::find_passage_metadata));
   register_store_read<proto::DocumentPageRequest>(
       server, [this](const ShardStore& store, const proto::DocumentPageRequest& request) {
@@ -183,14 +194,15 @@ void PassageService::submit_read(Responder<Response> respond, Callback<Result<Re
 
 template <typename Response>
 void PassageService::submit_fenced_read(ShardId shard, Responder<Response> respond,
-                                        Callback<Result<Response>(const ShardStore&)> read) {
+                                        Callback<Result<Response>(const ShardStore&)> read, ReadScope scope) {
   ReplicaDriver* driver = host_.find_replica(shard);
   if (driver == nullptr) {
     respond(
         make_error(ErrorCode::kUnavailable, "this node has no replica of shard {}", to_underlying(shard)));
     return;
   }
-  driver->fence([this, read = std::move(read), respond = driver->withhold_until_stable(std::move(respond))](
+  driver->fence([this, read = std::move(read),
+                 respond = driver->withhold_until_stable(std::move(respond), scope)](
                     Result<ReplicaDataPointer> data) mutable {
     if (!data) {
       respond(tl::unexpected(data.error()));

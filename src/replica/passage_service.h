@@ -32,7 +32,8 @@ class PassageService {
   // Runs a linearizable read on a read thread.
   template <typename Response>
   void submit_fenced_read(ShardId shard, Responder<Response> respond,
-                          Callback<Result<Response>(const ShardStore&)> read);
+                          Callback<Result<Response>(const ShardStore&)> read,
+                          ReadScope scope = ReadScope::kPassages);
   template <typename Response>
   void submit_read(Responder<Response> respond, Callback<Result<Response>()> read);
 

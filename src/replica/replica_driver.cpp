@@ -114,7 +114,7 @@ void ReplicaDriver::perform_actions() {
     }
   }
   reads_.finish_reads(actions, Clock::now());
-  writes_.finish_writes(actions);
+  writes_.finish_writes(*replica_, actions);
   if (const LogPosition position = replica_->get_status().retained_position;
       data_ && std::exchange(released_position_, position) != position) {
     data_->vectors->release_snapshots(position);
@@ -227,8 +227,9 @@ void ReplicaDriver::apply_comparison(ComparisonResult result) {
   environment_.on_report_changed(*this);
 }
 
-void ReplicaDriver::propose(std::string payload, TimePoint deadline, WriteCallback on_applied) {
-  queued_writes_.push_back({std::move(payload), deadline, std::move(on_applied)});
+void ReplicaDriver::propose(std::string payload, TimePoint deadline, WriteCallback on_applied,
+                            EntryScope scope) {
+  queued_writes_.push_back({std::move(payload), deadline, std::move(on_applied), scope});
   propose_queued_writes();
   schedule_actions();
 }
@@ -242,19 +243,22 @@ void ReplicaDriver::propose_queued_writes() {
           make_error(ErrorCode::kOverloaded, "the write's deadline passed before it was logged"));
       continue;
     }
-    const Result<LogPoint> point = check_availability(ErrorCode::kNotPrimary).and_then([&] {
-      return replica_->propose(std::move(write.payload));
-    });
-    if (point) {
-      writes_.add_write(*point, std::move(write.on_applied));
-    } else {
-      write.on_applied(tl::unexpected(point.error()));
+    if (const Status status = check_availability(ErrorCode::kNotPrimary); !status) {
+      write.on_applied(tl::unexpected(status.error()));
+      continue;
     }
+    const size_t replica_count =
+        write.scope == EntryScope::kUserData ? environment_.view->settings.replica_count() : 1;
+    writes_.propose_write(*replica_, std::move(write.payload), replica_count, std::move(write.on_applied));
   }
 }
 
 Status ReplicaDriver::check_read_scope(ReadScope scope) const {
-  return scope == ReadScope::kPassages && data_ ? check_split_permits_reads(*data_->store->share_state())
+  if (scope == ReadScope::kWriteOutcomes && is_running() && replica_->get_status().is_serving) {
+    DRIFTLESS_RETURN_IF_ERROR(check_write_majority(replica_->get_configuration().activated().members(),
+                                                   environment_.view->settings.replica_count()));
+  }
+  return scope != ReadScope::kAnyShard && data_ ? check_split_permits_reads(*data_->store->share_state())
                                                 : Status();
 }
 

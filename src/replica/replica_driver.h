@@ -19,8 +19,13 @@ namespace driftless {
 
 class ReplicaDriver;
 
-// A read of passages fails once the shard's children may have later writes.
-enum class ReadScope : uint8_t { kPassages, kAnyShard };
+// A read of passages fails once the shard's children may have later writes. One of outcomes also needs
+// check_write_majority(), because its reply acknowledges the writes that an earlier attempt has logged.
+enum class ReadScope : uint8_t { kPassages, kWriteOutcomes, kAnyShard };
+
+// An entry that changes users' data needs check_write_majority(). One that searches or the recovery depend on
+// needs only a quorum of the voters.
+enum class EntryScope : uint8_t { kUserData, kCluster };
 
 // What the replicas of a node share. Except for the thread-safe members, use it on the loop's thread.
 struct ReplicaEnvironment {
@@ -75,7 +80,8 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
 
   // payload is a proto::LogRecord. on_applied runs once it is durable and visible on the in-sync set.
   // A write that is not logged by deadline is dropped.
-  void propose(std::string payload, TimePoint deadline, WriteCallback on_applied);
+  void propose(std::string payload, TimePoint deadline, WriteCallback on_applied,
+               EntryScope scope = EntryScope::kUserData);
   // on_fenced gets data that holds every entry that any replica had applied before this call.
   void fence(FenceCallback on_fenced, ReadScope scope = ReadScope::kPassages);
   // For a scan of get_data() as of get_visible_position(). After a success, get_data() is not null.
@@ -128,6 +134,7 @@ class ReplicaDriver : public std::enable_shared_from_this<ReplicaDriver> {
     std::string payload;
     TimePoint deadline;
     WriteCallback on_applied;
+    EntryScope scope;
   };
 
   // Blocks, on a worker thread. Then runs on_loaded on the loop's thread, with log_ and data_ set.

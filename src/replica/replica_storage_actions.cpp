@@ -73,10 +73,12 @@ VectorReplicaHooks ReplicaDriver::create_vector_hooks() {
         on_done(make_error(ErrorCode::kNotPrimary, "the replica has been removed"));
         return;
       }
-      self->propose(std::move(payload), TimePoint::max(),
-                    [on_done = std::move(on_done)](const WriteOutcome& outcome) mutable {
-                      on_done(outcome.map([](const AppliedWrite& /*write*/) {}));
-                    });
+      self->propose(
+          std::move(payload), TimePoint::max(),
+          [on_done = std::move(on_done)](const WriteOutcome& outcome) mutable {
+            on_done(outcome.map([](const AppliedWrite& /*write*/) {}));
+          },
+          EntryScope::kCluster);
     });
   };
   auto on_comparison = [&loop = environment_.loop, weak_self = weak_from_this()](ComparisonResult result) {

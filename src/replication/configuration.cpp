@@ -34,6 +34,18 @@ size_t compute_quorum_weight(const MemberList& members) {
   return total_weight / 2 + 1;
 }
 
+Status check_write_majority(const MemberList& members, size_t replica_count) {
+  const size_t in_sync_count = std::ranges::count_if(members, &proto::ShardMember::is_in_sync);
+  if (in_sync_count > replica_count / 2) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "only {} of the shard's {} replicas can store a write, which needs {}: writes wait until the "
+      "others are rebuilt, so add nodes if too few remain",
+      in_sync_count, replica_count, replica_count / 2 + 1);
+}
+
 bool is_activated(const proto::ShardConfiguration& configuration) {
   return configuration.epoch() != 0 && configuration.activated().epoch() == configuration.epoch();
 }

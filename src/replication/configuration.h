@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/result.h"
 #include "replication/types.h"
 
 namespace driftless {
@@ -38,6 +39,10 @@ bool has_quorum(const MemberList& members, Predicate is_counted) {
   }
   return weight >= compute_quorum_weight(members);
 }
+
+// Fails with kUnavailable unless the in-sync members are a majority of the cluster's replica_count. A quorum
+// of the voters can be fewer after nodes were declared lost, and must then acknowledge no client's write.
+[[nodiscard]] Status check_write_majority(const MemberList& members, size_t replica_count);
 
 // Whether next has the same votes as previous, and only in-sync incarnations that previous has too.
 bool admits_no_member(const MemberList& previous, const MemberList& next);

@@ -14,6 +14,7 @@ from support.disk_faults import DiskFaults
 from support.proxy import TcpProxy
 from support.recovery import (
     NODES,
+    SPARE_NODE,
     assert_passage_ids,
     assert_shards_wait,
     copy_disks,
@@ -25,6 +26,7 @@ from support.recovery import (
     set_argument,
     simulate_separate_machines,
     simulate_snapshots,
+    start_cluster_with_spare,
     wait_for_blocked_shards,
     write_passages,
 )
@@ -344,6 +346,12 @@ def test_late_gateway_stops_two_old_disks_that_lack_its_writes(cluster, tmp_path
     wait_for_blocked_shards(cluster, "blocked_reason", "node-2 holds acknowledged writes")
 
 
+@pytest.fixture
+def cluster_with_spare(start_cluster, monkeypatch, tmp_path):
+    simulate_snapshots(monkeypatch, tmp_path)
+    return start_cluster_with_spare(start_cluster, shards=2, controllers=1)
+
+
 @contextlib.contextmanager
 def declare_isolated_majority_lost(cluster, is_paused):
     """Delete old0 while node-1, node-2 and gateway-1 are cut off, and yield the proxy of their controller."""
@@ -368,13 +376,16 @@ def declare_isolated_majority_lost(cluster, is_paused):
         cluster.pause_processes(*paused_names)
         proxies["controller-0"].pause()
         # Otherwise node-0 would forward the heartbeats of the isolated nodes.
-        proxies["node-0"].exempt_pid = cluster.get_process("gateway-0")["pid"]
+        proxies["node-0"].exempt_pids.append(cluster.get_process("gateway-0")["pid"])
         for name in NODES:
             proxies[name].is_disconnected = True
         wait_for_blocked_shards(cluster, "unblock_command", "node-1 node-2 --lost")
         cluster.run_command("nodes", "remove", *NODES[1:], "--lost")
+        cluster.start_processes(SPARE_NODE)
+        proxies["node-0"].exempt_pids.append(cluster.get_process(SPARE_NODE)["pid"])
+        wait_until(cluster.can_write_all_shards, "the spare node has a replica of each shard")
         cluster.client.send_request("DELETE", "/v1/passages/old0").expect_json()
-        cluster.kill_processes("node-0")
+        cluster.kill_processes("node-0", SPARE_NODE)
         for name in NODES[1:]:
             proxies[name].is_disconnected = False
         cluster.resume_processes(*paused_names)
@@ -388,12 +399,16 @@ def assert_deleted_passage_is_not_served(client):
         time.sleep(0.1)
 
 
-def test_paused_majority_that_was_declared_lost_gives_no_outdated_answer(cluster):
+def test_paused_majority_that_was_declared_lost_gives_no_outdated_answer(cluster_with_spare):
+    cluster = cluster_with_spare
     with declare_isolated_majority_lost(cluster, is_paused=True):
         assert_deleted_passage_is_not_served(cluster.get_client(1))
 
 
-def test_isolated_majority_that_was_declared_lost_takes_no_write_and_stops_when_reconnected(cluster):
+def test_isolated_majority_that_was_declared_lost_takes_no_write_and_stops_when_reconnected(
+    cluster_with_spare,
+):
+    cluster = cluster_with_spare
     with declare_isolated_majority_lost(cluster, is_paused=False) as controller_proxy:
         client = cluster.get_client(1)
         wait_until(lambda: client.send_request("GET", "/v1/passages/old1").status == 200, "it still serves")
@@ -461,6 +476,12 @@ def test_single_survivor_serves_once_the_majority_is_declared_lost(cluster):
     assert cluster.client.send_request("DELETE", "/v1/nodes/node-0?lost=yes").status == 400
     cluster.kill_processes(*NODES[:2])
     run_unblock_command(cluster, *NODES[:2])
+    assert_passage_ids(cluster, expected_ids)
+    erase_disks(cluster, NODES[:1])
+    cluster.start_processes(NODES[0])
+    wait_until(
+        lambda: cluster.client.send_request("DELETE", "/v1/passages/absent").status == 200, "a copy exists"
+    )
     assert_passage_ids(cluster, expected_ids | write_passages(cluster, "new"))
 
 

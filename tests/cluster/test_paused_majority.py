@@ -4,12 +4,20 @@ import contextlib
 import time
 
 from support.proxy import TcpProxy
-from support.recovery import NODES, assert_passage_ids, set_argument, wait_for_blocked_shards, write_passages
+from support.recovery import (
+    NODES,
+    SPARE_NODE,
+    assert_passage_ids,
+    set_argument,
+    start_cluster_with_spare,
+    wait_for_blocked_shards,
+    write_passages,
+)
 from support.waiting import wait_until
 
 
 def test_deposed_controller_does_not_confirm_a_majority_that_was_declared_lost(start_cluster):
-    cluster = start_cluster(shards=1, controllers=2)
+    cluster = start_cluster_with_spare(start_cluster, shards=1, controllers=2)
     with contextlib.ExitStack() as stack:
         cluster.kill_processes("controller-1", *NODES[1:])
         proxies = []
@@ -29,9 +37,11 @@ def test_deposed_controller_does_not_confirm_a_majority_that_was_declared_lost(s
         cluster.start_processes("controller-1")
         wait_for_blocked_shards(cluster, "unblock_command", "node-1 node-2 --lost")
         cluster.run_command("nodes", "remove", *NODES[1:], "--lost")
+        cluster.start_processes(SPARE_NODE)
+        wait_until(cluster.can_write_all_shards, "the spare node has a replica")
         cluster.client.delete_passage("old0")
 
-        cluster.kill_processes("controller-1", "node-0")
+        cluster.kill_processes("controller-1", "node-0", SPARE_NODE)
         cluster.pause_processes("etcd-0")
         for proxy in proxies:
             proxy.is_disconnected = False

@@ -239,6 +239,9 @@ check_document_removal "the cursor of a step"
 replace_text storage/changes/change_queue.cpp '!progress.is_outdated()' 'true'
 check_document_removal "keeping a retry of a change from undoing later writes"
 
+replace_text replication/pending_writes.cpp 'members(), write.replica_count);' 'members(), 1);'
+check_removal "a majority of the configured replicas for an acknowledgement"
+
 replace_text schema/schema_state.cpp 'if (state.has_pending()) {' 'if (false) {'
 check_removal "refusing writes that do not fit a pending declaration"
 

@@ -287,4 +287,16 @@ void Cluster::check_durability(LogPoint point) {
           point.position, copy_count, count_replicas());
 }
 
+// A lost disk counts only if it was in sync until just before.
+void Cluster::check_acknowledgement(const proto::ShardConfiguration& configuration, LogPoint point) {
+  const size_t copy_count =
+      std::ranges::count_if(configuration.members(), [&](const proto::ShardMember& member) {
+        return (member.is_in_sync() && lost_disks_.contains(member.node())) ||
+               get_node(member.node()).get_disk().get_durable_image().contains_point(point);
+      });
+  require(copy_count > options_.replica_count / 2,
+          "write not durable: position {} is acknowledged while it is durable on {} of {} replicas",
+          point.position, copy_count, options_.replica_count);
+}
+
 }  // namespace driftless::simulator

@@ -131,6 +131,8 @@ class Cluster {
   void restore_configuration(const proto::ShardConfiguration& configuration);
   // Requires that the entry is durable on a majority, of which some disks may since have been lost.
   void check_durability(LogPoint point);
+  // configuration is that of the primary, which acknowledges the write at point.
+  void check_acknowledgement(const proto::ShardConfiguration& configuration, LogPoint point);
 
  private:
   // Only declared losses can make it less than the option.

@@ -66,7 +66,7 @@ TEST_F(EtcdRestore, node_that_was_declared_lost_keeps_the_writes_that_a_running_
   cluster->get_network().restore_links();
   wait_for_serving_nodes({"c"});
   for (int index = 0; index < 10; ++index) {
-    ASSERT_TRUE(write_to("c", std::to_string(index)));
+    ASSERT_TRUE(commit_cluster_entry("c", std::to_string(index)));
   }
   get_node("a").start_process();
   cluster->run_for(seconds(8));

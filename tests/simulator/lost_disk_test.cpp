@@ -304,7 +304,7 @@ TEST_F(LostDisk, resumed_majority_that_was_declared_lost_serves_nothing) {
   }
   cluster->isolate_nodes({"b", "c"});
   wait_for_serving_nodes({"a"});
-  ASSERT_TRUE(write_to("a", "x"));
+  ASSERT_TRUE(commit_cluster_entry("a", "x"));
   cluster->run_for(seconds(1));
   get_node("b").resume_process();
   get_node("c").resume_process();
@@ -343,7 +343,7 @@ TEST_F(LostDisk, shorter_branch_is_kept_after_it_is_declared_lost) {
   }
   cluster->get_checker() = history_of_c;
   wait_for_serving_nodes({"c"});
-  ASSERT_TRUE(write_to("c", "z"));
+  ASSERT_TRUE(commit_cluster_entry("c", "z"));
   get_node("a").start_process();
   cluster->run_for(seconds(8));
   EXPECT_FALSE(is_serving("a"));
@@ -533,6 +533,25 @@ TEST_F(LostDisk, single_survivor_serves_once_the_majority_is_declared_lost) {
   wait_for_serving_nodes({"c"});
   EXPECT_TRUE(read_from("c"));
   expect_recovery_with({"initial"});
+}
+
+TEST_F(LostDisk, single_survivor_acknowledges_no_write_until_it_has_a_copy) {
+  get_node("b").cut_power();
+  get_node("c").cut_power();
+  std::optional<bool> is_acknowledged;
+  get_node("a").submit_write("logged", [&](bool is_success) { is_acknowledged = is_success; });
+  cluster->run_for(seconds(3));
+  lose_for_good("b");
+  lose_for_good("c");
+  wait_for_serving_nodes({"a"});
+  wait_until([&] { return is_acknowledged.has_value(); });
+  EXPECT_EQ(is_acknowledged, false);
+  EXPECT_FALSE(write_to_primary("refused"));
+  EXPECT_FALSE(get_image("a").applied.requests.contains("refused"));
+  get_node("b").start_process();
+  wait_for_serving_nodes({"a", "b"});
+  EXPECT_TRUE(write_to_primary("copied"));
+  expect_recovery_with({"initial", "copied"});
 }
 
 }  // namespace

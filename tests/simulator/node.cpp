@@ -253,21 +253,25 @@ void Node::send_message(OutgoingMessage outgoing) {
   });
 }
 
-void Node::submit_write(const std::string& request_id, CompletionCallback callback) {
-  run_task([this, request_id, callback = std::move(callback)] {
-    if (process_->replica) {
-      if (const auto point = process_->replica->propose(request_id)) {
-        process_->writes.add_write(*point,
-                                   [this, callback, position = point->position](const WriteOutcome& outcome) {
-                                     if (outcome) {
-                                       cluster_.get_checker().record_acknowledgement(position);
-                                     }
-                                     callback(outcome.has_value());
-                                   });
-        return;
-      }
+void Node::submit_write(const std::string& request_id, CompletionCallback callback, bool is_cluster_entry) {
+  run_task([this, request_id, is_cluster_entry, callback = std::move(callback)] {
+    if (!process_->replica) {
+      callback(false);
+      return;
     }
-    callback(false);
+    Replica& replica = *process_->replica;
+    const LogPoint point{Epoch{replica.get_configuration().epoch()}, replica.get_status().last_position + 1};
+    process_->writes.propose_write(
+        replica, request_id, is_cluster_entry ? 1 : cluster_.get_options().replica_count,
+        [this, callback, point, is_cluster_entry](const WriteOutcome& outcome) {
+          if (outcome && !is_cluster_entry) {
+            cluster_.check_acknowledgement(process_->replica->get_configuration(), point);
+          }
+          if (outcome) {
+            cluster_.get_checker().record_acknowledgement(point.position);
+          }
+          callback(outcome.has_value());
+        });
   });
 }
 
@@ -378,7 +382,7 @@ void Node::perform_actions() {
   }
   perform_storage_actions(actions);
   process_->reads.finish_reads(actions, get_time_point());
-  process_->writes.finish_writes(actions);
+  process_->writes.finish_writes(*process_->replica, actions);
   const bool is_removed = process_->replica->get_status().is_removed;
   if (actions.has_report_changed || is_removed) {
     cluster_.get_control_plane().store_configuration(name_, process_->replica->get_configuration(),

@@ -59,7 +59,9 @@ class Node {
   void inject_drift(bool are_vectors_rewritten);
   bool is_verified() const { return process_ && process_->vectors && process_->vectors->is_verified(); }
 
-  void submit_write(const std::string& request_id, CompletionCallback callback);
+  // A cluster entry, such as a floor, needs no majority of the configured replicas.
+  void submit_write(const std::string& request_id, CompletionCallback callback,
+                    bool is_cluster_entry = false);
   void submit_read(CompletionCallback callback, ReadKind kind = ReadKind::kLinearizable);
   // Reads one passage. The callback gets nothing if the scan would need a fence.
   void submit_unfenced_scan(Epoch floor, size_t key,

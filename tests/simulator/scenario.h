@@ -68,6 +68,12 @@ class Scenario : public testing::Test {
                            timeout);
   }
 
+  bool commit_cluster_entry(const std::string& node, const std::string& request_id) {
+    return wait_for_result(
+        [&](auto callback) { get_node(node).submit_write(request_id, callback, /*is_cluster_entry=*/true); },
+        seconds(1));
+  }
+
   bool read_from(const std::string& node, SimulatedTime timeout = seconds(2),
                  ReadKind kind = ReadKind::kLinearizable) {
     return wait_for_result([&](auto callback) { get_node(node).submit_read(callback, kind); }, timeout);

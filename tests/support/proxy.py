@@ -19,8 +19,8 @@ class ForwardingHandler(socketserver.BaseRequestHandler):
     def is_disconnected(self):
         if pid := self.server.disconnected_pid:
             return f"pid={pid}," in self.client_socket_description
-        if self.server.is_disconnected and (pid := self.server.exempt_pid):
-            return f"pid={pid}," not in self.client_socket_description
+        if self.server.is_disconnected and (pids := self.server.exempt_pids):
+            return not any(f"pid={pid}," in self.client_socket_description for pid in pids)
         return self.server.is_disconnected
 
     def handle(self):
@@ -55,7 +55,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.loss_epoch = self.silence_epoch = 0
         self.is_disconnected = False  # While set, every connection closes instead of forwarding.
         self.disconnected_pid = None  # The same, for the connections of one process.
-        self.exempt_pid = None  # The process to which is_disconnected does not apply.
+        self.exempt_pids = []  # The processes to which is_disconnected does not apply.
         self.response_bytes_per_s = None  # Limits the responses on each connection.
         self.on_request = lambda data: None  # Runs before a client's bytes are forwarded. It may block.
         self.resume()

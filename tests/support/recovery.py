@@ -8,6 +8,20 @@ from .preload import preload_library
 from .waiting import wait_until
 
 NODES = ("node-0", "node-1", "node-2")
+SPARE_NODE = "node-3"
+
+
+def start_cluster_with_spare(start_cluster, **options):
+    """Return a cluster that consists of NODES. SPARE_NODE has been removed from it, and is stopped."""
+    cluster = start_cluster(nodes=len(NODES) + 1, **options)
+    cluster.run_command("nodes", "drain", SPARE_NODE, "--wait")
+    cluster.kill_processes(SPARE_NODE)
+    wait_until(
+        lambda: cluster.run_command("nodes", "remove", SPARE_NODE, check=False).returncode == 0,
+        "the spare node is removed",
+    )
+    erase_disks(cluster, [SPARE_NODE])
+    return cluster
 
 
 def write_passages(cluster, prefix):
