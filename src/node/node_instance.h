@@ -57,7 +57,7 @@ class NodeInstance {
   DriftService drift_;
   VectorManager vector_manager_;
   ReplicaHost host_;
-  ChangeRunner change_runner_{host_, loop_, options_.scan.thread_count};
+  ChangeRunner change_runner_{host_, loop_, control_.get_keys(), options_.scan.thread_count};
   ChangeService change_service_{host_, loop_, options_.scan.thread_count};
   WriteService write_service_;
   PassageService passage_service_;

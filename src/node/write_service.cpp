@@ -8,6 +8,7 @@
 #include "replication/batch_passages.h"
 #include "replication/line_outcomes.h"
 #include "replication/split_state.h"
+#include "storage/changes/change_applier.h"
 
 namespace driftless {
 namespace {
@@ -130,6 +131,9 @@ Result<ReplicaDataPointer> WriteService::admit_write(const proto::WriteRequest& 
   }
   DRIFTLESS_RETURN_IF_ERROR(check_split_permits_change(request.batch().filter_change(),
                                                        find_requested_stage(host_.get_view(), shard)));
+  ShardStore& store = *(*driver)->get_data()->store;
+  DRIFTLESS_RETURN_IF_ERROR(
+      check_no_document_waits(store.get_change_cache(), *store.share_state(), request.batch()));
   const size_t shard_bytes = shards_.at(shard).pending_bytes;
   if (shard_bytes >= kMaxShardPendingBytes || (shard_bytes > 0 && pending_bytes_ >= kMaxPendingBytes)) {
     return make_error(ErrorCode::kOverloaded,

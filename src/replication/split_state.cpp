@@ -1,5 +1,6 @@
 #include "replication/split_state.h"
 
+#include "common/cluster_version.h"
 #include "replication/restore_state.h"
 
 namespace driftless {
@@ -57,7 +58,8 @@ bool should_log_split_stage(const proto::ShardState& state, proto::SplitStage re
 Status check_split_permits_change(const proto::FilterChangeRecord& record,
                                   proto::SplitStage requested_stage) {
   if (requested_stage == proto::SPLIT_SEALED && record.has_start() &&
-      record.start().definition().document_id().empty()) {
+      record.start().definition().document_id().empty() &&
+      (!record.start().shard_versions().empty() || !has_cluster_version(ClusterVersion::kRelease040))) {
     return make_error(ErrorCode::kNotPrimary,
                       "the shard starts no update or delete by filter until its split has ended");
   }

@@ -27,7 +27,8 @@ inline LogPosition get_request_position(const proto::ShardState& state, LogPosit
 bool should_log_split_stage(const proto::ShardState& state, proto::SplitStage requested_stage);
 
 // Fails with kNotPrimary if the primary should not log the record, because it would postpone the seal that
-// the controller has requested. A change that names its document ends with its first step.
+// the controller has requested. A change that names its document ends with its first step, and one that has
+// started on its anchor would stay half done.
 [[nodiscard]] Status check_split_permits_change(const proto::FilterChangeRecord& record,
                                                 proto::SplitStage requested_stage);
 

@@ -43,7 +43,8 @@ std::string_view generate_request_id() {
   return std::string_view(digits).substr(std::exchange(offset, offset + kDigitCount), kDigitCount);
 }
 
-std::string format_request_fields(std::string_view key_name, const HttpRequest& request) {
+std::string format_request_fields(std::string_view key_name, const HttpRequest& request,
+                                  std::string_view request_id) {
   std::string fields;
   append_string_field(fields, "key", key_name);
   append_string_field(fields, "method", request.method);
@@ -51,9 +52,8 @@ std::string format_request_fields(std::string_view key_name, const HttpRequest& 
   if (key_name.starts_with(kUserPrincipal)) {
     append_string_field(fields, "user", key_name.substr(kUserPrincipal.size()));
   }
-  // Repeated status reads must have equal fields.
-  if (!is_status_read(request)) {
-    append_string_field(fields, "request", generate_request_id());
+  if (!request_id.empty()) {
+    append_string_field(fields, "request", request_id);
   }
   return fields;
 }
@@ -65,7 +65,8 @@ AuditRecord::AuditRecord(AuditLog& log, std::string_view key_name, const HttpReq
     : log_(log),
       timeout_(timeout),
       is_status_read_(is_status_read(request)),
-      request_fields_(format_request_fields(key_name, request)),
+      request_id_(is_status_read_ ? "" : generate_request_id()),
+      request_fields_(format_request_fields(key_name, request, request_id_)),
       fields_(request_fields_) {}
 
 void AuditRecord::add_string(std::string_view name, std::string_view value) {

@@ -24,6 +24,9 @@ class AuditRecord {
   // timeout limits the wait for each line.
   AuditRecord(AuditLog& log, std::string_view key_name, const HttpRequest& request, Duration timeout);
 
+  // The field `request` of its lines.
+  const std::string& get_request_id() const { return request_id_; }
+
   void add_string(std::string_view name, std::string_view value);
   void add_json(std::string_view name, std::string_view json);
 
@@ -40,6 +43,7 @@ class AuditRecord {
   AuditLog& log_;
   const Duration timeout_;
   const bool is_status_read_;
+  const std::string request_id_;      // Empty for a status read, whose repetitions must have equal fields.
   const std::string request_fields_;  // Every line of the request starts with them.
   std::string fields_;
 };

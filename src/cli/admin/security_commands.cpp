@@ -101,6 +101,21 @@ void print_keys(const json::object& response) {
   }
 }
 
+void report_revocation(const json::object& response) {
+  warn_of_unconfirmed_gateways(response);
+  // A gateway of 0.3.0, in a rolling upgrade, reports no changes.
+  if (!response.contains("stopped_changes")) {
+    return;
+  }
+  for (const json::value& change : response.at("stopped_changes").as_array()) {
+    fmt::print("stopped the request {} to {}, which the audit log describes\n",
+               change.at("request").as_string().c_str(), change.at("path").as_string().c_str());
+  }
+  for (const json::value& shard : response.at("unconfirmed_shards").as_array()) {
+    print_diagnostic("warning: shard {} has not confirmed the change\n", format_json(shard));
+  }
+}
+
 void add_key_commands(CLI::App& app) {
   const auto options = std::make_shared<KeyOptions>();
   CLI::App& group = *app.add_subcommand("key", "Manage API keys")->require_subcommand(1);
@@ -129,7 +144,7 @@ void add_key_commands(CLI::App& app) {
   revoke.add_option("name", options->name, "Name of the key")->required();
   set_client_callback(revoke, [options](GatewayClient& client) {
     return client.request_json({"DELETE", "/v1/keys/" + encode_percent(options->name)})
-        .map(warn_of_unconfirmed_gateways);
+        .map(report_revocation);
   });
 }
 

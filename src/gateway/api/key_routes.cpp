@@ -5,6 +5,7 @@
 #include "gateway/api/key_response.h"
 #include "gateway/api/routes.h"
 #include "gateway/backup/export_response.h"
+#include "gateway/changes/revoked_changes.h"
 #include "gateway/schema/field_existence.h"
 #include "gateway/schema/schema_access.h"
 #include "query/filter_cost.h"
@@ -94,13 +95,29 @@ void handle_create(const GatewayContext& context, KeyCache& keys, ApiRequest req
   spawn_task(context.cluster_loop, create_key(context, keys, std::move(request), std::move(respond)));
 }
 
-void handle_revoke(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
-                   HttpResponder respond) {
-  const std::string name = make_printable(request.path_parameter);
+Task<> revoke_key(const GatewayContext& context, KeyCache& keys, std::string issuer_name, std::string name,
+                  HttpResponder respond) {
   proto::KeyTableRequest change;
   change.set_revoked_name(name);
-  commit_and_respond(context, keys, request.caller, std::move(change), {{"name", name}, {"revoked", true}},
-                     std::move(respond));
+  change.mutable_condition()->set_issuer_name(issuer_name);
+  KeyChangeOutcome outcome = co_await await_callback<KeyChangeOutcome>(
+      [&](auto on_done) { commit_key_change(context, keys, std::move(change), std::move(on_done)); });
+  json::object body{{"name", name}, {"revoked", true}};
+  if (outcome.unconfirmed_names) {
+    const Result<json::object> changes = co_await wait_for_revoked_changes(context, name);
+    if (changes) {
+      body.insert(changes->begin(), changes->end());
+    } else {
+      outcome.unconfirmed_names = tl::unexpected(changes.error());
+    }
+  }
+  respond(make_change_response(std::move(body), outcome));
+}
+
+void handle_revoke(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
+                   HttpResponder respond) {
+  spawn_task(context.cluster_loop, revoke_key(context, keys, request.caller.key_name,
+                                              make_printable(request.path_parameter), std::move(respond)));
 }
 
 void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {

@@ -85,6 +85,7 @@ void ChangeAttempt::record_result(ShardId shard, const Progress& progress) {
   has_own_effect_ |= progress.passage_count() != 0 && !has_started(get_survey(shard));
   has_skipped_matches_ |= progress.has_skipped_matches();
   has_cancelled_shard_ |= progress.stage() == Progress::CANCELLED;
+  is_revoked_ |= progress.is_revoked();
 }
 
 Result<uint64_t> ChangeAttempt::get_result() const {
@@ -104,10 +105,15 @@ Result<uint64_t> ChangeAttempt::get_result() const {
                       "repeat it to change the other matches of that time",
                       passage_count_);
   }
+  if (is_revoked_) {
+    return make_error(code, "the API key was revoked, so the request has stopped after changing {} passages",
+                      passage_count_);
+  }
   if (has_skipped_matches_) {
     return make_error(code,
                       "the request has changed {} passages, and has left other matches, because it was "
-                      "interrupted before later writes, or because their new metadata is refused: check the "
+                      "interrupted before later writes, because their new metadata is refused, or because "
+                      "a text of their document has no intact copy: check the "
                       "remaining matches, and send a request with a new Idempotency-Key to change them",
                       passage_count_);
   }

@@ -66,6 +66,7 @@ class ChangeAttempt {
   bool has_own_effect_ = false;
   bool has_skipped_matches_ = false;
   bool has_cancelled_shard_ = false;
+  bool is_revoked_ = false;
 };
 
 }  // namespace driftless

@@ -15,6 +15,7 @@ using Progress = proto::FilterChangeProgress;
 
 constexpr uint32_t kListedMatchCount = 8192;
 constexpr size_t kMaxIntentBytes = size_t{1} << 20;
+constexpr std::chrono::milliseconds kSplitPollInterval{20};
 
 }  // namespace
 
@@ -26,7 +27,18 @@ ChangeCoordinator::ChangeCoordinator(const GatewayContext& context, const ApiReq
       is_cancellation_(is_cancellation),
       document_id_(definition.document_id()),
       definition_(std::move(definition)),
-      attempt_(std::move(change_id), ShardId{}) {}
+      attempt_(std::move(change_id), ShardId{}) {
+  if (!has_cluster_version(ClusterVersion::kRelease040)) {
+    return;
+  }
+  definition_.set_awaits_declarations(true);
+  if (request.caller.audit && !request.caller.key_name.empty()) {
+    proto::FilterChangeOrigin& origin = *definition_.mutable_origin();
+    origin.set_key_name(request.caller.key_name);
+    origin.set_request_id(request.caller.audit->get_request_id());
+    origin.set_is_update(definition_.has_update());
+  }
+}
 
 // Both children inherit the anchor's record, so a retry finds it after any split.
 const std::string& ChangeCoordinator::get_anchor_key() const {
@@ -114,7 +126,10 @@ Task<Result<uint64_t>> ChangeCoordinator::run_change(const std::string& requeste
   if (attempt_.is_cancelled()) {
     co_return attempt_.get_result();
   }
-  Status status = co_await record_intents(requested_filter);
+  Status status = co_await wait_for_splits();
+  if (status) {
+    status = co_await record_intents(requested_filter);
+  }
   std::vector<ShardId> unstarted_shards = attempt_.list_unstarted_shards();
   if (status && std::erase(unstarted_shards, attempt_.get_anchor()) != 0) {
     status = co_await start_on_shard(attempt_.get_anchor());
@@ -135,6 +150,33 @@ Task<Result<uint64_t>> ChangeCoordinator::run_change(const std::string& requeste
                          definition_.has_update() ? "update" : "delete", status.error().message);
   }
   co_return attempt_.get_result();
+}
+
+// A shard accepts every change that has started on its anchor, and is split only when none is running. So a
+// new change has to wait before it starts anywhere.
+Task<Status> ChangeCoordinator::wait_for_splits() {
+  if (attempt_.is_retry() || is_cancellation_ || needs_one_shard()) {
+    co_return Status();
+  }
+  const TimePoint deadline = Clock::now() + kWriteTimeout;
+  for (const auto& [shard, survey] : attempt_.get_surveys()) {
+    proto::FilterChangeSurveyRequest request;
+    request.set_shard(to_underlying(shard));
+    request.set_change_id(attempt_.get_change_id());
+    for (bool is_waiting = survey.is_awaiting_split();
+         is_waiting && !context_.topology_source.get_shard_map().is_split(shard);) {
+      if (Clock::now() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "nothing was changed, because the split of shard {} has not ended within {} s",
+                             to_underlying(shard), kWriteTimeout.count());
+      }
+      co_await sleep_for(kSplitPollInterval);
+      const auto reply = co_await call_any_replica<proto::FilterChangeSurveyResponse>(
+          context_, shard, request, deadline, kShardReadHedgeDelay);
+      is_waiting = !reply || reply->is_awaiting_split();
+    }
+  }
+  co_return Status();
 }
 
 // The first line has the filter, because a passage may begin to match between this listing and the start.

@@ -21,6 +21,7 @@ constexpr size_t kMaxPendingLargeStepCount = 3;
 // A smaller step that ends its change does not count. Those of a full queue equal one large step.
 constexpr size_t kMaxSmallStepPassageCount = 128;
 constexpr size_t kMaxSmallStepBytes = size_t{16} << 10;
+constexpr size_t kMaxSmallStepCostBytes = size_t{64} << 10;
 constexpr size_t kScannedVersionCount = 65536;
 
 std::string encode_record(proto::FilterChangeRecord record) {
@@ -50,7 +51,9 @@ Result<proto::FilterChangeStep> plan_first_step(const ReplicaData& data,
     }
     candidates.versions = std::move(matches->versions);
   }
-  return plan_step(**view, *queue, queue->get_changes().size() - 1, candidates, {});
+  return plan_step(**view, *queue, data.store->get_change_cache(), queue->get_changes().size() - 1,
+                   candidates, {})
+      .map([](StepPlan plan) { return std::move(plan.step); });
 }
 
 }  // namespace
@@ -65,8 +68,8 @@ std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRec
   return encode_record(std::move(record));
 }
 
-ChangeRunner::ChangeRunner(ReplicaHost& host, EventLoop& loop, size_t thread_count)
-    : host_(host), loop_(loop), planners_("change-plan", thread_count) {
+ChangeRunner::ChangeRunner(ReplicaHost& host, EventLoop& loop, const KeyReplica& keys, size_t thread_count)
+    : host_(host), loop_(loop), keys_(keys), planners_("change-plan", thread_count) {
   loop_.post_after(kPollInterval, [this] { poll_shards(); });
 }
 
@@ -108,11 +111,29 @@ void ChangeRunner::continue_changes(ShardId shard) {
       FlowId{to_underlying(shard)});
 }
 
+std::optional<ChangeRunner::PlannedStep> ChangeRunner::plan_revocation(const proto::ShardState& state) const {
+  for (const proto::FilterChangeProgress& progress : state.filter_changes()) {
+    if (progress.has_origin() && !keys_.read_table([&](const KeyTable& table) {
+          return table.accepts_caller(progress.origin().key_name());
+        })) {
+      proto::FilterChangeRecord record;
+      record.set_change_id(progress.change_id());
+      record.mutable_revocation();
+      return PlannedStep{encode_record(std::move(record))};
+    }
+  }
+  return std::nullopt;
+}
+
 Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(const ReplicaData& data,
-                                                                              Plan& plan) {
+                                                                              Plan& plan) const {
   const auto view = create_shard_view(data);
   DRIFTLESS_RETURN_IF_ERROR(view);
   const proto::ShardState& state = (*view)->get_state();
+  if (std::optional<PlannedStep> revocation = plan_revocation(state)) {
+    plan.is_exhausted = true;
+    return revocation;
+  }
   ChangeCache& cache = data.store->get_change_cache();
   Result<ChangeQueue> queue = ChangeQueue::load(**view, cache, state);
   DRIFTLESS_RETURN_IF_ERROR(queue);
@@ -150,14 +171,17 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(co
       plan.candidates = {std::move(matches->versions), start_version, start_version};
     }
   }
-  Result<proto::FilterChangeStep> step =
-      plan_step(**view, *queue, *change_index, plan.candidates, cache.take_blocked_ids());
-  DRIFTLESS_RETURN_IF_ERROR(step);
-  plan.cursor = step->end_cursor();
+  std::vector<std::string> blocked_keys = cache.get_blocked_documents().take_unplanned_keys();
+  Result<StepPlan> planned = plan_step(**view, *queue, cache, *change_index, plan.candidates, blocked_keys);
+  const size_t blocked_key_count = planned ? planned->blocked_key_count : 0;
+  cache.get_blocked_documents().return_unplanned_keys(std::span(blocked_keys).subspan(blocked_key_count));
+  blocked_keys.resize(blocked_key_count);
+  DRIFTLESS_RETURN_IF_ERROR(planned);
+  plan.cursor = planned->step.end_cursor();
   const bool is_last = plan.cursor >= change.progress.start_version();
   proto::FilterChangeRecord record;
   record.set_change_id(plan.change_id);
-  *record.mutable_step() = std::move(*step);
+  *record.mutable_step() = std::move(planned->step);
   if (is_last) {
     plan.planned_ids.push_back(std::exchange(plan.change_id, {}));
   }
@@ -165,8 +189,8 @@ Result<std::optional<ChangeRunner::PlannedStep>> ChangeRunner::plan_next_step(co
   // The size of a named document is unknown.
   const bool is_large = !is_last || !change.rule->get_document_id().empty() ||
                         plan.candidates.versions.size() > kMaxSmallStepPassageCount ||
-                        payload.size() > kMaxSmallStepBytes;
-  return PlannedStep{std::move(payload), is_large};
+                        payload.size() > kMaxSmallStepBytes || planned->cost_bytes > kMaxSmallStepCostBytes;
+  return PlannedStep{std::move(payload), is_large, std::move(blocked_keys)};
 }
 
 void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<PlannedStep>> result) {
@@ -175,7 +199,7 @@ void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<P
   run.is_planning = false;
   ReplicaDriver* driver = host_.find_replica(shard);
   if (!result || driver == nullptr) {
-    if (!result) {
+    if (!result && result.error().code != ErrorCode::kOverloaded) {
       spdlog::warn("shard {}: a change by filter waits: {}", to_underlying(shard), result.error().message);
     }
     run.has_failed = true;
@@ -188,19 +212,25 @@ void ChangeRunner::propose_step(ShardId shard, Plan plan, Result<std::optional<P
   }
   ++run.pending_step_count;
   run.pending_large_step_count += step->is_large ? 1 : 0;
-  driver->propose(std::move(step->payload), TimePoint::max(),
-                  [this, shard, is_large = step->is_large](const WriteOutcome& outcome) {
+  std::string payload = std::move(step->payload);
+  driver->propose(std::move(payload), TimePoint::max(),
+                  [this, shard, step = std::move(*step)](const WriteOutcome& outcome) mutable {
                     // The driver may be iterating over its writes.
-                    loop_.post([this, shard, is_large, status = outcome.map([](const auto& /*versions*/) {
-                    })] { finish_step(shard, is_large, status); });
+                    loop_.post([this, shard, step = std::move(step),
+                                status = outcome.map([](const auto& /*versions*/) {})] {
+                      finish_step(shard, step, status);
+                    });
                   });
   continue_changes(shard);
 }
 
-void ChangeRunner::finish_step(ShardId shard, bool is_large, const Status& status) {
+void ChangeRunner::finish_step(ShardId shard, const PlannedStep& step, const Status& status) {
+  if (const ReplicaDataPointer data = host_.find_data(shard)) {
+    data->store->get_change_cache().get_blocked_documents().release_keys(step.blocked_keys);
+  }
   ShardRun& run = runs_.at(shard);
   --run.pending_step_count;
-  run.pending_large_step_count -= is_large ? 1 : 0;
+  run.pending_large_step_count -= step.is_large ? 1 : 0;
   run.has_failed |= !status;
   // A step that was out of date is planned again at once. Any other failure waits for the timer.
   if (status || status.error().code == ErrorCode::kConflict) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/concurrency/work_queue.h"
+#include "membership/key_replica.h"
 #include "replica/replica_host.h"
 #include "storage/changes/step_planner.h"
 
@@ -17,7 +18,7 @@ std::string encode_filter_change(const ReplicaData& data, proto::FilterChangeRec
 // Used on the loop's thread, except for the constructor and stop().
 class ChangeRunner {
  public:
-  ChangeRunner(ReplicaHost& host, EventLoop& loop, size_t thread_count);
+  ChangeRunner(ReplicaHost& host, EventLoop& loop, const KeyReplica& keys, size_t thread_count);
 
   // Call it after a change has started. A timer finds the changes that an earlier primary has left.
   void continue_changes(ShardId shard);
@@ -42,6 +43,7 @@ class ChangeRunner {
   struct PlannedStep {
     std::string payload;
     bool is_large = false;
+    std::vector<std::string> blocked_keys;  // Their writes wait until the step has ended.
   };
   struct ShardRun {
     Plan plan;  // Moved to the planning thread while is_planning.
@@ -52,13 +54,16 @@ class ChangeRunner {
   };
 
   // Returns no step if the call has to be repeated.
-  static Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan);
+  Result<std::optional<PlannedStep>> plan_next_step(const ReplicaData& data, Plan& plan) const;
+  // Returns the entry that ends the first running change whose key has been revoked, if there is one.
+  std::optional<PlannedStep> plan_revocation(const proto::ShardState& state) const;
   void propose_step(ShardId shard, Plan plan, Result<std::optional<PlannedStep>> result);
-  void finish_step(ShardId shard, bool is_large, const Status& status);
+  void finish_step(ShardId shard, const PlannedStep& step, const Status& status);
   void poll_shards();
 
   ReplicaHost& host_;
   EventLoop& loop_;
+  const KeyReplica& keys_;
   std::map<ShardId, ShardRun> runs_;
   WorkQueue planners_;
 };

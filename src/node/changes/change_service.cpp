@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "common/cluster_version.h"
 #include "common/hash.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_limits.h"
 #include "node/changes/indexed_matches.h"
+#include "node/split_service.h"
 #include "storage/changes/change_queue.h"
 
 namespace driftless {
@@ -22,7 +24,9 @@ using std::chrono::milliseconds;
 // Below the delay after which a gateway asks a second replica.
 constexpr milliseconds kMaxStatusWait{150};
 constexpr milliseconds kStatusCheckInterval{2};
+// One reply checks at most this many matches, and this much of their old and new metadata.
 constexpr size_t kCheckedMatchCount = 32768;
+constexpr size_t kCheckedMetadataBytes = size_t{16} << 20;
 constexpr size_t kMaxPendingSurveyBytes = size_t{64} << 20;
 constexpr size_t kSurveyOverheadBytes = 4096;
 
@@ -41,18 +45,22 @@ Status check_whole_document(const ShardView& view, ChangeCache& cache,
   });
 }
 
-// Fails with kInvalidArgument if one of the matches cannot take its new metadata.
-Status check_new_metadata(const ShardView& view, ChangeCache& cache,
-                          const proto::FilterChangeDefinition& definition, const ChangeRule& rule,
-                          std::span<const Version> versions) {
+// Returns how many of the first matches it has checked. Fails with kInvalidArgument if one cannot take its
+// new metadata.
+Result<size_t> check_new_metadata(const ShardView& view, ChangeCache& cache,
+                                  const proto::FilterChangeDefinition& definition, const ChangeRule& rule,
+                                  std::span<const Version> versions) {
   const Result<proto::SchemaState> schema = view.read_schema();
   DRIFTLESS_RETURN_IF_ERROR(schema);
   const MetadataCheck check(*schema);
   std::optional<std::string> checked_metadata;
   size_t updated_bytes = 0;  // Of the successor of checked_metadata.
   absl::flat_hash_set<std::string> checked_documents;
-  for (const Version version : versions) {
-    Result<std::optional<PassageRecord>> found = view.find_record(version);
+  size_t checked_count = 0;
+  for (size_t checked_bytes = 0;
+       checked_count < std::min(versions.size(), kCheckedMatchCount) && checked_bytes < kCheckedMetadataBytes;
+       ++checked_count) {
+    Result<std::optional<PassageRecord>> found = view.find_record(versions[checked_count]);
     DRIFTLESS_RETURN_IF_ERROR(found);
     std::optional<PassageRecord>& record = *found;
     if (!record) {
@@ -62,6 +70,7 @@ Status check_new_metadata(const ShardView& view, ChangeCache& cache,
       const Result<std::string> metadata = rule.update_metadata(record->id, record->metadata, check);
       DRIFTLESS_RETURN_IF_ERROR(metadata);
       updated_bytes = metadata->size();
+      checked_bytes += record->metadata.size() + updated_bytes;
       checked_metadata = std::move(record->metadata);
     }
     // A document beyond the limit has a passage of more than this average size.
@@ -71,7 +80,7 @@ Status check_new_metadata(const ShardView& view, ChangeCache& cache,
       DRIFTLESS_RETURN_IF_ERROR(check_whole_document(view, cache, definition, record->id));
     }
   }
-  return {};
+  return checked_count;
 }
 
 Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
@@ -104,19 +113,17 @@ Result<FilterChangeSurveyResponse> survey_shard(const ReplicaData& data,
   if (!(*rule)->is_update()) {
     return response;
   }
-  std::span<const Version> page(std::ranges::upper_bound(versions, request.after_version()), versions.end());
-  if (page.size() > kCheckedMatchCount) {
-    page = page.first(kCheckedMatchCount);
-    response.set_next_after_version(page.back());
+  const std::span<const Version> unchecked(std::ranges::upper_bound(versions, request.after_version()),
+                                           versions.end());
+  const Result<size_t> checked_count =
+      check_new_metadata(**view, data.store->get_change_cache(), request.definition(), **rule, unchecked);
+  if (!checked_count && checked_count.error().code == ErrorCode::kInvalidArgument) {
+    response.set_metadata_error(checked_count.error().message);
+    return response;
   }
-  if (const Status status =
-          check_new_metadata(**view, data.store->get_change_cache(), request.definition(), **rule, page);
-      !status) {
-    if (status.error().code != ErrorCode::kInvalidArgument) {
-      return tl::unexpected(status.error());
-    }
-    response.set_metadata_error(status.error().message);
-    response.clear_next_after_version();
+  DRIFTLESS_RETURN_IF_ERROR(checked_count);
+  if (*checked_count < unchecked.size()) {
+    response.set_next_after_version(unchecked[*checked_count - 1]);
   }
   return response;
 }
@@ -164,6 +171,8 @@ void ChangeService::register_methods(RpcServer& server) {
       std::bind_front(&ChangeService::handle_survey, this));
   server.register_method<FilterChangeStatusRequest, FilterChangeStatusResponse>(
       std::bind_front(&ChangeService::handle_status, this));
+  server.register_method<proto::RevokedChangesRequest, proto::RevokedChangesResponse>(
+      std::bind_front(&ChangeService::handle_revoked_changes, this));
 }
 
 template <typename Response>
@@ -199,9 +208,18 @@ void ChangeService::handle_survey(FilterChangeSurveyRequest request,
       [this, deadline, memory = std::move(memory), request = std::move(request)](ReplicaDataPointer data,
                                                                                  auto reply) mutable {
         const FlowId flow_id{hash_bytes(request.change_id())};
+        const bool is_awaiting_split =
+            has_cluster_version(ClusterVersion::kRelease040) &&
+            find_requested_stage(host_.get_view(), ShardId{request.shard()}) == proto::SPLIT_SEALED;
         readers_.submit(
-            [deadline, memory = std::move(memory), data = std::move(data), request = std::move(request),
-             reply = std::move(reply)]() mutable { reply(survey_shard(*data, request, deadline)); },
+            [deadline, is_awaiting_split, memory = std::move(memory), data = std::move(data),
+             request = std::move(request), reply = std::move(reply)]() mutable {
+              Result<FilterChangeSurveyResponse> response = survey_shard(*data, request, deadline);
+              if (response) {
+                response->set_is_awaiting_split(is_awaiting_split);
+              }
+              reply(std::move(response));
+            },
             flow_id);
       });
 }
@@ -214,6 +232,26 @@ void ChangeService::handle_status(FilterChangeStatusRequest request,
       shard, std::move(respond),
       [this, deadline, request = std::move(request)](ReplicaDataPointer data, auto reply) mutable {
         wait_for_progress(std::move(data), std::move(request), deadline, std::move(reply));
+      });
+}
+
+void ChangeService::handle_revoked_changes(proto::RevokedChangesRequest request,
+                                           Responder<proto::RevokedChangesResponse> respond) {
+  const uint32_t shard = request.shard();
+  run_after_fence<proto::RevokedChangesResponse>(
+      shard, std::move(respond), [request = std::move(request)](const ReplicaDataPointer& data, auto reply) {
+        const std::shared_ptr<const proto::ShardState> state = data->store->share_state();
+        proto::RevokedChangesResponse response;
+        response.set_has_running_change(
+            std::ranges::any_of(state->filter_changes(), [&](const proto::FilterChangeProgress& progress) {
+              return progress.origin().key_name() == request.key_name();
+            }));
+        for (const proto::FilterChangeOrigin& origin : state->revoked_filter_changes()) {
+          if (origin.key_name() == request.key_name()) {
+            *response.add_stopped_changes() = origin;
+          }
+        }
+        reply(std::move(response));
       });
 }
 

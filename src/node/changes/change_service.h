@@ -24,6 +24,8 @@ class ChangeService {
                      Responder<proto::FilterChangeSurveyResponse> respond);
   void handle_status(proto::FilterChangeStatusRequest request,
                      Responder<proto::FilterChangeStatusResponse> respond);
+  void handle_revoked_changes(proto::RevokedChangesRequest request,
+                              Responder<proto::RevokedChangesResponse> respond);
   void wait_for_progress(ReplicaDataPointer data, proto::FilterChangeStatusRequest request,
                          TimePoint deadline, Responder<proto::FilterChangeStatusResponse> respond);
 

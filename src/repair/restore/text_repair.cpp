@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "proto/search.pb.h"
+#include "storage/changes/change_cache.h"
 
 namespace driftless {
 namespace {
@@ -58,9 +59,16 @@ Result<std::vector<Version>> TextRepair::repair_texts(std::span<const Version> d
   Result<TextReplacement> replacement = TextReplacement::create(*replica_.store, damaged_versions);
   DRIFTLESS_RETURN_IF_ERROR(replacement);
   bool has_timed_out = false;
-  for (const std::string& address : replica_.get_role().hosting_peer_addresses) {
+  const std::vector<std::string> addresses = replica_.get_role().hosting_peer_addresses;
+  size_t reply_count = 0;
+  for (const std::string& address : addresses) {
     const Status status = fetch_copies(address, replacement->list_missing_versions(), *replacement);
     has_timed_out |= !status && status.error().code == ErrorCode::kTimeout;
+    reply_count += status ? 1 : 0;
+  }
+  // A replica that is cut off from most others can commit no update anyway.
+  if (2 * (reply_count + 1) > addresses.size() + 1 && !replica_.node.is_stopping) {
+    replica_.store->get_change_cache().add_lost_texts(replacement->list_missing_versions());
   }
   uses_slow_timeout_ |= has_timed_out && !replacement->get_missing_records().empty();
   return replacement->write_copies().map([&] { return replacement->list_missing_versions(); });

@@ -21,17 +21,11 @@ ChangeEffects make_rejection(Error error) {
   return {.rejection = std::move(error)};
 }
 
-// Yields true only the first time for each document. A plain passage may have the ID of a document.
-class DocumentSet {
- public:
-  bool insert_passage(std::string_view passage_id) {
-    const std::optional<PassageLocation> location = parse_passage_id(passage_id);
-    return keys_.emplace(location ? location->document_id : passage_id, location.has_value()).second;
-  }
-
- private:
-  absl::flat_hash_set<std::pair<std::string_view, bool>> keys_;
-};
+void mark_finished(Progress& progress) {
+  progress.set_stage(Progress::FINISHED);
+  progress.clear_origin();
+  progress.clear_skipped_document_hashes();
+}
 
 struct EvaluatedDocument {
   std::vector<PassageRecord> records;
@@ -52,8 +46,13 @@ class StepApplier {
     }
     Result<std::vector<EvaluatedDocument>> documents = evaluate_documents(source);
     DRIFTLESS_RETURN_IF_ERROR(documents);
-    if (!std::ranges::all_of(*documents, std::bind_front(&StepApplier::has_texts, this))) {
+    if (is_too_costly() || !std::ranges::all_of(*documents, [this](const EvaluatedDocument& document) {
+          return !document.verdict.is_deferred && has_texts(document);
+        })) {
       return false;
+    }
+    for (const std::string& passage_id : step_.skipped_passage_ids()) {
+      DRIFTLESS_RETURN_IF_ERROR(skip_document(source, passage_id));
     }
     for (EvaluatedDocument& document : *documents) {
       count_matches(document, *change_index);
@@ -64,7 +63,7 @@ class StepApplier {
     progress.set_cursor(step_.end_cursor());
     progress.set_has_skipped_matches(progress.has_skipped_matches() || step_.omits_document());
     if (progress.cursor() >= progress.start_version()) {
-      progress.set_stage(Progress::FINISHED);
+      mark_finished(progress);
     }
     return true;
   }
@@ -77,18 +76,38 @@ class StepApplier {
             step_.listed_version() >= change.progress.start_version());
   }
 
-  Result<std::vector<EvaluatedDocument>> evaluate_documents(const ChangeSource& source) const {
+  bool is_too_costly() const { return step_.max_cost_bytes() != 0 && cost_bytes_ > step_.max_cost_bytes(); }
+
+  // It ends early once is_too_costly().
+  Result<std::vector<EvaluatedDocument>> evaluate_documents(const ChangeSource& source) {
     std::vector<EvaluatedDocument> documents;
-    DocumentSet visited;
+    absl::flat_hash_set<std::string> visited_keys;
     for (const std::string& passage_id : step_.passage_ids()) {
-      if (visited.insert_passage(passage_id)) {
+      if (!is_too_costly() && visited_keys.insert(get_document_key(passage_id)).second) {
         Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
         DRIFTLESS_RETURN_IF_ERROR(records);
         DocumentVerdict verdict = queue_.evaluate_document(*records);
+        cost_bytes_ += verdict.cost_bytes;
         documents.push_back({std::move(*records), std::move(verdict)});
       }
     }
     return documents;
+  }
+
+  Status skip_document(const ChangeSource& source, const std::string& passage_id) {
+    const Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
+    DRIFTLESS_RETURN_IF_ERROR(records);
+    const uint64_t hash = hash_document_key(passage_id);
+    for (const PassageMatch& match : queue_.evaluate_document(*records).matches) {
+      auto& [progress, rule] = queue_.get_changes()[match.change_index];
+      auto& hashes = *progress.mutable_skipped_document_hashes();
+      if (match.is_modification && rule->is_update() && !std::ranges::binary_search(hashes, hash)) {
+        hashes.Add(hash);
+        std::inplace_merge(hashes.begin(), hashes.end() - 1, hashes.end());
+        progress.set_has_skipped_matches(true);
+      }
+    }
+    return {};
   }
 
   std::string* find_text(Version version) const {
@@ -166,6 +185,7 @@ class StepApplier {
   proto::ShardState& state_;
   proto::FilterChangeStep& step_;
   std::vector<std::vector<std::string>> match_ids_;  // Parallel to the queue.
+  uint64_t cost_bytes_ = 0;
 };
 
 // Returns the progress of the change, which leaves the state if it has finished.
@@ -224,6 +244,15 @@ Result<ChangeEffects> start_change(const ChangeSource& source, ChangeCache& cach
   return effects;
 }
 
+Result<ChangeEffects> finish_change(const ChangeSource& source, Progress progress, ChangeEffects effects) {
+  Result<proto::FilterChangeOutcome> outcome = source.read_change_outcome(progress.change_id());
+  DRIFTLESS_RETURN_IF_ERROR(outcome);
+  *outcome->mutable_progress() = std::move(progress);
+  effects.outcome = std::move(*outcome);
+  effects.removes_definition = true;
+  return effects;
+}
+
 Result<ChangeEffects> continue_change(const ChangeSource& source, ChangeCache& cache,
                                       proto::ShardState& state, const std::string& change_id,
                                       proto::FilterChangeStep& step) {
@@ -237,11 +266,7 @@ Result<ChangeEffects> continue_change(const ChangeSource& source, ChangeCache& c
     return make_rejection({ErrorCode::kConflict, "the step of a change by filter is out of date"});
   }
   if (Progress progress = store_queue(*queue, change_id, state); progress.stage() == Progress::FINISHED) {
-    Result<proto::FilterChangeOutcome> outcome = source.read_change_outcome(change_id);
-    DRIFTLESS_RETURN_IF_ERROR(outcome);
-    *outcome->mutable_progress() = std::move(progress);
-    effects.outcome = std::move(*outcome);
-    effects.removes_definition = true;
+    return finish_change(source, std::move(progress), std::move(effects));
   }
   return effects;
 }
@@ -258,46 +283,73 @@ Result<ChangeEffects> cancel_change(const ChangeSource& source, const proto::Sha
   });
 }
 
-// Returns one passage ID for each document of the write that a running change has yet to modify. The
-// write may replace a document that a change has to skip before any step sees it, so state records that now.
-Result<std::vector<std::string>> list_blocked_ids(const ChangeSource& source, const ChangeQueue& queue,
-                                                  const proto::WriteBatch& write, proto::ShardState& state) {
-  std::vector<std::string> passage_ids;
+Result<ChangeEffects> revoke_change(const ChangeSource& source, proto::ShardState& state,
+                                    const std::string& change_id) {
+  auto& changes = *state.mutable_filter_changes();
+  const auto change = std::find_if(changes.begin(), changes.end(), [&](const Progress& progress) {
+    return progress.change_id() == change_id;
+  });
+  if (change == changes.end()) {
+    return ChangeEffects();
+  }
+  Progress progress = std::move(*change);
+  changes.erase(change);
+  auto& origins = *state.mutable_revoked_filter_changes();
+  origins.DeleteSubrange(0, std::max(0, origins.size() + 1 - kMaxRunningChangeCount));
+  *origins.Add() = progress.origin();
+  progress.set_has_skipped_matches(true);
+  progress.set_is_revoked(true);
+  mark_finished(progress);
+  return finish_change(source, std::move(progress), {});
+}
+
+// Returns one key for each document of the write, in its order.
+std::vector<std::string> list_document_keys(const proto::WriteBatch& write) {
+  std::vector<std::string> keys;
+  absl::flat_hash_set<std::string> visited_keys;
+  const auto add_key = [&](std::string key) {
+    if (visited_keys.insert(key).second) {
+      keys.push_back(std::move(key));
+    }
+  };
   for (const proto::Mutation& mutation : write.mutations()) {
-    passage_ids.push_back(mutation.id());
+    add_key(get_document_key(mutation.id()));
   }
   for (const proto::DocumentMutation& document : write.documents()) {
-    passage_ids.push_back(format_passage_id({document.id(), 0}));
+    add_key(format_passage_id({document.id(), 0}));
   }
-  std::vector<std::string> blocked_ids;
-  DocumentSet visited;
-  for (const std::string& passage_id : passage_ids) {
-    if (!visited.insert_passage(passage_id)) {
-      continue;
-    }
-    // A later version shows that an entry has dealt with the document under all running changes. Reading it
-    // again would make each put of invoice#N as slow as a write of all those passages.
-    const Result<Version> version = source.read_document_version(passage_id);
-    DRIFTLESS_RETURN_IF_ERROR(version);
-    if (*version <= queue.get_changes().back().progress.start_version()) {
-      const Result<std::vector<PassageRecord>> records = source.read_document_records(passage_id);
-      DRIFTLESS_RETURN_IF_ERROR(records);
-      const DocumentVerdict verdict = queue.evaluate_document(*records, *version);
-      for (const size_t change_index : verdict.skipping_change_indexes) {
-        state.mutable_filter_changes(static_cast<int>(change_index))->set_has_skipped_matches(true);
-      }
-      if (verdict.has_modification()) {
-        blocked_ids.push_back(passage_id);
-      }
-    }
+  return keys;
+}
+
+// Whether a running change has yet to modify the document. The write may replace a document that a change
+// has to skip before any step sees it, so state records that now.
+Result<bool> is_document_blocked(const ChangeSource& source, const ChangeQueue& queue, const std::string& key,
+                                 proto::ShardState& state) {
+  // A later version shows that an entry has dealt with the document under all running changes. Reading it
+  // again would make each put of invoice#N as slow as a write of all those passages.
+  const Result<Version> version = source.read_document_version(key);
+  DRIFTLESS_RETURN_IF_ERROR(version);
+  if (*version > queue.get_changes().back().progress.start_version()) {
+    return false;
   }
-  return blocked_ids;
+  return source.read_document_records(key).map([&](const std::vector<PassageRecord>& records) {
+    const DocumentVerdict verdict = queue.evaluate_document(records, *version);
+    for (const size_t change_index : verdict.skipping_change_indexes) {
+      state.mutable_filter_changes(static_cast<int>(change_index))->set_has_skipped_matches(true);
+    }
+    return verdict.has_modification() || verdict.is_deferred;
+  });
+}
+
+Error make_blocked_error() {
+  return {ErrorCode::kConflict, "an earlier update or delete by filter has not reached a passage yet"};
 }
 
 }  // namespace
 
 Result<ChangeEffects> apply_filter_change(const ChangeSource& source, ChangeCache& cache,
                                           proto::ShardState& state, proto::FilterChangeRecord& record) {
+  cache.get_blocked_documents().invalidate_rejections();
   switch (record.kind_case()) {
     case proto::FilterChangeRecord::kStart:
       return start_change(source, cache, state, record.change_id(), *record.mutable_start());
@@ -305,6 +357,8 @@ Result<ChangeEffects> apply_filter_change(const ChangeSource& source, ChangeCach
       return continue_change(source, cache, state, record.change_id(), *record.mutable_step());
     case proto::FilterChangeRecord::kCancellation:
       return cancel_change(source, state, record);
+    case proto::FilterChangeRecord::kRevocation:
+      return revoke_change(source, state, record.change_id());
     case proto::FilterChangeRecord::kDocumentFieldUse:
       state.set_document_field_use(std::max(state.document_field_use(), record.document_field_use()));
       return ChangeEffects();
@@ -319,20 +373,35 @@ Result<std::optional<Error>> admit_write(const ChangeSource& source, ChangeCache
   if (const Status status = check_document_field(write, state); !status) {
     return status.error();
   }
-  if (!state.filter_changes().empty()) {
-    const auto blocked_ids = ChangeQueue::load(source, cache, state).and_then([&](const ChangeQueue& queue) {
-      return list_blocked_ids(source, queue, write, state);
-    });
-    DRIFTLESS_RETURN_IF_ERROR(blocked_ids);
-    for (const std::string& passage_id : *blocked_ids) {
-      cache.add_blocked_id(passage_id);
-    }
-    if (!blocked_ids->empty()) {
-      return Error{ErrorCode::kConflict,
-                   "an earlier update or delete by filter has not reached a passage yet"};
+  if (state.filter_changes().empty()) {
+    return std::nullopt;
+  }
+  const Result<ChangeQueue> queue = ChangeQueue::load(source, cache, state);
+  DRIFTLESS_RETURN_IF_ERROR(queue);
+  BlockedDocuments& documents = cache.get_blocked_documents();
+  std::optional<Error> rejection;
+  for (const std::string& key : list_document_keys(write)) {
+    const Result<bool> is_blocked = documents.has_current_rejection(key, state.schema_revision())
+                                        ? true
+                                        : is_document_blocked(source, *queue, key, state);
+    DRIFTLESS_RETURN_IF_ERROR(is_blocked);
+    if (*is_blocked) {
+      documents.add_rejection(key, state.schema_revision());
+      rejection = make_blocked_error();
     }
   }
-  return std::nullopt;
+  return rejection;
+}
+
+Status check_no_document_waits(ChangeCache& cache, const proto::ShardState& state,
+                               const proto::WriteBatch& write) {
+  if (!state.filter_changes().empty() &&
+      std::ranges::any_of(list_document_keys(write), [&](const std::string& key) {
+        return cache.get_blocked_documents().is_waiting(key);
+      })) {
+    return tl::unexpected(make_blocked_error());
+  }
+  return {};
 }
 
 }  // namespace driftless

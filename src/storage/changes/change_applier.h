@@ -31,4 +31,9 @@ struct ChangeEffects {
                                                        proto::ShardState& state,
                                                        const proto::WriteBatch& write);
 
+// Call it on the primary before logging a write, which may be compressed. Fails as admit_write would, if an
+// earlier rejection of one of its documents still awaits a step.
+[[nodiscard]] Status check_no_document_waits(ChangeCache& cache, const proto::ShardState& state,
+                                             const proto::WriteBatch& write);
+
 }  // namespace driftless

@@ -5,8 +5,6 @@
 namespace driftless {
 namespace {
 
-// Further writes report their IDs again when they are retried.
-constexpr size_t kMaxBlockedIdCount = 4096;
 constexpr size_t kMaxListedIdCount = 16384;
 
 }  // namespace
@@ -21,19 +19,14 @@ Result<ChangeRulePointer> ChangeCache::load_rule(const ChangeSource& source, con
   return rules_[change_id] = std::move(*rule);
 }
 
-void ChangeCache::add_blocked_id(std::string passage_id) {
+void ChangeCache::add_lost_texts(std::span<const Version> versions) {
   const MutexLock lock(mutex_);
-  if (blocked_ids_.size() < kMaxBlockedIdCount) {
-    blocked_ids_.insert(std::move(passage_id));
-  }
+  lost_versions_.insert(versions.begin(), versions.end());
 }
 
-std::vector<std::string> ChangeCache::take_blocked_ids() {
+bool ChangeCache::is_text_lost(Version version) const {
   const MutexLock lock(mutex_);
-  std::vector<std::string> ids(blocked_ids_.begin(), blocked_ids_.end());
-  blocked_ids_.clear();
-  std::ranges::sort(ids);
-  return ids;
+  return lost_versions_.contains(version);
 }
 
 void ChangeCache::add_match_ids(const std::string& change_id, MatchIds matches) {
@@ -59,9 +52,9 @@ MatchIds ChangeCache::list_match_ids(const std::string& change_id, uint64_t firs
 }
 
 void ChangeCache::expire_entries() {
+  blocked_documents_.clear();
   const MutexLock lock(mutex_);
   rules_.clear();
-  blocked_ids_.clear();
   for (auto& [change_id, batches] : match_batches_) {
     while (!batches.empty() && batches.front().generation < generation_) {
       batches.pop_front();

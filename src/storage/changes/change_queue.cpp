@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
 #include "common/passages/document_id.h"
 #include "common/passages/document_limits.h"
 
@@ -9,6 +10,9 @@ namespace driftless {
 namespace {
 
 using Action = PassageVerdict::Action;
+
+// Copying metadata is at least this many times faster than parsing it.
+constexpr size_t kCopyCostDivisor = 16;
 
 // The passages of a document nearly always have the same metadata, so a rule is evaluated once for them.
 struct EvaluatedMetadata {
@@ -44,7 +48,28 @@ bool names_document(const RunningChange& change) {
   return !change.rule->get_document_id().empty();
 }
 
+// A later passage shows that an entry has already dealt with the document.
+bool may_modify_document(const proto::FilterChangeProgress& progress,
+                         std::span<const PassageRecord> records) {
+  const auto& skipped_hashes = progress.skipped_document_hashes();
+  return !progress.is_outdated() &&
+         std::ranges::all_of(
+             records,
+             [&](const PassageRecord& record) { return record.version <= progress.start_version(); }) &&
+         (skipped_hashes.empty() || records.empty() ||
+          !std::ranges::binary_search(skipped_hashes, hash_document_key(records.front().id)));
+}
+
 }  // namespace
+
+std::string get_document_key(std::string_view passage_id) {
+  const std::optional<PassageLocation> location = parse_passage_id(passage_id);
+  return location ? format_passage_id({location->document_id, 0}) : std::string(passage_id);
+}
+
+uint64_t hash_document_key(std::string_view passage_id) {
+  return hash_bytes(get_document_key(passage_id));
+}
 
 bool DocumentVerdict::has_modification() const {
   return std::ranges::any_of(matches, &PassageMatch::is_modification);
@@ -72,6 +97,9 @@ Status ChangeQueue::add_change(const std::string& change_id, const proto::Filter
   progress.set_start_version(state_->last_version());
   progress.set_is_outdated(start.has_first_attempt_version() &&
                            start.first_attempt_version() != state_->last_version());
+  if (start.definition().has_origin()) {
+    *progress.mutable_origin() = start.definition().origin();
+  }
   changes_.push_back({std::move(progress), std::move(*rule)});
   return {};
 }
@@ -79,7 +107,7 @@ Status ChangeQueue::add_change(const std::string& change_id, const proto::Filter
 DocumentVerdict ChangeQueue::evaluate_document(std::span<const PassageRecord> records,
                                                Version min_start_version) const {
   DocumentVerdict verdict{.passages = std::vector<PassageVerdict>(records.size())};
-  for (size_t change_index = 0; change_index < changes_.size(); ++change_index) {
+  for (size_t change_index = 0; change_index < changes_.size() && !verdict.is_deferred; ++change_index) {
     if (changes_[change_index].progress.start_version() >= min_start_version) {
       evaluate_change(change_index, records, verdict);
     }
@@ -97,20 +125,23 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
   for (size_t index = 0; index < records.size(); ++index) {
     rewritten_bytes += get_rewritten_bytes(records[index], verdict.passages[index]);
   }
-  // A later passage shows that an entry has already dealt with the document.
-  bool may_modify = !progress.is_outdated();
+  const bool may_modify = may_modify_document(progress, records);
   std::optional<EvaluatedMetadata> last;
   for (size_t index = 0; refusal && index < records.size(); ++index) {
     const PassageRecord& record = records[index];
     const PassageVerdict& passage = verdict.passages[index];
-    may_modify &= record.version <= progress.start_version();
     if (passage.action == Action::kDelete || record.version > progress.start_version()) {
       continue;
     }
     const std::string& metadata = passage.action == Action::kKeep ? record.metadata : passage.metadata;
     if (!last || last->metadata != metadata) {
       last = evaluate_metadata(*rule, record.id, metadata, check_);
+      verdict.cost_bytes += metadata.size() + (last->updated_metadata ? last->updated_metadata->size() : 0);
     }
+    verdict.cost_bytes +=
+        (last->is_match && last->updated_metadata ? std::max(metadata.size(), last->updated_metadata->size())
+                                                  : metadata.size()) /
+        kCopyCostDivisor;
     if (!last->is_match) {
       continue;
     }
@@ -130,7 +161,11 @@ void ChangeQueue::evaluate_change(size_t change_index, std::span<const PassageRe
   }
   if (!refusal || (!may_modify && !modifications.empty())) {
     verdict.refusal = refusal ? verdict.refusal : refusal;
-    verdict.skipping_change_indexes.push_back(change_index);
+    verdict.is_deferred =
+        !refusal && refusal.error().code == ErrorCode::kOverloaded && rule->awaits_declarations();
+    if (!verdict.is_deferred) {
+      verdict.skipping_change_indexes.push_back(change_index);
+    }
     return;
   }
   verdict.matches.insert(verdict.matches.end(), matches.begin(), matches.end());

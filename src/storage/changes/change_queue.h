@@ -46,7 +46,16 @@ struct DocumentVerdict {
   std::vector<size_t> skipping_change_indexes;
   // Fails if one of those skips the document because it cannot take its new metadata.
   Status refusal;
+  // An update awaits the outcome of a declaration, so the document must stay as it is until then.
+  bool is_deferred = false;
+  // The metadata that the evaluation has parsed and produced. The time to apply the verdict is about
+  // proportional to it.
+  uint64_t cost_bytes = 0;
 };
+
+// Equal for the passages of one document. It differs for the plain passage that has the document's ID.
+std::string get_document_key(std::string_view passage_id);
+uint64_t hash_document_key(std::string_view passage_id);
 
 class ChangeQueue {
  public:

@@ -60,6 +60,7 @@ Result<ChangeRulePointer> ChangeRule::parse(const proto::FilterChangeDefinition&
   rule->document_id_ = definition.document_id();
   rule->is_update_ = definition.has_update();
   rule->reports_ids_ = definition.reports_ids();
+  rule->awaits_declarations_ = definition.awaits_declarations();
   rule->assignments_ = parse_metadata(definition.update().assignments());
   for (const json::key_value_pair& assignment : rule->assignments_) {
     rule->changed_fields_.insert(encode_field(assignment.key()));

@@ -25,16 +25,18 @@ class ChangeRule {
                                                     const MetadataCheck& check) const;
 
   const Filter& get_filter() const { return *filter_; }
-  // See FilterChangeDefinition for these three.
+  // See FilterChangeDefinition for these four.
   const std::string& get_document_id() const { return document_id_; }
   bool is_update() const { return is_update_; }
   bool reports_ids() const { return reports_ids_; }
+  bool awaits_declarations() const { return awaits_declarations_; }
 
  private:
   std::shared_ptr<const Filter> filter_;
   std::string document_id_;
   bool is_update_ = false;
   bool reports_ids_ = false;
+  bool awaits_declarations_ = false;
   boost::json::object assignments_;
   absl::flat_hash_set<std::string> changed_fields_;  // From encode_field().
 };

@@ -24,7 +24,11 @@ using MetadataById = std::map<std::string, std::string>;
 
 constexpr uint32_t kChangedShardCount = 3;
 constexpr uint64_t kDocumentsPerShard = 5;
-constexpr StepLimits kSmallSteps{.passage_count = 3};
+constexpr StepLimits kSmallSteps{
+    .passage_count = 3, .cost_bytes = 200, .cluster_version = ClusterVersion::kRelease040};
+// The model leaves out this document, which only a run with interruptions writes. One of its texts is lost.
+constexpr std::string_view kDamagedDocumentId = "lost";
+constexpr const char* kLostPassageId = "lost#1";
 
 std::string format_values(const FieldValues& values) {
   return fmt::format(R"({{"f0":{},"f1":{},"f2":{}}})", values[0], values[1], values[2]);
@@ -48,7 +52,9 @@ MetadataById select_document(const MetadataById& passages, const std::string& ke
 MetadataById list_metadata(const MemoryShard& store) {
   MetadataById passages;
   for (const auto& [id, record] : store.get_records()) {
-    passages[id] = record.metadata;
+    if (!id.starts_with(kDamagedDocumentId)) {
+      passages[id] = record.metadata;
+    }
   }
   return passages;
 }
@@ -59,6 +65,7 @@ struct ModelChange {
     definition.set_filter(fmt::format(R"({{"f{}":{}}})", filter_field, filter_value));
     definition.set_document_id(document_id);
     definition.set_reports_ids(true);
+    definition.set_awaits_declarations(true);
     if (is_update) {
       definition.mutable_update()->set_assignments(fmt::format(R"({{"f{}":{}}})", set_field, set_value));
     } else {
@@ -82,6 +89,9 @@ struct ModelChange {
   // A match that the update leaves as it is goes uncounted if a write replaces it first.
   uint64_t unmodified_match_count = 0;
   bool has_skipped_matches = false;
+  // It has met the damaged document or a revocation, so the three fields above are only estimates.
+  bool is_interrupted = false;
+  bool is_revoked = false;
   std::optional<uint64_t> reported_count;
 };
 
@@ -117,6 +127,8 @@ struct ChangedShard {
   std::string planned_change_id;
   Version planned_cursor = 0;
   ChangeCandidates candidates;
+  bool had_damaged_document = false;
+  std::string damaged_id;  // The primary cannot read its text until it is repaired.
 
   MetadataById model;
   // By document: the model's states that the shard has not passed yet. The first is the shard's.
@@ -132,15 +144,22 @@ struct ChangeCoverage {
   size_t late_start_count = 0;
   size_t conflict_count = 0;
   size_t success_count = 0;
+  size_t revocation_count = 0;
+  size_t waiting_step_count = 0;
+  size_t skipped_document_count = 0;
 };
 
 class FilterChangeSimulation {
  public:
-  FilterChangeSimulation(uint64_t seed, ChangeCoverage& coverage) : generator_(seed), coverage_(coverage) {}
+  FilterChangeSimulation(uint64_t seed, bool has_interruptions, ChangeCoverage& coverage)
+      : generator_(seed), has_interruptions_(has_interruptions), coverage_(coverage) {}
 
   void run() {
     for (int step = 0; step < 1500 && !testing::Test::HasFailure(); ++step) {
       take_random_step();
+      if (has_interruptions_ && draw(20) == 0) {
+        interrupt_changes(shards_[draw(kChangedShardCount)]);
+      }
     }
     for (ChangedShard& shard : shards_) {
       drain_shard(shard);
@@ -179,9 +198,25 @@ class FilterChangeSimulation {
     }
   }
 
-  void propose_write(ChangedShard& shard) {
+  // A declaration that is refused in the end, a text that awaits its repair, a lost one, or a revocation.
+  void interrupt_changes(ChangedShard& shard) {
+    const auto& changes = shard.primary.store.get_state().filter_changes();
+    if (const uint64_t choice = draw(8); choice < 3) {
+      shard.proposals.push_back({make_pending_declaration(choice == 0 ? "f2" : "")});
+    } else if (choice < 5) {
+      shard.damaged_id = choice == 3 ? fmt::format("d{}#0", draw(kDocumentsPerShard)) : "";
+    } else if (choice < 7) {
+      propose_write(shard, std::string(kDamagedDocumentId));
+    } else if (!changes.empty()) {
+      proto::FilterChangeRecord& record = *shard.proposals.emplace_back().record.mutable_filter_change();
+      record.set_change_id(changes[static_cast<int>(draw(changes.size()))].change_id());
+      record.mutable_revocation();
+    }
+  }
+
+  void propose_write(ChangedShard& shard, std::string id = {}) {
     proto::LogRecord record;
-    const std::string id = fmt::format("d{}", draw(kDocumentsPerShard));
+    id = id.empty() ? fmt::format("d{}", draw(kDocumentsPerShard)) : id;
     const std::string metadata = format_values({draw(2), draw(2), draw(3)});
     if (draw(2) == 0) {
       proto::DocumentMutation& document = *record.mutable_write()->add_documents();
@@ -293,11 +328,23 @@ class FilterChangeSimulation {
       ChangeQueue queue = ChangeQueue::load(view, *shard.primary.cache, view.get_state()).value();
       ASSERT_TRUE(queue.add_change(record.change_id(), record.start()));
       const ChangeCandidates candidates = scan_candidates(view, queue.get_changes().back(), 100000).value();
-      *record.mutable_start()->mutable_first_step() =
-          plan_step(view, queue, queue.get_changes().size() - 1, candidates, {}, kSmallSteps).value();
+      damage_texts(shard);
+      if (const Result<StepPlan> plan =
+              plan_step(view, queue, *shard.primary.cache, queue.get_changes().size() - 1, candidates, {},
+                        kSmallSteps)) {
+        *record.mutable_start()->mutable_first_step() = plan->step;
+      }
     }
     Proposal& proposal = shard.proposals.emplace_back(Proposal{.survey_times = std::move(survey_times)});
     *proposal.record.mutable_filter_change() = std::move(record);
+  }
+
+  static void damage_texts(ChangedShard& shard) {
+    shard.primary.store.set_damaged_ids({kLostPassageId, shard.damaged_id});
+    const auto& records = shard.primary.store.get_records();
+    if (const auto lost = records.find(kLostPassageId); lost != records.end()) {
+      shard.primary.cache->add_lost_texts({&lost->second.version, 1});
+    }
   }
 
   bool report_result(ChangeClient& client) {
@@ -317,7 +364,7 @@ class FilterChangeSimulation {
     ++(count ? coverage_.success_count : coverage_.conflict_count);
     if (count) {
       EXPECT_EQ(change.started_shards.size(), change.document_id.empty() ? kChangedShardCount : 1);
-      EXPECT_FALSE(change.has_skipped_matches);
+      EXPECT_FALSE((change.has_skipped_matches && !change.is_interrupted) || change.is_revoked);
       EXPECT_EQ(*count, change.reported_count.value_or(*count));
       change.reported_count = *count;
     }
@@ -345,11 +392,22 @@ class FilterChangeSimulation {
     if (shard.candidates.end_version <= shard.planned_cursor) {
       shard.candidates = scan_candidates(view, change, draw(4) == 0 ? 1 + draw(200) : 100000).value();
     }
+    damage_texts(shard);
+    BlockedDocuments& documents = shard.primary.cache->get_blocked_documents();
+    const std::vector<std::string> keys = documents.take_unplanned_keys();
+    const Result<StepPlan> plan =
+        plan_step(view, queue, *shard.primary.cache, *index, shard.candidates, keys, kSmallSteps);
+    documents.release_keys(std::span(keys).first(plan ? plan->blocked_key_count : 0));
+    documents.return_unplanned_keys(std::span(keys).subspan(plan ? plan->blocked_key_count : 0));
+    if (!plan) {
+      ASSERT_TRUE(has_interruptions_) << plan.error().message;
+      ++coverage_.waiting_step_count;
+      return;
+    }
+    coverage_.skipped_document_count += plan->step.skipped_passage_ids_size();
     proto::FilterChangeRecord& record = *shard.proposals.emplace_back().record.mutable_filter_change();
     record.set_change_id(shard.planned_change_id);
-    *record.mutable_step() =
-        plan_step(view, queue, *index, shard.candidates, shard.primary.cache->take_blocked_ids(), kSmallSteps)
-            .value();
+    *record.mutable_step() = plan->step;
     shard.planned_cursor = record.step().end_cursor();
     if (shard.planned_cursor >= change.progress.start_version()) {
       shard.planned_ids.push_back(std::exchange(shard.planned_change_id, {}));
@@ -382,7 +440,7 @@ class FilterChangeSimulation {
     const Proposal proposal = std::move(shard.proposals.front());
     shard.proposals.pop_front();
     const proto::LogRecord& record = shard.log.emplace_back(proposal.record);
-    const bool had_running_change = !shard.committed.get_state().filter_changes().empty();
+    const size_t running_count = shard.committed.get_state().filter_changes_size();
     const bool is_rejected = shard.committed.apply_record(record, shard.committed_cache).has_value();
     if (record.has_write() && is_rejected) {
       ++coverage_.blocked_write_count;
@@ -390,14 +448,39 @@ class FilterChangeSimulation {
     } else if (record.has_write()) {
       write_to_model(shard, record.write());
     } else if (record.filter_change().has_start() && !is_rejected) {
-      coverage_.queued_start_count += had_running_change ? 1 : 0;
+      coverage_.queued_start_count += running_count != 0 ? 1 : 0;
       start_in_model(shard, proposal);
     } else if (record.filter_change().has_step() && is_rejected) {
       ++coverage_.stale_step_count;
       shard.planned_change_id.clear();
       shard.planned_ids.clear();
+    } else if (record.filter_change().has_revocation() &&
+               std::cmp_less(shard.committed.get_state().filter_changes_size(), running_count)) {
+      revoke_in_model(shard, changes_[std::stoul(record.filter_change().change_id())]);
     }
     check_whole_documents(shard, shard.committed_states.emplace_back(list_metadata(shard.committed)));
+  }
+
+  // The documents that the change has not reached stay as they are, and the other changes still apply to
+  // them.
+  void revoke_in_model(ChangedShard& shard, ModelChange& revoked) {
+    ++coverage_.revocation_count;
+    revoked.is_revoked = revoked.is_interrupted = true;
+    shard.model = list_metadata(shard.committed);
+    for (auto& [key, history] : shard.histories) {
+      history = {select_document(shard.model, key)};
+      const Version version =
+          shard.committed.read_document_version(key.ends_with('#') ? key + '0' : key).value();
+      for (const Progress& progress : shard.committed.get_state().filter_changes()) {
+        ModelChange& change = changes_[std::stoul(progress.change_id())];
+        change.is_interrupted = true;
+        if (version <= progress.start_version() &&
+            (change.document_id.empty() || key == change.document_id + '#')) {
+          change_model_document(shard, change, key, progress.is_outdated());
+          history.push_back(select_document(shard.model, key));
+        }
+      }
+    }
   }
 
   static void write_to_model(ChangedShard& shard, const proto::WriteBatch& write) {
@@ -406,6 +489,10 @@ class FilterChangeSimulation {
     ASSERT_EQ(select_document(shard.committed_states.back(), key), select_document(shard.model, key))
         << "a write has overtaken a change";
     ++shard.clock;
+    if (key.starts_with(kDamagedDocumentId)) {
+      shard.had_damaged_document = true;
+      return;
+    }
     for (const proto::Mutation& mutation : write.mutations()) {
       shard.model[mutation.id()] = mutation.metadata();
       if (mutation.is_delete()) {
@@ -441,6 +528,7 @@ class FilterChangeSimulation {
       ASSERT_FALSE(is_outdated);
     }
     shard.clock += change.is_update ? 1 : 0;
+    change.is_interrupted |= shard.had_damaged_document;
     for (auto& [key, history] : shard.histories) {
       if (change.document_id.empty() || key == change.document_id + '#') {
         change_model_document(shard, change, key, is_outdated);
@@ -480,6 +568,8 @@ class FilterChangeSimulation {
   }
 
   void drain_shard(ChangedShard& shard) {
+    shard.proposals.push_back({make_pending_declaration("")});
+    shard.damaged_id.clear();
     for (int round = 0; round < 5000 && !testing::Test::HasFailure() &&
                         (!shard.proposals.empty() || !shard.committed.get_state().filter_changes().empty());
          ++round) {
@@ -506,27 +596,43 @@ class FilterChangeSimulation {
       passage_count += progress.passage_count();
       has_skipped_matches |= progress.has_skipped_matches();
     }
-    EXPECT_EQ(has_skipped_matches, change.has_skipped_matches);
-    EXPECT_LE(passage_count, change.match_count);
-    EXPECT_GE(passage_count, change.match_count - change.unmodified_match_count);
+    if (!change.is_interrupted) {
+      EXPECT_EQ(has_skipped_matches, change.has_skipped_matches);
+      EXPECT_LE(passage_count, change.match_count);
+      EXPECT_GE(passage_count, change.match_count - change.unmodified_match_count);
+    }
     EXPECT_EQ(passage_count, change.reported_count.value_or(passage_count));
   }
 
   std::mt19937_64 generator_;
+  const bool has_interruptions_;
   ChangeCoverage& coverage_;
   std::array<ChangedShard, kChangedShardCount> shards_;
   std::vector<ModelChange> changes_;
   std::deque<std::unique_ptr<ChangeClient>> clients_;
 };
 
-TEST(FilterChangeSimulationTest, each_change_takes_effect_at_its_start_and_on_whole_documents) {
+ChangeCoverage simulate_changes(bool has_interruptions) {
   const char* seed_count = std::getenv("DRIFTLESS_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
   ChangeCoverage coverage;
-  for (uint64_t seed = 0; seed < (seed_count == nullptr ? 40 : std::stoul(seed_count)) && !HasFailure();
-       ++seed) {
+  for (uint64_t seed = 0;
+       seed < (seed_count == nullptr ? 40 : std::stoul(seed_count)) && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    FilterChangeSimulation(seed, coverage).run();
+    FilterChangeSimulation(seed, has_interruptions, coverage).run();
   }
+  return coverage;
+}
+
+TEST(FilterChangeSimulationTest, changes_end_through_declarations_damaged_texts_and_revocations) {
+  const ChangeCoverage coverage = simulate_changes(/*has_interruptions=*/true);
+  for (const size_t count : {coverage.revocation_count, coverage.waiting_step_count,
+                             coverage.skipped_document_count, coverage.success_count}) {
+    EXPECT_GT(count, 0U);
+  }
+}
+
+TEST(FilterChangeSimulationTest, each_change_takes_effect_at_its_start_and_on_whole_documents) {
+  const ChangeCoverage coverage = simulate_changes(/*has_interruptions=*/false);
   for (const size_t count : {coverage.blocked_write_count, coverage.stale_step_count,
                              coverage.early_step_count, coverage.queued_start_count,
                              coverage.late_start_count, coverage.conflict_count, coverage.success_count}) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/hash.h"
 #include "common/passages/document_id.h"
@@ -20,6 +21,11 @@ class MemoryShard final : public ShardView {
     if (record.has_filter_change()) {
       return apply_change(*record.mutable_filter_change(), cache);
     }
+    if (record.has_schema_change()) {
+      schema_ = record.schema_change().copy();
+      state_.set_schema_revision(state_.schema_revision() + 1);
+      return std::nullopt;
+    }
     std::optional<Error> rejection = admit_write(*this, cache, state_, record.write()).value();
     if (!rejection) {
       apply_write(record.write());
@@ -29,23 +35,18 @@ class MemoryShard final : public ShardView {
 
   const std::map<std::string, PassageRecord>& get_records() const { return records_; }
   size_t get_definition_count() const { return definitions_.size(); }
+  size_t get_document_read_count() const { return document_read_count_; }
+  void set_damaged_ids(std::set<std::string> ids) { damaged_ids_ = std::move(ids); }
   const proto::ShardState& get_state() const override { return state_; }
 
   Result<std::vector<PassageRecord>> read_document_records(std::string_view passage_id) const override {
-    std::vector<PassageRecord> records;
-    for (const auto& [id, record] : records_) {
-      if (get_routing_key(id) == get_routing_key(passage_id) &&
-          parse_passage_id(id).has_value() == parse_passage_id(passage_id).has_value()) {
-        records.push_back(record);
-      }
-    }
-    return records;
+    ++document_read_count_;
+    return list_document_records(passage_id);
   }
 
   Result<Version> read_document_version(std::string_view passage_id) const override {
-    return read_document_records(passage_id).map([](const std::vector<PassageRecord>& records) {
-      return records.empty() ? 0 : std::ranges::max(records, {}, &PassageRecord::version).version;
-    });
+    const std::vector<PassageRecord> records = list_document_records(passage_id);
+    return records.empty() ? 0 : std::ranges::max(records, {}, &PassageRecord::version).version;
   }
 
   Result<proto::FilterChangeOutcome> read_change_outcome(std::string_view change_id) const override {
@@ -57,7 +58,7 @@ class MemoryShard final : public ShardView {
     return definitions_.at(std::string(change_id));
   }
 
-  Result<proto::SchemaState> read_schema() const override { return proto::SchemaState(); }
+  Result<proto::SchemaState> read_schema() const override { return schema_; }
 
   Result<std::optional<PassageRecord>> find_record(Version version) const override {
     for (const auto& [id, record] : records_) {
@@ -80,12 +81,26 @@ class MemoryShard final : public ShardView {
   Result<std::vector<std::string>> read_texts(std::span<const PassageRecord> records) const override {
     std::vector<std::string> texts;
     for (const PassageRecord& record : records) {
+      if (damaged_ids_.contains(record.id)) {
+        return make_error(ErrorCode::kUnavailable, "the text of {} is damaged", record.id);
+      }
       texts.push_back(record.id);
     }
     return texts;
   }
 
  private:
+  std::vector<PassageRecord> list_document_records(std::string_view passage_id) const {
+    std::vector<PassageRecord> records;
+    for (const auto& [id, record] : records_) {
+      if (get_routing_key(id) == get_routing_key(passage_id) &&
+          parse_passage_id(id).has_value() == parse_passage_id(passage_id).has_value()) {
+        records.push_back(record);
+      }
+    }
+    return records;
+  }
+
   static tl::unexpected<Error> make_unused_error() {
     return make_error(ErrorCode::kInternal, "changes by filter do not use this read");
   }
@@ -159,6 +174,20 @@ class MemoryShard final : public ShardView {
   std::map<std::string, PassageRecord> records_;
   std::map<std::string, proto::FilterChangeOutcome> outcomes_;
   std::map<std::string, proto::FilterChangeDefinition> definitions_;
+  proto::SchemaState schema_;
+  std::set<std::string> damaged_ids_;
+  mutable size_t document_read_count_ = 0;
 };
+
+// Returns an entry that makes the declaration of field as a date pending, or with an empty field ends that.
+inline proto::LogRecord make_pending_declaration(const std::string& field) {
+  proto::LogRecord record;
+  proto::SchemaState& schema = *record.mutable_schema_change()->mutable_copy();
+  if (!field.empty()) {
+    schema.mutable_pending()->set_field(field);
+    schema.mutable_pending()->set_type("date");
+  }
+  return record;
+}
 
 }  // namespace driftless
