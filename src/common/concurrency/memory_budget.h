@@ -33,8 +33,9 @@ class MemoryReservation {
   MemoryReservation(const MemoryReservation&) = delete;
   ~MemoryReservation() { resize(0); }
 
-  // Fails with kOverloaded if the budget has no room for the growth. That releases the whole reservation, so
-  // that of requests which grow together, some always succeed. The caller must then give up its request.
+  // Fails with kOverloaded if the budget has no room for the growth, and with kTooLarge if it never can. That
+  // releases the whole reservation, so that of requests which grow together, some always succeed. The caller
+  // must then give up its request.
   [[nodiscard]] Status try_resize(size_t byte_count);
   [[nodiscard]] Status try_grow(size_t byte_count) { return try_resize(byte_count_ + byte_count); }
   // Ignores the capacity. For memory that is allocated already.
@@ -49,8 +50,6 @@ class MemoryReservation {
   const MemoryBudget& get_budget() const { return *budget_; }
 
  private:
-  size_t compute_charge(size_t byte_count) const;
-
   const std::shared_ptr<MemoryBudget> budget_;
   size_t byte_count_ = 0;
 };

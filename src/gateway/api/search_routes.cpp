@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "common/concurrency/concurrent_tasks.h"
 #include "common/json.h"
 #include "common/text.h"
@@ -21,6 +23,8 @@ namespace {
 
 // The searches of one POST /v1/searches that run at once.
 constexpr size_t kMaxConcurrentSearchCount = 32;
+// Its answers stay within this, unless there is only one.
+constexpr size_t kMaxSearchListBytes = size_t{128} << 20;
 
 // One search of a request.
 struct SearchCall {
@@ -113,7 +117,17 @@ class SearchHandler {
     MemoryReservation& memory = *request.http.response_memory;
     ChangeAudit audit(request, "searches");
     std::vector<std::string> results(bodies->size());
+    const std::string overflow_result = format_error_result(
+        {ErrorCode::kOverloaded,
+         fmt::format("the results of this request exceed {} bytes (128 MiB): repeat this search in another",
+                     kMaxSearchListBytes)});
+    size_t answer_bytes = 0;
+    bool is_full = false;
     const IndexedTask run_search = [&](size_t index) -> Task<Status> {
+      if (is_full) {
+        results[index] = overflow_result;
+        co_return Status();
+      }
       const TimePoint start_time = Clock::now();
       SearchCall call{caller, std::move((*bodies)[index]), date_order, request.http.disconnect,
                       memory.create_sibling()};
@@ -122,13 +136,20 @@ class SearchHandler {
       if (answer) {
         result = co_await format_answer(call, *answer, start_time);
       }
-      results[index] = result ? std::move(*result) : format_error_result(result.error());
       if (call.disconnect.stop_requested()) {
         co_return make_error(ErrorCode::kTimeout, "the client has disconnected");
       }
-      co_return memory.try_grow(results[index].size()).and_then([&] {
-        return caller.audit ? audit.record_json(format_audit_entry(index, call, answer)) : Status();
-      });
+      if (result && answer_bytes != 0 && answer_bytes + result->size() > kMaxSearchListBytes) {
+        is_full = true;
+        results[index] = overflow_result;
+        co_return Status();
+      }
+      answer_bytes += result ? result->size() : 0;
+      results[index] = result ? std::move(*result) : format_error_result(result.error());
+      // An answer takes over its search's share of the budget, and an error is small.
+      call.memory->resize(0);
+      memory.resize(memory.get_byte_count() + results[index].size());
+      co_return caller.audit ? audit.record_json(format_audit_entry(index, call, answer)) : Status();
     };
     const Status status = co_await run_concurrently(results.size(), kMaxConcurrentSearchCount, run_search);
     audit.finish_audit();
@@ -137,7 +158,9 @@ class SearchHandler {
     }
     co_return co_await run_sized_work(context_, memory.get_byte_count(), [&] {
       std::string body = R"({"results":[)";
-      body.reserve(body.size() + memory.get_byte_count() + results.size() + 2);
+      body.reserve(
+          std::accumulate(results.begin(), results.end(), body.size() + 2,
+                          [](size_t size, const std::string& result) { return size + result.size() + 1; }));
       for (std::string& result : results) {
         body.append(&result == results.data() ? "" : ",").append(std::exchange(result, {}));
       }

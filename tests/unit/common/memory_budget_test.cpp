@@ -40,10 +40,12 @@ TEST(MemoryBudgetTest, lets_some_of_the_reservations_that_grow_together_succeed)
   EXPECT_EQ(granted_count, 2);
 }
 
-TEST(MemoryBudgetTest, grants_a_single_reservation_above_the_capacity) {
+TEST(MemoryBudgetTest, charges_a_large_reservation_in_full_and_refuses_one_above_the_capacity) {
   const auto budget = std::make_shared<MemoryBudget>("responses", 80 * kMebibyte);
-  MemoryReservation oversized(budget);
-  EXPECT_TRUE(oversized.try_resize(200 * kMebibyte));
+  MemoryReservation large(budget);
+  EXPECT_TRUE(large.try_resize(78 * kMebibyte));
+  EXPECT_EQ(MemoryReservation(budget).try_resize(3 * kMebibyte).error().code, ErrorCode::kOverloaded);
+  EXPECT_EQ(large.try_grow(3 * kMebibyte).error().code, ErrorCode::kTooLarge);
   EXPECT_TRUE(MemoryReservation(budget).try_resize(3 * kMebibyte));
 }
 
