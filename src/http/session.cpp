@@ -6,6 +6,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "common/concurrency/work_queue.h"
+#include "common/exception_report.h"
 #include "common/limits.h"
 #include "http/request_body.h"
 
@@ -57,8 +58,12 @@ Task<void> HttpSession::serve_requests() {
       if (!service) {
         break;
       }
-      Task<HttpResponse> handler = run_handler(*std::exchange(service, nullptr), std::move(request));
-      response = co_await std::move(handler);
+      try {
+        Task<HttpResponse> handler = run_handler(*std::exchange(service, nullptr), std::move(request));
+        response = co_await std::move(handler);
+      } catch (const std::exception& exception) {
+        response = make_error_response(report_exception(exception));
+      }
       // The responses of one iteration of the loop are then sent in succession, which saves wake-ups and
       // cache misses.
       co_await yield_to_loop();

@@ -113,3 +113,11 @@ def test_rejects_a_flag_that_is_not_a_boolean(cluster):
     for field in ("dry_run", "confirm"):
         assert field in send_delete(cluster, {"client": "acme"}, **{field: "true"}).expect_error(400)
     assert cluster.client.count_passages() == len(PASSAGES)
+
+
+def test_other_spelling_of_the_field_document_is_named(start_cluster):
+    client = start_cluster(shards=1, nodes=1, replicas=1, gateways=1).client
+    client.put_passage("lease-7#0", "The rent is due.")
+    client.put_passage("note", "A note.", {"Document": "lease-7"})
+    response = client.send_request("POST", "/v1/delete", {"filter": {"Document": "lease-7"}})
+    assert 'such as document="lease-7"' in response.expect_error(400)

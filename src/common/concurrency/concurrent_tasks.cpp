@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "common/exception_report.h"
+
 namespace driftless {
 namespace {
 
@@ -16,7 +18,12 @@ struct TaskQueue {
 
 Task<> drain_queue(std::shared_ptr<TaskQueue> queue, const IndexedTask& run_task) {
   while (queue->status && queue->next_index < queue->task_count) {
-    const Status status = co_await run_task(queue->next_index++);
+    Status status;
+    try {
+      status = co_await run_task(queue->next_index++);
+    } catch (const std::exception& exception) {
+      status = tl::unexpected(report_exception(exception));
+    }
     if (queue->status) {
       queue->status = status;
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <map>
 
 #include "common/concurrency/coroutine.h"
@@ -42,15 +43,24 @@ class WorkQueue {
   ThreadPool pool_;  // Has one call of run_next_task for each queued task.
 };
 
-// Runs work on a thread of queue, or at once if that is null, and resumes on the coroutine's loop.
+// Runs work on a thread of queue, or at once if that is null, and resumes on the coroutine's loop. An
+// exception of work is thrown there.
 template <typename Work>
 Task<std::invoke_result_t<Work>> run_in_flow(WorkQueue* queue, FlowId flow_id, Work work) {
   if (queue == nullptr) {
     co_return work();
   }
-  co_return co_await await_callback<std::invoke_result_t<Work>>([&](auto on_done) {
-    queue->submit([&work, on_done = std::move(on_done)]() mutable { on_done(work()); }, flow_id);
+  std::packaged_task<std::invoke_result_t<Work>()> task(std::ref(work));
+  auto result = task.get_future();
+  co_await await_callback<bool>([&](auto on_done) {
+    queue->submit(
+        [&task, on_done = std::move(on_done)]() mutable {
+          task();
+          on_done(true);
+        },
+        flow_id);
   });
+  co_return result.get();
 }
 
 }  // namespace driftless

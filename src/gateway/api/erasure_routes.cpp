@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/concurrency/coroutine.h"
+#include "common/exception_report.h"
 #include "common/json.h"
 #include "common/random_id.h"
 #include "gateway/api/routes.h"
@@ -185,7 +186,8 @@ Task<> report_erasure(const GatewayContext& context, uint64_t erasure_id, HttpRe
 
 void handle_erasure_start(const GatewayContext& context, const ApiRequest& /*request*/,
                           HttpResponder respond) {
-  spawn_task(context.cluster_loop, report_erasure(context, generate_random_id(), std::move(respond)));
+  spawn_task(context.cluster_loop,
+             run_request_task(report_erasure(context, generate_random_id(), std::move(respond))));
 }
 
 void handle_erasure_progress(const GatewayContext& context, const ApiRequest& request,
@@ -199,7 +201,7 @@ void handle_erasure_progress(const GatewayContext& context, const ApiRequest& re
                                                   abbreviate_json(json::value(text)), kErasureIdLength)}));
     return;
   }
-  spawn_task(context.cluster_loop, report_erasure(context, erasure_id, std::move(respond)));
+  spawn_task(context.cluster_loop, run_request_task(report_erasure(context, erasure_id, std::move(respond))));
 }
 
 }  // namespace

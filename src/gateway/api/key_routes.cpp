@@ -1,4 +1,5 @@
 #include "access/wall_definition.h"
+#include "common/exception_report.h"
 #include "common/hash.h"
 #include "common/json.h"
 #include "gateway/access/key_change.h"
@@ -86,13 +87,14 @@ Task<> create_key(const GatewayContext& context, KeyCache& keys, ApiRequest requ
   key->set_secret_sha256(compute_sha256(secret));
   proto::KeyTableRequest change;
   *change.mutable_created_key() = std::move(*key);
-  spawn_task(context.cluster_loop,
-             commit_new_keys(context, keys, request.caller, "created_key", std::move(key_json),
-                             std::move(change), std::move(body), std::move(respond)));
+  spawn_task(context.cluster_loop, run_request_task(commit_new_keys(
+                                       context, keys, request.caller, "created_key", std::move(key_json),
+                                       std::move(change), std::move(body), std::move(respond))));
 }
 
 void handle_create(const GatewayContext& context, KeyCache& keys, ApiRequest request, HttpResponder respond) {
-  spawn_task(context.cluster_loop, create_key(context, keys, std::move(request), std::move(respond)));
+  spawn_task(context.cluster_loop,
+             run_request_task(create_key(context, keys, std::move(request), std::move(respond))));
 }
 
 Task<> revoke_key(const GatewayContext& context, KeyCache& keys, std::string issuer_name, std::string name,
@@ -116,8 +118,9 @@ Task<> revoke_key(const GatewayContext& context, KeyCache& keys, std::string iss
 
 void handle_revoke(const GatewayContext& context, KeyCache& keys, const ApiRequest& request,
                    HttpResponder respond) {
-  spawn_task(context.cluster_loop, revoke_key(context, keys, request.caller.key_name,
-                                              make_printable(request.path_parameter), std::move(respond)));
+  spawn_task(context.cluster_loop,
+             run_request_task(revoke_key(context, keys, request.caller.key_name,
+                                         make_printable(request.path_parameter), std::move(respond))));
 }
 
 void handle_list(KeyCache& keys, const ApiRequest& /*request*/, HttpResponder respond) {
@@ -159,9 +162,9 @@ void handle_import(const GatewayContext& context, KeyCache& keys, const ApiReque
   }
   proto::KeyTableRequest change;
   *change.mutable_imported_keys() = std::move(list);
-  spawn_task(context.cluster_loop,
-             commit_new_keys(context, keys, request.caller, "imported_keys", format_json(entries),
-                             std::move(change), {}, std::move(respond)));
+  spawn_task(context.cluster_loop, run_request_task(commit_new_keys(
+                                       context, keys, request.caller, "imported_keys", format_json(entries),
+                                       std::move(change), {}, std::move(respond))));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <iterator>
 
+#include "common/exception_report.h"
 #include "common/json.h"
 #include "gateway/api/entity_tags.h"
 #include "gateway/api/query_parameters.h"
@@ -105,7 +106,7 @@ void handle_write(const GatewayContext& context, ApiRequest request, HttpRespond
     return;
   }
   context.workers.submit([&context, request = std::move(request), respond = std::move(respond)]() mutable {
-    write_passage(context, std::move(request), std::move(respond));
+    run_request_step([&] { write_passage(context, std::move(request), std::move(respond)); });
   });
 }
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "access/visibility.h"
+#include "common/exception_report.h"
 #include "common/text.h"
 #include "gateway/api/key_response.h"
 #include "gateway/api/migration_guard.h"
@@ -159,15 +160,33 @@ HttpResponse make_rate_response(const Caller& caller, Duration delay) {
   return response;
 }
 
+// Answers with a 500 if an exception destroys it before its call.
+class GuardedResponder {
+ public:
+  explicit GuardedResponder(HttpResponder respond) : respond_(std::move(respond)) {}
+  GuardedResponder(GuardedResponder&& other) noexcept : respond_(std::exchange(other.respond_, nullptr)) {}
+  ~GuardedResponder() {
+    if (respond_) {
+      respond_(make_error_response(make_defect_error()));
+    }
+  }
+
+  void operator()(HttpResponse response) { std::exchange(respond_, nullptr)(std::move(response)); }
+
+ private:
+  HttpResponder respond_;
+};
+
 Task<> forward_response(Task<HttpResponse> handler, HttpResponder respond) {
   respond(co_await std::move(handler));
 }
 
 Task<HttpResponse> run_on_executor(TaskExecutor executor, Task<HttpResponse> handler) {
-  return await_callback<HttpResponse>(
-      [executor = std::move(executor), handler = std::move(handler)](HttpResponder respond) mutable {
-        spawn_task(executor, forward_response(std::move(handler), std::move(respond)));
-      });
+  return await_callback<HttpResponse>([executor = std::move(executor),
+                                       handler = std::move(handler)](HttpResponder respond) mutable {
+    spawn_task(executor,
+               run_request_task(forward_response(std::move(handler), GuardedResponder(std::move(respond)))));
+  });
 }
 
 }  // namespace
@@ -189,7 +208,9 @@ Task<HttpResponse> run_api_handler(const ApiHandler& handler, ApiRequest request
   }
   return await_callback<HttpResponse>(
       [&handler, request = std::move(request)](HttpResponder respond) mutable {
-        std::get<ApiCallbackHandler>(handler)(std::move(request), std::move(respond));
+        run_request_step([&] {
+          std::get<ApiCallbackHandler>(handler)(std::move(request), GuardedResponder(std::move(respond)));
+        });
       });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/exception_report.h"
 #include "common/hash.h"
 #include "gateway/api/array_body.h"
 #include "gateway/selection/shard_selection.h"
@@ -77,8 +78,13 @@ Task<HttpResponse> RouteLimiter::run_handler(const ApiHandler& handler, ApiReque
   if (const Status status = co_await admission_.acquire_memory(*working_bytes); !status) {
     co_return make_error_response(status.error());
   }
-  Task<HttpResponse> handling = run_api_handler(handler, std::move(request));
-  HttpResponse response = co_await std::move(handling);
+  HttpResponse response;
+  try {
+    Task<HttpResponse> handling = run_api_handler(handler, std::move(request));
+    response = co_await std::move(handling);
+  } catch (const std::exception& exception) {
+    response = make_error_response(report_exception(exception));
+  }
   admission_.release_memory(*working_bytes);
   co_return response;
 }

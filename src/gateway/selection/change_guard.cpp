@@ -13,6 +13,7 @@
 #include "query/filter_binding.h"
 #include "query/filter_cost.h"
 #include "schema/document_source.h"
+#include "schema/passage.h"
 
 namespace driftless {
 namespace {
@@ -131,8 +132,12 @@ std::vector<std::string> list_spellings(const PassagePage& page, const std::stri
   const Filter is_spelling = parse_filter_text(spelling_filter).value();
   std::vector<std::string> spellings;
   for (const proto::StoredPassage& passage : page.passages) {
-    const json::value metadata = parse_json(passage.metadata()).value();
-    for (const auto& [name, values] : metadata.as_object()) {
+    json::object metadata = parse_metadata(passage.metadata());
+    // A filter takes this field from the ID.
+    if (const std::optional<PassageLocation> location = parse_passage_id(passage.id())) {
+      metadata[kDocumentField] = location->document_id;
+    }
+    for (const auto& [name, values] : metadata) {
       for (const json::value& value : view_elements(values)) {
         std::string spelling = fmt::format("{}={}", abbreviate_text(name, 80), abbreviate_json(value));
         if (spellings.size() < kSampledPassageCount && std::ranges::count(spellings, spelling) == 0 &&

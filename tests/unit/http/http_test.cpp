@@ -26,6 +26,9 @@ class HttpTest : public testing::Test {
     if (request.target == "/overloaded") {
       co_return make_error_response({ErrorCode::kOverloaded, "queue \"a\" is full"});
     }
+    if (request.target == "/throws") {
+      co_return HttpResponse{.body = request.body.substr(1)};
+    }
     co_return HttpResponse{.body = request.method + request.target +
                                    std::string(find_header(request.headers, "x-default")) + request.body};
   }
@@ -62,6 +65,11 @@ TEST_F(HttpTest, carries_errors_to_the_client) {
   EXPECT_EQ(find_header(response.headers, "retry-after"), "1");
   EXPECT_EQ(parse_error_response(response).code, ErrorCode::kOverloaded);
   EXPECT_EQ(parse_error_response(response).message, "queue \"a\" is full");
+}
+
+TEST_F(HttpTest, answers_an_exception_with_500_and_goes_on) {
+  EXPECT_EQ(client_->send_blocking({.target = "/throws"}, 60s).value().status, 500);
+  EXPECT_EQ(client_->send_blocking({.target = "/a"}, 60s).value().status, 200);
 }
 
 TEST_F(HttpTest, times_out_when_the_server_stalls) {
